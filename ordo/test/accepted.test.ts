@@ -1,13 +1,16 @@
 /** An accepted transaction is kept until it is final, or its client is told (R2, R5). */
 
 import assert from "node:assert/strict";
-import { readFileSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import type { Validation } from "../src/chain/chain.js";
 import { decode, encode } from "../src/codec/scale.js";
 import { hashOf } from "../src/crypto.js";
+import { exportAccepted, importAccepted } from "../src/pool/imported.js";
 import { Stored } from "../src/pool/kept.js";
+import { NO_PLACE } from "../src/pool/rooms.js";
 import { Random } from "./random.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until, type TestNode } from "./testnet.js";
@@ -82,14 +85,47 @@ test("a program that gives no nonces stops nothing, and loses nothing", async ()
   assert.deepEqual(ready(), ["a 3", "a 4"]);
 });
 
-test("one that has waited for 8,192 blocks is let go", async () => {
-  const { watch, finalize } = newPool();
-  const heard = watch("a 0");
-  await finalize({ number: 8191 }, []);
-  assert.deepEqual(heard, ["ready"]);
-  await finalize({ number: 8192 }, []);
-  assert.deepEqual(heard, ["ready", "dropped"]);
+test("one that never expires outlasts an outage of any length, or a lack of funds", async () => {
+  const records = new Map<string, unknown>([["imported/c", transaction("c 0")]]);
+  const { watch, submit, move, finalize, ready } = newPool(100, records);
+  const heard = [watch("a 1"), watch("b 0")];
+  for (const _ of [1, 2]) await move({ "b is broke": 1, "c is broke": 1 }, [], []);
+  for (let number = 1; number <= 2 * 8192; number++) await finalize({ number }, []);
+  submit("a 0");
+  await move({ number: 2 * 8192 }, [], []);
+  assert.deepEqual(heard, [["future", "ready"], ["ready"]]);
+  assert.deepEqual(ready().sort(), ["a 0", "a 1", "b 0", "c 0"]);
 });
+
+test("one that has waited for 8,192 blocks is let go after 64 refusals in a row", async () => {
+  const { watch, move, finalize } = newPool();
+  const heard = watch("a 0 0 99999");
+  let number = 8000;
+  async function pass(blocks: number, isRefused: boolean) {
+    for (const _ of [1, 2]) await move({ "a's fork has lost": Number(isRefused) }, [], []);
+    for (const last = number + blocks; number < last;) await finalize({ number: ++number }, []);
+    return heard.includes("dropped");
+  }
+  const areLetGo = [await pass(250, true), await pass(1, false), await pass(63, true)];
+  assert.deepEqual([...areLetGo, await pass(2, true)], [false, false, false, true]);
+});
+
+test("old ones give up their places for good, and too many keep out only what may wait for ever", async () => {
+  const records = new Map<string, unknown>();
+  const { accept, finalize } = newPool(100, records, 16);
+  for (const number of [8192, 2 * 8192, 3 * 8192]) {
+    for (let at = 0; at < 20; at++) accept(`${number}-${at} 99`, `address ${at}`);
+    await finalize({ number }, []);
+  }
+  assert.equal(records.size, 24);
+  const restarted = newPool(100, records, 16);
+  const answers = ["a 1", "a 1 0 8193", "a 1 0 8192", "a 0"].map((it) => restarted.accept(it));
+  assert.deepEqual(answers, ["full", "full", undefined, undefined]);
+});
+
+/** Those that have given up their places (R5.1). */
+const placeless = (records: Map<string, unknown>) =>
+  [...records.values()].filter((it) => (it as { room?: number }).room === NO_PLACE).length;
 
 test("blocks that are finalized while the node catches up age nothing", async () => {
   const records = new Map<string, unknown>();
@@ -99,9 +135,9 @@ test("blocks that are finalized while the node catches up age nothing", async ()
   for (let number = 30; number <= 9000; number += 30) await finalize({ number }, []);
   consensus.answersClients = true;
   await finalize({ number: 9001 }, []);
-  assert.deepEqual([ready(), records.size], [["a 0"], 3]);
+  assert.deepEqual([ready(), records.size, placeless(records)], [["a 0"], 3, 0]);
   await finalize({ number: 9001 + 8192 }, []);
-  assert.equal(records.size, 0);
+  assert.equal(placeless(records), 3);
 });
 
 for (const [what, headAt, slot] of [
@@ -116,9 +152,9 @@ for (const [what, headAt, slot] of [
       await move({ number: headAt(number), "b's fork has lost": 1 }, [], []);
       await finalize({ number, slot }, []);
     }
-    assert.deepEqual([heard, records.size], [["future"], 2]);
+    assert.deepEqual([heard, records.size, placeless(records)], [["future"], 2, 0]);
     for (const number of [9400, 9400 + 8192]) await finalize({ number, slot: 100 }, []);
-    assert.deepEqual(heard, ["future", "dropped"]);
+    assert.equal(placeless(records), 1);
   });
 }
 
@@ -179,12 +215,13 @@ test("an address whose transactions were finalized may go deeper, two for each",
 });
 
 test("a second acceptance starts the count of blocks again", async () => {
-  const { watch, accept, finalize } = newPool();
-  const heard = [watch("a 1"), watch("b 1")];
+  const records = new Map<string, unknown>();
+  const { accept, finalize } = newPool(100, records);
+  for (const text of ["a 1", "b 1"]) accept(text);
   await finalize({ number: 200 }, []);
   accept("b 1");
   await finalize({ number: 8192 }, []);
-  assert.deepEqual(heard, [["future", "dropped"], ["future"]]);
+  assert.equal(placeless(records), 1);
 });
 
 test("while there is room, one behind a gap outlasts another node's outage", async () => {
@@ -251,6 +288,39 @@ test("so does one whose fork has lost, though it is pooled behind one that can r
   for (const text of ["a 0", "a 1 5 99", "b 0", "b 1 5 99"]) accept(text);
   await move({ "a's fork has lost": 1, "b's fork has lost": 1 }, ["c 0"], []);
   assert.deepEqual([nextNonce("a"), accept("b 1 5")], [1, undefined]);
+});
+
+test("its nonce is not given out while its fork may still win, after a start or a reorg", async () => {
+  const { consensus, accept, move, finalize, nextNonce } = newPool();
+  for (const text of ["a 0", "a 1 5 99", "b 0 5 9"]) accept(text);
+  const lost = { number: 9, "a's fork has lost": 1, "b's fork has lost": 1 };
+  await move(lost, ["c 0"], []);
+  const answers: unknown[] = [];
+  for (const slot of [99, 100, 104, 105]) {
+    if (slot === 104) {
+      consensus.slot = 105;
+      await move(lost, ["c 0"], []);
+    }
+    await finalize({ slot }, []);
+    answers.push(nextNonce("a"), nextNonce("b"));
+  }
+  assert.deepEqual(answers, ["contested", 0, 1, 0, "contested", 0, 1, 0]);
+});
+
+test("an import that names its sender holds its nonce, though the sender cannot pay", async (context) => {
+  const folder = mkdtempSync(join(tmpdir(), "ordo-import-"));
+  context.after(() => rmSync(folder, { recursive: true }));
+  const file = join(folder, "accepted.txt");
+  const sender = `0x${"ab".repeat(32)}`;
+  writeFileSync(file, `0x0461 ${sender} 0 18446744073709551615 18446744073709551615\n`);
+  const records = new Map<string, unknown>();
+  const { disk } = newPool(100, records);
+  await importAccepted(disk, file);
+  const { pool, nextNonce } = newPool(100, records);
+  pool.validate = () => ({ refused: "fee" });
+  assert.equal(nextNonce(sender), 1);
+  await exportAccepted(disk, file);
+  assert.equal(readFileSync(file, "utf8"), `0x0461 ${sender} 0 4294967295 18446744073709551615\n`);
 });
 
 test("one that cannot pay for now holds its nonce, until a better one replaces it", async () => {
@@ -471,9 +541,11 @@ test("what one node accepted moves to another, which has no chain yet", async (c
   const move = (node: TestNode, verb: string) => node.command("accepted", verb, "--file", file);
   assert.equal(move(old, "export").status, 1, "the node is running");
   await old.stop();
-  const text = transfers.map((transfer) => `${transfer}\n`).join("");
+  move(old, "export");
+  const text = readFileSync(file, "utf8");
+  const lines = transfers.map((it, nonce) => `${it} ${alice.key} ${nonce} \\d+ \\d+\n`);
+  assert.match(text, new RegExp(`^${lines.join("")}$`));
   for (const [node, verb] of [
-    [old, "export"],
     [old, "export"],
     [heir, "import"],
     [heir, "import"],

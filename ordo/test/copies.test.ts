@@ -244,6 +244,20 @@ test("only a node that itself holds the keys of a quorum needs no copy", () => {
   assert.deepEqual(["ab", "abx", "abc", "ABC"].map(isSufficient), [false, false, true, false]);
 });
 
+test("and it needs one all the same while it has a vetted peer", async (context) => {
+  const { seeking, join, send } = newNode("abc");
+  holdTime(context, seeking);
+  join("stranger");
+  const alone = send("a 0");
+  const { says } = join("dialled");
+  const beside = send("a 1");
+  await breathe();
+  assert.deepEqual([alone, beside], [{ isSafe: true }, {}]);
+  says("a 1");
+  await breathe();
+  assert.deepEqual(beside, { isSafe: true });
+});
+
 test("a node keeps for any peer what it would accept, once it is caught up", async () => {
   const { consensus, join, accept, move, nextNonce } = newNode();
   const { peer, heard, asks } = join("stranger");
@@ -301,7 +315,9 @@ test("a lone node refuses, and a watch opens only once its copy is confirmed", a
   await node.reaches("it is alone", ({ peers }) => peers === 0);
   const [alice, bob] = net.users;
   const [first, second] = [0, 1].map((nonce) => net.transfer(alice, bob, nonce));
-  assert.equal((await node.answer("author_submitExtrinsic", first)).error.code, 1016);
+  const { error: refusal } = await node.answer("author_submitExtrinsic", first);
+  assert.equal(refusal.code, 1016);
+  assert.doesNotMatch(refusal.message, /pool/);
   assert.equal(await node.call("system_accountNextIndex", alice.key), 0);
 
   const keeper = await dialler(net.genesis, member(0))(node);

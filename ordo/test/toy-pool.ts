@@ -48,7 +48,9 @@ export function newPool(
   pool.on("status", (hash, status) => statuses.set(hash, status));
   /** A block's hash is its body. */
   const blocks = (body: string[]) =>
-    body.length > 0 ? [{ hash: body.join(), number: told.head.number || 1 }] : [];
+    body.length > 0
+      ? [{ hash: body.join(), number: told.head.number || 1, slot: consensus.slot }]
+      : [];
   /** Of every block. */
   const parent = { header: head({}) };
   const store = {
@@ -75,6 +77,7 @@ export function newPool(
   return {
     pool,
     accepted,
+    disk,
     consensus,
     accept,
     validated,

@@ -41,7 +41,7 @@ export class Seeking {
     });
   }
 
-  /** The network does not outlive such a node's disk in any case. A signer's keys would. */
+  /** Such a node may be a network's only one. One whose keys are a signer's has a partner. */
   get isSufficient(): boolean {
     const { set, signers } = this.node.consensus;
     return signers.filter(({ key, pair }) => pair && set.has(key)).length >= set.t;
@@ -55,7 +55,8 @@ export class Seeking {
   confirm(hash: Hash, transaction: Transaction, origin: string): Promise<boolean> {
     const { accepted, consensus } = this.node;
     const saved = accepted.saved().then(() => true);
-    if (this.isSufficient || !accepted.lacksCopy(hash)) return saved;
+    const isSpared = this.isSufficient && this.vetted.length === 0;
+    if (isSpared || !accepted.lacksCopy(hash)) return saved;
     const { clients } = this.searches.get(hash) ?? this.begin(hash, transaction, origin);
     return new Promise((resolve) => {
       if (clients.size >= MAX_CLIENTS) return resolve(false);

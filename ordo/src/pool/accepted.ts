@@ -13,10 +13,10 @@ import { inSlices, SHARES, type Steps } from "../steps.js";
 import { weightOf } from "./arrivals.js";
 import { Included } from "./included.js";
 import type { Journal } from "./journal.js";
-import { hasUnknownSender, Stored, withUnknownSender, type Kept } from "./kept.js";
+import { hasUnknownSender, NEVER, Stored, withUnknownSender, type Kept } from "./kept.js";
 import type { Refusal } from "./pool.js";
 import { highestFirst } from "./priority.js";
-import { Rooms } from "./rooms.js";
+import { NO_PLACE, Rooms } from "./rooms.js";
 
 const REFUSED_BLOCKS = 64;
 const LIFETIME_BLOCKS = 8192;
@@ -32,6 +32,11 @@ const NO_ROOM: Refusal = {
   reason: "this address has too many transactions that are not final",
 };
 
+const TOO_MANY_LASTING: Refusal = {
+  why: "full",
+  reason: "too many transactions that never expire are waiting: sign it with an era",
+};
+
 /** What a watch is told (R2). */
 export type Progress = "future" | "ready" | { inBlock: Hash } | { retracted: Hash } | Ending;
 type Ending = { finalized: Hash } | { usurped: Hash } | "dropped" | "invalid";
@@ -41,9 +46,9 @@ export type Host = Pick<Node, "on" | "pool" | "chain" | "store" | "told"> & {
   consensus: { answersClients: boolean; diverged: boolean; slot: number };
 };
 
-/** R5: for how many blocks one whose sender is unknown is kept, if this is why it is refused. */
+/** R5: for how many blocks of refusals one that is old, or nobody's, is kept, if this is the last. */
 export function patienceFor(reason: string): number {
-  return LACK_OF_FUNDS.includes(reason) ? LIFETIME_BLOCKS : REFUSED_BLOCKS;
+  return LACK_OF_FUNDS.includes(reason) ? Infinity : REFUSED_BLOCKS;
 }
 
 /** R5: any other head would judge by an old state. In a stall a restarted node has no better. */
@@ -67,6 +72,8 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
   private finalizations = 0;
   /** F's number when finality last became timely. No earlier block counts toward a lifetime (R5). */
   private timelySince?: number;
+  /** Until F has reached it, a block that the head's chain lacks may still win (R1.1). */
+  private contestedSlot: number;
   private isReviewDue = false;
   private isStopped = false;
   /** Settles when no review is under way. */
@@ -79,6 +86,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
   ) {
     super();
     if (node.consensus.answersClients) this.timelySince = node.told.finalized.number;
+    this.contestedSlot = node.consensus.slot;
     this.included = new Included(node.store);
     this.rooms = new Rooms(capacity);
     node.pool.keptAt = (validation) =>
@@ -116,7 +124,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
    * that could not be finalized anyway (R5.3).
    */
   accept(transaction: Transaction, origin: string, isAlone = false): Refusal | undefined {
-    const { pool } = this.node;
+    const { pool, told } = this.node;
     const hash = hashOf(transaction);
     const earlier = this.byHash.get(hash);
     if (earlier) return void this.renew(earlier, transaction);
@@ -126,6 +134,8 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     const validation = this.validate(transaction, hash, block);
     if ("refused" in validation) return { why: "invalid", reason: validation.refused };
     const depth = validation.nonce - validation.accountNonce;
+    const isLasting = (validation.lastBlock ?? Infinity) > told.head.number + LIFETIME_BLOCKS;
+    if (isLasting && depth > 0 && this.rooms.areOverdrawn) return TOO_MANY_LASTING;
     const hasRival = () => this.rivalsOf(validation).length > 0;
     const room = this.rooms.find(transaction, origin, depth, hasRival);
     if (room === undefined) return NO_ROOM;
@@ -181,7 +191,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
   }
 
   /** R1.1. Gives nothing if the program gives no nonce. */
-  *findingNonce(sender: Key): Steps<number | undefined> {
+  *findingNonce(sender: Key): Steps<number | "contested" | undefined> {
     const { pool, told } = this.node;
     yield* this.learningSenders();
     yield* pool.droppingDead(sender);
@@ -196,7 +206,9 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
       if (head !== told.head)
         [head, next] = [told.head, Math.max(next, pool.nextNonce(sender) ?? 0)];
     }
-    return next;
+    const mayComeBack = (kept: Kept) =>
+      kept.nonce === next && this.byHash.has(kept.hash) && !this.hasExpired(kept);
+    return told.finalized.slot < this.contestedSlot && run.some(mayComeBack) ? "contested" : next;
   }
 
   /** R1.1: it has not expired at the head, and it lacks nothing there but perhaps funds. */
@@ -269,7 +281,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
       ...{ hash, sender, nonce, priority, ...place },
       replaced: this.node.pool.entry(hash)?.replaced.slice(-MAX_REPLACED) ?? [],
       acceptedAt: this.node.told.finalized.number,
-      lastBlock: Math.min(lastBlock, 2 ** 32 - 1),
+      lastBlock: Math.min(lastBlock, NEVER),
     };
     this.disk.write(Stored, `kept/${hash}`, { ...fields, transaction });
     this.insert({ ...fields, weight: weightOf(transaction) });
@@ -280,7 +292,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     this.byHash.set(hash, kept);
     this.bySender.set(sender, (this.bySender.get(sender) ?? new Set()).add(kept));
     if (hasUnknownSender(kept)) this.ofUnknownSenders.add(kept);
-    this.rooms.all[room].take(origin, weight);
+    this.rooms.take(room, origin, weight);
   }
 
   private remove(kept: Kept): void {
@@ -289,7 +301,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     this.ofUnknownSenders.delete(kept);
     this.bySender.get(sender)!.delete(kept);
     if (this.bySender.get(sender)!.size === 0) this.bySender.delete(sender);
-    this.rooms.all[room].take(origin, -weight);
+    this.rooms.take(room, origin, -weight);
   }
 
   private letGo(kept: Kept, ending: Ending): void {
@@ -310,6 +322,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
   }
 
   private moveHead(retracted: Header[], enacted: Header[]): void {
+    for (const { slot } of retracted) if (slot > this.contestedSlot) this.contestedSlot = slot;
     const keptIn = (block: Header, isOnChain: boolean) =>
       this.included.note(block, isOnChain).flatMap((hash) => this.byHash.get(hash) ?? []);
     for (const kept of retracted.flatMap((block) => keptIn(block, false))) this.retract(kept);
@@ -361,7 +374,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     this.review = undefined;
   }
 
-  /** For those that have left the head's chain. R5 lets one go that is refused for too long. */
+  /** For those that have left the head's chain. */
   private *learningSenders(): Steps<void> {
     const { consensus, pool, told } = this.node;
     for (const kept of this.ofUnknownSenders) {
@@ -371,16 +384,30 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
       const validation = pool.validate(transaction);
       if ("refused" in validation) {
         kept.verdict = { head: told.head, mayRun: false };
-        if (consensus.answersClients) kept.refusedSince ??= this.finalizations;
-        const since = kept.refusedSince ?? Infinity;
-        if (this.finalizations >= since + patienceFor(validation.refused))
-          this.letGo(kept, "dropped");
+        this.noteRefusal(kept, validation.refused);
       } else {
         this.remove(kept);
         this.keep(transaction, validation, { origin: kept.origin, room: kept.room });
       }
       yield;
     }
+  }
+
+  /** Case 3 of R5. */
+  private noteRefusal(kept: Kept, reason: string): void {
+    if (this.node.consensus.answersClients) kept.refusedSince ??= this.finalizations;
+    const since = kept.refusedSince ?? Infinity;
+    if (this.finalizations >= since + patienceFor(reason)) this.letGo(kept, "dropped");
+  }
+
+  /** R5.1. It is saved, or a restart would fill the reserves with such ones. */
+  private giveUpPlace(kept: Kept): void {
+    const transaction = this.read(kept);
+    if (!transaction) return;
+    this.rooms.take(kept.room, kept.origin, -kept.weight);
+    kept.room = NO_PLACE;
+    this.rooms.take(kept.room, kept.origin, kept.weight);
+    this.disk.write(Stored, `kept/${kept.hash}`, { ...kept, transaction });
   }
 
   /** Offers the pool what could run, in order of nonce, and lets go by R5's conditions. */
@@ -395,7 +422,9 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
       (a, b) => a.nonce - b.nonce || highestFirst(a.priority, b.priority),
     )) {
       if (this.isStopped || consensus.diverged) return;
-      if (!this.byHash.has(kept.hash) || kept.block || hasUnknownSender(kept)) continue;
+      if (!this.byHash.has(kept.hash) || kept.block) continue;
+      if (kept.room !== NO_PLACE && this.isOld(kept)) this.giveUpPlace(kept);
+      if (hasUnknownSender(kept)) continue;
       if (known?.head !== told.head) {
         // If the program gives no nonce, each is offered, and `validate` alone decides.
         known = {
@@ -409,23 +438,25 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
         this.letGo(kept, "invalid");
       } else if (kept.nonce < known.first) {
         if (kept.nonce < (chain.nonce(told.finalized, sender) ?? 0)) this.letGo(kept, "invalid");
-      } else if (this.isOld(kept)) {
-        this.letGo(kept, "dropped");
-      } else if (!isPoolFull && !kept.isBehindGap) {
-        const why = this.offer(kept);
-        if (why === "full") isPoolFull = true;
-        else if (why !== "invalid") known.next = pool.nextMissing(sender, known.next);
+      } else {
+        const refusal = isPoolFull || kept.isBehindGap ? undefined : this.offer(kept);
+        if (refusal?.why === "invalid" && this.isOld(kept)) this.noteRefusal(kept, refusal.reason);
+        else kept.refusedSince = undefined;
+        if (refusal?.why === "full") isPoolFull = true;
+        else if (!isPoolFull && !kept.isBehindGap && refusal?.why !== "invalid") {
+          known.next = pool.nextMissing(sender, known.next);
+        }
       }
       yield;
     }
   }
 
-  private offer(kept: Kept): Refusal["why"] | undefined {
+  private offer(kept: Kept): Refusal | undefined {
     const { pool } = this.node;
     if (pool.entry(kept.hash)) return undefined;
-    if (kept.priority < pool.leastPriority("")) return "full";
+    if (kept.priority < pool.leastPriority("")) return { why: "full", reason: "" };
     const transaction = this.read(kept);
-    return transaction && pool.submit(transaction)?.why;
+    return transaction && pool.submit(transaction);
   }
 
   /** Gives nothing if its record is damaged, which the disk has then reported. */

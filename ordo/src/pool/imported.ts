@@ -1,6 +1,7 @@
 /**
  * Accepted transactions on their way from one client to another (R5.2). The importing node's chain
- * may be old or empty, so it learns their senders only at a recent head. Until then they wait here.
+ * may be old or empty, so it learns a sender that the file does not name only at a recent head. Until
+ * then that transaction waits here.
  */
 
 import { ClassicLevel } from "classic-level";
@@ -8,15 +9,24 @@ import { open } from "node:fs/promises";
 import { join } from "node:path";
 import { Database } from "../chain/database.js";
 import { Transaction, type Header } from "../codec/block.js";
-import { fromHex, toHex, tryDecode } from "../codec/scale.js";
+import { fromHex, toHex, tryDecode, type Decoded } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
 import { removeFile, replaceFile } from "../disk.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
 import { areTimely, hasRecentHead, patienceFor } from "./accepted.js";
 import type { Accepted, Disk, Host } from "./accepted.js";
-import { Stored } from "./kept.js";
+import { hasUnknownSender, NEVER, Stored } from "./kept.js";
+import { ABOVE_ALL } from "./priority.js";
 
 const IMPORTED = "imported/";
+/** A transaction, and perhaps its sender, nonce, last block and priority. */
+const LINE = /^(0x[0-9a-f]*)(?: (0x[0-9a-f]{64}) (\d{1,20}) (\d{1,20}) (\d{1,20}))?$/i;
+
+function lineOf(stored: Decoded<typeof Stored>): string {
+  const { transaction, sender, nonce, lastBlock, priority } = stored;
+  const fields = hasUnknownSender(stored) ? [] : [sender, nonce, lastBlock, priority];
+  return [toHex(transaction), ...fields].join(" ");
+}
 
 /** Returns how many it wrote. */
 export async function exportAccepted(disk: Disk, path: string): Promise<number> {
@@ -25,8 +35,8 @@ export async function exportAccepted(disk: Disk, path: string): Promise<number> 
     .keys("kept/")
     .flatMap((key) => disk.read(Stored, key) ?? [])
     .sort((a, b) => a.acceptedAt - b.acceptedAt || a.nonce - b.nonce)
-    .map(({ transaction }) => transaction);
-  const lines = [...imported, ...kept].map((transaction) => Buffer.from(`${toHex(transaction)}\n`));
+    .map(lineOf);
+  const lines = [...imported.map(toHex), ...kept].map((line) => Buffer.from(`${line}\n`));
   await replaceFile(path, Buffer.concat(lines));
   return lines.length;
 }
@@ -38,10 +48,27 @@ export async function importAccepted(disk: Disk, path: string): Promise<number> 
   for await (const line of (await open(path)).readLines()) {
     if (line === "") continue;
     count++;
-    const transaction = /^0x[0-9a-f]*$/i.test(line) && tryDecode(Transaction, fromHex(line));
-    if (!transaction) throw new Error(`${path}: entry ${count} is no transaction in 0x hex`);
-    const key = IMPORTED + hashOf(transaction);
-    if (!held.has(key)) disk.write(Transaction, key, transaction);
+    const [, hex, sender, nonce, lastBlock, priority = "0"] = LINE.exec(line) ?? [];
+    const transaction = hex && BigInt(priority) < ABOVE_ALL && tryDecode(Transaction, fromHex(hex));
+    if (!transaction) {
+      throw new Error(
+        `${path}: entry ${count} is no transaction in 0x hex, alone or with 4 fields`,
+      );
+    }
+    const hash = hashOf(transaction);
+    if (!sender) {
+      if (!held.has(IMPORTED + hash)) disk.write(Transaction, IMPORTED + hash, transaction);
+      continue;
+    }
+    const earlier = disk.read(Stored, `kept/${hash}`);
+    if (earlier && !hasUnknownSender(earlier)) continue;
+    disk.write(Stored, `kept/${hash}`, {
+      ...{ hash, transaction, origin: "imported", room: 0, acceptedAt: 0, replaced: [] },
+      sender: toHex(fromHex(sender)),
+      nonce: Math.min(Number(nonce), Number.MAX_SAFE_INTEGER),
+      lastBlock: Math.min(Number(lastBlock), NEVER),
+      priority: BigInt(priority),
+    });
   }
   await disk.flush();
   return count;

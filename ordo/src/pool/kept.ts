@@ -11,6 +11,9 @@ const Replaced: Codec<Hash[]> = {
   write: vec(Hash).write,
 };
 
+/** The `lastBlock` of one that never expires. */
+export const NEVER = 2 ** 32 - 1;
+
 export const Stored = struct({
   hash: Hash,
   sender: Key,
@@ -33,7 +36,7 @@ export interface Kept {
   readonly priority: Priority;
   readonly lastBlock: number;
   readonly origin: string;
-  readonly room: number;
+  room: number;
   readonly acceptedAt: number;
   readonly weight: number;
   /** Those that held its nonce here before it, and may not come back (X11). */
@@ -46,7 +49,7 @@ export interface Kept {
   block?: Hash;
   /** A lower nonce of its sender was missing when it was last looked at. */
   isBehindGap?: boolean;
-  /** Only while its sender is unknown: how often F had moved when the program began to refuse it. */
+  /** If its sender is unknown, or it is old: how often F had moved when refusals of it began. */
   refusedSince?: number;
   /** What the program last said of it, while it was not pooled. */
   verdict?: { head: Header; mayRun: boolean };
@@ -60,4 +63,5 @@ export function withUnknownSender(hash: Hash): Validation {
   return { sender: hash, nonce: 0, accountNonce: 0, priority: 0n };
 }
 
-export const hasUnknownSender = ({ sender, hash }: Kept) => sender === hash;
+export const hasUnknownSender = ({ sender, hash }: Pick<Kept, "sender" | "hash">) =>
+  sender === hash;

@@ -8,6 +8,8 @@ import { isSmall, weightOf } from "./arrivals.js";
 const CAPACITY = 2 ** 28;
 /** The rooms, in order, by the depth that a transaction must be below. */
 const DEPTHS = [Infinity, 16, Infinity, 1, 1];
+/** In place of a room, for one that has given its place up. */
+export const NO_PLACE = 255;
 const CREDIT_ROOM = 2;
 /** The other reserves are for small ones. */
 const LARGE_ROOM = 4;
@@ -19,14 +21,28 @@ const BURST_BYTES = 2 ** 24;
 const BURST_MILLIS = 4000;
 
 export class Rooms {
-  readonly all: Room[];
+  private readonly all: Room[];
+  /** What all the rooms hold together, less all that is kept, with a place or without. */
+  private spareWeight: number;
   /** For each address, when the disk will have paid for what it wrote. */
   private readonly paidMillis = new Map<string, number>();
   /** Each place in `CREDIT_ROOM` uses one. The latest to gain come last. */
   private readonly credits = new Map<string, number>();
 
   constructor(capacity = CAPACITY) {
-    this.all = DEPTHS.map((_, room) => new Room(room === 0 ? capacity : capacity / 8));
+    const capacities = DEPTHS.map((_, room) => (room === 0 ? capacity : capacity / 8));
+    this.all = capacities.map((it) => new Room(it));
+    this.spareWeight = capacities.reduce((sum, it) => sum + it);
+  }
+
+  /** A negative weight gives room back. */
+  take(room: number, origin: string, weight: number): void {
+    if (room !== NO_PLACE) this.all[room].take(origin, weight);
+    this.spareWeight -= weight;
+  }
+
+  get areOverdrawn(): boolean {
+    return this.spareWeight <= 0;
   }
 
   sendsTooFast(origin: string): boolean {

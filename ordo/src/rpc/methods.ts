@@ -20,6 +20,7 @@ const BEHIND_SLOTS = 8;
 /** Only an upgrade could change these. */
 const LASTING_REASONS = ["malformed", "fuel"];
 
+const CONTESTED = "a kept transaction of this account runs if another fork wins: ask again soon";
 const UNCONFIRMED =
   "no peer has confirmed a copy, but it may still be finalized. Send the same bytes again, " +
   "and do not sign the payment anew";
@@ -208,6 +209,7 @@ export function methods(node: Node): Methods {
       yield* asWork(node.imported.adopting());
       const nonce = yield* asWork(node.accepted.findingNonce(sender));
       if (nonce === undefined) throw new RpcError("internal", "the program gives no nonce");
+      if (nonce === "contested") throw new RpcError("behind", CONTESTED);
       return nonce;
     },
     system_chain: () => "Tessera",

@@ -12,7 +12,7 @@ const ERRORS = {
   internal: [-32603, "Internal error"],
   invalid: [1010, "Invalid Transaction"],
   pooled: [1014, "Priority is too low"],
-  full: [1016, "The pool is full"],
+  full: [1016, "Not accepted for now"],
   catchingUp: [4001, "Catching up"],
   pruned: [4002, "Pruned"],
   unknownBlock: [4003, "Unknown block"],
