@@ -13,4 +13,4 @@ Costs are not added up, since that would put honest, busy subnets behind the att
 
 **What is left.** No record's cost is known before it is read. So a subnet that has been quiet for two minutes can again hold callers up for one record, and 32 that strike together for about ten seconds.
 
-**Tests.** `InflowTest.aQuietStrangerGoesFirstThoughManySubnetsEachSendACostlyRecordNowAndThen`, and the one after it.
+**Tests.** `InflowTest.aQuietStrangerGoesFirstThoughManySubnetsEachSendACostlyRecordNowAndThen`, and `aBusyStrangerOfCheapRecordsIsNotLeftBehindThoseSubnets`. What is left is an expected failure between them.

@@ -9,7 +9,7 @@
 **Cost.** A wallet that has overspent is held up until it is funded, or replaces that payment, or that expires.
 
 **Second fix.** The nonce of one whose era's block was off the head's chain was still given out. If that block won after all, only one of two payments ran. But counting it [strands later payments](next-nonce-skips-dead-payments.md) if the block loses.
-The node now answers 4001 for that account until F is as late as every block that its head has left, and as its own start. That takes about two slots, or as long as a stall lasts.
+The node now answers 4005 for that account until F is as late as every block that its head has left, and as its own start. That takes about two slots, or as long as a stall lasts.
 The same fault after an import is [`switch-gives-out-nonce`](switch-gives-out-nonce.md).
 
 **Tests.** In `KeptTest`: `whatCannotPayForNowHoldsItsNonce`, `theNonceOfAPaymentWhoseEraMayWinAfterAllIsNotGivenOut` and the one after it.

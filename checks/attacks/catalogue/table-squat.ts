@@ -27,7 +27,9 @@ export const tableSquat: Attack = {
       let nonce = 0;
       const submit = async (action: Buffer) => {
         const transaction = sender.transaction(network.genesis, nonce, action);
-        const [refusal] = await scene.press([transaction], from);
+        const isKept = async () =>
+          (await scene.target.ask("system_accountNextIndex", sender.id)) > nonce;
+        const [refusal] = await scene.press([transaction], from, isKept);
         if (refusal === undefined) nonce++;
         return refusal;
       };

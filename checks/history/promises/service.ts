@@ -27,7 +27,7 @@ const ALLOWED: Record<string, number[]> = {
   chain_getBlockHash: [Code.CatchingUp, Code.Pruned],
   // These two are asked about the head.
   state_queryStorageAt: [Code.CatchingUp],
-  system_accountNextIndex: [Code.CatchingUp],
+  system_accountNextIndex: [Code.CatchingUp, Code.Behind],
   tessera_signingHistory: [],
 };
 

@@ -19,6 +19,16 @@ export class NextNonces {
     }
   }
 
+  /** Only a payment with an era, which the node has not seen end, can hold a nonce back (R1.1). */
+  mayBeContested({ method, params, node, sent, time }: Line): boolean {
+    if (method !== "system_accountNextIndex") return false;
+    const { runs, finality } = this.evidence;
+    const height = finality.heightOf(node, sent);
+    return runs
+      .linesOf("submit")
+      .some((it) => it.sender === params[0] && it.sent < time && it.lastBlock >= height);
+  }
+
   check(line: Line, alsoAtStake: number[], show: () => string): void {
     const { runs, finality, verdicts } = this.evidence;
     const [sender] = line.params;

@@ -75,15 +75,19 @@ export async function keepPaying(wallet: Wallet): Promise<void> {
   }
 }
 
-/** After a cut. What it accepted on its island cannot be final, so its own disk must have that. */
+/**
+ * After a cut. What it accepted on its island cannot be final, so its own disk must have that. On an
+ * island of two it is also the only keeper of what the other accepted (spec R5.3).
+ */
 export async function auditAccepted(node: Machine): Promise<void> {
   const owed = [...debts.values()].filter(({ node: acceptor, island, rivals }) => {
-    return acceptor === node && island && island === node.island && rivals.length === 0;
+    const isKeeper = acceptor === node || island?.length === 2;
+    return isKeeper && island && island === node.island && rivals.length === 0;
   });
   if (owed.length === 0) return;
   const saved = new Set((await node.exportAccepted()).map(hashOf));
-  for (const { hash } of owed) {
-    count("accepted transactions sought on their node's disk");
+  for (const { hash, node: acceptor } of owed) {
+    count(`accepted transactions sought on their ${acceptor === node ? "node" : "keeper"}'s disk`);
     if (!saved.has(hash)) fail("an accepted transaction was not saved", node.name, hash);
   }
 }

@@ -33,8 +33,8 @@ final class Errors {
 
   static RpcError nonceContested() {
     return new RpcError(
-        4001,
-        "catching up",
+        4005,
+        "behind",
         "a payment of this account waits on a block that may yet win or lose; ask again once more is final");
   }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.wire.Origin;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +87,20 @@ class InflowTest {
 
     Caller quiet = new Caller(100, 1).send(1);
     passUntil(32_000);
+    assertThat(quiet.recordsRead).isOne();
+  }
+
+  @Test
+  @KnownBug("packed-key-updates")
+  void soDoesOneThatComesJustAsTheyAllSendTheirFirst() {
+    for (int subnet = 0; subnet < 32; subnet++) {
+      Caller attacker = new Caller(subnet, 1);
+      attacker.recordMillis = 130;
+      attacker.send(500);
+    }
+
+    Caller quiet = new Caller(100, 1).send(1);
+    passUntil(2_000);
     assertThat(quiet.recordsRead).isOne();
   }
 

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record SavedTransaction(
     Transaction transaction, @Nullable Claim claim, long lastBlock, Bid bid) {
+  /** In an export, a last block from here on means that there is none. */
+  private static final long NEVER = 0xffff_ffffL;
+
   /** What a transaction would use up. */
   public record Claim(Key sender, long nonce) {}
 
@@ -36,12 +39,13 @@ public record SavedTransaction(
     if (fields.length != 5) {
       throw new IllegalArgumentException("a line has one field or five");
     }
+    long lastBlock = Long.parseUnsignedLong(fields[3]);
     return new SavedTransaction(
         transaction,
         new Claim(
             ScaleReader.decode(Hex.decode(fields[1]), ScaleReader::key),
             Long.parseUnsignedLong(fields[2])),
-        Long.parseUnsignedLong(fields[3]),
+        Long.compareUnsigned(lastBlock, NEVER) < 0 ? lastBlock : Validity.Valid.NO_EXPIRY,
         new Bid(Long.parseUnsignedLong(fields[4]), List.of()));
   }
 

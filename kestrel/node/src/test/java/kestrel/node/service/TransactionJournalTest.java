@@ -156,7 +156,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   @Test
   void anExportCarriesTheNonceThatTheProgramWouldNotNameForASenderWhoCannotPay()
       throws IOException {
-    lastBlock = -2;
+    lastBlock = 99;
     save(small(1, 2));
     JournalFile next = new JournalFile(new MemoryDisk());
     next.takeOver(new JournalFile(disk).lines(), "export");

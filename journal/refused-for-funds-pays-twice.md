@@ -1,0 +1,12 @@
+# `refused-for-funds-pays-twice`: the guide took a lack of funds for a final answer
+
+**Found by** a tester of clients, on real nodes of both. Rank 2; it breaks P20.
+
+**How it showed.** A payment's answer was lost as its node was killed. The wallet sent the same bytes to another node, got 1010 `fee`, and found the payment in no block. It added funds and signed another with the next nonce.
+The first node's keeper still had the first payment, which then ran too.
+
+**Cause.** [The guide](../docs/applications.md) said that any 1010 and an empty search make it safe to sign again. That is true only of `stale`. No node can know what another keeps, so no answer could say more.
+
+**Fix.** The guide says to keep the nonce after any other reason.
+
+**Test.** None: neither client has changed.
