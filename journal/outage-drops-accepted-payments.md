@@ -20,11 +20,9 @@ Those with an era are not affected, but for 8,192 blocks after each restart, whe
 
 ## In Ordo
 
-Ordo let one go after 256 blocks behind a gap, or 64 of refusals, however much room it had. It now does so only when room is short (R5). That costs a look at each such transaction at each head, for up to 8,192 blocks.
-The test is "while there is room, one behind a gap outlasts another node's outage" in `ordo/test/accepted.test.ts`.
-
-Since R5 was amended again, it lets none go for want of room. The test is "one that is refused, or follows a gap, is kept however short room is".
-It replaces the test of those two counts, and the test that they start again is now about the count of 8,192 blocks.
+Ordo follows the same rules. It saves that a payment has given up its place, so a restart takes no room for it again. That costs one more write of its record.
+The tests, in `ordo/test/accepted.test.ts`, are "one that is refused, or follows a gap, is kept however short room is", "one that never expires outlasts an outage of any length…" and the two after it.
+Four older ones saw a transaction's age by its being let go, and now see it by its giving up its place.
 
 **A later tester** left over 2,000 payments behind gaps on real Ordo nodes through kills and cuts, and all were finalized once the gaps were filled. Those runs were under 256 blocks long, so that the old limits are gone was checked only by reading.
 

@@ -17,7 +17,7 @@ The second replaces an expected failure in which the era's block won after a riv
 
 ## In Ordo
 
-Ordo follows the same rule. The test is "one that cannot pay for now holds its nonce, until a better one replaces it" in `ordo/test/accepted.test.ts`.
+Ordo follows the same rules. The tests are "one that cannot pay for now holds its nonce…" and "its nonce is not given out while its fork may still win…" in `ordo/test/accepted.test.ts`.
 Three older tests used a lack of funds to show a kept transaction that holds no nonce, or is let go. They now use an era that has lost.
 
 **A later tester** ran the script with the overspent wallet again on real nodes. Both clients counted its put in the next nonce, and the put was finalized.

@@ -13,7 +13,7 @@
 **Test.** `PartnerTest.aSignersQuorumDoesNotSpareANodeItsCopies`, which failed without the fix.
 
 **Second fix.** A node that holds a quorum itself still kept one copy beside a peer. It now seeks a copy whenever it has a vetted peer, at the cost of a round trip, or of waiting for finality if that peer is silent.
-The test is `TwoCopiesTest.aNodeThatSignsForAQuorumIsNotContentWithOneCopyWhileItCountsAPeer`, which was an expected failure.
+The test is `TwoCopiesTest.aNodeThatSignsForAQuorumIsNotContentWithOneCopyWhileItCountsAPeer`, which was an expected failure. Ordo's is "and it needs one all the same while it has a vetted peer" in `ordo/test/copies.test.ts`.
 
 With no peer, such a node accepts with one copy. It may be the network's only node, and the blocks that it then finalizes are on that one disk too.
 

@@ -11,3 +11,4 @@
 **Cost.** The format of the file. Older files are still read.
 
 **Tests.** `KeptTest.whatIsImportedHoldsItsNonceThoughItsSenderCannotPay`, and `TransactionJournalTest.anExportCarriesTheNonceThatTheProgramWouldNotNameForASenderWhoCannotPay`.
+Ordo's is "an import that names its sender holds its nonce, though the sender cannot pay" in `ordo/test/accepted.test.ts`.
