@@ -138,7 +138,10 @@ export class Reads {
     const { line, block, number, wasFinal, joinedAt } = read;
     const { code } = line.error;
     const isAboutABlock = code === Code.Pruned || code === Code.UnknownBlock;
-    const isAllowed = code === Code.CatchingUp || (isAboutABlock && namesABlock(read)) || (code === Code.Behind && this.nonces.mayBeContested(line));
+    const isAllowed =
+      code === Code.CatchingUp ||
+      (isAboutABlock && namesABlock(read)) ||
+      (code === Code.Behind && this.nonces.mayBeContested(line));
     this.hold(28, isAllowed && !ALWAYS_ANSWERED.test(line.method), "wrong-error", read);
 
     if (code === Code.CatchingUp) {
