@@ -42,6 +42,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The signer {{ $labels.instance }} does not trust a key's log, so that key is silent."
+      - alert: KestrelSignerHasNoKeys
+        expr: kestrel_signer_keys == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The signer {{ $labels.instance }} has no key that may sign."
       - alert: KestrelNoSigner
         expr: kestrel_condition{condition="no_signer"} == 1
         for: 1m

@@ -16,6 +16,7 @@ import kestrel.execution.BuildResult;
 import kestrel.execution.ExecutionOptions;
 import kestrel.execution.Receipt;
 import kestrel.execution.Rule;
+import kestrel.execution.Validity;
 import kestrel.execution.Verdict;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.host.ProgramCache;
@@ -25,6 +26,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.Witness;
+import kestrel.sandbox.Entry;
 import kestrel.store.api.UnknownState;
 import kestrel.trie.Changes;
 import kestrel.trie.State;
@@ -59,13 +61,15 @@ public final class UpgradeRehearsal {
         executor.executeQuickly(new BlockContext(genesis, parent, state), block, author).verdict();
 
     State upgraded = state.apply(Changes.builder().put(ProgramCache.CODE, code).build());
+    BlockContext context = new BlockContext(genesis, withRoot(parent, upgraded.root()), upgraded);
     BuildResult.Draft first =
         build(
-            new BlockContext(genesis, withRoot(parent, upgraded.root()), upgraded),
+            context,
             new Authorship(header.slot(), header.rank(), author, header.draw()),
             block.body().transactions());
     if (first != null) {
       compare(block, real, first);
+      askAsAPoolWould(context, first.body().transactions());
       build(
           new BlockContext(genesis, first.header().seal(NO_SEAL), first.state()),
           new Authorship(header.slot() + 1, 0, author, null),
@@ -128,6 +132,29 @@ public final class UpgradeRehearsal {
     if (draft.leftOut().stream()
         .anyMatch(out -> out.rule() == Rule.END || out.reason().equals("aborted"))) {
       faults.add("admit or end aborts on this block's transactions");
+    }
+  }
+
+  /** Every transaction comes through these two calls (X7), though no block makes them. */
+  private void askAsAPoolWould(BlockContext context, List<Transaction> taken) {
+    List<Validity> answers = taken.stream().map(each -> executor.validate(context, each)).toList();
+    if (answers.contains(new Validity.Refused("aborted"))) {
+      faults.add("validate aborts on this block's transactions");
+      return;
+    }
+    for (Validity answer : answers) {
+      if (answer instanceof Validity.Valid valid) {
+        byte[] sender = valid.sender().toBytes();
+        long fuel = context.params().admitFuel();
+        if (executor.session(context).call(Entry.NONCE, sender, fuel).output().length
+            != Long.BYTES) {
+          faults.add("nonce gives no answer for " + valid.sender());
+        }
+        return;
+      }
+    }
+    if (!answers.isEmpty()) {
+      faults.add("validate refuses all that this block took, so no pool would hold them");
     }
   }
 

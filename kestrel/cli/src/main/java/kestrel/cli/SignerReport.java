@@ -71,6 +71,8 @@ record SignerReport(JsonNode json) {
 
   private String headline() {
     return switch (json.path("condition").asString()) {
+      case "no_keys" ->
+          "NO KEYS: none was found, or all have been exported. Check validator.keys, and kestrel history.";
       case "no_node" ->
           "NO NODE: none is present, so nothing is signed. Check the nodes, and their logs.";
       case "untrusted" ->

@@ -59,6 +59,13 @@ public final class Scribe {
     return new Scribe().assemble(valid);
   }
 
+  /** One in which this entry always aborts. */
+  public static byte[] programWithout(String entry) {
+    Scribe scribe = new Scribe();
+    scribe.assemble(VALIDITY);
+    return scribe.source.entry(entry, code().trap()).toBytes();
+  }
+
   private byte[] assemble(Validity.Valid valid) {
     long zero = constant(new byte[1]);
     Code refusal = code().i64(constant(new ScaleWriter().u8(1).compact(4).ascii("long").toBytes()));

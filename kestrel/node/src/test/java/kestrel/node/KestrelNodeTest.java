@@ -141,6 +141,22 @@ class KestrelNodeTest {
   }
 
   @Test
+  void aSignerThatFindsNoKeysSaysSo() throws Exception {
+    TestNetwork.writeGenesis(folder, 1, System.currentTimeMillis());
+    Config config = configureSigner(TestNetwork.key(1));
+    new Keystore(config).remove(List.of(TestNetwork.key(0)));
+    SignerProcess signer = new SignerProcess(config);
+    Future<Boolean> running = inBackground(signer::run);
+    try {
+      awaitHealth(config, 503, running);
+      assertThat(get(config, "/status.json").body()).contains("no_keys");
+    } finally {
+      signer.stop();
+      assertThat(running).succeedsWithin(PATIENCE);
+    }
+  }
+
+  @Test
   void aSignerEndsTheLaunchOnceItsNodeTellsOfAFinalBlock() throws Exception {
     Header genesis = TestNetwork.writeGenesis(folder, 1, System.currentTimeMillis());
     Identity node = Identity.random();

@@ -51,6 +51,9 @@ public record StateSync(Store store, SyncPeers source, ValidatorSetProof setProo
       refuseIfPeersAreAhead();
       return;
     }
+    if (setProof.proven().getLast().justification() == null) {
+      refuseIfPeersAreInOtherSets();
+    }
     comparison.check(setProof.proven());
     try (StateLoader loader = store.loader(true)) {
       FinalHeader pivot = fetch(loader, firstPlan(loader));
@@ -73,6 +76,18 @@ public record StateSync(Store store, SyncPeers source, ValidatorSetProof setProo
       throw new OperatorError(
           "not joining: peers are in later sets, but none has kept the proof of how this node's"
               + " set ended. Give --checkpoint, with a fresh one from a node that you trust.");
+    }
+  }
+
+  /** No vote has borne out the checkpoint's set id, and a wrong one would be saved for good. */
+  private void refuseIfPeersAreInOtherSets() throws InterruptedException {
+    List<SyncPeers.Peer> peers = source.peers();
+    long setId = setProof.last().setId();
+    long others = peers.stream().filter(peer -> peer.status().position().setId() != setId).count();
+    if (2 * others > peers.size()) {
+      throw new OperatorError(
+          "not joining: most peers are not in the checkpoint's set, and none shows a vote of it."
+              + " Check the number that it begins with, or get a fresh one.");
     }
   }
 

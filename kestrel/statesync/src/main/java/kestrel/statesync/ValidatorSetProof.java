@@ -64,7 +64,8 @@ public final class ValidatorSetProof {
   private List<Header> shown(long setId, Hash changeBlock) throws InterruptedException {
     List<Justifications.Item> ends = items(source.ask(id -> new GetJustifications(id, setId - 1)));
     if (!ends.isEmpty()) {
-      return ends.stream().map(Justifications.Item::header).toList();
+      // The others end later sets, so a mistyped id would be taken for theirs.
+      return List.of(ends.getFirst().header());
     }
     SyncPeers.Reply reply =
         source.ask(id -> new GetBlocks(id, new GetBlocks.DownFrom(changeBlock), 1, false));

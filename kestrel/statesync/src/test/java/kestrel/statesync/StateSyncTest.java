@@ -225,6 +225,36 @@ class StateSyncTest {
   }
 
   @Test
+  void aCheckpointWithAMistypedSetIsNotSaved() {
+    Status honest = new Status(pivot.id(), pivot.id(), new Position(FIRST_SET + 1, 1));
+    SyncPeers network =
+        new SyncPeers() {
+          @Override
+          public Reply ask(LongFunction<Request> withId) {
+            Answer answer =
+                switch (withId.apply(1)) {
+                  case GetBlocks get ->
+                      new Blocks(get.id(), List.of(new Blocks.Item(change, null, null)));
+                  case GetState get -> proof(state, get);
+                  case Request other -> other.emptyAnswer();
+                };
+            return new Reply(answer, blames::add);
+          }
+
+          @Override
+          public List<Peer> peers() {
+            return List.of(new Peer("honest:1", true, honest, this));
+          }
+        };
+
+    assertThatThrownBy(() -> joinFromCheckpoint(network, FIRST_SET + 101))
+        .hasMessageContaining("not in the checkpoint's set");
+    try (Store store = open()) {
+      assertThat(store.finalized()).isEqualTo(GENESIS);
+    }
+  }
+
+  @Test
   void aSavedPivotIsKeptThoughPeersHaveMovedOn() throws InterruptedException {
     Header saved = header(5, null);
     breakOffAJoinAt(saved);
@@ -555,10 +585,14 @@ class StateSyncTest {
   }
 
   private void joinFromCheckpoint(SyncPeers source) throws InterruptedException {
+    joinFromCheckpoint(source, FIRST_SET + 1);
+  }
+
+  private void joinFromCheckpoint(SyncPeers source, long setId) throws InterruptedException {
     try (Store store = open()) {
       ValidatorSetProof setProof =
           new ValidatorSetProof(GENESIS.hash(), source, Checkpoint.genesis(GENESIS));
-      setProof.trust(FIRST_SET + 1, change.hash());
+      setProof.trust(setId, change.hash());
       new StateSync(store, source, setProof, HASTY).run();
     }
   }

@@ -216,6 +216,13 @@ public record Config(
         && !validator.has("seed_file")) {
       throw new OperatorError(file + ": Ordo reads no validator.keys. Set validator.seed_file");
     }
+    // Only Ordo has a default for this.
+    if (tree.get("validator") instanceof ObjectNode validator
+        && !validator.has("seed_file")
+        && !validator.has("signer")
+        && Files.exists(file.resolveSibling("seeds.txt"))) {
+      validator.put("seed_file", "seeds.txt");
+    }
     return from(file, tree);
   }
 

@@ -1,5 +1,7 @@
 package kestrel.node.keys;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
@@ -12,15 +14,21 @@ import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.signer.SlashingProtection;
 import kestrel.store.GenesisFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds the keys that a configuration names, and their signing logs. */
 public final class ValidatorKeys {
+  private static final Logger log = LoggerFactory.getLogger(ValidatorKeys.class);
 
   private ValidatorKeys() {}
 
   public static Signer openSigner(Config config) throws SignerException {
 
     List<byte[]> seeds = new Keystore(config).seeds();
+    if (config.validator().keys() instanceof Path folder && Files.notExists(folder)) {
+      log.warn("validator.keys names {}, which does not exist, so no key of it will sign", folder);
+    }
     // A full node has nothing to mirror, and leaves nothing outside its data folder.
     Disk mirror = seeds.isEmpty() ? new MemoryDisk() : new FileDisk(config.validator().mirror());
     return Signer.open(

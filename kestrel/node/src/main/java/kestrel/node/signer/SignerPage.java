@@ -56,11 +56,14 @@ final class SignerPage implements AutoCloseable {
   }
 
   private static boolean isReady(SignerStatus now) {
-    return now.untrustedKeys() == 0 && now.presentNodes() > 0;
+    return now.keys() > 0 && now.untrustedKeys() == 0 && now.presentNodes() > 0;
   }
 
   /** The worst thing that is true of the signer. */
   private static String condition(SignerStatus now) {
+    if (now.keys() == 0) {
+      return "no_keys";
+    }
     if (now.presentNodes() == 0) {
       return "no_node";
     }

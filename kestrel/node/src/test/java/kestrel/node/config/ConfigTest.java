@@ -70,6 +70,14 @@ class ConfigTest {
         .hasMessageContaining("validator.seed_file");
   }
 
+  @Test
+  void ordoHasADefaultSeedFileAndKestrelHasNone() throws IOException {
+    Path seeds = Files.writeString(folder.resolve("seeds.txt"), "");
+    assertThat(read("validator.auto_resume = true", Map.of()).validator().seedFile()).isNull();
+    assertThat(Config.readOrdos(folder.resolve("node.toml")).validator().seedFile())
+        .isEqualTo(seeds);
+  }
+
   private void refuses(String settings, String message) {
     assertThatThrownBy(() -> read(settings, Map.of()))
         .isInstanceOf(OperatorError.class)

@@ -1,0 +1,11 @@
+# `join-takes-wrong-set`: a typo in a checkpoint was saved for good
+
+**Found by** a tester of the operator's tools, on real nodes. Rank 3; it breaks P44.
+
+**How it showed.** One digit of a checkpoint's set was wrong. `kestrel join` succeeded, the node never finalized, and the right checkpoint was then refused.
+
+**Cause.** The hash proves the block, but only a justification proves the set's id, and the join needed none.
+
+**Fix.** With no such justification, the join stops if most peers are in another set. Peers that lie can so make it stop, but not go on. And only the first item of an answer can show the checkpoint, since the rest end later sets.
+
+**Test.** `StateSyncTest.aCheckpointWithAMistypedSetIsNotSaved`.
