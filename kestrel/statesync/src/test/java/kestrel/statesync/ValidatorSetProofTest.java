@@ -127,12 +127,14 @@ class ValidatorSetProofTest {
   void aCheckpointIsTheBlockWithItsHashAndNoOtherThatAPeerShows() throws InterruptedException {
     Header impostor = header(FOREIGN, 10, OURS, new ValidatorSet(List.of(FIRST.key())));
     answers.add(List.of(justified(impostor, FIRST, 6), justified(CHANGE, FIRST, 6)));
+    // Above, it ends the set after the one that was asked for.
+    answers.add(List.of(justified(CHANGE, FIRST, 6)));
 
     proof.trust(SET_ID + 7, CHANGE.hash());
     proof.trust(SET_ID + 7, CHANGE.hash());
 
     assertThat(proof.last()).isEqualTo(new Checkpoint(CHANGE, SET_ID + 7, NEXT));
-    assertThat(setsAskedFor).containsExactly(6L);
+    assertThat(setsAskedFor).containsExactly(6L, 6L);
   }
 
   @Test
