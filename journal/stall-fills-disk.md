@@ -29,10 +29,15 @@ The tests are four more of `LongStallTest`, and `StoreTest.aForgottenForkLosesIt
 Ordo's authors follow the same rule of B7. The test is "an author more than 1,024 blocks above F takes no transactions" in `ordo/test/trust.test.ts`. Empty blocks, and faulty authors' blocks, still add to the disk.
 
 Ordo takes no filled body more than 2,048 above F, unless it is backed or a valid justification is as high (F10).
-It cannot drop a valid block, since it stores trie entries by hash and does not count who shares them. So once 64 bodies are off the head's chain, it takes no more that lead to nothing better than the head.
-That costs a deep fork up to T before its bodies are asked for. The tests are in `ordo/test/stall.test.ts`.
+Once 64 bodies are off the head's chain, it takes no more that lead to nothing better than the head. That costs a deep fork up to T before its bodies are asked for.
 
-**Still open in Ordo.** A faulty author can make a fork lead with headers whose bodies it never gives. Ordo then takes the filled block at its foot, and keeps it for good.
-Refusing that would also refuse an honest fork, which looks the same until it is executed. The cure is to delete states, which needs counts in the store. The last test in that file is expected to fail.
+That was not enough: a faulty author could make a fork lead with headers whose bodies it never gave, and Ordo kept the filled block at its foot for good. So it now drops valid blocks too:
 
-**A later tester** had real Ordo nodes catch up over 2,300 blocks with payments, and leave a fork of over 160, to see whether the new limits keep out honest bodies. They did not. No faulty author was staged.
+- It stores trie entries by hash, and states share them. Once 32 blocks have lost, it counts for each new entry how many blocks brought it, and deletes it with the last. The blocks that it executed before stay for good, as do those on disk at a start.
+- Past 64 such blocks that have lost, it drops the oldest tip of the author that has most. A fork is spared only if an author's best block is on it (F10), so each faulty key can keep one fork, and not one for every few headers.
+- A body that waits above a missing or rejected one counts toward the budget for live headers, so fewer than 2,048 are kept.
+
+**Cost.** While it counts, each entry takes two more reads and a write, and leaves about 60 bytes more if its block stays. A client that is still reading a dropped state gets an error, and a subscriber's connection is closed.
+The tests are in `ordo/test/stall.test.ts` and `ordo/test/losers.test.ts`, which executes real blocks and compares the entries on disk with those of the states that are kept.
+
+**A later tester** had real Ordo nodes catch up over 2,300 blocks with payments, and leave a fork of over 160, to see whether the limits on bodies keep out honest bodies. They did not. No faulty author was staged.

@@ -5,8 +5,10 @@ import { test } from "node:test";
 import { EMPTY_BODY_ROOT, sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
 import type { Header } from "../src/codec/block.js";
 import { PRECOMMIT, voteMessage } from "../src/codec/votes.js";
-import { Consensus, emptyChain } from "../src/consensus/consensus.js";
+import { Consensus, emptyChain, type Duty } from "../src/consensus/consensus.js";
+import { nextLoser } from "../src/consensus/losers.js";
 import { back, wantsBody } from "../src/consensus/rationing.js";
+import { surplus } from "../src/consensus/surplus.js";
 import type { Status } from "../src/consensus/tree.js";
 import type { Peer } from "../src/network/peer.js";
 import { Sync } from "../src/network/sync.js";
@@ -80,17 +82,25 @@ test("once 64 blocks have lost, a body is taken only if it may lead past the hea
   assert.deepEqual([isWanted(low), isWanted(level)], [true, true]);
 });
 
-test(
-  "forks that lead only by headers are within that budget",
-  { todo: "known bug stall-fills-disk" },
-  () => {
-    const { tree, chain, add, isWanted } = crowded();
-    for (let slot = 100; slot < 400; slot += 3) {
-      const filled = add(chain[1], slot);
-      add(add(filled, slot + 1), slot + 2);
-      if (isWanted(filled)) tree.add(filled, "valid");
-    }
-    const valid = [...tree.live.values()].filter(({ status }) => status === "valid");
-    assert.ok(valid.length <= 128, `${valid.length} blocks are held`);
-  },
-);
+test("a valid block that a vote names, or that a key builds on, is never the one to drop", () => {
+  const { consensus, tree, chain, add } = crowded();
+  const [voted, builtOn, next] = [100, 101, 102].map((slot) => add(chain[1], slot, "valid"));
+  for (let slot = 103; slot < 200; slot++) add(chain[1], slot, "valid");
+  const ballot = {
+    kind: PRECOMMIT,
+    targetHash: voted.hash,
+    targetNumber: 2,
+    ...consensus.position,
+  };
+  consensus.takeVote({ ...ballot, key: author.key, signature: author.sign(voteMessage(ballot)) });
+  consensus.duty = { parent: tree.get(builtOn.hash) } as Duty;
+  assert.equal(nextLoser(consensus, ({ header }) => header.slot >= 100)?.header, next);
+});
+
+test("bodies above a block whose own is withheld count toward the budget", () => {
+  const { consensus, tree, chain, add } = stalled(1);
+  const withheld = add(chain[1], 2);
+  for (let slot = 3; slot < 2100; slot++) add(withheld, slot, "whole");
+  tree.drop(surplus(consensus));
+  assert.ok(tree.unexecuted.size < 2048, `${tree.unexecuted.size} bodies are held`);
+});

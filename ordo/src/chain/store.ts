@@ -1,6 +1,6 @@
 /**
  * All that a node keeps of the chain. Trie entries are stored under their 32-byte hashes, and
- * everything else under a readable name. Nothing is ever pruned. LevelDB does not check what it
+ * everything else under a readable name. Nothing final is pruned. LevelDB does not check what it
  * reads, so entries are checked against their hashes, and the rest carries a checksum.
  */
 
@@ -9,9 +9,11 @@ import { byteLength, struct, toHex, type Codec } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import { DiskFault } from "../disk.js";
 import { Recent } from "../recent.js";
+import type { Steps } from "../steps.js";
 import type { Update } from "../trie/edit.js";
 import { digest, fromBinary, type Binary } from "../trie/node.js";
 import { Nodes, Trie } from "../trie/trie.js";
+import { EntryCounts } from "./counts.js";
 import { Database } from "./database.js";
 import { loadState, readGenesis } from "./genesis.js";
 
@@ -27,8 +29,21 @@ export interface StoreOptions {
   executedBy: Hash;
 }
 
+/** A state was dropped while it was being read (F10). That is no fault of the disk. */
+class DroppedState extends Error {}
+
+/** Gives nothing if a state that the steps read is dropped meanwhile. */
+export function* unlessDropped<T>(steps: Steps<T>): Steps<T | undefined> {
+  try {
+    return yield* steps;
+  } catch (error) {
+    if (!(error instanceof DroppedState)) throw error;
+  }
+}
+
 export class ChainStore {
   readonly params: Params;
+  readonly counts: EntryCounts;
   private readonly nodes: Nodes;
   private readonly headers = new Recent<Header>(500_000, ({ bytes }) => 1000 + 4 * bytes.length);
   /** What a pool has just read, and a block written, the next block reads again. */
@@ -46,7 +61,8 @@ export class ChainStore {
     private readonly executedBy: Hash,
   ) {
     this.params = genesis.params!;
-    this.nodes = new Nodes((hash) => this.entries.obtain(hash, () => this.entry(hash)));
+    this.counts = new EntryCounts(database);
+    this.nodes = new Nodes((hash) => this.entry(hash));
     this.finalized = this.read(Header, "finalized") ?? genesis;
   }
 
@@ -112,8 +128,9 @@ export class ChainStore {
   }
 
   /** The state of a valid block. */
-  state({ stateRoot }: Header): Trie {
-    return this.states.obtain(stateRoot, () => new Trie(stateRoot, this.nodes));
+  state({ hash: block, stateRoot }: Header): Trie {
+    const find = (hash: Binary) => this.entry(hash, block);
+    return this.states.obtain(block, () => new Trie(stateRoot, this.nodes.through(find)));
   }
 
   putHeader(header: Header): void {
@@ -129,16 +146,18 @@ export class ChainStore {
     return this.database.flushKey(`body/${hash}`);
   }
 
-  /** Unless it was once found valid. */
+  /** With its state, unless that was stored for good. Its descendants must be forgotten too. */
   forget(hash: Hash): void {
-    if (this.database.get(`valid/${hash}`)) return;
-    for (const part of ["header", "body"]) this.database.delete(`${part}/${hash}`);
+    if (this.counts.has(hash)) this.counts.remove(hash);
+    else if (this.database.get(`valid/${hash}`)) return;
+    for (const part of ["valid", "header", "body"]) this.database.delete(`${part}/${hash}`);
     this.headers.delete(hash);
     this.bodies.delete(hash);
   }
 
   putValid({ header, body }: Block, entries: Update["entries"]): void {
     const { hash: change } = header.announcement ? header : this.lastChange(header.parentHash);
+    this.counts.add(header, entries.keys());
     entries.forEach((entry, hash) =>
       this.database.put(
         hash,
@@ -165,6 +184,7 @@ export class ChainStore {
     if (justification) this.write(Justification, `justification/${hash}`, justification);
     this.finalized = branch.at(0) ?? header;
     this.write(Header, "finalized", this.finalized);
+    this.counts.keepUpTo(this.finalized.number);
   }
 
   /** Callers keep records of their own under `record/`. */
@@ -182,9 +202,12 @@ export class ChainStore {
     return value;
   }
 
-  private entry(hash: Binary): Buffer {
-    const entry = this.database.get(hash);
-    if (entry && digest(entry) === hash) return entry;
-    throw this.database.damage(`the trie entry ${toHex(fromBinary(hash))} is missing or altered`);
+  private entry(hash: Binary, block?: Hash): Buffer {
+    return this.entries.obtain(hash, () => {
+      const entry = this.database.get(hash);
+      if (entry && digest(entry) === hash) return entry;
+      if (!entry && block && !this.isValid(block)) throw new DroppedState(`${block} was dropped`);
+      throw this.database.damage(`the trie entry ${toHex(fromBinary(hash))} is missing or altered`);
+    });
   }
 }

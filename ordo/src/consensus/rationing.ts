@@ -11,7 +11,7 @@ import type { BlockTree, TreeBlock } from "./tree.js";
 const BODIES_PER_AUTHOR_AND_SLOT = 2;
 /** No honest author fills a block half as far above F (B7). */
 const FILLED_BLOCKS = 2048;
-/** Ordo deletes no state, so past this many off the head's chain it takes no more that lose. */
+/** Past this many off the head's chain, no more are taken that lose: they would only be dropped. */
 const LOSING_BLOCKS = 64;
 
 const needsTurn = ({ earlierRivals, hasHadTurn, isBacked }: TreeBlock) =>

@@ -3,6 +3,7 @@
  * header for every slot since F, and with a made-up set can be the author of them all.
  */
 
+import { EMPTY_BODY_ROOT } from "../codec/block.js";
 import type { Consensus } from "./consensus.js";
 import { REACH_BYTES, type TreeBlock } from "./tree.js";
 
@@ -10,9 +11,19 @@ const BUDGET_BYTES = 2 ** 24;
 /** What is left after dropping, so that it is not done again for each new header. */
 const LEFT_BYTES = (3 / 4) * BUDGET_BYTES;
 
+/** A body is on disk, and counts for enough that fewer than 2,048 are. */
+const BODY_BYTES = 8192;
+
+const hasBody = ({ header, status }: TreeBlock) =>
+  status !== "header" && header.bodyRoot !== EMPTY_BODY_ROOT;
 /** With roughly what it takes to hold a block at all. */
-const bytesOf = ({ header }: TreeBlock) => header.bytes.length + 1024;
+const bytesOf = (block: TreeBlock) =>
+  block.header.bytes.length + 1024 + (hasBody(block) ? BODY_BYTES : 0);
 const isProven = ({ announcer }: TreeBlock) => (announcer?.status ?? "valid") === "valid";
+
+/** Who answers for a block. A member can announce any number of authors of its own. */
+export const holderOf = (block: TreeBlock) =>
+  isProven(block) ? block.author : `for ${block.changeBelow!.author}`;
 
 /** The blocks that should be dropped, each with its descendants. */
 export function surplus(node: Consensus): TreeBlock[] {
@@ -27,7 +38,7 @@ export function surplus(node: Consensus): TreeBlock[] {
   let left = LEFT_BYTES;
   return [...spare.filter(isNext).reverse(), ...spare.filter((block) => !isNext(block))]
     .map((block) => {
-      const holder = isProven(block) ? block.author : `for ${block.changeBelow!.author}`;
+      const holder = holderOf(block);
       totals.set(holder, (totals.get(holder) ?? 0) + bytesOf(block));
       return { block, total: totals.get(holder)! };
     })
@@ -46,7 +57,7 @@ function doubtfulBlocks({ tree }: Consensus): TreeBlock[] {
 }
 
 /** Those that votes, marks or the node's own disks need, with their ancestors. */
-function neededBlocks({ tree, rounds }: Consensus): Set<TreeBlock> {
+export function neededBlocks({ tree, rounds }: Consensus): Set<TreeBlock> {
   const voted = [...rounds.polls]
     .flatMap(([round, polls]) => (round <= rounds.current + 1 ? polls : []))
     .flatMap(({ targets }) => [...targets.values()])

@@ -227,7 +227,7 @@ export class BlockTree {
       if (isSpare(hash) && this.dead.delete(hash)) this.version++;
   }
 
-  /** F10: drops these live blocks, none of them valid, with their descendants. Returns all that went. */
+  /** F10: drops these live blocks, which are off the head's chain, with their descendants. Returns all that went. */
   drop(blocks: TreeBlock[]): Set<TreeBlock> {
     const dropped = new Set(blocks);
     for (const block of dropped) {

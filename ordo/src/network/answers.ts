@@ -1,6 +1,7 @@
 /** Answering peers' requests (N10). */
 
 import { setTimeout as sleep } from "node:timers/promises";
+import { unlessDropped } from "../chain/store.js";
 import type { Body, Hash, Header } from "../codec/block.js";
 import { byteLength, encode } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
@@ -72,9 +73,10 @@ export class Answerer {
   }
 
   private *serving(peer: Peer, request: Request): Steps<number> {
-    const fields = peer.backlogBytes > MAX_BACKLOG_BYTES ? {} : yield* this.answer(request);
+    const isClogged = peer.backlogBytes > MAX_BACKLOG_BYTES;
+    const fields = isClogged ? {} : yield* unlessDropped(this.answer(request));
     peer.unanswered--;
-    return this.reply(peer, request, fields);
+    return this.reply(peer, request, fields ?? {});
   }
 
   /** Returns how many bytes it sent. */

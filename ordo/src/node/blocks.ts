@@ -3,11 +3,13 @@
 import { isWithinLimits } from "../chain/execution.js";
 import { bodyRoot, type Body, type Hash, type Header } from "../codec/block.js";
 import type { Justification } from "../codec/votes.js";
+import { mayNeedDropping, nextLoser } from "../consensus/losers.js";
 import { back, wantsBody } from "../consensus/rationing.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
 import { surplus } from "../consensus/surplus.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { Recent } from "../recent.js";
+import { LeftOut } from "./left-out.js";
 import type { Node } from "./node.js";
 
 /** Of one author, slot and rank. Each further one needs a sponsor. */
@@ -37,6 +39,7 @@ export class Blocks {
   private readonly rivals = new Recent<{ count: number }>(65_536);
   /** The count that each block was admitted by. */
   private readonly counts = new WeakMap<TreeBlock, { count: number }>();
+  private readonly leftOut = new LeftOut();
   private trimmedVersion = 0;
 
   constructor(private readonly node: Node) {}
@@ -112,13 +115,16 @@ export class Blocks {
     const rivals = this.rivals.obtain(`${patron}/${place}`, () => ({ count: 0 }));
     const sponsor = this.sponsors.get(block);
     const mayPay = !!sponsor && (sponsor.isVouched || rivals.count < MAX_SPONSORED_RIVALS);
+    const announcer = parent.header.announcement ? parent : parent.announcer;
+    const isProven = (announcer?.status ?? "valid") === "valid";
     const isAdmitted =
       rivals.count < most ||
       block.isOwn ||
       expiry.hasExpired ||
       !!sponsor?.isNeeded ||
       tree.reloaded.has(header.hash) ||
-      (mayPay && sponsor.allowance.rivals-- > 0);
+      (mayPay && sponsor.allowance.rivals-- > 0) ||
+      (!!sponsor && isProven && this.leftOut.admits(header.hash, clock.timerSlot));
     if (!isAdmitted) return false;
     rivals.count++;
     this.counts.set(block, rivals);
@@ -139,6 +145,20 @@ export class Blocks {
     // In the same write, or a start might not find the chain below a tip that has gone.
     records.saveTips(tree);
     this.trimmedVersion = tree.version;
+  }
+
+  /**
+   * F10: drops one valid block, if too many have lost, and says whether it did. No block may be in
+   * execution, and listeners must have been told of the head.
+   */
+  dropLoser(): boolean {
+    const { consensus, records, store, tree } = this.node;
+    store.counts.isOn = mayNeedDropping(tree);
+    const loser = nextLoser(consensus, ({ header }) => store.counts.has(header.hash));
+    if (!loser) return false;
+    for (const { header } of tree.drop([loser])) store.forget(header.hash);
+    records.saveTips(tree);
+    return true;
   }
 
   /** Once for each live block, also those that a start finds. */

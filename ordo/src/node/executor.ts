@@ -21,6 +21,8 @@ export class Executor {
   /** Settles when the block in hand is done. */
   job?: Promise<void>;
   private lastJobMillis = 0;
+  /** Since the last job, too many valid blocks may have lost. */
+  private mayDrop = true;
   private readonly draws = new WeakMap<Duty, Draw | undefined>();
   built?: { draft: Draft; startMillis: number; endMillis: number };
 
@@ -35,8 +37,9 @@ export class Executor {
 
   /** An undoubted block that would become the head goes before building, so that it is built on. */
   startNext(): void {
-    const { tree, consensus } = this.node;
+    const { blocks, tree, consensus } = this.node;
     if (this.job || consensus.diverged) return;
+    this.mayDrop &&= blocks.dropLoser();
     const next = nextToExecute(consensus, this.ready);
     const { duty } = consensus;
     const mayBuild = duty && duty.built === undefined && this.draws.has(duty);
@@ -79,6 +82,7 @@ export class Executor {
     this.job = job.then(() => {
       this.lastJobMillis = performance.now() - startMillis;
       this.job = undefined;
+      this.mayDrop = true;
       this.node.wake();
     });
   }

@@ -1,6 +1,7 @@
 /** When this node drafts (G6), and what it knows of its own drafts and its partner's. */
 
 import type { Draft, Verdict } from "../chain/execution.js";
+import { unlessDropped } from "../chain/store.js";
 import { draftHeader } from "../codec/block.js";
 import type { Block, Hash, Header, Key, UnsealedHeader } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
@@ -8,7 +9,7 @@ import type { Duty } from "../consensus/consensus.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { Recent } from "../recent.js";
-import { inSlices } from "../steps.js";
+import { inSlices, type Steps } from "../steps.js";
 import type { SignerLine } from "./line.js";
 import type { SignerMessage } from "./messages.js";
 
@@ -176,10 +177,18 @@ export class Drafts {
     draft.isExecuting = true;
     this.work = this.work.then(async () => {
       if (this.partners !== draft) return;
-      draft.verdict = await inSlices(this.node.chain.execution(draft, draft.key).checking(draft));
+      draft.verdict = await inSlices(unlessDropped(this.checking(draft)));
+      draft.isExecuting = !!draft.verdict;
       this.node.wake();
     });
     return undefined;
+  }
+
+  /** Its parent may have been dropped since it was judged (F10). */
+  private *checking(draft: PartnerDraft): Steps<Verdict | undefined> {
+    const { chain, store } = this.node;
+    if (!store.isValid(draft.header.parentHash)) return undefined;
+    return yield* chain.execution(draft, draft.key).checking(draft);
   }
 
   /** G2, for a block that has been built. */

@@ -1,5 +1,6 @@
 /** Saying whether this node agrees with its partner on some transactions (G7). */
 
+import { unlessDropped } from "../chain/store.js";
 import { ZERO_HASH } from "../codec/block.js";
 import type { Node } from "../node/node.js";
 import { inSlices } from "../steps.js";
@@ -16,9 +17,10 @@ export async function tried(
   const endMillis = performance.now() + consensus.slots.T;
   for (const { body, root } of parent?.status === "valid" ? bodies : []) {
     await Promise.all([executor.job, drafts.work]);
-    const block = await inSlices(
-      chain.building({ parent: parent!.header, slot, rank: 0, author }, body),
-    );
+    if (!chain.store.isValid(hash)) break;
+    const building = chain.building({ parent: parent!.header, slot, rank: 0, author }, body);
+    const block = await inSlices(unlessDropped(building));
+    if (!block) break;
     agrees.push(root === (block.verdict === "valid" ? block.root : ZERO_HASH));
     if (performance.now() > endMillis) break;
   }

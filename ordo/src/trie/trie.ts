@@ -15,9 +15,15 @@ const heapBytes = (node: Node) => 300 + node.partial.length + 70 * node.children
 
 /** Nodes and hashed values, found by their hashes: in a database, or in a proof. */
 export class Nodes {
-  private readonly decoded = new Recent(CACHE_BYTES, heapBytes);
+  constructor(
+    private readonly find: (hash: Binary) => Buffer | undefined,
+    private readonly decoded = new Recent(CACHE_BYTES, heapBytes),
+  ) {}
 
-  constructor(private readonly find: (hash: Binary) => Buffer | undefined) {}
+  /** Others that share this cache. */
+  through(find: (hash: Binary) => Buffer | undefined): Nodes {
+    return new Nodes(find, this.decoded);
+  }
 
   entry(hash: Binary, leastBytes = 0): Buffer {
     const entry = this.find(hash);

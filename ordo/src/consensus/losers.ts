@@ -1,0 +1,50 @@
+/**
+ * The budget for valid blocks that have lost (F10). In a long stall a faulty author can fill one in
+ * each of its slots, and pays no fee for it.
+ */
+
+import type { Consensus } from "./consensus.js";
+import { holderOf, neededBlocks } from "./surplus.js";
+import type { BlockTree, TreeBlock } from "./tree.js";
+
+const KEPT_LOSERS = 64;
+/** A block that is executed while fewer have lost is stored for good, which is cheaper. */
+const FEW_LOSERS = 32;
+
+/** Whether a block that is executed now must be stored so that it can be dropped. */
+export function mayNeedDropping({ live, unexecuted, head, finalized }: BlockTree): boolean {
+  const onHeadsChain = head.header.number - finalized.header.number;
+  return live.size - unexecuted.size - onHeadsChain >= FEW_LOSERS;
+}
+
+/** The valid block that should be dropped next, if any. It has no valid child. */
+export function nextLoser(node: Consensus, canGo: (block: TreeBlock) => boolean) {
+  const { tree, duty } = node;
+  if (!mayNeedDropping(tree)) return undefined;
+  const valid = [...tree.live.values()].filter(({ status }) => status === "valid");
+  const kept = new Set([...neededBlocks(node), ...leaders(node), tree.head, duty?.parent]);
+  for (const block of valid) if (!canGo(block)) kept.add(block);
+  for (const block of kept) kept.add(block?.parent);
+  const losers = valid.filter((block) => !kept.has(block));
+  if (losers.length <= KEPT_LOSERS) return undefined;
+  const totals = new Map<string, number>();
+  for (const { author } of losers) totals.set(author, (totals.get(author) ?? 0) + 1);
+  return losers
+    .filter(({ children }) => children.every(({ status }) => status !== "valid"))
+    .reduce((a, b) => (totals.get(b.author)! > totals.get(a.author)! ? b : a));
+}
+
+/**
+ * Each author's best block, if that is better than the head. Headers cost a faulty author nothing,
+ * so it could make any number of forks lead. A fork that an honest author is on needs only that one.
+ */
+function leaders({ tree, set, slot }: Consensus): Iterable<TreeBlock> {
+  const best = new Map<string, TreeBlock>();
+  for (const block of tree.live.values()) {
+    const { author, header } = block;
+    const holder = set.has(author) ? author : holderOf(block);
+    const rival = best.get(holder) ?? tree.head;
+    if (header.slot <= slot + 1 && tree.isBetter(header, rival.header)) best.set(holder, block);
+  }
+  return best.values();
+}

@@ -1,0 +1,185 @@
+/** In a long stall, the valid blocks that lose are dropped with their states, and no other is (F10). */
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { Chain } from "../src/chain/chain.js";
+import { ChainStore, unlessDropped } from "../src/chain/store.js";
+import { sealHeader, ZERO_HASH, type Block, type Header } from "../src/codec/block.js";
+import { fromHex } from "../src/codec/scale.js";
+import { noteLosers } from "../src/consensus/rationing.js";
+import { hashOf } from "../src/crypto.js";
+import { readConfig } from "../src/node/config.js";
+import { Node } from "../src/node/node.js";
+import { Journal } from "../src/pool/journal.js";
+import { finish } from "../src/steps.js";
+import { digest, HASH_BYTES } from "../src/trie/node.js";
+import { Nodes, Trie } from "../src/trie/trie.js";
+import { member, Testnet } from "./testnet.js";
+
+const HOUR = 3_600_000;
+
+/** A node in slot 5,000 with genesis as F, and the only member, which builds in a store of its own. */
+async function start(context: TestContext) {
+  const net = new Testnet(1, { slotMillis: HOUR, ageMillis: 5000 * HOUR });
+  const config = readConfig(net.add([]).config);
+  const options = { durable: false, executedBy: ZERO_HASH };
+  const open = (name: string) => ChainStore.open(join(config.data, name), config.genesis, options);
+  const [store, authors] = [await open("chain"), await open("author")];
+  const journal = await Journal.open(join(config.data, "accepted"));
+  context.after(async () => {
+    await node.stop();
+    await Promise.all([store.database.close(), authors.database.close(), journal.close()]);
+    await net.close();
+  });
+  const node = new Node(config, store, undefined, undefined, journal);
+  let slot = 0;
+
+  /** Its one payment, and so its state, differs by the tip. */
+  function build(parent: Header, tip: number): Block {
+    const [chain, author] = [new Chain(authors), member(0)];
+    const payment = fromHex(net.transfer(net.users[0], net.users[1], parent.number, tip));
+    const order = { parent, slot: ++slot, rank: 0, author: author.key };
+    const draft = finish(chain.building(order, [payment]));
+    assert.ok(draft.verdict === "valid" && draft.body.length === 1);
+    const header = sealHeader(draft.header, author);
+    chain.commit(draft, header);
+    return { header, body: draft.body };
+  }
+  /** A child whose body is never given. */
+  function bare(parent: Header): Header {
+    const place = { parentHash: parent.hash, number: parent.number + 1, slot: ++slot };
+    const header = sealHeader({ ...parent, ...place }, member(0));
+    node.blocks.add(header);
+    return header;
+  }
+  async function give({ header, body }: Block): Promise<Header> {
+    noteLosers(node.consensus);
+    node.blocks.add(header, body);
+    for (node.executor.startNext(); node.executor.job; node.executor.startNext()) {
+      await node.executor.job;
+    }
+    assert.equal(node.tree.get(header.hash)?.status, "valid");
+    return header;
+  }
+  /** A filled block that loses, but leads by two headers. */
+  function fork(parent: Header, tip: number): Promise<Header> {
+    const block = build(parent, tip);
+    node.blocks.add(block.header);
+    bare(bare(block.header));
+    return give(block);
+  }
+  /** The entries of these states, read past every cache. */
+  function entriesOf(headers: Header[]): Set<string> {
+    const found = new Set<string>();
+    const nodes = new Nodes((hash) => (found.add(hash), store.database.get(hash)));
+    for (const { stateRoot } of headers) {
+      const state = new Trie(stateRoot, nodes);
+      for (const key of state.keys(Buffer.of())) state.get(key);
+    }
+    return found;
+  }
+  async function storedEntries(): Promise<Set<string>> {
+    await store.database.flush();
+    const all = await store.database["level"].iterator().all();
+    const entries = all.filter(([key]) => key.length === HASH_BYTES);
+    return new Set(entries.map(([, entry]) => digest(entry)));
+  }
+  const valid = () =>
+    [...node.tree.live.values()].filter((it) => it.status === "valid").map((it) => it.header);
+  const chain = [net.genesis];
+  while (chain.length <= 3) chain.push(await give(build(chain.at(-1)!, 0)));
+  return { node, store, chain, build, bare, give, fork, valid, entriesOf, storedEntries };
+}
+
+test("forks that lead only by headers are within the budget, and leave nothing on disk", async (context) => {
+  const { node, store, chain, fork, valid, entriesOf, storedEntries } = await start(context);
+  const forks = [];
+  // The same payment in several blocks gives them entries to share.
+  for (let index = 0; index < 200; index++) forks.push(await fork(chain[1], index % 70));
+  assert.ok(valid().length <= 128, `${valid().length} blocks are held`);
+  assert.ok(forks.slice(-64).every(({ hash }) => node.tree.live.has(hash)));
+
+  const dropped = forks.filter(({ hash }) => !node.tree.live.has(hash));
+  assert.ok(dropped.every(({ hash }) => !store.header(hash) && !store.body(hash)));
+  assert.deepEqual(await storedEntries(), entriesOf([chain[0], ...valid()]));
+  const reloaded = node.records.load().blocks.filter(({ status }) => status === "valid");
+  assert.equal(reloaded.length, valid().length);
+});
+
+test("a dropped block can come again, and win", async (context) => {
+  const { node, chain, build, bare, give, fork, entriesOf } = await start(context);
+  for (let tip = 1; tip <= 40; tip++) await fork(chain[1], tip);
+  const loser = build(chain[2], 1000);
+  node.blocks.add(loser.header);
+  const child = build(loser.header, 0);
+  node.blocks.add(child.header);
+  await give(loser);
+  // The author's best block is now elsewhere.
+  bare(bare(chain[3]));
+  for (let tip = 41; tip <= 120; tip++) await fork(chain[1], tip);
+  assert.equal(node.tree.live.has(loser.header.hash), false);
+
+  for (const { header } of [loser, child]) node.blocks.add(header);
+  for (const block of [loser, child]) await give(block);
+  assert.equal(node.tree.head.header, child.header);
+  entriesOf([child.header]);
+});
+
+test("a long fork is kept while an author's best block is on it, and then the chain it beat", async (context) => {
+  const { node, store, chain, build, give, fork, valid, entriesOf } = await start(context);
+  for (let tip = 1; tip <= 40; tip++) await fork(chain[1], tip);
+  while (chain.length <= 100) chain.push(await give(build(chain.at(-1)!, 0)));
+  const rival = [build(chain[1], 1000)];
+  while (rival.length < 100) rival.push(build(rival.at(-1)!.header, 0));
+  for (const { header } of rival) node.blocks.add(header);
+  for (const block of rival) await give(block);
+  assert.equal(node.tree.head.header, rival.at(-1)!.header);
+
+  const reading = unlessDropped(
+    (function* (state) {
+      yield;
+      return [...state.keys(Buffer.of())];
+    })(store.state(chain[100])),
+  );
+  while (node.blocks.dropLoser());
+  assert.ok(valid().length <= 101 + 34 + 64, `${valid().length} blocks are held`);
+  entriesOf(valid());
+  // Someone who was still reading a dropped state must not take that for damage.
+  for (const cache of [store["entries"], store["nodes"]["decoded"]]) {
+    for (const half of [cache["young"], cache["old"]]) half.clear();
+  }
+  assert.equal(finish(reading), undefined);
+});
+
+test("an entry stays if a block that is stored for good has brought it too", async (context) => {
+  const { node, store, chain, build, give, entriesOf } = await start(context);
+  store.counts.isOn = true;
+  const [counted, lasting] = [build(chain[3], 7), build(chain[3], 7)];
+  finish(node.chain.importing(counted, member(0).key));
+  store.counts.isOn = false;
+  await give(lasting);
+  assert.deepEqual(
+    [counted, lasting].map(({ header }) => store.counts.has(header.hash)),
+    [true, false],
+  );
+  store.forget(counted.header.hash);
+  entriesOf([lasting.header]);
+});
+
+test("a node with no room takes one sought ancestor each slot, the one that has waited longest", async (context) => {
+  const { node, chain } = await start(context);
+  const { clock, slots } = node.consensus;
+  const place = { parentHash: chain[3].hash, number: 4, slot: 10 };
+  const rivals = [1, 2, 3, 4, 5].map((byte) => {
+    return sealHeader({ ...chain[3], ...place, stateRoot: hashOf(Buffer.of(byte)) }, member(0));
+  });
+  const sponsor = { allowance: { rivals: 0 } };
+  for (const header of rivals) node.blocks.add(header, null, sponsor);
+  for (const count of [2, 3, 4, 5]) {
+    for (const header of rivals.toReversed()) node.blocks.add(header, null, sponsor);
+    const live = rivals.filter(({ hash }) => node.tree.live.has(hash));
+    assert.deepEqual(live, rivals.slice(0, count));
+    clock.advance(clock.wall + slots.millis, clock.timer + slots.millis);
+  }
+});
