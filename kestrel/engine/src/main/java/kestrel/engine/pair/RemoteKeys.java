@@ -38,6 +38,7 @@ import kestrel.protocol.pair.SignerMessage.ShowBlock;
 import kestrel.protocol.pair.SignerMessage.ShowVotes;
 import kestrel.protocol.pair.SignerMessage.Sign;
 import kestrel.protocol.pair.SignerMessage.Signed;
+import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Tried;
 import kestrel.protocol.pair.SignerMessage.Voted;
@@ -72,6 +73,7 @@ public final class RemoteKeys implements KeyHolder {
   private final Screen screen;
   private final Drafting drafting;
   private final PartnerWishes answers;
+  private final SteadyKeys steady;
   private final Map<Key, SharedValidator> keys = new TreeMap<>();
   private final Map<Long, Consumer<Signature>> unanswered = new BoundedMap<>(MAX_UNANSWERED);
 
@@ -100,6 +102,7 @@ public final class RemoteKeys implements KeyHolder {
     this.screen = new Screen(parts, session);
     this.drafting = new Drafting(parts, session, screen);
     this.answers = new PartnerWishes(parts, session, asks, drafting);
+    this.steady = new SteadyKeys(parts, session, keys);
   }
 
   // Events.
@@ -128,6 +131,7 @@ public final class RemoteKeys implements KeyHolder {
         session.close();
         answers.forgetAll();
         drafting.forgetPartner();
+        steady.forget();
         unanswered.clear();
       }
       case Event.Suspected(Hash block, String rule) -> answers.noteFault(block, rule);
@@ -165,6 +169,7 @@ public final class RemoteKeys implements KeyHolder {
         }
       }
       case Heard(Beat beat) -> strangers.add(beat);
+      case Steady word -> steady.receive(word);
       case Ask ask -> asks.answer(ask);
       case ShowBlock(Block block) -> shown(block);
       case ShowVotes(List<Vote> shown) -> asks.check(shown);
@@ -195,6 +200,7 @@ public final class RemoteKeys implements KeyHolder {
       keys.values().forEach(SharedValidator::listenAgain);
       drafting.draftAgain();
       heard.clear();
+      steady.forget();
       votes.save(Long.MAX_VALUE).votes().forEach(vote -> noteHeld(vote, false));
       askForProofs(held);
     }
@@ -284,6 +290,7 @@ public final class RemoteKeys implements KeyHolder {
       }
     }
     parts.keys().contest(List.of());
+    steady.endNeedlessWaits();
     if (wishSlot != parts.clock().slot()) {
       wishSlot = parts.clock().slot();
       wishAgain();
@@ -305,6 +312,7 @@ public final class RemoteKeys implements KeyHolder {
       drafting.concedeIfBeaten();
       asks.sendWhatIsDue();
       screen.advance();
+      steady.tellIfChanged();
     }
     session.tellProgress();
   }

@@ -45,7 +45,7 @@ public final class LocalValidators {
   private static final int LEASE_SLOTS = 16;
 
   /** S4: a standby's lease, and the time in which it could be cut off before it has answered. */
-  private static final int FAILBACK_SLOTS = LEASE_SLOTS + 4;
+  static final int FAILBACK_SLOTS = LEASE_SLOTS + 4;
 
   private final ChainParams params;
   private final SlotClock clock;

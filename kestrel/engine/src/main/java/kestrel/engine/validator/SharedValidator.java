@@ -23,12 +23,18 @@ public final class SharedValidator extends LocalValidator {
   /** Only the signer can tell a twin's heartbeat from the partner's (G8.1). */
   private final Predicate<Beat> isStrangers;
 
+  private final long steadyMillis;
+
   /** Of the highest vote that the signer has told of, which the log here may not have yet. */
   private Position reached = Position.ZERO;
+
+  /** Since when, on the timer, it has been seen voting with no break. */
+  private long votingSinceMillis = Long.MAX_VALUE;
 
   public SharedValidator(Key key, ChainParams params, Predicate<Beat> isStrangers) {
     super(SigningLog.empty(key, false), params);
     this.isStrangers = isStrangers;
+    this.steadyMillis = LocalValidators.FAILBACK_SLOTS * params.slotMillis();
   }
 
   public boolean isVoting() {
@@ -69,6 +75,28 @@ public final class SharedValidator extends LocalValidator {
   /** Whether S5 has made it voting, and the signer has yet to agree (G8). */
   public boolean awaitsTrust() {
     return voting && !log.trusted();
+  }
+
+  public void noteTime(long timerMillis) {
+    if (voting) {
+      votingSinceMillis = Math.min(votingSinceMillis, timerMillis);
+    }
+  }
+
+  /** A key that was silent lately would not have been passed over, so its word is void (G8.2). */
+  public boolean isSteady(long timerMillis) {
+    return votingSinceMillis <= timerMillis - steadyMillis && timerMillis >= failbackMillis;
+  }
+
+  /** The partner has been at work with the key all along, so no standby has (G8.2). */
+  public void stopWaitingForStandby() {
+    failbackMillis = Long.MIN_VALUE;
+  }
+
+  @Override
+  void setVoting(boolean nowVoting) {
+    super.setVoting(nowVoting);
+    votingSinceMillis = Long.MAX_VALUE;
   }
 
   @Override

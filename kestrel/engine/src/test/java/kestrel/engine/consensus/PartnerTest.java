@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.crypto.Hash;
-import kestrel.crypto.KnownBug;
+import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Challenge;
@@ -19,12 +19,15 @@ import kestrel.protocol.pair.SignerMessage.AskBlock;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Partner;
 import kestrel.protocol.pair.SignerMessage.ShowVotes;
+import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What a node behind a signer tells its partner, and takes from it (G3, G5). */
 class PartnerTest {
@@ -147,20 +150,86 @@ class PartnerTest {
 
   @Test
   void aNodeThatWasFrozenForAFewSlotsDraftsOnceItIsAlone() {
-    assertThat(draftsAfterFreezingFor(6)).isNotEmpty();
+    workBehindSigner(4);
+    freezeFor(6);
+
+    assertThat(draftsOnceAlone()).isNotEmpty();
   }
 
   @Test
-  @KnownBug("failback-stops-a-pair")
   void soDoesOneThatWasFrozenForLongWhileItsPartnerVotedOn() {
-    assertThat(draftsAfterFreezingFor(20)).isNotEmpty();
+    workBehindSigner(4);
+    freezeFor(20);
+    story.fromSigner(new Steady(story.node.position(), story.finalized().slot(), ownKeys()));
+
+    assertThat(draftsOnceAlone()).isNotEmpty();
   }
 
-  private List<Effect.Build> draftsAfterFreezingFor(int slots) {
-    story.restartBehindSigner(0);
-    for (int block = 0; block < 4; block++) {
+  @Test
+  void thePartnersWordMayComeBeforeTheNodeHasCaughtUp() {
+    workBehindSigner(4);
+    story.fromSigner(new Steady(new Position(story.node.position().setId(), 99), 99, ownKeys()));
+    freezeFor(20);
+
+    assertThat(draftsOnceAlone()).isNotEmpty();
+  }
+
+  enum Doubt {
+    NO_WORD,
+    AN_EARLIER_ROUND,
+    AN_EARLIER_FINAL_BLOCK,
+    ANOTHER_KEY
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void itWaitsForAStandbyIfItsPartnerMayHaveBeenAwayToo(Doubt doubt) {
+    workBehindSigner(4);
+    Position before = story.node.position();
+    freezeFor(20);
+    Position here = story.node.position();
+    long slot = story.finalized().slot();
+    switch (doubt) {
+      case NO_WORD -> {}
+      case AN_EARLIER_ROUND -> story.fromSigner(new Steady(before, slot, ownKeys()));
+      case AN_EARLIER_FINAL_BLOCK -> story.fromSigner(new Steady(here, slot - 1, ownKeys()));
+      case ANOTHER_KEY -> story.fromSigner(new Steady(here, slot, List.of(story.set.member(1))));
+    }
+
+    assertThat(draftsOnceAlone()).isEmpty();
+  }
+
+  @Test
+  void aKeyIsSteadyOnlyOnceItHasLongBeenVotingAndUntilItIsPassedOver() {
+    workBehindSigner(4);
+    assertThat(story.toSigner(Steady.class).getLast().keys()).isEmpty();
+
+    for (int block = 0; block < 22; block++) {
       story.finalizeBy(story.nextBlock(), 1, 2, 3);
     }
+    assertThat(story.toSigner(Steady.class).getLast())
+        .isEqualTo(new Steady(story.node.position(), story.finalized().slot(), ownKeys()));
+
+    Position before = story.node.position();
+    freezeFor(20);
+    assertThat(story.toSigner(Steady.class))
+        .filteredOn(word -> word.position().isAfter(before))
+        .isNotEmpty()
+        .allMatch(word -> word.keys().isEmpty());
+  }
+
+  private List<Key> ownKeys() {
+    return List.of(story.set.member(0));
+  }
+
+  private void workBehindSigner(int blocks) {
+    story.restartBehindSigner(0);
+    for (int block = 0; block < blocks; block++) {
+      story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    }
+  }
+
+  private void freezeFor(int slots) {
     long slot = story.slotWhere(1, 0, story.node.clock().slot() + slots);
     story.atSlot(slot + 1);
     Header recent = story.valid(story.block(story.finalized(), slot));
@@ -168,7 +237,9 @@ class PartnerTest {
     story.send(story.votes(PREVOTE, later, recent, 0, 1, 2));
     story.send(story.votes(PRECOMMIT, later, recent, 0, 1, 2));
     assertThat(story.finalized()).isEqualTo(recent);
+  }
 
+  private List<Effect.Build> draftsOnceAlone() {
     story.slowDown(Effect.Build.class::isInstance);
     story.fromSigner(new Pair(Partner.ALONE, true, List.of(), ""));
     story.effects.clear();

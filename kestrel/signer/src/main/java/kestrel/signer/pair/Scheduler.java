@@ -20,6 +20,7 @@ import kestrel.protocol.pair.SignerMessage.Partner;
 import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Show;
 import kestrel.protocol.pair.SignerMessage.ShowBlock;
+import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Tried;
 import kestrel.protocol.pair.Wish;
@@ -106,6 +107,7 @@ final class Scheduler {
     decisions.deliveries.removeIf(delivery -> delivery.node() == seat.index);
     Seat partner = attendance.partnerOf(seat);
     partner.trial = null;
+    partner.isSteadyNew = true;
     for (Seat.Open open : List.copyOf(partner.open.values())) {
       Seat.Open again = passOn(partner, open.wish);
       again.isApproved = open.isApproved;
@@ -138,6 +140,10 @@ final class Scheduler {
         case Show show -> shown(seat, show);
         case Trial trial -> passOnTrial(seat, trial);
         case Tried tried -> tried(seat, tried);
+        case Steady steady -> {
+          seat.steady = steady;
+          seat.isSteadyNew = true;
+        }
         default -> {}
       }
     }
@@ -152,6 +158,7 @@ final class Scheduler {
       seat.open.values().removeIf(open -> !open.isApproved && !isSignable.test(open.wish));
       stalls.dropOvertakenDraft(seat, nowMillis);
       takeArrivals(seat);
+      passOnSteady(seat);
       askForFrontiers(seat);
       approveAlone(seat);
       stalls.noticeBansOfAbsent(seat, nowMillis);
@@ -246,6 +253,13 @@ final class Scheduler {
     seat.open.put(wish.kind(), open);
     send(attendance.partnerOf(seat), wish);
     return open;
+  }
+
+  private void passOnSteady(Seat seat) {
+    if (seat.isSteadyNew && seat.steady instanceof Steady last && seat.steadies.take(nowMillis)) {
+      seat.isSteadyNew = false;
+      send(attendance.partnerOf(seat), last);
+    }
   }
 
   private void answered(Seat seat, Answer answer) {

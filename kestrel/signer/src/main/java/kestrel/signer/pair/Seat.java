@@ -11,6 +11,7 @@ import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Progress;
+import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.wire.BoundedMap;
@@ -57,6 +58,7 @@ final class Seat {
   final Allowance ballots;
   final Allowance drafts;
   final Allowance asks;
+  final Allowance steadies;
   final SignedBeats beats;
 
   /** For each block that it has asked for, until when lacking it is no fault of its own. */
@@ -85,6 +87,11 @@ final class Seat {
 
   /** Null until it has told one on this connection. */
   @Nullable Progress progress;
+
+  /** Its last, on any connection, and whether its partner has yet to be sent that (G8.2). */
+  @Nullable Steady steady;
+
+  boolean isSteadyNew;
 
   /** As it last named itself, on any connection. */
   String client;
@@ -133,6 +140,7 @@ final class Seat {
     this.messages = new Allowance(6 * MESSAGES_IN_T, MESSAGES_IN_T, params.gossipMillis());
     this.ballots = new Allowance(16, 8, params.gossipMillis());
     this.asks = new Allowance(16, 8, params.gossipMillis());
+    this.steadies = new Allowance(16, 8, params.gossipMillis());
     this.drafts = new Allowance(8, 1, params.gossipMillis());
     this.beats = new SignedBeats(params);
   }
