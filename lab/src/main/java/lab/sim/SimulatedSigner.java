@@ -12,10 +12,13 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.protocol.pair.SignerMessage;
+import kestrel.signer.FollowedSetFile;
 import kestrel.signer.MemoryDisk;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
@@ -139,7 +142,7 @@ final class SimulatedSigner {
       boolean failsOver = shape == PairPlan.Shape.FAILOVER;
       SplittableRandom random = new SplittableRandom(world.dice.hash().w0());
       PairSigner rules =
-          new PairSigner(world.genesis, opened, nodes.size(), failsOver, random, world.agenda::now);
+          new PairSigner(world.genesis, opened, setFiles(), failsOver, random, world.agenda::now);
       Life born = new Life(opened, rules);
       life = born;
       isPaused = false;
@@ -149,6 +152,14 @@ final class SimulatedSigner {
     } catch (SignerException e) {
       throw new Violation("a signer starts after any crash", this + ": " + e.getMessage());
     }
+  }
+
+  /** Here a node's seat serves as its identity. */
+  private List<FollowedSetFile> setFiles() {
+    return IntStream.range(0, nodes.size())
+        .mapToObj(seat -> Key.fromBytes(new Hash(0, 0, 0, seat).toBytes()))
+        .map(node -> new FollowedSetFile(List.of(log, mirror), world.genesis.hash(), node, _ -> {}))
+        .toList();
   }
 
   // What faults do to it.

@@ -129,6 +129,7 @@ public final class RemoteKeys implements KeyHolder {
           messages.forEach(message -> receive(message, connection));
       case Event.SignerLost _ -> {
         session.close();
+        keys.values().forEach(key -> key.noteSignerLost(parts.clock().timerMillis()));
         answers.forgetAll();
         drafting.forgetPartner();
         steady.forget();

@@ -87,6 +87,15 @@ public sealed class LocalValidator permits SharedValidator {
     return log.isAheadOf(position);
   }
 
+  void noteVoted(Position position) {
+    votedAt = position;
+  }
+
+  /** G8.2: whether its signer has been away for as long as a lease. */
+  boolean hasLongBeenUnserved(long timerMillis) {
+    return false;
+  }
+
   /** S3.1. */
   boolean mayCast(Ballot ballot) {
     return log.maySign(ballot.position(), ballot.kind());

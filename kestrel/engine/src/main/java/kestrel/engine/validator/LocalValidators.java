@@ -131,7 +131,7 @@ public final class LocalValidators {
           && isMember(own)
           && isRoundOpen()) {
         order(own, new SigningRequest.Cast(own.key, ballot));
-        own.votedAt = ballot.position();
+        own.noteVoted(ballot.position());
         cast.add(ballot);
       }
     }
@@ -216,7 +216,7 @@ public final class LocalValidators {
    */
   public void noteQuorumAt(Position round) {
     for (LocalValidator own : keys.values()) {
-      if (hasOutrunLease(own)
+      if ((hasOutrunLease(own) || own.hasLongBeenUnserved(clock.timerMillis()))
           && round.isAfter(own.votedAt)
           && !heartbeats.quorumIsNotPast(votes.position())) {
         own.failbackMillis = clock.timerMillis() + FAILBACK_SLOTS * params.slotMillis();

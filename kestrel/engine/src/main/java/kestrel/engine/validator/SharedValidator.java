@@ -17,13 +17,16 @@ import kestrel.protocol.vote.Position;
  * signer says what it has signed, for this node or for its partner.
  */
 public final class SharedValidator extends LocalValidator {
+  /** A lease, less the time in which a silent signer goes unnoticed (G8.2). */
+  private static final int UNSERVED_SLOTS = 13;
+
   /** What this node has wished for since it last had a reason to wish again. */
   private final Set<Ballot> wished = new HashSet<>();
 
   /** Only the signer can tell a twin's heartbeat from the partner's (G8.1). */
   private final Predicate<Beat> isStrangers;
 
-  private final long steadyMillis;
+  private final long slotMillis;
 
   /** Of the highest vote that the signer has told of, which the log here may not have yet. */
   private Position reached = Position.ZERO;
@@ -31,10 +34,13 @@ public final class SharedValidator extends LocalValidator {
   /** Since when, on the timer, it has been seen voting with no break. */
   private long votingSinceMillis = Long.MAX_VALUE;
 
+  /** Since when, on the timer, the node has had no signer. */
+  private long unservedSinceMillis = Long.MAX_VALUE;
+
   public SharedValidator(Key key, ChainParams params, Predicate<Beat> isStrangers) {
     super(SigningLog.empty(key, false), params);
     this.isStrangers = isStrangers;
-    this.steadyMillis = LocalValidators.FAILBACK_SLOTS * params.slotMillis();
+    this.slotMillis = params.slotMillis();
   }
 
   public boolean isVoting() {
@@ -49,6 +55,11 @@ public final class SharedValidator extends LocalValidator {
       reached = Position.ZERO;
     }
     log = log.withTrust(isTrusted);
+    unservedSinceMillis = Long.MAX_VALUE;
+  }
+
+  public void noteSignerLost(long timerMillis) {
+    unservedSinceMillis = Math.min(unservedSinceMillis, timerMillis);
   }
 
   /** G8.1: with no signer the key could not answer a twin, which may be at work by now. */
@@ -85,6 +96,7 @@ public final class SharedValidator extends LocalValidator {
 
   /** A key that was silent lately would not have been passed over, so its word is void (G8.2). */
   public boolean isSteady(long timerMillis) {
+    long steadyMillis = LocalValidators.FAILBACK_SLOTS * slotMillis;
     return votingSinceMillis <= timerMillis - steadyMillis && timerMillis >= failbackMillis;
   }
 
@@ -97,6 +109,19 @@ public final class SharedValidator extends LocalValidator {
   void setVoting(boolean nowVoting) {
     super.setVoting(nowVoting);
     votingSinceMillis = Long.MAX_VALUE;
+  }
+
+  /** A wish that no signer hears keeps no standby away (G8.2). */
+  @Override
+  void noteVoted(Position position) {
+    if (unservedSinceMillis == Long.MAX_VALUE) {
+      super.noteVoted(position);
+    }
+  }
+
+  @Override
+  boolean hasLongBeenUnserved(long timerMillis) {
+    return voting && unservedSinceMillis <= timerMillis - UNSERVED_SLOTS * slotMillis;
   }
 
   @Override

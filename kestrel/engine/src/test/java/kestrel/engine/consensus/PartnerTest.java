@@ -10,6 +10,7 @@ import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
@@ -28,6 +29,7 @@ import kestrel.protocol.vote.Vote;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node behind a signer tells its partner, and takes from it (G3, G5). */
 class PartnerTest {
@@ -216,6 +218,20 @@ class PartnerTest {
         .filteredOn(word -> word.position().isAfter(before))
         .isNotEmpty()
         .allMatch(word -> word.keys().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 20})
+  void aKeyWhoseSignerWasLongAwayWaitsForAStandby(int slots) {
+    workBehindSigner(4);
+    story.node.arrived(story.node.showHolder(new Event.SignerLost()));
+    for (long last = story.node.clock().slot() + slots; story.node.clock().slot() < last; ) {
+      story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    }
+    story.connectToSigner(0);
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+
+    assertThat(draftsOnceAlone().isEmpty()).isEqualTo(slots == 20);
   }
 
   private List<Key> ownKeys() {

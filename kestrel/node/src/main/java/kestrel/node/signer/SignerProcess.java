@@ -29,6 +29,9 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.wire.Address;
+import kestrel.signer.Disk;
+import kestrel.signer.FileDisk;
+import kestrel.signer.FollowedSetFile;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.signer.pair.Delivery;
@@ -80,12 +83,16 @@ public final class SignerProcess {
     this.identity = config.identity();
     this.signer = ValidatorKeys.openSigner(config);
     signer.warnings().forEach(log::warn);
+    List<Disk> disks =
+        List.of(new FileDisk(config.signingFolder()), new FileDisk(config.validator().mirror()));
     boolean failsOver = config.serving().failOver();
     this.rules =
         new PairSigner(
             genesis,
             signer,
-            nodes.size(),
+            nodes.stream()
+                .map(node -> new FollowedSetFile(disks, genesis.hash(), node, log::warn))
+                .toList(),
             failsOver,
             new SecureRandom(),
             System::currentTimeMillis);
@@ -123,7 +130,9 @@ public final class SignerProcess {
   /** S2. It comes after the ports are bound, so that a start which fails does not use it up. */
   private void launchIfDeclared() throws SignerException {
     if (launch.appliesTo(signer, config.data(), params, System.currentTimeMillis())) {
-      launch.carryOut(signer, config.data());
+      if (launch.carryOut(signer, config.data())) {
+        rules.launched();
+      }
       status = rules.status();
     } else {
       launch.claim(signer.logs().stream().map(SigningLog::key).toList(), config.data());

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import kestrel.crypto.Key;
@@ -21,6 +22,7 @@ import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.signer.FollowedSetFile.FollowedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,10 +41,15 @@ final class Frontier {
   private final LongSupplier wallSlot;
   private Position reached = Position.ZERO;
 
-  /** Of the set {@link #setId}. Null until the partner has shown any. */
+  /** Of the set {@link #setId}. Null until one is saved or shown. */
   private @Nullable ValidatorSet members;
 
   private long setId = -1;
+
+  /** Until it has in this process, {@link #members} may be a lie that an earlier one was told. */
+  private boolean hasPartnerShown;
+
+  private Position partnerReached = Position.ZERO;
 
   /** The partner's set, as it last told. */
   private long toldSetId = -1;
@@ -62,9 +69,35 @@ final class Frontier {
     this.wallSlot = wallSlot;
   }
 
+  /**
+   * Takes up the saved set. One that the keys left long ago is of no use, since a node that has
+   * joined or pruned could not prove the sets after it.
+   */
+  void begin(@Nullable FollowedSet saved, Position lastVoted) {
+    if (saved != null && saved.id() + 1 >= lastVoted.setId()) {
+      enter(saved.id(), saved.members());
+    } else if (wallSlot.getAsLong() < 0 && lastVoted.setId() <= firstSetId) {
+      beginAtGenesis();
+    }
+    reach(lastVoted);
+  }
+
+  void beginAtGenesis() {
+    enter(firstSetId, firstSet);
+  }
+
+  @Nullable FollowedSet followed() {
+    return members == null ? null : new FollowedSet(setId, members);
+  }
+
   /** With no set to check signatures against, nothing could be proved, so nothing is asked. */
   boolean allows(Position position) {
     return members == null || !position.isAfter(reached);
+  }
+
+  /** A lost log's floors bar all below them, as a vote does (G8). */
+  boolean allowsFloors(Position position, long finalizedSlot) {
+    return allows(position) && finalizedSlot <= wallSlot.getAsLong() + BEHIND_SLOTS;
   }
 
   // The partner's word.
@@ -76,19 +109,20 @@ final class Frontier {
   void partnerTells(Progress partner, @Nullable Progress node) {
     Position position = partner.position();
     reach(position);
+    partnerReached = position.isAfter(partnerReached) ? position : partnerReached;
     boolean isRecent = wallSlot.getAsLong() - partner.finalizedSlot() <= BEHIND_SLOTS;
     boolean isInSameSet = node != null && node.position().setId() == position.setId();
-    if (members == null && !isRecent && !isInSameSet) {
+    if (!hasPartnerShown && !isRecent && !isInSameSet) {
       return;
     }
     toldSetId = position.setId();
     if (toldSetId == firstSetId) {
-      enter(firstSetId, firstSet);
+      takePartners(firstSetId, firstSet);
     }
   }
 
   @Nullable Ask askOfPartner(long nowMillis) {
-    if (toldSetId <= Math.max(setId, firstSetId) || nowMillis < askPartnerMillis) {
+    if (toldSetId <= firstSetId || !hasPartnerNews() || nowMillis < askPartnerMillis) {
       return null;
     }
     askPartnerMillis = nowMillis + retryMillis;
@@ -98,17 +132,32 @@ final class Frontier {
   }
 
   void partnerShows(Show show) {
-    if (toldSetId <= setId) {
+    if (!hasPartnerNews()) {
       return;
     }
     if (show instanceof ShowBlock(Block block)) {
-      enterBy(told, block);
+      enterBy(told, block, this::takePartners);
     } else if (show instanceof ShowVotes(List<Vote> votes)
         && (told == null || told.setId() != toldSetId)
         && lowestPrecommit(votes, toldSetId - 1) instanceof Ballot end) {
       told = new Change(toldSetId, end.target());
       askPartnerMillis = 0;
     }
+  }
+
+  private boolean hasPartnerNews() {
+    return toldSetId > (hasPartnerShown ? setId : -1);
+  }
+
+  /** Its first takes the place of a saved set, so that no lie outlasts a patch and a restart. */
+  private void takePartners(long newSetId, ValidatorSet set) {
+    if (!hasPartnerShown) {
+      hasPartnerShown = true;
+      reached = newSetId < setId ? partnerReached : reached;
+      setId = -1;
+      proved = null;
+    }
+    enter(newSetId, set);
   }
 
   // The node's proofs.
@@ -127,7 +176,7 @@ final class Frontier {
 
   void nodeShows(Show show, Position position) {
     if (show instanceof ShowBlock(Block block)) {
-      enterBy(proved, block);
+      enterBy(proved, block, this::enter);
     } else if (show instanceof ShowVotes(List<Vote> votes) && awaitsVotes && members != null) {
       awaitsVotes = false;
       if (position.setId() > setId) {
@@ -189,12 +238,12 @@ final class Frontier {
   /**
    * A block that announces nothing was named by the votes of some round, so they are asked anew.
    */
-  private void enterBy(@Nullable Change change, Block block) {
+  private void enterBy(@Nullable Change change, Block block, BiConsumer<Long, ValidatorSet> enter) {
     if (change == null || !change.block().hash().equals(block.hash())) {
       return;
     }
     if (block.header().announcement() instanceof ValidatorSet set) {
-      enter(change.setId(), set);
+      enter.accept(change.setId(), set);
     } else {
       told = null;
       proved = null;

@@ -3,6 +3,7 @@ package kestrel.signer.pair;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
@@ -35,6 +36,7 @@ import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
+import kestrel.signer.FollowedSetFile;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 
@@ -55,6 +57,7 @@ public final class PairSigner {
   private final Attendance attendance;
   private final Scheduler scheduler;
   private final Rejoining rejoining;
+  private final List<SavedFrontier> savedFrontiers = new ArrayList<>();
   private final List<SigningRequest> distrusted = new ArrayList<>();
   private final Set<Seat> newcomers = new HashSet<>();
   private final List<Delivery> replies = new ArrayList<>();
@@ -62,10 +65,13 @@ public final class PairSigner {
   private boolean haveKeysChanged;
   private long lackedVotes;
 
+  /**
+   * @param nodes a file for each node that it serves
+   */
   public PairSigner(
       Header genesis,
       Signer signer,
-      int nodes,
+      List<FollowedSetFile> nodes,
       boolean failsOver,
       RandomGenerator random,
       LongSupplier wallMillis) {
@@ -75,16 +81,38 @@ public final class PairSigner {
     this.signer = signer;
     this.wallSlot = () -> params.slotAt(wallMillis.getAsLong());
     this.random = random;
-    this.attendance = new Attendance(params, nodes);
+    this.attendance = new Attendance(params, nodes.size());
+    List<Frontier> frontiers = new ArrayList<>();
+    for (int node = 0; node < 2; node++) {
+      Frontier frontier = new Frontier(firstSetId, firstSet, params.gossipMillis(), wallSlot);
+      frontiers.add(frontier);
+      if (nodes.size() == 2 && !failsOver) {
+        frontier.begin(nodes.get(node).read(), lastVoted(signer));
+        savedFrontiers.add(new SavedFrontier(frontier, nodes.get(node), params.slotMillis()));
+      }
+    }
     this.scheduler =
         new Scheduler(
             params,
             attendance,
             failsOver,
-            () -> new Frontier(firstSetId, firstSet, params.gossipMillis(), wallSlot),
+            frontiers,
             wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
-    this.rejoining = new Rejoining(params, failsOver, wallMillis);
+    this.rejoining = new Rejoining(params, failsOver, wallMillis, scheduler::maySetFloors);
     this.run = Challenge.draw(random);
+  }
+
+  private static Position lastVoted(Signer signer) {
+    return signer.logs().stream()
+        .flatMap(log -> log.votes().stream())
+        .map(Ballot::position)
+        .max(Comparator.naturalOrder())
+        .orElse(Position.ZERO);
+  }
+
+  /** This start is the launch of the chain (S2), so every sound node is in the first set. */
+  public void launched() {
+    savedFrontiers.forEach(each -> each.frontier.beginAtGenesis());
   }
 
   public void begin(long timerMillis) {
@@ -143,6 +171,7 @@ public final class PairSigner {
     signer.carryOut(distrusted);
     distrusted.clear();
     rejoin();
+    savedFrontiers.forEach(each -> each.saveIfChanged(scheduler.nowMillis()));
     Scheduler.Decisions decisions = scheduler.finish();
 
     List<Delivery> deliveries = new ArrayList<>();

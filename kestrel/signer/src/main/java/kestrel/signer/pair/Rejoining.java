@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
@@ -30,6 +31,7 @@ final class Rejoining {
   private final long unheardMillis;
   private final boolean failsOver;
   private final LongSupplier wallSlot;
+  private final BiPredicate<Seat, Position> maySetFloors;
 
   /** Where each node has sent Rejoined for a key, in this run and on this connection. */
   private final List<Map<Key, Rejoins>> rejoined = List.of(new TreeMap<>(), new TreeMap<>());
@@ -40,7 +42,12 @@ final class Rejoining {
   /** A node that finalizes older blocks than this may be in rounds that the key has voted in. */
   private long runSlot;
 
-  Rejoining(ChainParams params, boolean failsOver, LongSupplier wallMillis) {
+  Rejoining(
+      ChainParams params,
+      boolean failsOver,
+      LongSupplier wallMillis,
+      BiPredicate<Seat, Position> maySetFloors) {
+    this.maySetFloors = maySetFloors;
     this.unheardMillis = UNHEARD_SLOTS * params.slotMillis();
     this.failsOver = failsOver;
     this.wallSlot = () -> params.slotAt(wallMillis.getAsLong());
@@ -104,7 +111,9 @@ final class Rejoining {
   }
 
   private @Nullable Rejoins rejoinsOf(Seat seat, Key key) {
-    return rejoined.get(seat.index).get(key) instanceof Rejoins told ? told : followed.get(seat);
+    Rejoins rejoins =
+        rejoined.get(seat.index).get(key) instanceof Rejoins told ? told : followed.get(seat);
+    return rejoins != null && maySetFloors.test(seat, rejoins.last()) ? rejoins : null;
   }
 
   private boolean standTogether(Seat first, Seat last) {

@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Block;
@@ -24,6 +23,7 @@ import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Tried;
 import kestrel.protocol.pair.Wish;
+import kestrel.protocol.vote.Position;
 
 /**
  * Passes wishes and answers between the nodes, and says which wishes may be signed (G11). It has no
@@ -73,12 +73,12 @@ final class Scheduler {
       ChainParams params,
       Attendance attendance,
       boolean failsOver,
-      Supplier<Frontier> newFrontier,
+      List<Frontier> frontiers,
       Predicate<Wish> isSignable) {
     this.params = params;
     this.attendance = attendance;
     this.failsOver = failsOver;
-    this.frontiers = List.of(newFrontier.get(), newFrontier.get());
+    this.frontiers = frontiers;
     this.isSignable = isSignable;
     this.dispute = new Dispute(params);
     this.stalls = new Stalls(params, attendance, dispute);
@@ -134,7 +134,10 @@ final class Scheduler {
       attendance.admit();
     } else if (seat.isRunning() && !attendance.isSetAside(seat)) {
       switch (message) {
-        case Wish wish -> seat.arrived.put(wish.kind(), wish);
+        case Wish wish -> {
+          seat.arrived.put(wish.kind(), wish);
+          seat.head = wish.isKeyless() ? wish.base().hash() : seat.head;
+        }
         case Answer answer -> answered(seat, answer);
         case Ask ask -> asked(seat, ask);
         case Show show -> shown(seat, show);
@@ -160,6 +163,9 @@ final class Scheduler {
       takeArrivals(seat);
       passOnSteady(seat);
       askForFrontiers(seat);
+      if (stalls.askOfObjector(seat) instanceof Ask ask) {
+        send(seat, ask);
+      }
       approveAlone(seat);
       stalls.noticeBansOfAbsent(seat, nowMillis);
     }
@@ -306,7 +312,9 @@ final class Scheduler {
     if (seat.progress instanceof Progress told) {
       frontierOf(seat).nodeShows(show, told.position());
     }
-    if (partner.unansweredAsks > 0) {
+    boolean isForSigner =
+        show instanceof ShowBlock(Block head) && stalls.objectorShows(seat, head.header());
+    if (!isForSigner && partner.unansweredAsks > 0) {
       partner.unansweredAsks--;
       if (show instanceof ShowBlock(Block block)) {
         attendance.shown(partner, block.hash(), nowMillis);
@@ -350,8 +358,7 @@ final class Scheduler {
 
   /** G12: a node shows its set, which binds its partner, and when alone it proves its position. */
   private void askForFrontiers(Seat seat) {
-    boolean isPair = attendance.seats().size() == 2 && !failsOver && attendance.chosen() == null;
-    if (isPair && seat.progress instanceof Progress told && !told.diverged()) {
+    if (hasFrontiers() && seat.progress instanceof Progress told && !told.diverged()) {
       Seat partner = attendance.partnerOf(seat);
       if (frontierOf(partner).askOfPartner(nowMillis) instanceof Ask ask) {
         send(seat, ask);
@@ -361,6 +368,17 @@ final class Scheduler {
         send(seat, ask);
       }
     }
+  }
+
+  /** G12: whether a lost log's floors may rest on this node's word that it rejoined there. */
+  boolean maySetFloors(Seat seat, Position position) {
+    return !hasFrontiers()
+        || attendance.partnerOf(seat).isPresent()
+        || frontierOf(seat).allowsFloors(position, seat.finalizedSlot());
+  }
+
+  private boolean hasFrontiers() {
+    return attendance.seats().size() == 2 && !failsOver && attendance.chosen() == null;
   }
 
   private Frontier frontierOf(Seat seat) {

@@ -1,10 +1,12 @@
 package kestrel.signer.pair;
 
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
@@ -39,6 +41,14 @@ final class Seat {
 
     /** Whether the wisher has itself come to prefer another block (G6). */
     boolean isConceded;
+
+    /** The heads of the partner's that the signer has asked for, and not been shown. */
+    final Set<Hash> awaitedHeads = new HashSet<>();
+
+    final Set<Hash> askedHeads = new HashSet<>();
+
+    /** Whether the partner has shown a block that beats this draft. */
+    boolean isBeaten;
 
     /** For how long the partner has found a draft early or beaten, and which it last said. */
     long objectedMillis;
@@ -92,6 +102,9 @@ final class Seat {
   @Nullable Steady steady;
 
   boolean isSteadyNew;
+
+  /** The target of its last wish with no keys, on this connection (G2). */
+  @Nullable Hash head;
 
   /** As it last named itself, on any connection. */
   String client;
@@ -148,6 +161,7 @@ final class Seat {
   void disconnect() {
     isConnected = false;
     progress = null;
+    head = null;
     told = null;
     trial = null;
     overtaken = null;

@@ -1,15 +1,22 @@
 package kestrel.signer.pair;
 
 import java.util.List;
+import kestrel.crypto.Hash;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.pair.Reply;
+import kestrel.protocol.pair.SignerMessage.AskBlock;
 import kestrel.protocol.pair.Wish;
+import org.jspecify.annotations.Nullable;
 
 /** Notices disagreements in which neither node refuses anything, and raises the dispute (G11). */
 final class Stalls {
   private static final int STALL_SLOTS = 3;
   private static final int UNPROVED_SLOTS = 8;
   private static final int CATCHING_UP_SLOTS = 16;
+
+  /** For one draft. Each of a slot's authors may give a sound node a new head. */
+  private static final int MAX_HEADS_ASKED = 4;
 
   private final ChainParams params;
   private final Attendance attendance;
@@ -46,18 +53,60 @@ final class Stalls {
           || !partner.isPresent()) {
         seat.unmetMillis.remove(kind);
       } else if (counts && open.wait instanceof Reply.Wait wait) {
+        boolean isExcused = wait == Reply.Wait.BETTER && isCatchingUp(partner, nowMillis);
         if ((wait == Reply.Wait.TIME || wait == Reply.Wait.BETTER)
             && partner.stillNeeds(open.wish)) {
           open.objection = wait;
-          open.objectedMillis += millis;
+          open.objectedMillis += isExcused ? 0 : millis;
         }
-        boolean isExcused = wait == Reply.Wait.BETTER && isCatchingUp(partner, nowMillis);
         if (!isExcused
             && seat.unmetMillis.merge(kind, millis, Long::sum) >= params.slotMillis() * 5 / 4) {
           dispute.stuck(partner, seat, open.wish, wait, nowMillis);
         }
       }
     }
+  }
+
+  /**
+   * A wisher may get the better block too late to concede, or never, so the node that prefers it is
+   * asked for it. That is done at once, since finality may pass it by.
+   */
+  @Nullable AskBlock askOfObjector(Seat seat) {
+    if (attendance.partnerOf(seat).open.get(Wish.Kind.DRAFT) instanceof Seat.Open draft
+        && draft.wait == Reply.Wait.BETTER
+        && !(draft.isApproved || draft.isConceded || draft.isBeaten)
+        && seat.head instanceof Hash head
+        && !head.equals(draft.wish.base().hash())
+        && draft.askedHeads.size() < MAX_HEADS_ASKED
+        && draft.askedHeads.add(head)) {
+      draft.awaitedHeads.add(head);
+      return new AskBlock(head);
+    }
+    return null;
+  }
+
+  /** Says whether this answers the signer's own Ask. */
+  boolean objectorShows(Seat seat, Header head) {
+    Seat wisher = attendance.partnerOf(seat);
+    for (Seat.Open open : new Seat.Open[] {wisher.open.get(Wish.Kind.DRAFT), wisher.overtaken}) {
+      if (open != null
+          && open.wish instanceof Wish.ToSeal wish
+          && open.awaitedHeads.remove(head.hash())) {
+        open.isBeaten |= beatsInTime(head, wish.draft().header());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** B6. A block of a later slot comes to beat any draft that is held up, so it shows nothing. */
+  private static boolean beatsInTime(Header head, Header draft) {
+    if (head.slot() > draft.slot() || head.number() < draft.number()) {
+      return false;
+    }
+    return head.number() > draft.number()
+        || head.slot() < draft.slot()
+        || head.rank() <= draft.rank();
   }
 
   /** An absent node refuses nothing anew, but its bans can keep its partner silent for good. */
@@ -97,7 +146,7 @@ final class Stalls {
     if (seat.overtaken instanceof Seat.Open lost
         && nowMillis - seat.overtakenMillis >= params.gossipMillis() / 4) {
       seat.overtaken = null;
-      if (!lost.isConceded && 2 * lost.objectedMillis >= params.widthMillis()) {
+      if (!lost.isConceded && !lost.isBeaten && 2 * lost.objectedMillis >= params.widthMillis()) {
         dispute.stuck(attendance.partnerOf(seat), seat, lost.wish, lost.objection, nowMillis);
       }
     }

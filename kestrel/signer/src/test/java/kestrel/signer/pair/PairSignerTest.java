@@ -2,6 +2,7 @@ package kestrel.signer.pair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -49,6 +50,7 @@ import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.signer.FollowedSetFile;
 import kestrel.signer.MemoryDisk;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
@@ -82,6 +84,9 @@ class PairSignerTest {
   private final Progress[] progress = {at(5, 10), at(5, 10)};
   private PairSigner signer;
   private List<byte[]> seeds = List.of(SEED);
+  private final List<String> warnings = new ArrayList<>();
+  private List<Key> identities =
+      List.of(Signer.keyOf(hash(300).toBytes()), Signer.keyOf(hash(301).toBytes()));
   private boolean failsOver;
   private long timerMillis;
 
@@ -717,9 +722,134 @@ class PairSignerTest {
   }
 
   @Test
-  @KnownBug("liar-locks-the-key")
-  void norCanOneWhosePartnerHasShownTheSignerNoSetSinceItStarted() throws SignerException {
+  void norCanItAfterTheSignerHasRestartedWithoutItsPartner() throws SignerException {
+    showEndOfSet(B, 6, 0, 1, 2);
+    restartWithoutB();
     assertAFarVoteOfALoneNodeBarsNothing();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norCanItIfTheSignerFirstStartedWithTheChain(boolean isLaunch) throws SignerException {
+    timerMillis = isLaunch ? PARAMS.slotStartMillis(50) : -1;
+    restartWithoutB();
+    if (isLaunch) {
+      signer.launched();
+    }
+    assertAFarVoteOfALoneNodeBarsNothing();
+  }
+
+  @Test
+  @KnownBug("liar-locks-the-key")
+  void norCanOneWhosePartnerHasNeverShownTheSignerASet() throws SignerException {
+    assertAFarVoteOfALoneNodeBarsNothing();
+  }
+
+  @Test
+  void aSetThatALoneNodeHasProvedOutlastsTheSigner() throws SignerException {
+    goOnAloneTo(new Position(8, 1));
+    showEndOfSet(A, 7, 0, 1, 2);
+    restartWithoutB();
+
+    wishAloneAt(new Position(8, 2));
+    assertThat(last(A, Ask.class)).isEqualTo(new AskVotes(8));
+    say(A, new ShowVotes(precommits(8, 1, BLOCK, 0, 1, 2)));
+
+    assertThat(last(A, Voted.class).vote().ballot().position()).isEqualTo(new Position(8, 2));
+  }
+
+  @Test
+  void aRoundInWhichTheKeyHasVotedNeedsNoProofAfterARestart() throws SignerException {
+    showEndOfSet(B, 6, 0, 1, 2);
+    agree(prevote(5, 1));
+    restartWithoutB();
+    signer.disconnected(B);
+
+    Ballot precommit = new Ballot(new Position(7, 5), VoteKind.PRECOMMIT, BLOCK);
+    say(A, new Wish.ToVote(precommit, List.of(KEY)));
+
+    assertThat(votes()).contains(BLOCK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void oneSoundCopyOfTheSetIsEnoughAndWithNoneTheSignerStillSigns(int damaged)
+      throws SignerException, IOException {
+    showEndOfSet(B, 6, 0, 1, 2);
+    for (MemoryDisk each : List.of(disk, mirror).subList(0, damaged)) {
+      for (String name : each.names()) {
+        if (name.endsWith(".set")) {
+          each.write(name, new byte[100]);
+          each.sync(name);
+        }
+      }
+    }
+    restartWithoutB();
+
+    wishAloneAt(new Position(9, 9));
+
+    assertThat(warnings).hasSize(damaged);
+    assertThat(votes()).hasSize(damaged - 1);
+  }
+
+  @Test
+  void aSavedSetThatTheKeyLeftLongAgoSilencesNobody() throws SignerException {
+    showEndOfSet(B, 6, 0, 1, 2);
+    signer.choose(OptionalInt.of(A));
+    wishAloneAt(new Position(9, 1));
+    restartWithoutB();
+
+    wishAloneAt(new Position(9, 2));
+
+    assertThat(last(A, Voted.class).vote().ballot().position()).isEqualTo(new Position(9, 2));
+  }
+
+  @Test
+  void aFalseSetThatWasSavedGivesWayToThePatchedPartnersWord() throws SignerException {
+    say(B, new Progress("test", false, new Position(1001, 1), GENESIS, 10));
+    showEndOfSet(B, 1000, 0, 1, 2);
+    restart();
+    showEndOfSet(B, 6, 0, 1, 2);
+
+    assertAFarVoteOfALoneNodeBarsNothing();
+  }
+
+  @Test
+  void aSetIsSavedForANodeAndNotForItsPlaceInTheList() throws SignerException {
+    showEndOfSet(B, 6, 0, 1, 2);
+    say(A, new Progress("test", false, new Position(1001, 1), GENESIS, 10));
+    showEndOfSet(A, 1000, 0, 1, 2);
+    identities = identities.reversed();
+    restart();
+    signer.disconnected(A);
+
+    say(B, at(1L << 40, 10));
+    say(B, prevote(1L << 40, 1));
+
+    assertThat(heard(B, Voted.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000000, 10", "5, 1000000"})
+  void aNodeThatIsAloneCannotSetALostLogsFloorsTooHigh(long round, long slot)
+      throws SignerException {
+    showEndOfSet(B, 6, 0, 1, 2);
+    agree(prevote(5, 1));
+    disk = new MemoryDisk();
+    restartWithoutB();
+    signer.disconnected(B);
+    Rejoined rejoined = new Rejoined(last(A, Keys.class).run(), KEY);
+
+    say(A, at(round, slot));
+    say(A, rejoined);
+    say(A, at(5, slot));
+    assertThat(signer.status().untrustedKeys()).isOne();
+
+    say(A, at(6, 11));
+    say(A, rejoined);
+    pass(500);
+    say(A, new ShowVotes(precommits(7, 5, BLOCK, 0, 1, 2)));
+    assertThat(signer.status().untrustedKeys()).isZero();
   }
 
   @Test
@@ -814,6 +944,10 @@ class PairSignerTest {
 
   private void goOnAloneTo(Position position) throws SignerException {
     showEndOfSet(B, 6, 0, 1, 2);
+    wishAloneAt(position);
+  }
+
+  private void wishAloneAt(Position position) throws SignerException {
     signer.disconnected(B);
     progress[A] = new Progress("test", false, position, GENESIS, 10);
     say(A, progress[A]);
@@ -851,21 +985,67 @@ class PairSignerTest {
         .contains(prevote(5, 2).ballot());
   }
 
-  @Test
-  @KnownBug("pair-misses")
-  void aSoundWisherThatLearnsOfTheBetterBlockLateRaisesNoAlarm() throws SignerException {
-    Wish wish = draft(11, 1);
-    say(A, wish);
-    say(B, new Answer(wish.id(), Reply.Wait.BETTER));
-    pass(1000, A, B);
-
-    say(B, at(6, 11));
-    say(A, at(6, 11));
-    pass(1000, A, B);
+  @ParameterizedTest
+  @CsvSource({"1, 10, 2", "1, 11, 0", "1, 11, 1", "2, 11, 2"})
+  void aSoundWisherThatLearnsOfTheBetterBlockLateRaisesNoAlarm(long number, long slot, int rank)
+      throws SignerException {
+    Wish wish = loseADraftTo(block(number, slot, rank));
     say(A, new Answer(wish.id(), Reply.Wait.BETTER));
     pass(300);
 
     assertThat(last(A, Pair.class).dispute()).isEmpty();
+    assertThat(heard(A, Show.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 11, 2", "1, 12, 0", "2, 12, 0"})
+  void aPartnerThatPrefersAWorseOrLaterBlockStillRaisesIt(long number, long slot, int rank)
+      throws SignerException {
+    Wish wish = loseADraftTo(block(number, slot, rank));
+    say(A, new Answer(wish.id(), Reply.Wait.BETTER));
+
+    assertThat(last(A, Pair.class).dispute()).contains("prefers another block");
+  }
+
+  @Test
+  void aPartnerThatHasYetToCatchUpAndSoNamesNoHeadRaisesNone() throws SignerException {
+    signer.disconnected(B);
+    connect(B);
+    Wish wish = draft(11, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.BETTER));
+    finalizeSlotEleven();
+
+    assertThat(last(A, Pair.class).dispute()).isEmpty();
+  }
+
+  /** The draft has number 1, slot 11 and rank 1. B prefers its head, and shows it if asked. */
+  private Wish loseADraftTo(Block head) throws SignerException {
+    Ballot forHead = new Ballot(new Position(7, 5), VoteKind.PROPOSAL, head.header().id());
+    say(B, new Wish.ToVote(forHead, List.of()));
+    say(A, new Answer(new Wish.ToVote(forHead, List.of()).id(), Reply.Wait.VOTES));
+    UnsealedHeader header = new UnsealedHeader(GENESIS, 1, hash(1), Body.EMPTY.root(), 11, 1, null);
+    Wish wish = new Wish.ToSeal(KEY, new Block(Wish.ToSeal.draftOf(header), Body.EMPTY));
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.BETTER));
+    if (heard(B, Ask.class).contains(new AskBlock(head.hash()))) {
+      say(B, new ShowBlock(head));
+    }
+    finalizeSlotEleven();
+    return wish;
+  }
+
+  private void finalizeSlotEleven() throws SignerException {
+    pass(1000, A, B);
+    say(B, at(6, 11));
+    say(A, at(6, 11));
+    pass(1000, A, B);
+  }
+
+  private static Block block(long number, long slot, int rank) {
+    UnsealedHeader header =
+        new UnsealedHeader(GENESIS, number, hash(2), Body.EMPTY.root(), slot, rank, null);
+    return new Block(header.seal(Signature.fromBytes(new byte[Signature.BYTES])), Body.EMPTY);
   }
 
   @Test
@@ -1228,15 +1408,30 @@ class PairSignerTest {
   }
 
   private PairSigner restart() throws SignerException {
+    restartWithoutB();
+    connect(B);
+    return signer;
+  }
+
+  private void restartWithoutB() throws SignerException {
     disk.cutPower(0);
     mirror.cutPower(0);
     Signer guard = Signer.open(GENESIS, seeds, disk, mirror, true);
     signer =
         new PairSigner(
-            Header.genesis(PARAMS, SET, Hash.ZERO), guard, 2, failsOver, random, () -> timerMillis);
+            Header.genesis(PARAMS, SET, Hash.ZERO),
+            guard,
+            setFiles(),
+            failsOver,
+            random,
+            () -> timerMillis);
     connect(A);
-    connect(B);
-    return signer;
+  }
+
+  private List<FollowedSetFile> setFiles() {
+    return identities.stream()
+        .map(node -> new FollowedSetFile(List.of(disk, mirror), GENESIS, node, warnings::add))
+        .toList();
   }
 
   private void connect(int node) throws SignerException {
