@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Block;
@@ -20,9 +19,11 @@ import kestrel.protocol.pair.SignerMessage.Partner;
 import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Show;
 import kestrel.protocol.pair.SignerMessage.ShowBlock;
+import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Tried;
 import kestrel.protocol.pair.Wish;
+import kestrel.protocol.vote.Position;
 
 /**
  * Passes wishes and answers between the nodes, and says which wishes may be signed (G11). It has no
@@ -72,12 +73,12 @@ final class Scheduler {
       ChainParams params,
       Attendance attendance,
       boolean failsOver,
-      Supplier<Frontier> newFrontier,
+      List<Frontier> frontiers,
       Predicate<Wish> isSignable) {
     this.params = params;
     this.attendance = attendance;
     this.failsOver = failsOver;
-    this.frontiers = List.of(newFrontier.get(), newFrontier.get());
+    this.frontiers = frontiers;
     this.isSignable = isSignable;
     this.dispute = new Dispute(params);
     this.stalls = new Stalls(params, attendance, dispute);
@@ -106,6 +107,7 @@ final class Scheduler {
     decisions.deliveries.removeIf(delivery -> delivery.node() == seat.index);
     Seat partner = attendance.partnerOf(seat);
     partner.trial = null;
+    partner.isSteadyNew = true;
     for (Seat.Open open : List.copyOf(partner.open.values())) {
       Seat.Open again = passOn(partner, open.wish);
       again.isApproved = open.isApproved;
@@ -132,12 +134,19 @@ final class Scheduler {
       attendance.admit();
     } else if (seat.isRunning() && !attendance.isSetAside(seat)) {
       switch (message) {
-        case Wish wish -> seat.arrived.put(wish.kind(), wish);
+        case Wish wish -> {
+          seat.arrived.put(wish.kind(), wish);
+          seat.head = wish.isKeyless() ? wish.base().hash() : seat.head;
+        }
         case Answer answer -> answered(seat, answer);
         case Ask ask -> asked(seat, ask);
         case Show show -> shown(seat, show);
         case Trial trial -> passOnTrial(seat, trial);
         case Tried tried -> tried(seat, tried);
+        case Steady steady -> {
+          seat.steady = steady;
+          seat.isSteadyNew = true;
+        }
         default -> {}
       }
     }
@@ -152,7 +161,11 @@ final class Scheduler {
       seat.open.values().removeIf(open -> !open.isApproved && !isSignable.test(open.wish));
       stalls.dropOvertakenDraft(seat, nowMillis);
       takeArrivals(seat);
+      passOnSteady(seat);
       askForFrontiers(seat);
+      if (stalls.askOfObjector(seat) instanceof Ask ask) {
+        send(seat, ask);
+      }
       approveAlone(seat);
       stalls.noticeBansOfAbsent(seat, nowMillis);
     }
@@ -248,6 +261,13 @@ final class Scheduler {
     return open;
   }
 
+  private void passOnSteady(Seat seat) {
+    if (seat.isSteadyNew && seat.steady instanceof Steady last && seat.steadies.take(nowMillis)) {
+      seat.isSteadyNew = false;
+      send(attendance.partnerOf(seat), last);
+    }
+  }
+
   private void answered(Seat seat, Answer answer) {
     // What the node wished before this is taken first, so that its last word stands.
     takeArrivals(seat);
@@ -292,7 +312,9 @@ final class Scheduler {
     if (seat.progress instanceof Progress told) {
       frontierOf(seat).nodeShows(show, told.position());
     }
-    if (partner.unansweredAsks > 0) {
+    boolean isForSigner =
+        show instanceof ShowBlock(Block head) && stalls.objectorShows(seat, head.header());
+    if (!isForSigner && partner.unansweredAsks > 0) {
       partner.unansweredAsks--;
       if (show instanceof ShowBlock(Block block)) {
         attendance.shown(partner, block.hash(), nowMillis);
@@ -336,8 +358,7 @@ final class Scheduler {
 
   /** G12: a node shows its set, which binds its partner, and when alone it proves its position. */
   private void askForFrontiers(Seat seat) {
-    boolean isPair = attendance.seats().size() == 2 && !failsOver && attendance.chosen() == null;
-    if (isPair && seat.progress instanceof Progress told && !told.diverged()) {
+    if (hasFrontiers() && seat.progress instanceof Progress told && !told.diverged()) {
       Seat partner = attendance.partnerOf(seat);
       if (frontierOf(partner).askOfPartner(nowMillis) instanceof Ask ask) {
         send(seat, ask);
@@ -347,6 +368,17 @@ final class Scheduler {
         send(seat, ask);
       }
     }
+  }
+
+  /** G12: whether a lost log's floors may rest on this node's word that it rejoined there. */
+  boolean maySetFloors(Seat seat, Position position) {
+    return !hasFrontiers()
+        || attendance.partnerOf(seat).isPresent()
+        || frontierOf(seat).allowsFloors(position, seat.finalizedSlot());
+  }
+
+  private boolean hasFrontiers() {
+    return attendance.seats().size() == 2 && !failsOver && attendance.chosen() == null;
   }
 
   private Frontier frontierOf(Seat seat) {
