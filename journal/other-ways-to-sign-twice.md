@@ -39,4 +39,6 @@ A second reader tried, on paper, to keep keys from sealing by replaying their ol
 
 Ordo follows S4's waits after `agreed_at` and `foreign_at`, the heartbeat of slot 0, and S5's slot floor from the confirmed clock. Each has vectors, in `restarts.jsonl` and `clocks.jsonl`.
 
+Its calls (S6.4) have vectors in `restarts.jsonl`, and their relay has `ordo/test/calls.test.ts`. Those were seen to fail with each of 13 parts of the rule taken out.
+
 **A later tester** read Ordo's calls (S6.4), and found no fault. No change of set was run.

@@ -59,6 +59,7 @@ class FakeSigner {
   isGranting = false;
   grantsVotes = true;
   drafts = true;
+  isDown = false;
   caller?: string;
   link!: Link;
 
@@ -67,7 +68,7 @@ class FakeSigner {
   private readonly tls = { ...this.identity.tls, ALPNProtocols: ["tessera-signer"] };
 
   readonly server = createServer({ ...this.tls, requestCert: true }, (socket) => {
-    if (!socket.alpnProtocol) return void socket.destroy();
+    if (!socket.alpnProtocol || this.isDown) return void socket.destroy();
     this.caller = remoteIdentity(socket);
     const take = (bytes: Buffer) => this.take(decode(SignerMessage, bytes));
     this.link = new Link(socket, take, () => 1);
@@ -622,4 +623,31 @@ test("a key that was cut off from its signer shows itself again", async (context
     return message.includes("tessera/beat") && message.subarray(-17, -1).some(Boolean);
   });
   await node.finalizesMore();
+});
+
+test("a key whose signer was long away is not steady, until the partner says so", async (context) => {
+  const { net, signer, node } = await start(context, 300, { members: 4 });
+  signer.isGranting = true;
+  node.start();
+  net.addTrusted([1, 2, 3]).start();
+  const steady = await signer.hears("steady", ({ keys }) => keys.length > 0);
+  const partners = { ...steady, round: 2 ** 40, finalizedSlot: 2 ** 40 };
+  async function isTaken(message: SignerMessage): Promise<void> {
+    signer.send(message);
+    const id = randomBytes(4).readUInt32LE();
+    signer.send({ type: "trial", id, parent: ZERO_HASH, slot: 1, author: own.key, bodies: [] });
+    const answer = await signer.hears("tried", (it) => it.id === id);
+    signer.heard.splice(0, signer.heard.indexOf(answer));
+  }
+  // That is forgotten with the connection.
+  await isTaken(partners);
+  signer.isDown = true;
+  signer.link.close("to be away");
+  await until("it has noticed", () => node.output.includes("no signer"));
+  await node.finalizesMore(20);
+  Object.assign(signer, { isDown: false, heard: [] });
+  assert.deepEqual((await signer.hears("steady")).keys, []);
+
+  await isTaken(partners);
+  assert.deepEqual((await signer.hears("steady")).keys, [own.key]);
 });

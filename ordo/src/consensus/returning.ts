@@ -36,6 +36,7 @@ export function contest(node: Consensus): Firing | undefined {
     return isElsewhere && !signer.contested;
   });
   tree.freshAuthors.clear();
+  node.lease.review();
   if (due.length === 0) return undefined;
   for (const signer of due) signer.contest();
   node.logsChanged = true;

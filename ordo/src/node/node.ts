@@ -59,6 +59,8 @@ interface Events {
   keys: [];
   /** Anything else may have changed. */
   changed: [];
+  /** No rule is left to fire. */
+  settled: [];
 }
 
 export class Node extends EventEmitter<Events> {
@@ -217,6 +219,7 @@ export class Node extends EventEmitter<Events> {
       this.timer = setTimeout(() => this.wake(), sleepMillis);
       this.time.reportSittingOut(clock);
       this.publish();
+      this.emit("settled");
       this.executor.startNext();
       this.giveWay(this.executor.isPressed);
     } while (this.hasInput);

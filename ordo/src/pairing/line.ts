@@ -100,6 +100,8 @@ export class SignerLine {
       if (link.closedBy !== this.lastFailure)
         report(`no signer at ${host}:${port}: ${link.closedBy}`);
       this.lastFailure = link.closedBy;
+      this.node.now();
+      if (this.hasKeys) this.node.consensus.lease.noteService(false);
       this.link = undefined;
       this.hasKeys = false;
       for (const id of this.asked.keys()) this.settle(id, null);

@@ -100,6 +100,7 @@ const FIELDS = {
   }),
   tried: struct({ id: u32, agrees: vec(bool) }),
   heard: struct({ beat: Beat }),
+  steady: struct({ setId: u64, round: u64, finalizedSlot: u64, keys: vec(Key) }),
 };
 
 export type SignerMessage<T extends keyof typeof FIELDS = keyof typeof FIELDS> = Tagged<

@@ -1,9 +1,11 @@
 /** A node's dealings with the signer that holds its keys: wishes, results and coming back (G2, G8). */
 
 import { randomBytes } from "node:crypto";
+import { isDeepStrictEqual } from "node:util";
 import type { Hash, Header, Key } from "../codec/block.js";
 import { ensure, toHex } from "../codec/scale.js";
 import { PROPOSAL, type Ballot, type Vote } from "../codec/votes.js";
+import type { Steady } from "../consensus/lease.js";
 import type { Identity } from "../network/identity.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
@@ -49,6 +51,7 @@ export class Pairing {
   private readonly rejoined = new Set<Key>();
   private slot = 0;
   private head?: Hash;
+  private toldSteady?: Steady;
   /** A new run does not clear these, as it does all else that is known of a key. */
   private readonly contested = new Set<Key>();
 
@@ -64,6 +67,7 @@ export class Pairing {
     node.consensus.isRejoinedDue = () => this.rejoining.length > 0;
     node.consensus.mayDraft = (duty) => this.drafts.mayDraft(duty);
     node.on("changed", () => this.review());
+    node.on("settled", () => this.tellSteady());
   }
 
   start(): void {
@@ -122,6 +126,9 @@ export class Pairing {
         return this.showing.takeShow(message);
       case "heard":
         return this.twins.takeHeard(message.beat);
+      case "steady":
+        this.node.consensus.lease.partners = message;
+        return;
       case "trial":
         this.trial = this.trial.then(async () =>
           this.line.send(await tried(this.node, this.drafts, message)),
@@ -153,6 +160,8 @@ export class Pairing {
     if (!isFirst) return;
     // While the signer was away, the keys could not answer a twin (G8.1).
     for (const signer of consensus.signers) signer.forgetShowing();
+    consensus.lease.noteService(true);
+    this.toldSteady = undefined;
     this.twins.reconnect();
     this.judge.forget();
     this.drafts.reconnect();
@@ -208,6 +217,13 @@ export class Pairing {
     this.showHead();
     this.drafts.concedeIfDue();
     this.judge.review();
+  }
+
+  /** G8.2 */
+  private tellSteady(): void {
+    const { steady } = this.node.consensus.lease;
+    if (!isDeepStrictEqual(steady, this.toldSteady)) this.line.send({ type: "steady", ...steady });
+    this.toldSteady = steady;
   }
 
   /** G2: only a wish shows that the partner is hung, or makes it ask for what it lacks. */

@@ -308,7 +308,10 @@ export const STANDBYS: Stories = {
     const head = seating(s);
     incoming(s, head, []).heartbeats(twinsCall(s, genesis));
     s.finalize(head, 1, { set: 1, voting: [4] }).tick(2, 2 * T - 1);
-    return s.tick(2, 2 * T, { signed: s.beats([4], 2, { head, set: 1, challenge: FIRST }) });
+    s.tick(2, 2 * T, { signed: s.beats([4], 2, { head, set: 1, challenge: FIRST }) });
+    const next = s.fresh(head, 2);
+    const signed = [{ header: next.bytes }, ...s.both([4], 1, next, 1)];
+    return s.tick(2, 4 * T - 1).tick(2, 4 * T, { signed, finalized: next });
   },
   "S6.4: a key that is caught up calls once finality is two slots old": (s, genesis) => {
     const head = s.child(genesis, 1, { announce: [4] });
