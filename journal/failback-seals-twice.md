@@ -25,6 +25,6 @@ The old process is then not passed over, and the two can overlap for the few slo
 The vectors in `restarts.jsonl` that name S4 hold both clients to the rule, which Ordo has in `consensus/lease.ts`.
 
 **A later tester** switched back once on real nodes, with each client and a pair as the old process, and saw no second seal in 6 runs; but when the links were switched back, forth and back, each time within 16 slots and resetting connections, both processes sealed one slot in 3 of 4 runs, since so short an absence passes nobody over.
-And a pair's node that was frozen for 20 slots is passed over though its partner voted on, so when the partner then froze, a network of pairs alone made no block for up to 18 slots (4 of 4 runs; not after a restart, a cut or a shorter freeze).
+And a pair's node that was frozen for 20 slots is passed over though its partner voted on, so when the partner then froze, a network of pairs alone made no block for up to 18 slots (4 of 4 runs). That is [mended](failback-stops-a-pair.md).
 
 **A later tester** looked for a halt from this rule on networks of real Ordos, through 49 cuts, pauses and outages of 17 slots or more, with changes of epoch. Finality always came back within 6 slots once a quorum answered; no standby was run.

@@ -28,11 +28,18 @@ The tests are `PairSignerTest.aNodeThatIsAloneCannotHaveAVoteSignedThatBarsEvery
 **That fix had a bug,** which its developer found by reading. A partner that synced from genesis gave the signer the first set, and a node that had joined could prove none after it. The key was silent until the partner had caught up, as in [lagging-partner](lagging-partner.md).
 A partner now gives the signer its first set only once it is up to date, or in the node's own set. The test is `aPartnerThatSyncsFromGenesisSilencesNoNodeThatHasJoined`.
 
-**Still open.** The signer keeps the set in memory only. If it starts while the partner is away or far behind, or the partner has pruned the last change block, it has no keys to check a proof against, and signs as before.
-`PairSignerTest.norCanOneWhosePartnerHasShownTheSignerNoSetSinceItStarted` is expected to fail. Saving the set beside the logs would leave only a signer's first start.
-A lone liar can also still set a lost log's floors too high (G8).
-
 **A second reader** found a third way, beside a running partner: the liar showed the signer a vote that the key had cast on another chain, whose sets have higher ids. The log recorded it, and barred every round of this chain.
 The signer now ignores a vote that is not of this chain's first 2^32 sets (G8.1, `PairSignerTest.aVoteThatTheKeyCastOnAnotherChainIsIgnored`). About one pair of chains in 65,000 has ids that close.
 
-**A later tester** ran each client alone behind its signer, on real processes, through two storms each of kills, cuts and lost disks, and G12 never held finality up for good. No node lied, and the set did not change.
+**A restart of the signer** freed the liar again, since the set was only in memory. It is now saved for each node's identity, beside the log and beside the mirror, and a signer that starts with the chain takes genesis's.
+A copy that is damaged, or two sets behind the log's votes, is ignored. The partner's first word replaces it, so a false set does not outlast a patch. The same bound now holds for the floors of a lost log (G8), whose slot is held to the signer's wall clock.
+
+That costs two synced writes for each node and set. A lone node that has joined across a change of set is no longer freed by restarting the signer, and must be chosen.
+The tests are `norCanItAfterTheSignerHasRestartedWithoutItsPartner` and those after it.
+
+## What is left
+
+A signer that first starts on a running chain, or has lost both copies, has no set until the partner shows one. Until then it signs on the lone node's word. `norCanOneWhosePartnerHasNeverShownTheSignerASet` is expected to fail.
+
+Genesis does not close this. A sound node that has joined holds no proof of the earlier sets, so to such a signer it looks just like a liar with a made-up set. Any rule that stops the one silences the other,
+and would let a single crash stop a pair, where this takes a crash and a lie. Only a set that the operator vouches for could tell them apart.

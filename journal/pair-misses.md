@@ -2,7 +2,7 @@
 
 **Found by** the review that listed the bugs of `eb5758e0`.
 
-Two of the misses in the known issues' "Pairs" are mended. So is a third, [a hidden answer](#a-twins-answer-was-hidden). The others there are still open.
+Three false alarms are mended, and so is [a hidden answer](#a-twins-answer-was-hidden). The known issues' "Pairs" lists the misses that remain.
 
 **How they showed.** With no bug in either client, the signer said that one had a bug, for 16 slots.
 Once in the simulator, where a deaf node's draft lost its slot. And once on real processes with a backlog of payments (`false-pair-alarm`), where a backup author's block overtook a draft.
@@ -17,11 +17,24 @@ In the second the builder had run out of time, and the partner said `time`. G3.3
 
 **Tests.** In `PairSignerTest`: `aConcessionThatFollowsTheProgressWhichEndsItsDraftStillCounts` and `aPartnerMayWaitForTWithAShortDraftAndThenLoseTheSlotToItsWork`.
 
-**A third false alarm is open.** Under one-way cuts, one node had a better block than its partner's draft, and rightly said `better` for half a turn. The partner got that block late, both finalized another, and the alarm was raised for 16 slots.
-The signer cannot tell that from a node that lies, unless the wisher concedes. It was seen once, on real processes. `aSoundWisherThatLearnsOfTheBetterBlockLateRaisesNoAlarm` stages a concession that comes too late, and is expected to fail.
+## A better block that came late
 
-Waiting longer for the concession would pass that test, but is no cure. A wisher concedes to any head with a higher number (G6), so within a slot it concedes every draft, also one that a faulty partner held up. The true alarms would go with the false one.
-The wisher would have to say which block beat its draft, and take one that it learns of after finality has passed it by. That needs a new message in both clients.
+Under one-way cuts, one node had a better block than its partner's draft, and rightly said `better` for half a turn. The partner got that block late, both finalized another, and the alarm was raised for 16 slots. It was seen once, on real processes.
+
+Waiting longer for the concession is no cure. A wisher concedes to any head with a higher number (G6), so within a slot it also concedes a draft that a faulty partner held up.
+
+So the signer asks the objector for its head, which it knows from the wish with no keys, and compares that header with the draft (G11). A better block of no later slot ends the matter. A node with a wrong fork choice has none to show, and an invalid one is refused by the wisher.
+A node that has restarted names no head until it is caught up, so its `better` does not count until then. Neither client has changed.
+
+That costs one block sent to the signer, at most four for a draft. The signer does not check its seal: a node that makes one up can hold a draft up unreported, as it could by saying `votes`.
+The tests are `aSoundWisherThatLearnsOfTheBetterBlockLateRaisesNoAlarm` and the two after it.
+
+## What cannot be mended
+
+A false refusal slows a pair, and stalls it if the refuser then crashes. A sound node that refuses a bad block, and then crashes, sends the signer the very same messages, and that block must not be signed.
+A refuser that had consented to the same block could be known for the faulty one. We did not build that, since a refusal of the prevote gives the same stall with no such sign.
+
+A node's share still counts messages and not bytes. A sound node may send eight full blocks in each T, and trials besides, so a limit that spares it would hardly slow a flood, and a lower one would make it absent in a dispute.
 
 ## In Ordo
 
