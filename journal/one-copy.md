@@ -33,7 +33,7 @@ It doubles the wait before each new Keep of a large transaction. Without that, e
 
 An answer that waited for the disk used to hold up everything later on its connection. It can now wait for seconds, so only the notices of the subscriptions that it opened wait with it. Answers on a WebSocket can therefore overtake one another.
 
-The tests are in `ordo/test/copies.test.ts`, and "so does Kept" in `durable.test.ts`. Two older tests submitted to a lone node. They now give it a peer that only says Kept, so the node's own disk still has the only copy.
+The tests are in `ordo/test/copies.test.ts`, and "so does Kept" in `durable.test.ts`. They failed when Ordo was made to seek no copy, to accept with no peer, and to say Kept before its save. Two older tests submitted to a lone node. They now give it a peer that only says Kept, so the node's own disk still has the only copy.
 The planted bug `pass-nothing-on` lies in the same way.
 
 **A later tester** killed four real Ordo nodes at once after 70 s of faults, twice: each of 2,210 accepted payments that still waited was on two disks, and all were finalized after one node lost its copies. With an only keeper that ran a quarter of the time, one address's flood of large transactions made 8 of 29 other wallets' puts of 600 bytes get 4006, though no small one did.

@@ -10,7 +10,7 @@
 
 **Cost.** Each notification is about 16 bytes longer.
 
-**Tests.** `RpcServerTest.aSubscriptionsIdDoesNotComeAgainOnAnotherConnection`, which failed without the fix, and "no two connections are given the same subscription id" in `ordo/test/rpc.test.ts`.
+**Tests.** `RpcServerTest.aSubscriptionsIdDoesNotComeAgainOnAnotherConnection`, and "no two connections are given the same subscription id" in `ordo/test/rpc.test.ts`. Each failed without the fix.
 
 **A later tester** restarted a real node of each client under polkadot.js, and dropped dedot's connection to a Kestrel twice. Every balance stayed right.
 

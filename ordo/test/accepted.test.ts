@@ -63,6 +63,19 @@ test("a watch ends as invalid once its last block is final, and not before", asy
   assert.deepEqual(heard, ["ready", "invalid"]);
 });
 
+test("a record that is older than F gets no watch, since its own block may be final", async () => {
+  const records = new Map<string, unknown>();
+  const texts = ["a 0", "b 0 0 50", "c 0"];
+  for (const text of texts) newPool(100, records).accept(text);
+  const { consensus, accept, move, finalize } = newPool(100, records, 100, false);
+  // It looks at nothing until it is caught up, and a client comes first.
+  await move({ number: 99, a: 1, b: 1 }, [], []);
+  await finalize({ number: 99, a: 1, b: 1 }, []);
+  consensus.answersClients = true;
+  const answers = texts.map((text) => accept(text));
+  assert.deepEqual(answers, ["invalid", "invalid", undefined]);
+});
+
 test("a watch ends on expiry even while a lower nonce waits for room", async () => {
   const { watch, submit, move, finalize, ready } = newPool(8);
   const [first, second] = [watch("a 0 1"), watch("a 1 1 5")];

@@ -6,10 +6,10 @@
 import { EventEmitter } from "node:events";
 import type { Validation } from "../chain/chain.js";
 import type { Hash, Header, Key, Transaction } from "../codec/block.js";
-import { REACH } from "../consensus/tree.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
+import { areTimely, hasRecentHead, LACK_OF_FUNDS, LIFETIME_BLOCKS, patienceFor } from "./ageing.js";
 import { weightOf } from "./arrivals.js";
 import { Included } from "./included.js";
 import type { Journal } from "./journal.js";
@@ -18,12 +18,8 @@ import type { Refusal } from "./pool.js";
 import { highestFirst } from "./priority.js";
 import { NO_PLACE, Rooms } from "./rooms.js";
 
-const REFUSED_BLOCKS = 64;
-const LIFETIME_BLOCKS = 8192;
 /** As many as the price of replacing allows (X11). */
 const MAX_REPLACED = 64;
-/** The refusals that any transfer can end (X3). */
-const LACK_OF_FUNDS = ["account", "fee"];
 
 const TOO_FAST: Refusal = { why: "full", reason: "this address sends too fast" };
 const NO_PEER: Refusal = { why: "full", reason: "this node has no peer that could keep a copy" };
@@ -45,23 +41,6 @@ export type Disk = Pick<Journal, "keys" | "read" | "write" | "delete" | "flush">
 export type Host = Pick<Node, "on" | "pool" | "chain" | "store" | "told"> & {
   consensus: { answersClients: boolean; diverged: boolean; slot: number };
 };
-
-/** R5: for how many blocks of refusals one that is old, or nobody's, is kept, if this is the last. */
-export function patienceFor(reason: string): number {
-  return LACK_OF_FUNDS.includes(reason) ? Infinity : REFUSED_BLOCKS;
-}
-
-/** R5: any other head would judge by an old state. In a stall a restarted node has no better. */
-export function hasRecentHead({ consensus, told }: Host): boolean {
-  return consensus.answersClients || told.head.slot >= consensus.slot - 1;
-}
-
-/** R5: whether the blocks just finalized count. A stall's, or old ones, could hold nothing kept here. */
-export function areTimely({ consensus, told: { head, finalized } }: Host, count: number): boolean {
-  const lowest = finalized.number - count + 1;
-  const isLate = head.number > lowest + REACH || consensus.slot > finalized.slot + REACH;
-  return consensus.answersClients && !isLate;
-}
 
 export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: boolean] }> {
   private readonly byHash = new Map<Hash, Kept>();
@@ -127,7 +106,10 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     const { pool, told } = this.node;
     const hash = hashOf(transaction);
     const earlier = this.byHash.get(hash);
-    if (earlier) return void this.renew(earlier, transaction);
+    // A record can be older than F. Its own block may then be too deep to find, and a watch of it
+    // would end as invalid (R2). Any watch that is open began before its nonce was used.
+    if (earlier && this.hasEnded(earlier)) this.letGo(earlier, "invalid");
+    else if (earlier) return void this.renew(earlier, transaction);
     const block = this.included.blockOf(hash);
     if (block && this.isFinal(block)) return undefined;
     if (this.rooms.sendsTooFast(origin)) return TOO_FAST;
@@ -231,6 +213,14 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
 
   private hasExpired({ lastBlock }: Kept): boolean {
     return lastBlock <= this.node.told.head.number;
+  }
+
+  /** Case 1 of R5. */
+  private hasEnded(kept: Kept): boolean {
+    const { chain, told } = this.node;
+    if (kept.block || hasUnknownSender(kept)) return false;
+    const first = chain.nonce(told.finalized, kept.sender) ?? 0;
+    return kept.nonce < first || kept.lastBlock <= told.finalized.number;
   }
 
   /** One that is accepted again keeps its place, and R5's counts begin again, as at a start. */
@@ -434,10 +424,8 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
         };
       }
       kept.isBehindGap = !isPoolFull && kept.nonce > known.next;
-      if (kept.lastBlock <= told.finalized.number) {
-        this.letGo(kept, "invalid");
-      } else if (kept.nonce < known.first) {
-        if (kept.nonce < (chain.nonce(told.finalized, sender) ?? 0)) this.letGo(kept, "invalid");
+      if (kept.lastBlock <= told.finalized.number || kept.nonce < known.first) {
+        if (this.hasEnded(kept)) this.letGo(kept, "invalid");
       } else {
         const refusal = isPoolFull || kept.isBehindGap ? undefined : this.offer(kept);
         if (refusal?.why === "invalid" && this.isOld(kept)) this.noteRefusal(kept, refusal.reason);

@@ -13,8 +13,8 @@ import { fromHex, toHex, tryDecode, type Decoded } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
 import { removeFile, replaceFile } from "../disk.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
-import { areTimely, hasRecentHead, patienceFor } from "./accepted.js";
 import type { Accepted, Disk, Host } from "./accepted.js";
+import { areTimely, hasRecentHead, patienceFor } from "./ageing.js";
 import { hasUnknownSender, NEVER, Stored } from "./kept.js";
 import { ABOVE_ALL } from "./priority.js";
 
