@@ -10,19 +10,19 @@
 
 **Cost.** Transactions that never run can hold all but the reserves for those next to run, for 8,192 blocks where it was 256, and each sender's first is validated at every head. A wallet may then have to send one payment at a time.
 
-**Test.** `KeptTest.whatWaitsForAnotherNodesTransactionIsKeptHoweverShortRoomIs`, and `WatchTest.whatCannotPayIsKeptHoweverShortRoomIsAndInTheEndIsDroppedAndNotInvalid`.
+**Second fix.** A payment with no era was still let go after 8,192 blocks. A node cannot tell a gap that an outage left from one that will never be filled, so it now keeps both.
+After 8,192 blocks such a payment only gives up its place, so that it keeps nobody out. Once all that is kept would fill every room, a new one with no era is refused unless it is next to run (R5.1).
 
-**Still open.** A payment with no era is let go after 8,192 blocks, which is over 13 hours. One with an era has expired by then. The expected failure is `KeptTest.whatNeverExpiresOutlastsAnOutageOfAnyLength`.
-A node cannot tell a gap that an outage left from one that will never be filled, and its disk is finite. So it must drop such payments in the end, or let one stranger take that room for ever, or refuse all that have no era unless it keeps
-every lower nonce itself. The last would close the bug, and was not tried: it would refuse wallets that sign without an era and use several nodes.
+**Its cost.** Up to twice the memory and disk for kept transactions. A stranger with funded accounts can reach that limit in a day or two, and wallets that sign with no era must then send one payment at a time, for good.
+Those with an era are not affected, but for 8,192 blocks after each restart, when what was restored holds the ordinary room. An operator who chooses to break the promise can export the accepted transactions, move their folder aside, and import only some.
+
+**Tests.** In `KeptTest`: `whatWaitsForAnotherNodesTransactionIsKeptHoweverShortRoomIs`, `whatNeverExpiresOutlastsAnOutageOfAnyLength`, which was an expected failure, and the one after it. Two in `WatchTest` expected the drop, and now expect it only of what can never run.
 
 ## In Ordo
 
-Ordo let one go after 256 blocks behind a gap, or 64 of refusals, however much room it had. It now does so only when room is short (R5). That costs a look at each such transaction at each head, for up to 8,192 blocks.
-The test is "while there is room, one behind a gap outlasts another node's outage" in `ordo/test/accepted.test.ts`.
-
-Since R5 was amended again, it lets none go for want of room. The test is "one that is refused, or follows a gap, is kept however short room is".
-It replaces the test of those two counts, and the test that they start again is now about the count of 8,192 blocks.
+Ordo follows the same rules. It saves that a payment has given up its place, so a restart takes no room for it again. That costs one more write of its record.
+The tests, in `ordo/test/accepted.test.ts`, are "one that is refused, or follows a gap, is kept however short room is", "one that never expires outlasts an outage of any length…" and the two after it.
+Four older ones saw a transaction's age by its being let go, and now see it by its giving up its place.
 
 **A later tester** left over 2,000 payments behind gaps on real Ordo nodes through kills and cuts, and all were finalized once the gaps were filled. Those runs were under 256 blocks long, so that the old limits are gone was checked only by reading.
 
