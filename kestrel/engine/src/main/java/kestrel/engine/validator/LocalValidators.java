@@ -45,7 +45,7 @@ public final class LocalValidators {
   private static final int LEASE_SLOTS = 16;
 
   /** S4: a standby's lease, and the time in which it could be cut off before it has answered. */
-  private static final int FAILBACK_SLOTS = LEASE_SLOTS + 4;
+  static final int FAILBACK_SLOTS = LEASE_SLOTS + 4;
 
   private final ChainParams params;
   private final SlotClock clock;
@@ -131,7 +131,7 @@ public final class LocalValidators {
           && isMember(own)
           && isRoundOpen()) {
         order(own, new SigningRequest.Cast(own.key, ballot));
-        own.votedAt = ballot.position();
+        own.noteVoted(ballot.position());
         cast.add(ballot);
       }
     }
@@ -216,7 +216,7 @@ public final class LocalValidators {
    */
   public void noteQuorumAt(Position round) {
     for (LocalValidator own : keys.values()) {
-      if (hasOutrunLease(own)
+      if ((hasOutrunLease(own) || own.hasLongBeenUnserved(clock.timerMillis()))
           && round.isAfter(own.votedAt)
           && !heartbeats.quorumIsNotPast(votes.position())) {
         own.failbackMillis = clock.timerMillis() + FAILBACK_SLOTS * params.slotMillis();

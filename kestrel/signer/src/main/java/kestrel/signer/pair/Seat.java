@@ -1,16 +1,19 @@
 package kestrel.signer.pair;
 
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Progress;
+import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.wire.BoundedMap;
@@ -39,6 +42,14 @@ final class Seat {
     /** Whether the wisher has itself come to prefer another block (G6). */
     boolean isConceded;
 
+    /** The heads of the partner's that the signer has asked for, and not been shown. */
+    final Set<Hash> awaitedHeads = new HashSet<>();
+
+    final Set<Hash> askedHeads = new HashSet<>();
+
+    /** Whether the partner has shown a block that beats this draft. */
+    boolean isBeaten;
+
     /** For how long the partner has found a draft early or beaten, and which it last said. */
     long objectedMillis;
 
@@ -57,6 +68,7 @@ final class Seat {
   final Allowance ballots;
   final Allowance drafts;
   final Allowance asks;
+  final Allowance steadies;
   final SignedBeats beats;
 
   /** For each block that it has asked for, until when lacking it is no fault of its own. */
@@ -85,6 +97,14 @@ final class Seat {
 
   /** Null until it has told one on this connection. */
   @Nullable Progress progress;
+
+  /** Its last, on any connection, and whether its partner has yet to be sent that (G8.2). */
+  @Nullable Steady steady;
+
+  boolean isSteadyNew;
+
+  /** The target of its last wish with no keys, on this connection (G2). */
+  @Nullable Hash head;
 
   /** As it last named itself, on any connection. */
   String client;
@@ -133,6 +153,7 @@ final class Seat {
     this.messages = new Allowance(6 * MESSAGES_IN_T, MESSAGES_IN_T, params.gossipMillis());
     this.ballots = new Allowance(16, 8, params.gossipMillis());
     this.asks = new Allowance(16, 8, params.gossipMillis());
+    this.steadies = new Allowance(16, 8, params.gossipMillis());
     this.drafts = new Allowance(8, 1, params.gossipMillis());
     this.beats = new SignedBeats(params);
   }
@@ -140,6 +161,7 @@ final class Seat {
   void disconnect() {
     isConnected = false;
     progress = null;
+    head = null;
     told = null;
     trial = null;
     overtaken = null;
