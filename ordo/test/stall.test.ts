@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { EMPTY_BODY_ROOT, sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
+import { bodyRoot, sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
 import type { Header } from "../src/codec/block.js";
 import { PRECOMMIT, voteMessage } from "../src/codec/votes.js";
 import { Consensus, emptyChain, type Duty } from "../src/consensus/consensus.js";
@@ -19,6 +19,8 @@ import { member } from "./testnet.js";
 const author = member(0);
 const genesis = genesisHeader(FULL_PRESET, ZERO_HASH, [author.key]);
 const FILLED = ZERO_HASH;
+const inherent = Buffer.of(0);
+const EMPTY = bodyRoot([], inherent);
 
 /** A node whose head is so far above genesis, which is F, and the peers that it will have. */
 function stalled(length: number) {
@@ -27,9 +29,9 @@ function stalled(length: number) {
   const { clock, slots, tree } = consensus;
   const peers = new Set<Peer>();
   const sync = new Sync({ consensus, tree, blocks: { trim() {} } } as unknown as Node, peers);
-  function add(parent: Header, slot: number, status: Status = "header", bodyRoot = FILLED) {
+  function add(parent: Header, slot: number, status: Status = "header", root = FILLED) {
     const place = { parentHash: parent.hash, number: parent.number + 1, slot, announcement: null };
-    const header = sealHeader({ ...genesis, ...place, bodyRoot }, author);
+    const header = sealHeader({ ...genesis, ...place, inherent, bodyRoot: root }, author);
     tree.add(header, status);
     tree.place();
     return header;
@@ -48,7 +50,7 @@ function stalled(length: number) {
 test("a filled block more than 2,048 above F is taken only if it is backed, or below a proof", () => {
   const { consensus, tree, peers, chain, add, isWanted } = stalled(2048);
   assert.equal(isWanted(add(chain[2047], 3000)), true);
-  assert.equal(isWanted(add(chain[2048], 3000, "header", EMPTY_BODY_ROOT)), true);
+  assert.equal(isWanted(add(chain[2048], 3000, "header", EMPTY)), true);
   const [backed, high] = [3001, 3002].map((slot) => add(chain[2048], slot));
   back(tree.live.get(backed.hash)!);
   assert.deepEqual([isWanted(backed), isWanted(high)], [true, false]);
@@ -103,4 +105,11 @@ test("bodies above a block whose own is withheld count toward the budget", () =>
   for (let slot = 3; slot < 2100; slot++) add(withheld, slot, "whole");
   tree.drop(surplus(consensus));
   assert.ok(tree.unexecuted.size < 2048, `${tree.unexecuted.size} bodies are held`);
+});
+
+test("an empty body counts for nothing there, though its header has an inherent", () => {
+  const { consensus, chain, add } = stalled(1);
+  const withheld = add(chain[1], 2);
+  for (let slot = 3; slot < 2100; slot++) add(withheld, slot, "whole", EMPTY);
+  assert.equal(surplus(consensus).length, 0);
 });

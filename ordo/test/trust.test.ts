@@ -152,9 +152,9 @@ for (const length of [1, 600]) {
   });
 }
 
-/** With a digest item too many. */
+/** With two digest items too many, of which the upgrade mark has no length. */
 function malformed(header: Header): Header {
-  const items = [Buffer.of(0, 0), ...digestItems(header)];
+  const items = [Buffer.of(0, 0), Buffer.of(8), ...digestItems(header)];
   const preamble = header.bytes.subarray(0, 96 + compact.write(header.number).length);
   return decode(LooseHeader, Buffer.concat([preamble, compact.write(items.length), ...items]));
 }

@@ -213,6 +213,14 @@ export function isBodyOf(header: UnsealedHeader, body: Body): boolean {
   return bodyRoot(body, header.inherent) === header.bodyRoot;
 }
 
+/** Budgets ask this of thousands of headers at a time. */
+const emptiness = new WeakMap<Header, boolean>();
+
+export function hasEmptyBody(header: Header): boolean {
+  if (!emptiness.has(header)) emptiness.set(header, isBodyOf(header, []));
+  return emptiness.get(header)!;
+}
+
 /** X8 */
 export type Witness = Decoded<typeof Witness>;
 export const Witness = struct({

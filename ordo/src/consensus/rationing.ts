@@ -3,7 +3,7 @@
  * hold any number of one author's headers, but a vote counts without its target's body.
  */
 
-import { isBodyOf } from "../codec/block.js";
+import { hasEmptyBody } from "../codec/block.js";
 import { CLOCK_SPREAD_MILLIS } from "./clock.js";
 import type { Consensus } from "./consensus.js";
 import type { BlockTree, TreeBlock } from "./tree.js";
@@ -34,7 +34,7 @@ export function wantsBody({ clock, slots, tree }: Consensus, block: TreeBlock): 
 /** In a long stall a faulty author can fill a valid block in each of its slots, and pays no fee. */
 function fillsDisk(tree: BlockTree, { header, isLeading }: TreeBlock): boolean {
   const highest = Math.max(tree.finalized.header.number + FILLED_BLOCKS, tree.provenNumber);
-  if (header.number > highest && !isBodyOf(header, [])) return true;
+  if (header.number > highest && !hasEmptyBody(header)) return true;
   return tree.hasManyLosers && !isLeading && !tree.isBetter(header, tree.head.header);
 }
 

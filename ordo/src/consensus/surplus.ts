@@ -3,7 +3,7 @@
  * header for every slot since F, and with a made-up set can be the author of them all.
  */
 
-import { EMPTY_BODY_ROOT } from "../codec/block.js";
+import { hasEmptyBody } from "../codec/block.js";
 import type { Consensus } from "./consensus.js";
 import { REACH_BYTES, type TreeBlock } from "./tree.js";
 
@@ -14,8 +14,7 @@ const LEFT_BYTES = (3 / 4) * BUDGET_BYTES;
 /** A body is on disk, and counts for enough that fewer than 2,048 are. */
 const BODY_BYTES = 8192;
 
-const hasBody = ({ header, status }: TreeBlock) =>
-  status !== "header" && header.bodyRoot !== EMPTY_BODY_ROOT;
+const hasBody = ({ header, status }: TreeBlock) => status !== "header" && !hasEmptyBody(header);
 /** With roughly what it takes to hold a block at all. */
 const bytesOf = (block: TreeBlock) =>
   block.header.bytes.length + 1024 + (hasBody(block) ? BODY_BYTES : 0);
