@@ -173,6 +173,14 @@ class RpcMethodsTest {
   }
 
   @Test
+  void theQueryThatAWalletAsksForItsNextNonceCountsWhatWasAccepted() {
+    String sender = TestNetwork.VALIDITY.sender().toString();
+    rpc.call("author_submitExtrinsic", TRANSACTION);
+    assertThat(rpc.call("state_call", "AccountNonceApi_account_nonce", sender).asString())
+        .isEqualTo("0x06000000");
+  }
+
+  @Test
   void anAddressMustHaveItsChecksum() {
     String address = "5GrwvaEF5zXb26Fz9rcQpDWS57CtERHpNehXCPcNoHGKutQY";
     assertThat(rpc.call("system_accountNextIndex", address).asInt()).isEqualTo(5);

@@ -28,9 +28,10 @@ public final class ChainApi {
     subscriptions = new Subscriptions(view, state);
     subscriptions.addTo(methods);
     state.addTo(methods);
-    new ProgramMethods(view, importer).addTo(methods);
+    PoolMethods poolMethods = new PoolMethods(view, importer, pool, journal, copies, wallSlot);
+    new ProgramMethods(view, importer, poolMethods).addTo(methods);
     new BlockMethods(view, results).addTo(methods);
-    new PoolMethods(view, importer, pool, journal, copies, wallSlot).addTo(methods);
+    poolMethods.addTo(methods);
 
     methods.add("rpc_methods", _ -> Map.of("methods", methods.names()));
     methods.add("system_chain", _ -> "Tessera");

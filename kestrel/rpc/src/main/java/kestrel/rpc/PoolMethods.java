@@ -8,6 +8,7 @@ import java.util.function.LongSupplier;
 import kestrel.chain.BlockImporter;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
@@ -42,7 +43,8 @@ record PoolMethods(
         "author_unwatchExtrinsic",
         "author_extrinsicUpdate",
         this::submitAndWatch);
-    methods.add("system_accountNextIndex", this::nextNonce);
+    methods.add(
+        "system_accountNextIndex", arguments -> nextNonce(arguments.parsed(0, Ss58::account)));
   }
 
   /** Hears a submission's fate, for its client's watch if there is one. */
@@ -156,8 +158,7 @@ record PoolMethods(
     return LASTING_REASONS.contains(reason) || reason.equals(TransactionPool.TOO_LONG);
   }
 
-  private long nextNonce(Arguments arguments) {
-    var account = arguments.parsed(0, Ss58::account);
+  long nextNonce(Key account) {
     // The pool follows the head from behind, and the client may have heard of a later block.
     long atHead = view.at(null, head -> importer.nonce(head, account).orElse(0));
     pool.reach(view.standing().finalized());

@@ -3,7 +3,9 @@ package kestrel.rpc;
 import java.util.List;
 import java.util.stream.LongStream;
 import kestrel.chain.BlockImporter;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
@@ -16,9 +18,12 @@ import org.jspecify.annotations.Nullable;
  * Questions that the program answers, so that the node need not know what a fee is. Only metadata
  * comes from custom sections instead: in the program's memory, every call would pay to copy it.
  */
-record ProgramMethods(ChainView view, BlockImporter importer) {
+record ProgramMethods(ChainView view, BlockImporter importer, PoolMethods pool) {
   /** The version of P12's section. Each later one has a section of its own. */
   private static final long FIRST_METADATA_VERSION = 14;
+
+  /** polkadot.js asks this for its next nonce, so it must count what has been accepted (R1.1). */
+  private static final String NEXT_NONCE = "AccountNonceApi_account_nonce";
 
   void addTo(Methods methods) {
     methods.add("state_call", this::call);
@@ -28,7 +33,11 @@ record ProgramMethods(ChainView view, BlockImporter importer) {
     String name = arguments.parsed(0, text -> text);
     // polkadot-api writes no data as "", not "0x".
     byte[] data = arguments.parsed(1, hex -> hex.isEmpty() ? new byte[0] : Hex.decode(hex));
-    return Hex.encode(view.at(arguments.optionalHash(2), at -> answer(at, name, data)));
+    Hash block = arguments.optionalHash(2);
+    if (block == null && name.equals(NEXT_NONCE) && data.length == Key.BYTES) {
+      return Hex.encode(new ScaleWriter().u32(pool.nextNonce(Key.fromBytes(data))).toBytes());
+    }
+    return Hex.encode(view.at(block, at -> answer(at, name, data)));
   }
 
   private byte[] answer(Header at, String name, byte[] data) {
