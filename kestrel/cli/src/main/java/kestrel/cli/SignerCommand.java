@@ -1,7 +1,9 @@
 package kestrel.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.Callable;
 import kestrel.node.config.Config;
 import kestrel.node.signer.SignerProcess;
@@ -63,6 +65,8 @@ public final class SignerCommand implements Callable<Integer> {
         config.serving().nodes().stream().anyMatch(node -> node.toString().equals(choice));
     String identity = isIdentity ? choice : SignerReport.ask(config).identityOf(choice);
     DurableFiles.write(file, identity);
+    // The signer may be another user, and this is no secret.
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
     System.out.println(
         "The signer signs on the word of "
             + choice

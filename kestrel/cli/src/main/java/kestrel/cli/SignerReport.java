@@ -71,6 +71,8 @@ record SignerReport(JsonNode json) {
 
   private String headline() {
     return switch (json.path("condition").asString()) {
+      case "stuck" ->
+          "STUCK: it has done nothing for 5 s, so what follows is old. Check its disks.";
       case "no_keys" ->
           "NO KEYS: none was found, or all have been exported. Check validator.keys, and kestrel history.";
       case "no_node" ->

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -152,6 +153,35 @@ class KestrelNodeTest {
       assertThat(get(config, "/status.json").body()).contains("no_keys");
     } finally {
       signer.stop();
+      assertThat(running).succeedsWithin(PATIENCE);
+    }
+  }
+
+  @Test
+  void aSignerOutlivesADamagedChoiceAndSaysWhenAReadHangs() throws Exception {
+    TestNetwork.writeGenesis(folder, 1, System.currentTimeMillis());
+    Config config = configureSigner(TestNetwork.key(1));
+    SignerProcess signer = new SignerProcess(config);
+    Path choice = Files.write(SignerProcess.choiceFile(config), new byte[] {-1});
+    Future<Boolean> running = inBackground(signer::run);
+    Path pipe = folder.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    try {
+      awaitHealth(config, 503, running);
+      Thread.sleep(2_000);
+      assertThat(running).isNotDone();
+
+      Files.delete(choice);
+      Files.createSymbolicLink(choice, pipe);
+      long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+      while (!get(config, "/health").body().contains("stuck")) {
+        assertThat(System.nanoTime() - deadlineNanos).isNegative();
+        Thread.sleep(100);
+      }
+    } finally {
+      Files.deleteIfExists(choice);
+      signer.stop();
+      new RandomAccessFile(pipe.toFile(), "rw").close();
       assertThat(running).succeedsWithin(PATIENCE);
     }
   }

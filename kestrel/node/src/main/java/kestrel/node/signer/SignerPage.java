@@ -9,6 +9,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import kestrel.node.config.Config;
 import kestrel.node.monitor.PageServer;
@@ -25,11 +26,14 @@ final class SignerPage implements AutoCloseable {
 
   private final Config config;
   private final Supplier<SignerStatus> status;
+  private final BooleanSupplier isStuck;
   private final PageServer server;
 
-  SignerPage(Config config, Supplier<SignerStatus> status) throws IOException {
+  SignerPage(Config config, Supplier<SignerStatus> status, BooleanSupplier isStuck)
+      throws IOException {
     this.config = config;
     this.status = status;
+    this.isStuck = isStuck;
     this.server = new PageServer(config.http(), this::serve);
   }
 
@@ -55,12 +59,18 @@ final class SignerPage implements AutoCloseable {
     return new Answer(status, type, body.getBytes(UTF_8));
   }
 
-  private static boolean isReady(SignerStatus now) {
-    return now.keys() > 0 && now.untrustedKeys() == 0 && now.presentNodes() > 0;
+  private boolean isReady(SignerStatus now) {
+    return !isStuck.getAsBoolean()
+        && now.keys() > 0
+        && now.untrustedKeys() == 0
+        && now.presentNodes() > 0;
   }
 
   /** The worst thing that is true of the signer. */
-  private static String condition(SignerStatus now) {
+  private String condition(SignerStatus now) {
+    if (isStuck.getAsBoolean()) {
+      return "stuck";
+    }
     if (now.keys() == 0) {
       return "no_keys";
     }

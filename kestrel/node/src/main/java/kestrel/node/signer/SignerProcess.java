@@ -54,6 +54,9 @@ public final class SignerProcess {
   /** A node waits for no more of its partner's messages than this. */
   private static final int MAX_BATCH = 64;
 
+  /** A step takes milliseconds, unless a disk hangs. */
+  private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final Config config;
   private final List<Key> nodes;
   private final ChainParams params;
@@ -72,6 +75,8 @@ public final class SignerProcess {
   private final Set<Integer> flooding = ConcurrentHashMap.newKeySet();
 
   private long nextRefusalNanos = System.nanoTime();
+  private boolean isChoiceUnreadable;
+  private volatile long steppedNanos;
   private volatile SignerStatus status;
   private volatile boolean isStopping;
 
@@ -108,9 +113,10 @@ public final class SignerProcess {
   /** Serves until {@link #stop}, or until a write fails. */
   public void run() throws IOException, SignerException, InterruptedException {
     Address address = config.serving().listen();
+    steppedNanos = System.nanoTime();
     try (signer;
         ServerSocket listener = listen(address);
-        var _ = new SignerPage(config, () -> status)) {
+        var _ = new SignerPage(config, () -> status, this::isStuck)) {
       launchIfDeclared();
       log.info(
           "Signer {} serves {} keys ({} untrusted) on {}",
@@ -121,6 +127,7 @@ public final class SignerProcess {
       Thread.ofPlatform().name("signer-listener").daemon().start(() -> acceptAll(listener));
       while (!isStopping) {
         step();
+        steppedNanos = System.nanoTime();
       }
     } finally {
       channels.values().forEach(SignerChannel::close);
@@ -141,6 +148,10 @@ public final class SignerProcess {
 
   public void stop() {
     isStopping = true;
+  }
+
+  private boolean isStuck() {
+    return System.nanoTime() - steppedNanos > STUCK_NANOS;
   }
 
   private void step() throws IOException, SignerException, InterruptedException {
@@ -165,14 +176,25 @@ public final class SignerProcess {
     }
   }
 
-  private OptionalInt chosenNode() throws IOException {
+  /** A choice that cannot be read is none, so that both nodes must agree. */
+  private OptionalInt chosenNode() {
     try {
       String chosen =
           Files.exists(choiceFile(config)) ? Files.readString(choiceFile(config)).strip() : "";
+      isChoiceUnreadable = false;
       return IntStream.range(0, nodes.size())
           .filter(node -> nodes.get(node).toString().equals(chosen))
           .findFirst();
     } catch (NoSuchFileException _) {
+      return OptionalInt.empty();
+    } catch (IOException e) {
+      if (!isChoiceUnreadable) {
+        log.warn(
+            "Cannot read {}, so no node is chosen. Run --choose again: {}",
+            choiceFile(config),
+            e.toString());
+      }
+      isChoiceUnreadable = true;
       return OptionalInt.empty();
     }
   }

@@ -1,0 +1,11 @@
+# `choose-kills-signer`: choosing a client could end the signer
+
+**Found by** a tester of the operator's tools, on real processes. Rank 3; it breaks P47.
+
+**How it showed.** `kestrel signer --choose` ran as root with a umask of 077. The signer, which was another user, exited at once and at each restart. So it did if the file was damaged.
+
+**Cause.** Any failure to read the choice ended the process.
+
+**Fix.** The command makes the file readable by all. One that cannot be read counts as no choice, with a warning.
+
+**Test.** `KestrelNodeTest.aSignerOutlivesADamagedChoiceAndSaysWhenAReadHangs`. No test runs the command as another user.

@@ -1,0 +1,11 @@
+# `hung-signer-says-healthy`: a signer whose disk hung said that it was healthy
+
+**Found by** a tester of the operator's tools, on real processes. Rank 3; it breaks P57.
+
+**How it showed.** The mirror's file system was frozen. For 40 s the signer signed nothing, and `/health` was 200.
+
+**Cause.** The page served the last status, however old.
+
+**Fix.** After 5 s with no step it is `stuck`, with 503. Its gauges still show the last status; its nodes' `no_signer` raises the alert.
+
+**Test.** `KestrelNodeTest.aSignerOutlivesADamagedChoiceAndSaysWhenAReadHangs`.
