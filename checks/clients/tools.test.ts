@@ -107,3 +107,13 @@ test("Maven is the real one, even with the checkout's bin/ first on the PATH", (
   machine.program("path/mvn", "echo the real one");
   assert.equal(machine.run('PATH=$PWD/bin:$PATH; need mvn; "$MAVEN"').stdout, "the real one\n");
 });
+
+test("the packaged launcher refuses a folder that holds two releases", () => {
+  const home = temporaryFolder("tessera-release-");
+  cpSync(`${ROOT}packaging/kestrel`, `${home}/bin/kestrel`);
+  mkdirSync(`${home}/lib`);
+  for (const version of ["0.1.0", "0.2.0"])
+    writeFileSync(`${home}/lib/kestrel-cli-${version}.jar`, "");
+  const { stderr } = spawnSync("sh", [`${home}/bin/kestrel`, "run"], { encoding: "utf8" });
+  assert.match(stderr, /more than one release/);
+});

@@ -87,6 +87,11 @@ class OperatingTest {
     assertThat(SigningHistory.fromJson(Files.readString(history)).logs())
         .hasSize(2)
         .allMatch(entry -> entry.log().trusted() == entry.log().key().toString().equals(generated));
+
+    Files.move(file.getParent(), root.resolve("keys-that-have-left"));
+    assertThat(site.refusalOf("history", "export", "--file", history.toString()))
+        .contains("no keys");
+    assertThat(SigningHistory.fromJson(Files.readString(history)).logs()).hasSize(2);
   }
 
   private static void switchToKestrel(Site ordo, Site kestrel) throws IOException {

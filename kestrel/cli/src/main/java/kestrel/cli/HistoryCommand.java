@@ -35,6 +35,9 @@ final class HistoryCommand {
       throws IOException, SignerException {
     try (SlashingProtection logs = ValidatorKeys.openLogs(config.read())) {
       SigningHistory history = logs.export();
+      if (history.logs().isEmpty()) {
+        throw new OperatorError("this node has no keys, so " + file + " was left as it is");
+      }
       DurableFiles.write(file, history.toJson());
       System.out.printf(
           "Wrote %s. This node no longer signs with those %d keys.%n", file, history.logs().size());

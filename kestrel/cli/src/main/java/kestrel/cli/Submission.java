@@ -34,6 +34,9 @@ final class Submission {
   /** How far back to look for an earlier sending, through a node that has no index. */
   private static final int BLOCKS_SEARCHED_BACK = 64;
 
+  /** From there it goes further back, this far at each poll, for as long as it waits. */
+  private static final int OLDER_BLOCKS_PER_POLL = 16;
+
   private sealed interface Outcome {}
 
   private record Included(long number, int index, List<ProgramEvent> events) implements Outcome {}
@@ -54,6 +57,9 @@ final class Submission {
   /** The last finalized block that is known not to hold it. */
   private long searched;
 
+  /** The last block before the search that may still hold it, or 0. */
+  private long older;
+
   /** Given only if no block before the search can hold it, so that a used nonce proves a rival. */
   private @Nullable Spend spend;
 
@@ -65,7 +71,7 @@ final class Submission {
    */
   private long invalidAtNumber = Long.MAX_VALUE;
 
-  private String trouble = "it is not finalized yet";
+  private String trouble = "no finalized block that was searched holds it";
 
   Submission(RunningNode node, Transaction transaction) {
     this.node = node;
@@ -96,6 +102,7 @@ final class Submission {
       searched = search.get("searchedTo").asLong();
     } else {
       searched = Math.max(0, RemoteBlock.lastFinalized(node).number() - BLOCKS_SEARCHED_BACK);
+      older = searched;
     }
     report(await(), file);
   }
@@ -123,7 +130,7 @@ final class Submission {
     if (search() instanceof Outcome found) {
       return found;
     }
-    return searched >= invalidAtNumber ? new Unknown(trouble) : null;
+    return searched >= invalidAtNumber && older == 0 ? new Unknown(trouble) : searchOlder();
   }
 
   private @Nullable Outcome submit() throws InterruptedException {
@@ -133,7 +140,7 @@ final class Submission {
     if (reply.has("result")) {
       isAccepted = true;
       invalidAtNumber = Long.MAX_VALUE;
-      trouble = "it is not finalized yet";
+      trouble = "no finalized block that was searched holds it";
       System.out.println("Sent " + transaction.hash() + ". Waiting for it to be finalized...");
       return null;
     }
@@ -146,6 +153,8 @@ final class Submission {
       return new NotTaken(trouble);
     }
     if (code == INVALID) {
+      // One that an old block holds would be stale, so no other is worth the long search.
+      older = reply.at("/error/data").asString("stale").contains("stale") ? older : 0;
       long head = Long.decode(node.ask("chain_getHeader").required("number").asString());
       invalidAtNumber = Math.min(invalidAtNumber, head);
     }
@@ -155,15 +164,29 @@ final class Submission {
   private @Nullable Outcome search() throws InterruptedException {
     RemoteBlock last = RemoteBlock.lastFinalized(node);
     for (; searched < last.number(); searched++) {
-      RemoteBlock block = RemoteBlock.numbered(node, searched + 1);
-      int index = block.indexOf(transaction);
-      if (index >= 0) {
-        return block.isPruned()
-            ? new Forgotten(block.number())
-            : new Included(block.number(), index, block.events());
+      if (lookIn(searched + 1) instanceof Outcome found) {
+        return found;
       }
     }
     return spend != null && last.nonceOf(spend.sender()) > spend.nonce() ? new Beaten() : null;
+  }
+
+  private @Nullable Outcome searchOlder() throws InterruptedException {
+    for (long end = Math.max(0, older - OLDER_BLOCKS_PER_POLL); older > end; older--) {
+      if (lookIn(older) instanceof Outcome found) {
+        return found;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Outcome lookIn(long number) throws InterruptedException {
+    RemoteBlock block = RemoteBlock.numbered(node, number);
+    int index = block.indexOf(transaction);
+    if (index < 0) {
+      return null;
+    }
+    return block.isPruned() ? new Forgotten(number) : new Included(number, index, block.events());
   }
 
   private static void report(Outcome outcome, Path file) {

@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
@@ -86,6 +88,14 @@ class SubmissionTest {
   @Test
   void submittingWhatIsFinalAlreadySucceeds() throws Exception {
     blocks.addAll(List.of(TRANSACTION, "0x0402"));
+    run("submit", folder.resolve("signed").toString());
+  }
+
+  @Test
+  @Timeout(120)
+  void soDoesSubmittingWhatWasFinalLongAgoThroughANodeWithNoIndex() throws Exception {
+    blocks.add(TRANSACTION);
+    blocks.addAll(Collections.nCopies(99, "0x0402"));
     run("submit", folder.resolve("signed").toString());
   }
 
@@ -155,7 +165,7 @@ class SubmissionTest {
       case "system_accountNextIndex" -> result(nextNonce);
       case "chain_getFinalizedHead" -> result(hashOf(height()));
       case "chain_getBlockHash" -> result(hashOf(first.asInt()));
-      case "chain_getHeader" -> result(Map.of("number", "0x" + height()));
+      case "chain_getHeader" -> result(Map.of("number", "0x" + Integer.toHexString(height())));
       case "chain_getBlock" -> {
         String transaction = blocks.get(Integer.decode(first.asString()) - 1);
         yield result(Map.of("block", Map.of("extrinsics", List.of(transaction))));

@@ -1,0 +1,11 @@
+# `export-empties-history`: repeating an export could destroy its file
+
+**Found by** a tester of the operator's tools, by reading. Rank 3.
+
+**How it showed.** `history export`, repeated once the keys had been deleted, wrote an empty history over the one that was still to be imported.
+
+**Cause.** It exports the logs of the keys that it has, even if those are none.
+
+**Fix.** It then refuses.
+
+**Test.** The end of the test of keys in `OperatingTest`.
