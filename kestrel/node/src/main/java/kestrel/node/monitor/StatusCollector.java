@@ -162,6 +162,10 @@ public record StatusCollector(
     note(holding, Condition.LOCAL_FAULT, activity.hasMetLocalFault());
     note(holding, Condition.NOT_SIGNING, !status.signing() && !status.diverged());
     note(holding, Condition.NO_SIGNER, hasLostSigner());
+    note(
+        holding,
+        Condition.NOT_VOTING,
+        signer != null && !hasLostSigner() && status.keys().isEmpty());
     note(holding, Condition.CONTESTED, status.keys().stream().anyMatch(KeyState::contested));
     note(holding, Condition.DISPUTE, pair() instanceof PairReport pair && pair.dispute() != null);
     if (conditionOf(status.expiry()) instanceof Condition expired) {
