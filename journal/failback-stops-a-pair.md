@@ -12,7 +12,8 @@ A key counts only once it has been voting on the partner for 20 slots, since a r
 
 **Cost.** A message or two in each round. A partner that lies can end a true wait, but it could as well have drafted itself.
 
-**Tests.** `PartnerTest.soDoesOneThatWasFrozenForLongWhileItsPartnerVotedOn`, and those after it for who must still wait.
+**Tests.** `PartnerTest.soDoesOneThatWasFrozenForLongWhileItsPartnerVotedOn`, and those after it for who must still wait. Ordo's are in `ordo/test/steady.test.ts`.
+On real pairs, with every Ordo frozen for 22 slots and every Kestrel killed four slots later, blocks went on without a pause (one run).
 
 ## A signer that was away
 

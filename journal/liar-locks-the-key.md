@@ -36,6 +36,7 @@ A copy that is damaged, or two sets behind the log's votes, is ignored. The part
 
 That costs two synced writes for each node and set. A lone node that has joined across a change of set is no longer freed by restarting the signer, and must be chosen.
 The tests are `norCanItAfterTheSignerHasRestartedWithoutItsPartner` and those after it.
+On real processes, each client went on alone through a restart of its signer and changes of set, three in all, with no alarm. No node lied there.
 
 ## What is left
 

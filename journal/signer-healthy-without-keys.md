@@ -6,6 +6,6 @@
 
 **Cause.** Its health looked only at untrusted keys and present nodes.
 
-**Fix.** It is now `no_keys`, with 503 and an alert. Its nodes are not told which keys it should have, so they still count as sound nodes without a seat.
+**Fix.** It is now `no_keys`, with 503 and an alert. A Kestrel whose signer names no key is `not_voting`.
 
-**Test.** `KestrelNodeTest.aSignerThatFindsNoKeysSaysSo`.
+**Test.** `KestrelNodeTest.aSignerThatFindsNoKeysSaysSo` and `aNodeWhoseSignerHasNoKeySaysThatItIsNotVoting`.

@@ -181,6 +181,49 @@ class KestrelNodeTest {
     assertThat(folder.resolve("genesis.bin.launch")).doesNotExist();
   }
 
+  @Test
+  void aNodeWhoseSignerHasNoKeySaysThatItIsNotVoting() throws Exception {
+    TestNetwork.writeGenesis(folder, 1, System.currentTimeMillis());
+    Config plain = configure();
+    Path file = folder.resolve("node.toml");
+    String listen = "127.0.0.1:" + freePort();
+    Config ofSigner =
+        Config.read(
+            file,
+            Map.of(
+                "data",
+                "signer",
+                "http.listen",
+                "127.0.0.1:" + freePort(),
+                "signer.listen",
+                listen,
+                "signer.identity_file",
+                "signer-identity",
+                "signer.nodes",
+                "['" + plain.identity().key() + "']"));
+    String signerKey = "'" + ofSigner.identity().key() + "'";
+    Config ofNode =
+        Config.read(
+            file, Map.of("validator.signer", listen, "validator.signer_identity", signerKey));
+    SignerProcess signer = new SignerProcess(ofSigner);
+    KestrelNode node = new KestrelNode(ofNode);
+    Future<Boolean> signing = inBackground(signer::run);
+    Future<Boolean> running = inBackground(node::run);
+    try {
+      awaitHealth(ofNode, 503, running);
+      Instant deadline = Instant.now().plus(PATIENCE);
+      while (!get(ofNode, "/health").body().contains("not_voting")) {
+        assertThat(Instant.now()).isBefore(deadline);
+        Thread.sleep(100);
+      }
+    } finally {
+      node.stop();
+      signer.stop();
+      assertThat(running).succeedsWithin(PATIENCE);
+      assertThat(signing).succeedsWithin(PATIENCE);
+    }
+  }
+
   private Config configureSigner(Key node) throws Exception {
     String listen = configure().network().listen().toString();
     Config config =
