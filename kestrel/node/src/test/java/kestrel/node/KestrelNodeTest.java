@@ -202,6 +202,7 @@ class KestrelNodeTest {
                 "signer.nodes",
                 "['" + plain.identity().key() + "']"));
     String signerKey = "'" + ofSigner.identity().key() + "'";
+    Files.writeString(file, Files.readString(file).replace("keys = \"keys\", ", ""));
     Config ofNode =
         Config.read(
             file, Map.of("validator.signer", listen, "validator.signer_identity", signerKey));
