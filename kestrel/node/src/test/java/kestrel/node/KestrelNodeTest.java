@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -157,6 +158,35 @@ class KestrelNodeTest {
   }
 
   @Test
+  void aSignerOutlivesADamagedChoiceAndSaysWhenAReadHangs() throws Exception {
+    TestNetwork.writeGenesis(folder, 1, System.currentTimeMillis());
+    Config config = configureSigner(TestNetwork.key(1));
+    SignerProcess signer = new SignerProcess(config);
+    Path choice = Files.write(SignerProcess.choiceFile(config), new byte[] {-1});
+    Future<Boolean> running = inBackground(signer::run);
+    Path pipe = folder.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    try {
+      awaitHealth(config, 503, running);
+      Thread.sleep(2_000);
+      assertThat(running).isNotDone();
+
+      Files.delete(choice);
+      Files.createSymbolicLink(choice, pipe);
+      long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+      while (!get(config, "/health").body().contains("stuck")) {
+        assertThat(System.nanoTime() - deadlineNanos).isNegative();
+        Thread.sleep(100);
+      }
+    } finally {
+      Files.deleteIfExists(choice);
+      signer.stop();
+      new RandomAccessFile(pipe.toFile(), "rw").close();
+      assertThat(running).succeedsWithin(PATIENCE);
+    }
+  }
+
+  @Test
   void aSignerEndsTheLaunchOnceItsNodeTellsOfAFinalBlock() throws Exception {
     Header genesis = TestNetwork.writeGenesis(folder, 1, System.currentTimeMillis());
     Identity node = Identity.random();
@@ -179,6 +209,50 @@ class KestrelNodeTest {
       assertThat(running).succeedsWithin(PATIENCE);
     }
     assertThat(folder.resolve("genesis.bin.launch")).doesNotExist();
+  }
+
+  @Test
+  void aNodeWhoseSignerHasNoKeySaysThatItIsNotVoting() throws Exception {
+    TestNetwork.writeGenesis(folder, 1, System.currentTimeMillis());
+    Config plain = configure();
+    Path file = folder.resolve("node.toml");
+    String listen = "127.0.0.1:" + freePort();
+    Config ofSigner =
+        Config.read(
+            file,
+            Map.of(
+                "data",
+                "signer",
+                "http.listen",
+                "127.0.0.1:" + freePort(),
+                "signer.listen",
+                listen,
+                "signer.identity_file",
+                "signer-identity",
+                "signer.nodes",
+                "['" + plain.identity().key() + "']"));
+    String signerKey = "'" + ofSigner.identity().key() + "'";
+    Files.writeString(file, Files.readString(file).replace("keys = \"keys\", ", ""));
+    Config ofNode =
+        Config.read(
+            file, Map.of("validator.signer", listen, "validator.signer_identity", signerKey));
+    SignerProcess signer = new SignerProcess(ofSigner);
+    KestrelNode node = new KestrelNode(ofNode);
+    Future<Boolean> signing = inBackground(signer::run);
+    Future<Boolean> running = inBackground(node::run);
+    try {
+      awaitHealth(ofNode, 503, running);
+      Instant deadline = Instant.now().plus(PATIENCE);
+      while (!get(ofNode, "/health").body().contains("not_voting")) {
+        assertThat(Instant.now()).isBefore(deadline);
+        Thread.sleep(100);
+      }
+    } finally {
+      node.stop();
+      signer.stop();
+      assertThat(running).succeedsWithin(PATIENCE);
+      assertThat(signing).succeedsWithin(PATIENCE);
+    }
   }
 
   private Config configureSigner(Key node) throws Exception {
