@@ -57,9 +57,10 @@ class FullBlockTest {
                       .put("at", built.path("hash").asString())
                       .set("keys", Json.hexArray(keys)))
               .path("values");
+      // The inherent has one too.
       assertThat(ProgramEvent.decodeAll(Json.bytes(values.get(0))))
           .filteredOn(event -> event.kind() == ProgramEvent.Kind.EXTRINSIC_SUCCESS)
-          .hasSize(TRANSACTIONS);
+          .hasSize(TRANSACTIONS + 1);
       assertThat(LastBlock.decode(Json.bytes(values.get(1))).slot()).isEqualTo(9);
     }
   }
