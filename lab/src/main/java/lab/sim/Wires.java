@@ -97,12 +97,37 @@ final class Wires {
 
   void mend() {
     Arrays.stream(isCut).forEach(row -> Arrays.fill(row, false));
-    for (End from : holding) {
-      from.troubledMillis = Math.max(from.troubledMillis, world.agenda.now());
-      from.held.forEach(Runnable::run);
-      from.held.clear();
+    release();
+  }
+
+  /** Cuts these off, and mends every other wire in the same moment. */
+  void isolateOnly(List<Machine> isolated) {
+    for (Machine from : world.machines) {
+      for (Machine to : world.machines) {
+        isCut[from.index][to.index] = isolated.contains(from) || isolated.contains(to);
+      }
     }
-    holding.clear();
+    release();
+  }
+
+  /** Both ends give up each connection on which a cut wire holds something, which is so lost. */
+  void resetHeld() {
+    for (End from : List.copyOf(holding)) {
+      for (End end : List.of(from, from.other)) {
+        end.process.whenAwake(() -> end.process.lose(end.id));
+      }
+    }
+  }
+
+  private void release() {
+    for (End from : List.copyOf(holding)) {
+      if (!isCut[from.process.machine.index][from.remote().index]) {
+        from.troubledMillis = Math.max(from.troubledMillis, world.agenda.now());
+        from.held.forEach(Runnable::run);
+        from.held.clear();
+        holding.remove(from);
+      }
+    }
   }
 
   void dial(SimulatedNode dialler, Address address) {

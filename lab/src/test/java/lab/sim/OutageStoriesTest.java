@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.ChainParams;
 import kestrel.signer.MemoryDisk;
@@ -31,6 +32,8 @@ class OutageStoriesTest {
         case "quick failover" -> story.failOver((int) (number % 12) + 1);
         case "undone failover" -> story.failOverAndBack(4);
         case "quickly undone failover" -> story.failOverAndBack(2);
+        case "flapping failover" -> story.flap(false);
+        case "stalled failover" -> story.flap(true);
         case "old folders" -> story.restoreOldFoldersOnOverAThird();
         case "rolling outage" -> story.bringBackTheFirstToFail();
         default -> story.restartOverAThirdAfterALongStall();
@@ -105,6 +108,51 @@ class OutageStoriesTest {
       cut(List.of(standby), members);
       pass(20);
       world.wires.mend();
+    }
+
+    /**
+     * The address goes to either machine or to neither, for times on both sides of each wait in the
+     * spec. The other is cut off or frozen. Meanwhile other members may be cut off too, so that the
+     * key is needed, or finality stalls.
+     */
+    void flap(boolean stalls) {
+      List<Machine> both = world.machinesOf(Scenario.Role.TWIN);
+      List<Machine> others = members.stream().filter(each -> !both.contains(each)).toList();
+      cut(List.of(both.getFirst()), members);
+      startEmpty(both.getLast());
+      pass(world.dice.oneOf(1, 2, 5, 8, 12, 20, 34, 45));
+      boolean resets = world.dice.percent(50);
+      List<Machine> down = List.of();
+      for (int move = 0; move < 8; move++) {
+        if (world.dice.percent(70)) {
+          isolate(both, down, resets);
+          pass(world.dice.oneOf(0, 1, 1, 2, 2, 3, 5));
+        }
+        if (stalls && world.dice.percent(50)) {
+          down = others.subList(0, world.dice.oneOf(0, tolerated, tolerated + 1));
+        }
+        isolate(List.of(both.get(1 - move % 2)), down, resets);
+        pass(world.dice.oneOf(0, 1, 2, 3, 4, 6, 10, 14, 18, 24));
+      }
+      isolate(List.of(both.getLast()), List.of(), resets);
+      pass(24);
+      isolate(List.of(), List.of(), resets);
+    }
+
+    /** If the move resets connections, what a cut wire held is lost, and the ends dial again. */
+    private void isolate(List<Machine> twins, List<Machine> down, boolean resets) {
+      List<Machine> isolated = Stream.concat(twins.stream(), down.stream()).toList();
+      for (Machine machine : world.machinesOf(Scenario.Role.TWIN)) {
+        SimulatedNode process = requireNonNull(machine.process);
+        process.resume();
+        if (twins.contains(machine) && world.dice.percent(15)) {
+          process.pause();
+        }
+      }
+      if (resets) {
+        world.wires.resetHeld();
+      }
+      world.wires.isolateOnly(isolated);
     }
 
     private void startEmpty(Machine standby) {

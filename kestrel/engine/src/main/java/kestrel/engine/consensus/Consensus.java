@@ -342,7 +342,11 @@ public final class Consensus {
     writes.finalized();
     Header block = checkpoint().header();
     Position marked = new Position(position().setId(), mark.round());
-    keys.noteQuorumAt(marked);
+    Position next =
+        block.announcement() == null
+            ? new Position(marked.setId(), marked.round() + 1)
+            : new Position(marked.setId() + 1, 1);
+    keys.noteQuorumAt(marked, next);
     if ((block.announcement() != null && progress.hasMissedFinality()) || keys.renewsLease(block)) {
       keys.listenAgainUnlessVotedFor(block.id());
     }

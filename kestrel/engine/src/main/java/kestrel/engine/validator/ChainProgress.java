@@ -115,7 +115,11 @@ public final class ChainProgress {
 
   /** S6.2: a stall, but not the wait for slot 0. */
   public boolean hasMissedFinality() {
-    return hasFinalityStalled() && clock.slot() >= clock.finalizedSlot() + STALL_SLOTS;
+    return hasFinalityStalled() && isFinalizedSlotOld();
+  }
+
+  boolean isFinalizedSlotOld() {
+    return clock.slot() >= clock.finalizedSlot() + STALL_SLOTS;
   }
 
   boolean hasHeadStalled() {

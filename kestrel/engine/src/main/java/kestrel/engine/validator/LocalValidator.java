@@ -15,6 +15,7 @@ public sealed class LocalValidator permits SharedValidator {
 
   final TwinWatch twins;
   final IncomingWatch calls;
+  final StandbyWatch standby = new StandbyWatch();
 
   SigningLog log;
   boolean voting;
@@ -33,12 +34,6 @@ public sealed class LocalValidator permits SharedValidator {
 
   /** S8.1: it has resumed, and an earlier run may have voted in the next set. */
   boolean mayHaveLeftSet;
-
-  /** S4: where this process last cast or wished a vote. A partner's do not count. */
-  Position votedAt = Position.ZERO;
-
-  /** S4: until when, on the timer, it seals nothing, since it was passed over. */
-  long failbackMillis = Long.MIN_VALUE;
 
   /** Negative until its first heartbeat. */
   long lastBeatSlot = -1;
@@ -75,11 +70,12 @@ public sealed class LocalValidator permits SharedValidator {
     mayHaveLeftSet = true;
   }
 
-  /** S8.1: an earlier run may have voted here, and a restored log would not show it. */
+  /** S8.1: an earlier run or a standby may have voted here, and the log would not show it. */
   boolean passesAt(Position position) {
-    return resumedAt != null
-        && position.setId() == resumedAt.setId()
-        && position.round() <= resumedAt.round() + 1;
+    return standby.passesAt(position)
+        || (resumedAt != null
+            && position.setId() == resumedAt.setId()
+            && position.round() <= resumedAt.round() + 1);
   }
 
   /** S1. */

@@ -131,7 +131,7 @@ public final class LocalValidators {
           && isMember(own)
           && isRoundOpen()) {
         order(own, new SigningRequest.Cast(own.key, ballot));
-        own.votedAt = ballot.position();
+        own.standby.noteCast(ballot.position(), ballot.kind().isPass());
         cast.add(ballot);
       }
     }
@@ -202,8 +202,11 @@ public final class LocalValidators {
 
   /** S4: a standby may be sealing with the key. */
   private boolean mayBeReplaced(LocalValidator own) {
-    return clock.timerMillis() < own.failbackMillis
-        || (hasOutrunLease(own) && !heartbeats.anHonestMemberBacks(isMember(own)));
+    boolean isYielding = own.standby.isYielding();
+    return clock.timerMillis() < own.standby.failbackMillis()
+        || (isYielding && !progress.hasHeadStalled())
+        || ((isYielding || hasOutrunLease(own))
+            && !heartbeats.anHonestMemberBacks(isMember(own)));
   }
 
   private boolean hasOutrunLease(LocalValidator own) {
@@ -211,17 +214,28 @@ public final class LocalValidators {
   }
 
   /**
-   * S4: a quorum has voted in this round, and the node is about to act on that. If it has long been
-   * away, a standby that is cut off at this moment would seal on until its own lease ends.
+   * S4.1: a quorum has voted in this round, and so gone on to the next position. The node is about
+   * to act on that. If it has been away, a standby that is cut off at this moment would sign on.
    */
-  public void noteQuorumAt(Position round) {
+  public void noteQuorumAt(Position round, Position next) {
     for (LocalValidator own : keys.values()) {
-      if (hasOutrunLease(own)
-          && round.isAfter(own.votedAt)
+      if (own.voting
+          && progress.isFinalizedSlotOld()
+          && own.standby.hasMissed(round)
           && !heartbeats.quorumIsNotPast(votes.position())) {
-        own.failbackMillis = clock.timerMillis() + FAILBACK_SLOTS * params.slotMillis();
+        own.standby.standAsideUntil(clock.timerMillis() + standbyWaitMillis());
+        if (hasOutrunLease(own) || own.standby.isYielding()) {
+          beginYielding(own);
+        }
+      }
+      if (own.standby.standsAside(clock.timerMillis())) {
+        own.standby.passFrom(next);
       }
     }
+  }
+
+  private void beginYielding(LocalValidator own) {
+    own.standby.beginYielding(clock.timerMillis() + FAILBACK_SLOTS * params.slotMillis());
   }
 
   /** S4: by when a twin would have answered, since a quorum has been within earshot. */
@@ -306,7 +320,7 @@ public final class LocalValidators {
       next = Math.min(next, Math.min(upcoming(due), upcoming(own.twins.quietMillis())));
       next = Math.min(next, upcoming(own.calls.mayCallMillis()));
       next = Math.min(next, upcoming(own.calls.heardMillis()));
-      next = Math.min(next, upcoming(own.failbackMillis));
+      next = Math.min(next, upcoming(own.standby.failbackMillis()));
       if (own.anchor != null) {
         next = Math.min(next, upcoming(standbyMillis(own)));
       }
@@ -321,7 +335,9 @@ public final class LocalValidators {
   /** S5: F has moved to a block that was marked at this position. */
   public void noteMark(Position mark) {
     ownSeals.removeIf(header -> header.number() <= tree.finalized().number());
+    long ageMillis = clock.nowMillis() - params.slotStartMillis(finalizedSlot());
     for (LocalValidator own : active()) {
+      own.standby.noteFinalized(clock.timerMillis() - ageMillis);
       own.mayHaveLeftSet &= !tree.finalized().isFresh;
       if (!own.voting && own.anchor == null && tree.finalized().isFresh) {
         own.anchor = mark;
@@ -338,6 +354,10 @@ public final class LocalValidators {
           && votes.position().isAfter(own.anchor)
           && (own.log.trusted() || clock.timerMillis() >= standbyMillis(own))) {
         long slotFloor = own.log.trusted() ? 0 : confirmedSlot() + SigningLog.LOST_LOG_SLOTS;
+        if (!own.log.trusted()) {
+          own.standby.passFrom(votes.position());
+          beginYielding(own);
+        }
         order(own, new SigningRequest.Trust(own.key, own.anchor, slotFloor));
         own.setVoting(true);
         any = true;
@@ -348,7 +368,11 @@ public final class LocalValidators {
 
   /** S5: by then a process that it replaces has answered, or knows that it has been away. */
   private long standbyMillis(LocalValidator own) {
-    return own.anchoredMillis + (clock.nearSlots() + 2) * params.slotMillis();
+    return own.anchoredMillis + standbyWaitMillis();
+  }
+
+  private long standbyWaitMillis() {
+    return (clock.nearSlots() + 2) * params.slotMillis();
   }
 
   /** S6: a vote has come to be held, which may be one that this node does not remember signing. */

@@ -65,7 +65,8 @@ public final class Voter {
   public boolean jump() {
     for (long later : votes.rounds().tailSet(round(), false).descendingSet()) {
       if (votes.view(later).completable()) {
-        keys.noteQuorumAt(new Position(votes.position().setId(), later));
+        long setId = votes.position().setId();
+        keys.noteQuorumAt(new Position(setId, later), new Position(setId, later + 1));
         enter(later + 1);
         keys.listenAgain();
         return true;
