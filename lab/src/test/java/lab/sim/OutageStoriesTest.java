@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.ChainParams;
 import kestrel.signer.MemoryDisk;
+import kestrel.signer.Signer;
 import lab.Dice;
 import org.junit.jupiter.api.Test;
 
@@ -123,10 +124,10 @@ class OutageStoriesTest {
       pass(world.dice.oneOf(1, 2, 5, 8, 12, 20, 34, 45));
       boolean resets = world.dice.percent(50);
       List<Machine> down = List.of();
-      for (int move = 0; move < 8; move++) {
-        if (world.dice.percent(70)) {
+      for (int move = 0; move < 8 && both.stream().noneMatch(Story::hasGivenUp); move++) {
+        if (world.dice.percent(85)) {
           isolate(both, down, resets);
-          pass(world.dice.oneOf(0, 1, 1, 2, 2, 3, 5));
+          pass(world.dice.oneOf(0, 1, 1, 2, 2, 2, 3, 5));
         }
         if (stalls && world.dice.percent(50)) {
           down = others.subList(0, world.dice.oneOf(0, tolerated, tolerated + 1));
@@ -135,8 +136,12 @@ class OutageStoriesTest {
         pass(world.dice.oneOf(0, 1, 2, 3, 4, 6, 10, 14, 18, 24));
       }
       isolate(List.of(both.getLast()), List.of(), resets);
-      pass(24);
+      pass(both.stream().anyMatch(Story::hasGivenUp) ? 2 : 24);
       isolate(List.of(), List.of(), resets);
+    }
+
+    private static boolean hasGivenUp(Machine machine) {
+      return requireNonNull(machine.process).engine.consensus().keyStates().getFirst().contested();
     }
 
     /** If the move resets connections, what a cut wire held is lost, and the ends dial again. */
@@ -159,6 +164,7 @@ class OutageStoriesTest {
       standby.log = new MemoryDisk();
       standby.mirror = new MemoryDisk();
       standby.isRetired = false;
+      world.promises.hasStandby(Signer.keyOf(standby.seeds.getFirst()));
       world.start(standby);
     }
 

@@ -172,11 +172,11 @@ public final class HeartbeatPool {
     return hasQuorum(this::agrees);
   }
 
-  /** S4: whether more than f members have not gone on without a key of this node. */
-  boolean anHonestMemberBacks(boolean isKeyMember) {
+  /** S4: how many members have not gone on without a key of this node. */
+  long countBackers(boolean isKeyMember) {
     Position here = votes.position();
     Position furthest = isKeyMember ? here : new Position(here.setId(), Long.MAX_VALUE);
-    return countMembers(beat -> isLevel(beat, furthest)) > votes.set().tolerated();
+    return countMembers(beat -> isLevel(beat, furthest));
   }
 
   /** S4: whether more than f members give such positions, and no others. */

@@ -83,6 +83,20 @@ public sealed class LocalValidator permits SharedValidator {
     return log.isAheadOf(position);
   }
 
+  void noteVoted(Ballot ballot) {
+    standby.noteCast(ballot.position(), ballot.kind().isPass());
+  }
+
+  /** G8.2: whether its signer is away. */
+  boolean isUnserved() {
+    return false;
+  }
+
+  /** G8.2: whether its signer has been away for as long as a lease. */
+  boolean hasLongBeenUnserved(long timerMillis) {
+    return false;
+  }
+
   /** S3.1. */
   boolean mayCast(Ballot ballot) {
     return log.maySign(ballot.position(), ballot.kind());

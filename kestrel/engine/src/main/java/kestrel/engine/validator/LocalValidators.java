@@ -14,6 +14,7 @@ import kestrel.crypto.Key;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.HeaderAdmission;
+import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.RoundState;
 import kestrel.engine.grandpa.VotePool;
@@ -45,7 +46,7 @@ public final class LocalValidators {
   private static final int LEASE_SLOTS = 16;
 
   /** S4: a standby's lease, and the time in which it could be cut off before it has answered. */
-  private static final int FAILBACK_SLOTS = LEASE_SLOTS + 4;
+  static final int FAILBACK_SLOTS = LEASE_SLOTS + 4;
 
   private final ChainParams params;
   private final SlotClock clock;
@@ -131,7 +132,7 @@ public final class LocalValidators {
           && isMember(own)
           && isRoundOpen()) {
         order(own, new SigningRequest.Cast(own.key, ballot));
-        own.standby.noteCast(ballot.position(), ballot.kind().isPass());
+        own.noteVoted(ballot);
         cast.add(ballot);
       }
     }
@@ -206,7 +207,22 @@ public final class LocalValidators {
     return clock.timerMillis() < own.standby.failbackMillis()
         || (isYielding && !progress.hasHeadStalled())
         || ((isYielding || hasOutrunLease(own))
-            && !heartbeats.anHonestMemberBacks(isMember(own)));
+            && heartbeats.countBackers(isMember(own)) < backersNeeded());
+  }
+
+  /**
+   * S4: more than f keep the rest of this set from going on with a standby. But if they have
+   * precommitted a change block, the next set may be going on without them.
+   */
+  private int backersNeeded() {
+    long round = votes.position().round();
+    boolean mayHaveHandedOver =
+        endsSet(votes.view(round - 1).estimate()) || endsSet(votes.view(round).ghost());
+    return mayHaveHandedOver ? votes.set().threshold() : votes.set().tolerated() + 1;
+  }
+
+  private static boolean endsSet(@Nullable LiveBlock block) {
+    return block != null && !block.isFinalized() && block.header.announcement() != null;
   }
 
   private boolean hasOutrunLease(LocalValidator own) {
@@ -220,11 +236,12 @@ public final class LocalValidators {
   public void noteQuorumAt(Position round, Position next) {
     for (LocalValidator own : keys.values()) {
       if (own.voting
-          && progress.isFinalizedSlotOld()
+          && (progress.isFinalizedSlotOld() || own.isUnserved())
           && own.standby.hasMissed(round)
           && !heartbeats.quorumIsNotPast(votes.position())) {
         own.standby.standAsideUntil(clock.timerMillis() + standbyWaitMillis());
-        if (hasOutrunLease(own) || own.standby.isYielding()) {
+        if (hasOutrunLease(own)
+ || own.hasLongBeenUnserved(clock.timerMillis()) || own.standby.isYielding()) {
           beginYielding(own);
         }
       }
@@ -451,8 +468,7 @@ public final class LocalValidators {
 
   private boolean hasLastRoundKeptTheSet() {
     RoundState last = votes.view(votes.position().round() - 1);
-    return last.completable()
-        && (last.estimate().isFinalized() || last.estimate().header.announcement() == null);
+    return last.completable() && !endsSet(last.estimate());
   }
 
   /** G3.2: whether any of these keys would cast a vote in this round, and not a pass. */

@@ -54,6 +54,11 @@ final class StandbyWatch {
     failbackMillis = untilMillis;
   }
 
+  void stopYielding() {
+    isYielding = false;
+    failbackMillis = LONG_AGO;
+  }
+
   /** F has moved to a block whose slot began at this time. */
   void noteFinalized(long beganMillis) {
     isYielding &= beganMillis < failbackMillis;
