@@ -70,10 +70,12 @@ function rejoinedAuthor(trusted: boolean, isConfirmed: boolean, slot: number): S
     s.tick(5).votes(s.both([0], 1, anchor), { voting: trusted ? [1] : [] });
     s.tick(9, 0, { voting: [1] }).justify(final(head));
     s.tick(9, T, { signed: s.beats([1], 9, { head, set: 1, challenge: FIRST }) });
-    if (!trusted) s.tick(slot - 1, 3 * T, { signed: s.beats([1], slot - 1, { head, set: 1 }) });
+    const passes = [1, 2].flatMap((round) => s.passes([1], round, head, 1)); // It was passed over.
+    const beat = s.beats([1], slot - 1, { head, set: 1 });
+    if (!trusted) s.tick(slot - 1, 3 * T, { signed: [...beat, ...passes] });
     const block = trusted ? s.fresh(head, slot) : s.child(head, slot);
-    const renewal = trusted ? [] : s.beats([1], slot, { head: block, set: 1 });
-    const signed = [{ header: block.bytes }, ...renewal, ...s.both([1], 1, block, 1)];
+    const next = trusted ? passes : s.beats([1], slot, { head: block, set: 1, round: 3 });
+    const signed = [{ header: block.bytes }, ...next];
     return s.tick(slot, 0, { signed });
   };
 }

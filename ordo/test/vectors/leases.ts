@@ -57,9 +57,9 @@ function returning(how: Return, isPassedOver: boolean): Stories[string] {
     s.tick(due - 1, 3 * T, { signed: showing }).heartbeats(s.beats(others, due - 1));
     if (isPassedOver) {
       const block = s.child(head, due);
-      const prevote = jumpsPast ? s.prevotes([own], view.round, block) : [];
-      const signed = [...s.beats([own], due, view), { header: block.bytes }, ...prevote];
-      return s.tick(due, 3 * T - 1).tick(due, 3 * T, { signed });
+      const pass = jumpsPast ? s.passedPrevotes([own], view.round, head) : [];
+      const signed = [...s.beats([own], due, view), { header: block.bytes }];
+      return s.tick(due, 3 * T - 1, { signed: pass }).tick(due, 3 * T, { signed });
     }
     const block = listens ? s.fresh(head, due) : s.child(head, due);
     const signed = [{ header: block.bytes }, ...s.beats([own], due, { ...view, head: block })];

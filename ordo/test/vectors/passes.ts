@@ -112,14 +112,16 @@ export const PASSES: Stories = {
     const a = s.fresh(s.genesis, 1);
     const head = s.child(a, 2);
     s.start({ own, now: timeOf(1) }, { signed: s.asks(own, 1) }).valid(a, head);
-    s.votes(s.prevotes([voter], 1, s.genesis));
+    s.votes(s.prevotes([passer], 1, s.genesis));
     s.justify(s.justification(1, a, s.precommits(others, 1, a)), { finalized: a });
-    const lost = s.asks([voter], 5, { head, standing: UNTRUSTED });
-    s.tick(5, 3 * T, { signed: [...lost, ...s.asks([passer], 5, { head })] });
-    s.heartbeats(s.beats(others, 5, { head }), { voting: [passer] });
+    const lost = s.asks([passer], 5, { head, standing: UNTRUSTED });
+    s.tick(5, 3 * T, { signed: [...s.asks([voter], 5, { head }), ...lost] });
+    s.heartbeats(s.beats(others, 5, { head }), { voting: [voter] });
     s.votes(s.both(others, 1, a), { round: 2, voting: own });
-    const signed = [...s.prevotes([voter], 2, head), ...s.passedPrevotes([passer], 2, a)];
-    return s.tick(5, 5 * T, { signed });
+    s.tick(5, 5 * T, { signed: s.passedPrevotes(own, 2, a) });
+    const third = [...s.prevotes([voter], 3, head), ...s.passedPrevotes([passer], 3, a)];
+    const signed = [...s.passedPrecommits(own, 2, a), ...third];
+    return s.votes(s.both(others, 2, a), { round: 3, signed });
   },
 
   "S8.1: a change of set silences a resumed key": changedAfter("nothing", false),

@@ -4,6 +4,7 @@ import { authored, authorOnly, SKEW, SLOT } from "./story.js";
 import { byKey, FIRST, PRECOMMIT, PREVOTE, SECOND, Story, T, tell, timeOf } from "./story.js";
 import { TRUSTED, unknown, UNTRUSTED, type Block, type Log, type Stories } from "./story.js";
 import { PASSES } from "./passes.js";
+import { GIVING_WAY } from "./giving-way.js";
 import { LEASES } from "./leases.js";
 import { STANDBYS } from "./standbys.js";
 import { H, type Vector } from "./vector.js";
@@ -131,7 +132,7 @@ const STARTS: Stories = {
 };
 
 const REJOINING: Stories = {
-  "S5: a key with no log votes again after the round of a fresh block, and STANDBY": (s, _, a) => {
+  "S5: a key with no log votes again after a fresh block, STANDBY and two passes": (s, _, a) => {
     const head = s.fresh(a, 2);
     const next = s.child(head, 3);
     silent(s, null).valid(a);
@@ -139,7 +140,11 @@ const REJOINING: Stories = {
     s.give(head, "valid", { signed: s.asks([0], 2, { ...LOST, head, round: 2 }) });
     s.votes(s.both(OTHERS, 2, head), { ...SILENT, round: 3, caught_up: true });
     s.tick(6, -1, { ...SILENT, signed: s.asks([0], 5, { ...LOST, head, round: 3 }) });
-    return s.tick(6, 0, VOTING).give(next, "valid", { signed: s.prevotes([0], 3, next) });
+    s.tick(6, 0, { ...VOTING, signed: s.passedPrevotes([0], 3, head) });
+    const signed = [...s.passedPrecommits([0], 3, head), ...s.passedPrevotes([0], 4, head)];
+    s.heartbeats(s.beats(OTHERS, 6)).votes(s.both(OTHERS, 3, head), { round: 4, signed });
+    s.votes(s.both(OTHERS, 4, head), { round: 5, signed: s.passedPrecommits([0], 4, head) });
+    return s.valid(next).tick(6, 2 * T, { signed: s.prevotes([0], 5, next) });
   },
 
   "S5: STANDBY counts from the first anchor, and grows with NEAR": () => {
@@ -179,7 +184,8 @@ const REJOINING: Stories = {
       .votes(s.both(OTHERS, 1, a), { ...SILENT, finalized: a })
       .tick(2);
     s.give(head, "valid", { signed: s.asks([0], 2, { ...LOST, head, round: 2 }) });
-    return s.votes(s.both(OTHERS, 2, head), SILENT).tick(6, 0, VOTING);
+    s.votes(s.both(OTHERS, 2, head), SILENT);
+    return s.tick(6, 0, { ...VOTING, signed: s.passedPrevotes([0], 3, head) });
   },
 
   "S6: a vote in the log, or at the floor, is no surprise": (s, genesis, a) => {
@@ -720,6 +726,7 @@ export function restarts(): Iterable<Vector> {
     ...BEATING,
     ...STANDBYS,
     ...LEASES,
+    ...GIVING_WAY,
     ...PASSES,
   });
 }

@@ -100,7 +100,8 @@ function changedAt(soonerMillis: number, millis: number, listens: boolean): Stor
     const showing = s.beats([0], slot, { head: next, set: 1, challenge: FIRST });
     s.finalize(change, 1, { set: 1, signed: listens ? showing : prevote });
     s.tick(0, millis + 2 * T - 1);
-    return s.tick(0, millis + 2 * T, { signed: listens ? prevote : [] });
+    const pass = s.passedPrevotes([0], 1, change, 1); // It was passed over, too (S4.1).
+    return s.tick(0, millis + 2 * T, { signed: listens ? pass : [] });
   };
 }
 
@@ -126,17 +127,19 @@ function ended(s: Story, { millis = 0, slot = 1, beats = [] as number[][] }, lis
   s.tick(1, millis).votes(s.both(OTHERS, 1, s.genesis), { round: 2 });
   s.tick(2).valid(head).tick(4);
   s.heartbeats(beats.flatMap(([member, slot, round]) => s.beats([member], slot, { round })));
-  const signed = listens ? s.beats([0], 4, { head, round: 3, challenge: FIRST }) : [];
+  const pass = beats.length ? [] : s.passedPrevotes([0], 3, head); // It is passed over (S4.1).
+  const signed = listens ? s.beats([0], 4, { head, round: 3, challenge: FIRST }) : pass;
   s.votes(s.both(OTHERS, 2, head), { round: 3, finalized: head, signed });
   return head;
 }
 
 function ending(how: Parameters<typeof ended>[1], listens: boolean): Stories[string] {
   return (s) => {
-    const next = s.child(ended(s, how, listens), 4);
-    const prevote = s.prevotes([0], 3, next);
-    s.give(next, "valid", { signed: listens ? [] : prevote }).tick(4, 2 * T - 1);
-    return s.tick(4, 2 * T, { signed: listens ? prevote : [] });
+    const head = ended(s, how, listens);
+    const next = s.child(head, 4);
+    const prevote = how.beats && !listens ? s.prevotes([0], 3, next) : [];
+    s.give(next, "valid", { signed: prevote }).tick(4, 2 * T - 1);
+    return s.tick(4, 2 * T, { signed: listens ? s.passedPrevotes([0], 3, head) : [] });
   };
 }
 

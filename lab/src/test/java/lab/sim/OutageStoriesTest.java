@@ -2,7 +2,6 @@ package lab.sim;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.ChainParams;
 import kestrel.signer.MemoryDisk;
 import kestrel.signer.Signer;
@@ -20,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Outages that random runs seldom meet. No key signs twice, and finality returns by itself. */
 class OutageStoriesTest {
   private static final int TELLINGS = 12;
+  private static final int FLAPS = 60;
 
   /** {@link CheapSignatures} loads this afresh. It gives the slots that finality took to return. */
   public static final class Stories implements BiFunction<String, Long, Long> {
@@ -250,8 +249,12 @@ class OutageStoriesTest {
   }
 
   private static List<Long> tell(String name) {
+    return tell(name, TELLINGS);
+  }
+
+  private static List<Long> tell(String name, int times) {
     BiFunction<String, Long, Long> stories = CheapSignatures.create(Stories.class);
-    return LongStream.range(0, TELLINGS).mapToObj(number -> stories.apply(name, number)).toList();
+    return LongStream.range(0, times).mapToObj(number -> stories.apply(name, number)).toList();
   }
 
   @Test
@@ -270,9 +273,18 @@ class OutageStoriesTest {
   }
 
   @Test
-  @KnownBug("failback-votes-twice")
   void norOneThatIsBackInTheRoundInWhichItsStandbyWasCutOff() {
-    assertThatCode(() -> tell("quickly undone failover")).doesNotThrowAnyException();
+    assertThat(tell("quickly undone failover")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void norDoesEitherHoweverTheLinksGoBackAndForth() {
+    assertThat(tell("flapping failover", FLAPS)).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void norIfTheKeyIsNeededOrFinalityStallsMeanwhile() {
+    assertThat(tell("stalled failover", FLAPS)).allMatch(slots -> slots <= 10);
   }
 
   @Test

@@ -36,8 +36,10 @@ class ComingBackTest {
 
     story.finalizeBy(story.nextBlock(), 1, 2, 3);
     assertThat(story.node.isCaughtUp()).isTrue();
-    story.at(story.now + STANDBY);
+    story.at(story.now + STANDBY - 1);
     assertThat(story.cast).isEmpty();
+    story.at(story.now + 1);
+    story.endRoundsOfPasses();
 
     Header next = story.nextBlock();
     assertThat(story.own(PREVOTE)).containsExactly(next.id());

@@ -84,6 +84,10 @@ class FailoverTest {
 
     Header next = story.nextBlock();
     story.at(story.now + 2 * Story.T);
+    if (absence == Absence.LEFT_BEHIND_IN_SETS) {
+      story.endRoundsOfPasses();
+      story.at(story.now + 2 * Story.T);
+    }
 
     assertThat(story.own(PREVOTE)).endsWith(next.id());
   }
@@ -216,7 +220,6 @@ class FailoverTest {
 
   /** Its standby has had its lease renewed in the second absence. */
   @Test
-  @KnownBug("flapping-failover-seals-twice")
   void itWaitsAgainAfterASecondShortAbsence() {
     passSlots(40);
     justify(recentBlock());

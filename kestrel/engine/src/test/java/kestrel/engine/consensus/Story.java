@@ -1,6 +1,7 @@
 package kestrel.engine.consensus;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -338,6 +339,16 @@ final class Story {
   void finalizeBy(Header target, int... members) {
     prevote(target, members);
     precommit(target, members);
+  }
+
+  /** S4.1: its key has just passed, and does so once more. Members 1 to 3 end both rounds on F. */
+  void endRoundsOfPasses() {
+    for (int round = 1; round <= 2; round++) {
+      assertThat(cast.getLast().ballot())
+          .isEqualTo(new Ballot(node.position(), VoteKind.PASSED_PREVOTE, finalized().id()));
+      beat(1, 2, 3);
+      finalizeBy(finalized(), 1, 2, 3);
+    }
   }
 
   List<Vote> votes(VoteKind kind, long round, Header target, int... members) {

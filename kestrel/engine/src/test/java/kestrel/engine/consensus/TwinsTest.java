@@ -57,6 +57,10 @@ class TwinsTest {
     assertThat(story.beats).isEmpty();
     story.at(story.now + Story.T);
     assertThat(story.beats).hasSize(1);
+    story.at(story.now + 2 * Story.T - 1);
+    assertThat(story.cast).isEmpty();
+    story.at(story.now + 1);
+    story.endRoundsOfPasses();
 
     Header next = story.nextBlock();
     assertThat(story.own(PREVOTE)).containsExactly(next.id());

@@ -1,0 +1,116 @@
+package kestrel.engine.consensus;
+
+import static kestrel.protocol.vote.VoteKind.PASSED_PREVOTE;
+import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
+import static kestrel.protocol.vote.VoteKind.PREVOTE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import kestrel.protocol.block.Header;
+import org.junit.jupiter.api.Test;
+
+/** S4.1: a key keeps out of the rounds and slots of a process that it cannot hear. */
+class GivingWayTest {
+  private final Story story = new Story(4, 0);
+
+  @Test
+  void aKeyThatIsPassedOverPassesWhileTheOthersFinalizeWithoutIt() {
+    comeBackAfter(4);
+    long backMillis = story.now;
+
+    while (story.now < backMillis + 4 * Story.SLOT) {
+      work(1);
+    }
+    assertThat(story.own(PASSED_PREVOTE)).hasSizeGreaterThan(2);
+    assertThat(story.own(PREVOTE)).isEmpty();
+
+    work(3);
+    assertThat(story.own(PREVOTE)).isNotEmpty();
+  }
+
+  @Test
+  void ifTheyNeedItItVotesAfterTwoRounds() {
+    comeBackAfter(4);
+    story.at(story.now + Story.SLOT / 2 + Story.T);
+    story.at(story.now + 2 * Story.T);
+    story.endRoundsOfPasses();
+
+    Header next = story.nextBlock();
+    story.at(story.now + 2 * Story.T);
+
+    assertThat(story.own(PREVOTE)).containsExactly(next.id());
+  }
+
+  /** The process that it replaces may have been back in that time, and have a new lease. */
+  @Test
+  void aStandbyThatWasAwayInItsWaitWaitsAgain() {
+    story.loseLogs();
+    story.restart();
+    work(24);
+    comeBackAfter(8);
+
+    work(19);
+    assertThat(story.sealed).isEmpty();
+
+    work(20);
+    assertThat(story.sealed).isNotEmpty();
+  }
+
+  @Test
+  void aKeyThatIsCutOffInItsWaitDoesNotSealWhenThatEnds() {
+    comeBackAfter(20);
+    work(15);
+
+    idle(20);
+
+    assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  void aSideThatHasPrecommittedAChangeBlockKeepsNoLeaseWithoutAQuorum() {
+    long slot = story.slotWhere(1, 0, 0);
+    story.atSlot(slot);
+    Header change = story.valid(story.block(story.genesis, slot, 0, story.set));
+    story.prevote(change, 1, 2);
+    story.precommit(change, 1);
+    assertThat(story.own(PRECOMMIT)).containsExactly(change.id());
+
+    idle(40, 1);
+    assertThat(story.sealed).isNotEmpty().allMatch(own -> own.slot() < 16);
+
+    idle(8, 1, 2);
+    assertThat(story.sealed.getLast().slot()).isGreaterThan(40);
+  }
+
+  /** It is alone for so long, and then learns of a much later round. */
+  private void comeBackAfter(int slots) {
+    idle(slots);
+    long slot = story.slotWhere(1, 0, story.node.clock().slot());
+    story.atSlot(slot);
+    Header block = story.whole(story.block(story.finalized(), slot));
+    long round = story.node.position().round() + slots;
+    story.send(story.votes(PREVOTE, round, block, 1, 2, 3));
+    story.send(story.votes(PRECOMMIT, round, block, 1, 2, 3));
+    story.valid(block);
+    story.cast.clear();
+    story.sealed.clear();
+  }
+
+  /** In each of so many slots, the others finalize a block, a backup's if need be. */
+  private void work(int slots) {
+    for (int step = 0; step < slots; step++) {
+      long slot = story.node.clock().slot() + 1;
+      story.atSlot(slot);
+      int rank = story.slotWhere(0, 0, slot - 1) == slot ? 1 : 0;
+      Header block = story.node.head().slot() == slot ? story.node.head() : story.valid(story.block(story.finalized(), slot, rank, null));
+      story.at(story.now + 5 * Story.T);
+      story.finalizeBy(block, 1, 2, 3);
+    }
+  }
+
+  private void idle(int slots, int... beating) {
+    for (int step = 0; step < 6 * slots; step++) {
+      story.at(story.now + Story.T);
+      story.beat(beating);
+    }
+  }
+}

@@ -1,0 +1,147 @@
+/** Scripts about a key that gives way to a standby which it cannot hear (S4.1). */
+
+import { authored, FIRST, T, type Block, type Stories, type Story } from "./story.js";
+
+const OTHERS = [1, 2, 3];
+const othersThan = (own: number) => [0, 1, 2, 3].filter((member) => member !== own);
+
+/** Round 1 ends without member 0, 4T into that slot, on a block of that slot, which is returned. */
+function missed(s: Story, slot: number): Block {
+  const a = s.child(s.genesis, slot);
+  const isOld = slot >= 3;
+  s.start({ own: [0], log: { floor: 1 } });
+  s.tick(slot, 4 * T, { signed: isOld ? s.beats([0], slot) : [] }).valid(a);
+  s.votes(s.both(OTHERS, 1, a), { round: 2, signed: isOld ? s.passedPrevotes([0], 2, a) : [] });
+  return a;
+}
+
+/** The others end a round on F, in which member 0 passes. */
+function passOn(s: Story, round: number, target: Block, passesNext: boolean): Story {
+  const next = passesNext ? s.passedPrevotes([0], round + 1, target) : [];
+  const signed = [...s.passedPrecommits([0], round, target), ...next];
+  return s.votes(s.both(OTHERS, round, target), { round: round + 1, signed });
+}
+
+/** F moves again, in round 2, so far into slot 7. */
+function finalizingOn(millis: number, passes: boolean): Stories[string] {
+  return (s) => {
+    const head = missed(s, 3);
+    const b = s.child(head, 7);
+    s.tick(7, millis, { signed: s.beats([0], 7, { head, round: 2 }) }).valid(b);
+    passOn(s, 2, b, true);
+    return passOn(s, 3, b, passes);
+  };
+}
+
+/** A member that cannot vote in round 1, and first authors in slot `due`, yields from 3T into slot 16. */
+function yielding(s: Story, due: number) {
+  const own = s.author(due);
+  const others = othersThan(own);
+  let [head, round, challenge] = [s.genesis, 1, undefined as Buffer | undefined];
+  const beat = (slot: number) => s.beats([own], slot, { head, challenge });
+  const reach = (slot: number) => {
+    s.tick(slot, 3 * T, { signed: beat(slot) });
+    challenge = undefined;
+  };
+  const finalize = (slot: number) => {
+    head = s.child(head, slot, { rank: s.author(slot) === own ? 1 : 0 });
+    const precommits = s.precommits(others, round, head);
+    s.valid(head).justify(s.justification(round++, head, precommits), { finalized: head });
+  };
+  s.start({ own: [own], log: { floor: 1, lastSlot: due - 1 } });
+  reach(16);
+  finalize(16);
+  challenge = FIRST;
+  return { others, beat, reach, finalize, block: () => s.child(head, due) };
+}
+
+/** F moves again without it in that slot. It may seal from 3T into slot `due`. */
+function missingAgain(slot: number, due: number): Stories[string] {
+  return (s) => {
+    const { others, beat, reach, finalize, block } = yielding(s, due);
+    reach(slot);
+    finalize(slot);
+    reach(due - 1);
+    s.heartbeats(s.beats(others, due - 1)).tick(due, 3 * T - 1);
+    return s.tick(due, 3 * T, { signed: [...beat(due), { header: block().bytes }] });
+  };
+}
+
+/** F moves while a quorum is level with it: in slot 27, and in slot 37 to a block of `slot`. */
+function finalizedIn(s: Story, slot: number, due: number) {
+  const member = yielding(s, due);
+  member.reach(27);
+  s.heartbeats(s.beats(member.others, 27));
+  member.finalize(27);
+  member.reach(37);
+  s.heartbeats(s.beats(member.others, 37));
+  member.finalize(slot);
+  return member;
+}
+
+/** It is the author of slot 17 on a change block, which is the ghost or the last estimate. */
+function handingOver(round: 1 | 2): Stories[string] {
+  return (s, genesis) => {
+    const own = s.author(17);
+    const others = othersThan(own);
+    const head = s.child(genesis, 1, { announce: genesis.set });
+    s.start({ own: [own], log: { floor: round, lastSlot: 16 } }).tick(1);
+    s.valid(head).votes(s.prevotes(others, 1, head));
+    if (round === 2) {
+      const [x, y, z] = others;
+      s.votes([...s.precommits([x, y], 1, head), ...s.precommits([z], 1, genesis)], { round });
+    }
+    s.tick(17, 0, { signed: s.beats([own], 17, { head, round }) });
+    s.heartbeats(s.beats([others[0]], 17));
+    return s.heartbeats(s.beats([others[1]], 17), authored(s.child(head, 17)));
+  };
+}
+
+export const GIVING_WAY: Stories = {
+  "S4.1: a key that is passed over passes in two rounds, and then votes": (s) => {
+    const a = missed(s, 3);
+    const b = s.child(a, 4);
+    passOn(s, 2, a, true);
+    passOn(s, 3, a, false).tick(4).valid(b);
+    s.tick(4, 2 * T, { signed: s.prevotes([0], 4, b) });
+    // That vote ends the time in which F's moves would have it pass on.
+    return s.votes(s.both(OTHERS, 4, b), { round: 5, signed: s.precommits([0], 4, b) });
+  },
+  "S4.1: it is not passed over while F's slot is less than STALL old": (s) => {
+    const next = s.child(missed(s, 2), 3);
+    return s.tick(3).give(next, "valid", { signed: s.prevotes([0], 2, next) });
+  },
+  "S4.1: it passes on while F moves within STANDBY": finalizingOn(4 * T - 1, true),
+  "S4.1: but no longer": finalizingOn(4 * T, false),
+  "S4.1: after a change block it passes in the new set's first two rounds": (s, genesis) => {
+    const head = s.child(genesis, 3, { announce: genesis.set });
+    const passed = (kind: "passedPrevotes" | "passedPrecommits", round: number) =>
+      s[kind]([0], round, head, 1);
+    s.start({ own: [0], log: { floor: 1 } }).tick(3, 0, { signed: s.beats([0], 3) });
+    s.valid(head).finalize(head, 9, { set: 1 });
+    s.tick(4, 3 * T, { signed: s.beats([0], 4, { head, set: 1, challenge: FIRST }) });
+    s.tick(4, 5 * T, { signed: passed("passedPrevotes", 1) });
+    const signed = [...passed("passedPrecommits", 1), ...passed("passedPrevotes", 2)];
+    s.votes(s.both(OTHERS, 1, head, 1), { round: 2, signed });
+    return s.votes(s.both(OTHERS, 2, head, 1), { round: 3, signed: passed("passedPrecommits", 2) });
+  },
+
+  "S4.1: a key that yields begins again after a short absence": missingAgain(19, 39),
+  "S4.1: but not if it was not passed over": missingAgain(18, 36),
+  "S4.1: it ceases to yield once a block from after FAILBACK is final": (s) => {
+    const { block } = finalizedIn(s, 37, 38);
+    return s.tick(38, 0, authored(block()));
+  },
+  "S4.1: until then it seals nothing while the head moves": (s) => {
+    finalizedIn(s, 36, 38);
+    return s.tick(38, 0).tick(38, 5 * T);
+  },
+  "S4.1: nor while too few back it, though its lease lasts": (s) => {
+    const { others, reach, block } = finalizedIn(s, 36, 41);
+    reach(41);
+    return s.heartbeats(s.beats([others[0]], 41), authored(block()));
+  },
+
+  "S4: fewer than t are too few while the ghost is a change block": handingOver(1),
+  "S4: or the last estimate is": handingOver(2),
+};
