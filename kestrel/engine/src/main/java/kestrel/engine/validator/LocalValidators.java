@@ -241,7 +241,8 @@ public final class LocalValidators {
           && !heartbeats.quorumIsNotPast(votes.position())) {
         own.standby.standAsideUntil(clock.timerMillis() + standbyWaitMillis());
         if (hasOutrunLease(own)
- || own.hasLongBeenUnserved(clock.timerMillis()) || own.standby.isYielding()) {
+            || own.hasLongBeenUnserved(clock.timerMillis())
+            || own.standby.isYielding()) {
           beginYielding(own);
         }
       }

@@ -42,6 +42,7 @@ class ComingBackTest {
     story.endRoundsOfPasses();
 
     Header next = story.nextBlock();
+    story.at(story.now + 2 * Story.T);
     assertThat(story.own(PREVOTE)).containsExactly(next.id());
   }
 

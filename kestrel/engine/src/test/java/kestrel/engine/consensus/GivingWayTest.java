@@ -101,7 +101,10 @@ class GivingWayTest {
       long slot = story.node.clock().slot() + 1;
       story.atSlot(slot);
       int rank = story.slotWhere(0, 0, slot - 1) == slot ? 1 : 0;
-      Header block = story.node.head().slot() == slot ? story.node.head() : story.valid(story.block(story.finalized(), slot, rank, null));
+      Header block =
+          story.node.head().slot() == slot
+              ? story.node.head()
+              : story.valid(story.block(story.finalized(), slot, rank, null));
       story.at(story.now + 5 * Story.T);
       story.finalizeBy(block, 1, 2, 3);
     }

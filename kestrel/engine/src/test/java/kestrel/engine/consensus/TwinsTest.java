@@ -63,6 +63,7 @@ class TwinsTest {
     story.endRoundsOfPasses();
 
     Header next = story.nextBlock();
+    story.at(story.now + 2 * Story.T);
     assertThat(story.own(PREVOTE)).containsExactly(next.id());
   }
 
