@@ -1,6 +1,7 @@
 /** Scripts about a key that gives way to a standby which it cannot hear (S4.1). */
 
-import { authored, FIRST, T, type Block, type Stories, type Story } from "./story.js";
+import { authored, FIRST, SECOND, T, timeOf } from "./story.js";
+import type { Block, Log, Stories, Story } from "./story.js";
 
 const OTHERS = [1, 2, 3];
 const othersThan = (own: number) => [0, 1, 2, 3].filter((member) => member !== own);
@@ -97,6 +98,41 @@ function handingOver(round: 1 | 2): Stories[string] {
   };
 }
 
+/** The next slot of which this member is the first author. */
+function nextOf(s: Story, own: number, after: number): number {
+  let slot = after + 1;
+  while (s.author(slot) !== own) slot++;
+  return slot;
+}
+
+/** The first author of slot 1 restarts in it, is given that block, and hears a quorum in its next slot. */
+function shownItsSeal(log: Log, yields: boolean): Stories[string] {
+  return (s, _, head) => {
+    const own = s.author(1);
+    const slot = nextOf(s, own, 1);
+    const opening = { own: [own], now: timeOf(1), log: { lastSlot: 0, ...log } };
+    s.start(opening, { signed: s.asks([own], 1) }).valid(head);
+    s.tick(slot, 3 * T, { signed: s.asks([own], slot, { head }) });
+    s.heartbeats(s.beats(othersThan(own), slot));
+    return s.tick(slot, 5 * T, yields ? {} : authored(s.fresh(head, slot)));
+  };
+}
+
+/** The first author of slot 7 starts so far into slot 1, and rejoins by a block of slot 6. */
+function rejoined(millis: number, seals: boolean): Stories[string] {
+  return (s, genesis) => {
+    const own = s.author(7);
+    const head = s.fresh(genesis, 6, { rank: s.author(6) === own ? 1 : 0 });
+    const opening = { own: [own], now: timeOf(1, millis), log: { lastSlot: 6 } };
+    s.start(opening, { signed: s.asks([own], 1) }).tick(6);
+    s.give(head, "valid", { signed: s.asks([own], 6, { head }) });
+    s.votes(s.both(othersThan(own), 1, head), { round: 2, voting: [own] });
+    const block = s.fresh(head, 7);
+    const signed = [{ header: block.bytes }, ...s.prevotes([own], 2, block)];
+    return s.tick(7, 0, { signed: seals ? signed : [] });
+  };
+}
+
 export const GIVING_WAY: Stories = {
   "S4.1: a key that is passed over passes in two rounds, and then votes": (s) => {
     const a = missed(s, 3);
@@ -141,6 +177,22 @@ export const GIVING_WAY: Stories = {
     reach(41);
     return s.heartbeats(s.beats([others[0]], 41), authored(block()));
   },
+
+  "S4.1: a key yields if a block has a seal that its log lacks": shownItsSeal({}, true),
+  "S4.1: but not if the log has that slot": shownItsSeal({ slots: [1] }, false),
+  "S4.1: nor if it is at the slot floor": shownItsSeal({ lastSlot: 1 }, false),
+  "S4.1: nor if the node loads the block from its disk": (s, _, a) => {
+    const own = s.author(1);
+    const slot = nextOf(s, own, 1);
+    const asks = (slot: number) => s.asks([own], slot, { head: a, challenge: SECOND });
+    s.start({ own: [own], log: { floor: 1, lastSlot: 0 } }).tick(1, 0, authored(a));
+    s.restart(timeOf(1), { log: { lastSlot: 0 } }, { signed: asks(1) });
+    s.tick(slot, 3 * T, { signed: asks(slot) }).heartbeats(s.beats(othersThan(own), slot));
+    return s.tick(slot, 5 * T, authored(s.child(a, slot, { echo: [SECOND] })));
+  },
+
+  "S4: a key that has rejoined seals a slot that began RESTORED after the start": rejoined(0, true),
+  "S4: but none that began sooner": rejoined(1, false),
 
   "S4: fewer than t are too few while the ghost is a change block": handingOver(1),
   "S4: or the last estimate is": handingOver(2),

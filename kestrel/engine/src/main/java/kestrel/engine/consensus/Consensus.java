@@ -216,6 +216,7 @@ public final class Consensus {
   /** A header that an earlier run saved. */
   public void reload(Header header) {
     freshness.noteReloaded(header);
+    keys.noteReloaded(header);
     header(header);
     placement.needed().addSaved(header);
   }
@@ -414,7 +415,7 @@ public final class Consensus {
     if (heartbeats.leadClock(progress.slotsSinceFinality())) {
       return true;
     }
-    holder.beforeRules(placement.takeFreshSeals());
+    holder.beforeRules(placement.takeNewSeals());
     heartbeats.confirmClock();
     return writes.isIdle() && (writes.flush(holder) || fireLaterRule());
   }

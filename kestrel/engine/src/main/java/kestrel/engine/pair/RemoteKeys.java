@@ -284,7 +284,7 @@ public final class RemoteKeys implements KeyHolder {
 
   /** The rules that sign read the logs, and wish once a slot. Any seal may be the partner's. */
   @Override
-  public void beforeRules(List<HeaderAdmission.Seal> freshSeals) {
+  public void beforeRules(List<HeaderAdmission.Seal> newSeals) {
     for (Beat beat : parts.keys().beatsFromElsewhere()) {
       if (heard.add(beat)) {
         session.send(new Heard(beat));

@@ -77,8 +77,8 @@ public interface KeyHolder {
   /** A vote has come to be held, which may be one of these keys' that the logs lack. */
   void noteHeld(Vote vote, boolean isOwn);
 
-  /** Comes before the rules that sign, with the fresh blocks that have become live since. */
-  void beforeRules(List<HeaderAdmission.Seal> freshSeals);
+  /** Comes before the rules that sign, with the blocks that have become live since. */
+  void beforeRules(List<HeaderAdmission.Seal> newSeals);
 
   /** Comes once no rule applies. */
   void afterRules(Voter voter, boolean hasDiverged);

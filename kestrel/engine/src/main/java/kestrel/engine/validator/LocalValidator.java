@@ -29,6 +29,9 @@ public sealed class LocalValidator permits SharedValidator {
   /** S5: the timer when it took that anchor. */
   long anchoredMillis;
 
+  /** S4: S5 has made it voting, in this process. */
+  boolean hasRejoined;
+
   /** S8.1: where it resumed, if that is how it came to be voting. */
   @Nullable Position resumedAt;
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.BlockTree;
@@ -59,6 +60,9 @@ public final class LocalValidators {
 
   /** The blocks above F that this process has sealed. */
   private final Set<Header> ownSeals = new HashSet<>();
+
+  /** The blocks that the node loaded from its disk at the start. */
+  private final Set<Hash> reloaded = new HashSet<>();
 
   private final long startedMillis;
   private boolean failed;
@@ -153,7 +157,7 @@ public final class LocalValidators {
     if (own == null || failed || own.contested || !own.log.trusted() || !own.log.maySeal(slot)) {
       return false;
     }
-    if (mayHaveBegunBeforeStart(slot)) {
+    if (mayHaveBegunBeforeStart(own, slot)) {
       return false;
     }
     if (own.isAheadOf(votes.position()) || waitsToCatchUp()) {
@@ -261,10 +265,17 @@ public final class LocalValidators {
     return heartbeats.agreedMillis() + 2 * params.gossipMillis();
   }
 
-  /** An earlier run may have sealed such a slot, which a rolled-back log would not show (S4). */
-  private boolean mayHaveBegunBeforeStart(long slot) {
+  /**
+   * An earlier run may have sealed such a slot, which a rolled-back log would not show (S4). A key
+   * that the chain has done without can afford to allow for a clock that was fast, too.
+   */
+  private boolean mayHaveBegunBeforeStart(LocalValidator own, long slot) {
     long slotAgeMillis = clock.nowMillis() - params.slotStartMillis(slot);
-    return clock.timerMillis() - startedMillis < SlotClock.CLOCK_ERROR_MILLIS + slotAgeMillis;
+    long marginMillis =
+        own.hasRejoined && !(own instanceof SharedValidator)
+            ? (AHEAD_SLOTS + clock.nearSlots() + 1) * params.slotMillis()
+            : SlotClock.CLOCK_ERROR_MILLIS;
+    return clock.timerMillis() - startedMillis < marginMillis + slotAgeMillis;
   }
 
   /** S4: whether the slot is near enough to the confirmed clock. */
@@ -378,6 +389,7 @@ public final class LocalValidators {
         }
         order(own, new SigningRequest.Trust(own.key, own.anchor, slotFloor));
         own.setVoting(true);
+        own.hasRejoined = true;
         any = true;
       }
     }
@@ -404,7 +416,7 @@ public final class LocalValidators {
   }
 
   /** S6: whatever a key signed about a fresh block, no earlier run of this node can have signed. */
-  public void contest(List<HeaderAdmission.Seal> freshSeals) {
+  public void contest(List<HeaderAdmission.Seal> newSeals) {
     for (LocalValidator own : active()) {
       heartbeats.of(own.key).stream()
           .filter(heartbeats::agrees)
@@ -414,9 +426,12 @@ public final class LocalValidators {
         own.twins.noteForeign(clock.timerMillis());
       }
       boolean voted = own.twins.hasForeignFreshVote(votes, tree);
-      boolean sealed =
-          freshSeals.stream()
-              .anyMatch(seal -> seal.author().equals(own.key) && !ownSeals.contains(seal.header()));
+      List<HeaderAdmission.Seal> seals =
+          newSeals.stream().filter(seal -> seal.author().equals(own.key)).toList();
+      if (seals.stream().anyMatch(seal -> showsOldLog(own, seal.header()))) {
+        beginYielding(own); // Its log is an old copy, and may lack later seals too (S4.1).
+      }
+      boolean sealed = seals.stream().anyMatch(seal -> seal.isFresh() && !ownSeals.contains(seal.header()));
       boolean beat =
           foreign.stream()
               .anyMatch(held -> tree.isFresh(held.head()) || own.twins.needsNoFreshHead(held));
@@ -426,6 +441,15 @@ public final class LocalValidators {
         own.contested = true;
       }
     }
+  }
+
+  /** S4.1: a chain database may have come from elsewhere, with the operator's word for the log. */
+  private boolean showsOldLog(LocalValidator own, Header sealed) {
+    return own.log.maySeal(sealed.slot()) && !reloaded.contains(sealed.hash());
+  }
+
+  public void noteReloaded(Header header) {
+    reloaded.add(header.hash());
   }
 
   /** G8.1: what the keys have said in held heartbeats that this process did not ask for. */

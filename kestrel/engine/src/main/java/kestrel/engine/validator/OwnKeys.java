@@ -31,8 +31,8 @@ public record OwnKeys(KeyHolder.Parts parts) implements KeyHolder {
   }
 
   @Override
-  public void beforeRules(List<HeaderAdmission.Seal> freshSeals) {
-    parts.keys().contest(freshSeals);
+  public void beforeRules(List<HeaderAdmission.Seal> newSeals) {
+    parts.keys().contest(newSeals);
   }
 
   @Override

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import kestrel.protocol.block.Header;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** S4.1: a key keeps out of the rounds and slots of a process that it cannot hear. */
 class GivingWayTest {
@@ -79,6 +81,39 @@ class GivingWayTest {
 
     idle(8, 1, 2);
     assertThat(story.sealed.getLast().slot()).isGreaterThan(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyWaitsOutALeaseIfTheChainHasASealThatItsLogLacks(boolean isLogOld) {
+    story.atSlot(story.slotWhere(0, 0, 0));
+    Header own = story.sealed.getLast();
+    if (isLogOld) {
+      story.rollLogsBack();
+    }
+    story.restartFromGenesis(null);
+    story.valid(own);
+    story.sealed.clear();
+
+    idle(19, 1, 2, 3);
+    assertThat(story.sealed.isEmpty()).isEqualTo(isLogOld);
+
+    idle(8, 1, 2, 3);
+    assertThat(story.sealed).isNotEmpty();
+  }
+
+  @Test
+  void aKeyThatRejoinsSealsNoSlotThatAnEarlierRunsFastClockCouldHaveReached() {
+    long slot = story.slotWhere(0, 0, 4);
+    story.now = Story.PARAMS.slotStartMillis(slot - 4);
+    story.restartFromGenesis(null);
+
+    work(5);
+    assertThat(story.isVoting()).isTrue();
+    assertThat(story.sealed).isEmpty();
+
+    work(12);
+    assertThat(story.sealed).isNotEmpty();
   }
 
   /** It is alone for so long, and then learns of a much later round. */

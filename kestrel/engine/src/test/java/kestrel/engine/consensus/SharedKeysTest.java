@@ -52,7 +52,7 @@ class SharedKeysTest {
     public void noteHeld(Vote vote, boolean isOwn) {}
 
     @Override
-    public void beforeRules(List<HeaderAdmission.Seal> freshSeals) {}
+    public void beforeRules(List<HeaderAdmission.Seal> newSeals) {}
 
     @Override
     public void afterRules(Voter voter, boolean hasDiverged) {

@@ -88,7 +88,7 @@ class VoterTest {
   @EnumSource
   void aBlockIsSealedOnlyIfNothingHasChangedWhileItWasBuilt(Meanwhile meanwhile) {
     story.slowDown(Effect.Build.class::isInstance);
-    long first = story.slotWhere(1, 0, 0);
+    long first = story.slotWhere(0, 2, 0); // Neither of the two blocks is its own.
     story.now = Story.PARAMS.slotStartMillis(first);
     story.valid(story.block(story.genesis, first));
     Header rival = story.valid(story.block(story.genesis, first, 1, null));
