@@ -62,6 +62,8 @@ final class Promises {
   private final Set<Slot> excusedSeals = new HashSet<>();
   private final Set<Slot> resealed = new HashSet<>();
   private final Set<Key> rolledBack = new HashSet<>();
+  private final Set<Key> withStandby = new HashSet<>();
+  private final Map<Object, Map<Turn, Ballot>> votesByHolder = new HashMap<>();
   private final Set<Key> excused = new HashSet<>();
 
   Promises(Header genesis) {
@@ -103,6 +105,11 @@ final class Promises {
   /** Its log and mirror are both old, so it may pass where it has forgotten a vote (S8.1). */
   void rolledBack(Key key) {
     rolledBack.add(key);
+  }
+
+  /** One of its two processes may pass where the other has voted, which is no offence (S4.1). */
+  void hasStandby(Key key) {
+    withStandby.add(key);
   }
 
   /** The key may seal that slot once more. */
@@ -172,7 +179,18 @@ final class Promises {
 
   void voted(Object who, Vote vote) {
     Ballot ballot = vote.ballot();
-    Ballot first = votes.computeIfAbsent(Turn.of(vote), _ -> ballot);
+    Map<Turn, Ballot> earlier = votes;
+    if (withStandby.contains(vote.voter())) {
+      Map<Turn, Ballot> own = votesByHolder.computeIfAbsent(who, _ -> new HashMap<>());
+      requireOnly(own, who, vote);
+      earlier = ballot.kind().isPass() ? own : votes;
+    }
+    requireOnly(earlier, who, vote);
+  }
+
+  private void requireOnly(Map<Turn, Ballot> earlier, Object who, Vote vote) {
+    Ballot ballot = vote.ballot();
+    Ballot first = earlier.computeIfAbsent(Turn.of(vote), _ -> ballot);
     boolean mayPass = ballot.kind().isPass() && rolledBack.contains(vote.voter());
     boolean isOnly = first.target().equals(ballot.target());
     require(isOnly || mayPass || isExcused(vote), "no double vote", who, ballot);

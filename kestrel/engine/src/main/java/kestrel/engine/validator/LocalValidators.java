@@ -14,6 +14,7 @@ import kestrel.crypto.Key;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.HeaderAdmission;
+import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.RoundState;
 import kestrel.engine.grandpa.VotePool;
@@ -131,7 +132,7 @@ public final class LocalValidators {
           && isMember(own)
           && isRoundOpen()) {
         order(own, new SigningRequest.Cast(own.key, ballot));
-        own.noteVoted(ballot.position());
+        own.noteVoted(ballot);
         cast.add(ballot);
       }
     }
@@ -202,8 +203,26 @@ public final class LocalValidators {
 
   /** S4: a standby may be sealing with the key. */
   private boolean mayBeReplaced(LocalValidator own) {
-    return clock.timerMillis() < own.failbackMillis
-        || (hasOutrunLease(own) && !heartbeats.anHonestMemberBacks(isMember(own)));
+    boolean isYielding = own.standby.isYielding();
+    return clock.timerMillis() < own.standby.failbackMillis()
+        || (isYielding && !progress.hasHeadStalled())
+        || ((isYielding || hasOutrunLease(own))
+            && heartbeats.countBackers(isMember(own)) < backersNeeded());
+  }
+
+  /**
+   * S4: more than f keep the rest of this set from going on with a standby. But if they have
+   * precommitted a change block, the next set may be going on without them.
+   */
+  private int backersNeeded() {
+    long round = votes.position().round();
+    boolean mayHaveHandedOver =
+        endsSet(votes.view(round - 1).estimate()) || endsSet(votes.view(round).ghost());
+    return mayHaveHandedOver ? votes.set().threshold() : votes.set().tolerated() + 1;
+  }
+
+  private static boolean endsSet(@Nullable LiveBlock block) {
+    return block != null && !block.isFinalized() && block.header.announcement() != null;
   }
 
   private boolean hasOutrunLease(LocalValidator own) {
@@ -211,17 +230,29 @@ public final class LocalValidators {
   }
 
   /**
-   * S4: a quorum has voted in this round, and the node is about to act on that. If it has long been
-   * away, a standby that is cut off at this moment would seal on until its own lease ends.
+   * S4.1: a quorum has voted in this round, and so gone on to the next position. The node is about
+   * to act on that. If it has been away, a standby that is cut off at this moment would sign on.
    */
-  public void noteQuorumAt(Position round) {
+  public void noteQuorumAt(Position round, Position next) {
     for (LocalValidator own : keys.values()) {
-      if ((hasOutrunLease(own) || own.hasLongBeenUnserved(clock.timerMillis()))
-          && round.isAfter(own.votedAt)
+      if (own.voting
+          && (progress.isFinalizedSlotOld() || own.isUnserved())
+          && own.standby.hasMissed(round)
           && !heartbeats.quorumIsNotPast(votes.position())) {
-        own.failbackMillis = clock.timerMillis() + FAILBACK_SLOTS * params.slotMillis();
+        own.standby.standAsideUntil(clock.timerMillis() + standbyWaitMillis());
+        if (hasOutrunLease(own)
+ || own.hasLongBeenUnserved(clock.timerMillis()) || own.standby.isYielding()) {
+          beginYielding(own);
+        }
+      }
+      if (own.standby.standsAside(clock.timerMillis())) {
+        own.standby.passFrom(next);
       }
     }
+  }
+
+  private void beginYielding(LocalValidator own) {
+    own.standby.beginYielding(clock.timerMillis() + FAILBACK_SLOTS * params.slotMillis());
   }
 
   /** S4: by when a twin would have answered, since a quorum has been within earshot. */
@@ -306,7 +337,7 @@ public final class LocalValidators {
       next = Math.min(next, Math.min(upcoming(due), upcoming(own.twins.quietMillis())));
       next = Math.min(next, upcoming(own.calls.mayCallMillis()));
       next = Math.min(next, upcoming(own.calls.heardMillis()));
-      next = Math.min(next, upcoming(own.failbackMillis));
+      next = Math.min(next, upcoming(own.standby.failbackMillis()));
       if (own.anchor != null) {
         next = Math.min(next, upcoming(standbyMillis(own)));
       }
@@ -321,7 +352,9 @@ public final class LocalValidators {
   /** S5: F has moved to a block that was marked at this position. */
   public void noteMark(Position mark) {
     ownSeals.removeIf(header -> header.number() <= tree.finalized().number());
+    long ageMillis = clock.nowMillis() - params.slotStartMillis(finalizedSlot());
     for (LocalValidator own : active()) {
+      own.standby.noteFinalized(clock.timerMillis() - ageMillis);
       own.mayHaveLeftSet &= !tree.finalized().isFresh;
       if (!own.voting && own.anchor == null && tree.finalized().isFresh) {
         own.anchor = mark;
@@ -338,6 +371,10 @@ public final class LocalValidators {
           && votes.position().isAfter(own.anchor)
           && (own.log.trusted() || clock.timerMillis() >= standbyMillis(own))) {
         long slotFloor = own.log.trusted() ? 0 : confirmedSlot() + SigningLog.LOST_LOG_SLOTS;
+        if (!own.log.trusted()) {
+          own.standby.passFrom(votes.position());
+          beginYielding(own);
+        }
         order(own, new SigningRequest.Trust(own.key, own.anchor, slotFloor));
         own.setVoting(true);
         any = true;
@@ -348,7 +385,11 @@ public final class LocalValidators {
 
   /** S5: by then a process that it replaces has answered, or knows that it has been away. */
   private long standbyMillis(LocalValidator own) {
-    return own.anchoredMillis + (clock.nearSlots() + 2) * params.slotMillis();
+    return own.anchoredMillis + standbyWaitMillis();
+  }
+
+  private long standbyWaitMillis() {
+    return (clock.nearSlots() + 2) * params.slotMillis();
   }
 
   /** S6: a vote has come to be held, which may be one that this node does not remember signing. */
@@ -427,8 +468,7 @@ public final class LocalValidators {
 
   private boolean hasLastRoundKeptTheSet() {
     RoundState last = votes.view(votes.position().round() - 1);
-    return last.completable()
-        && (last.estimate().isFinalized() || last.estimate().header.announcement() == null);
+    return last.completable() && !endsSet(last.estimate());
   }
 
   /** G3.2: whether any of these keys would cast a vote in this round, and not a pass. */

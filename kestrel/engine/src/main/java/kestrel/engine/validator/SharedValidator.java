@@ -97,12 +97,12 @@ public final class SharedValidator extends LocalValidator {
   /** A key that was silent lately would not have been passed over, so its word is void (G8.2). */
   public boolean isSteady(long timerMillis) {
     long steadyMillis = LocalValidators.FAILBACK_SLOTS * slotMillis;
-    return votingSinceMillis <= timerMillis - steadyMillis && timerMillis >= failbackMillis;
+    return votingSinceMillis <= timerMillis - steadyMillis && !standby.isYielding();
   }
 
   /** The partner has been at work with the key all along, so no standby has (G8.2). */
   public void stopWaitingForStandby() {
-    failbackMillis = Long.MIN_VALUE;
+    standby.stopYielding();
   }
 
   @Override
@@ -113,10 +113,15 @@ public final class SharedValidator extends LocalValidator {
 
   /** A wish that no signer hears keeps no standby away (G8.2). */
   @Override
-  void noteVoted(Position position) {
-    if (unservedSinceMillis == Long.MAX_VALUE) {
-      super.noteVoted(position);
+  void noteVoted(Ballot ballot) {
+    if (!isUnserved()) {
+      super.noteVoted(ballot);
     }
+  }
+
+  @Override
+  boolean isUnserved() {
+    return unservedSinceMillis != Long.MAX_VALUE;
   }
 
   @Override
