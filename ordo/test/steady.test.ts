@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
+import { PREVOTE } from "../src/codec/votes.js";
 import { Consensus, emptyChain } from "../src/consensus/consensus.js";
 import type { Steady } from "../src/consensus/lease.js";
 import { contest } from "../src/consensus/returning.js";
@@ -72,10 +73,11 @@ test("a partner's word ends the wait only for its keys, and if it has come as fa
 /** The connection ends in slot 30, and a round ends so many slots later, with F in that slot. */
 function isPassedOver(slots: number, wishes: "before" | "after", isBack = false): boolean {
   const { node, signer, lease, tick, follow } = voting();
+  const prevote = { ...node.position, kind: PREVOTE, targetHash: ZERO_HASH, targetNumber: 1 };
   tick(30);
-  if (wishes === "before") lease.noteVote(key, node.position);
+  if (wishes === "before") lease.noteVote(key, prevote);
   lease.noteService(false);
-  lease.noteVote(key, node.position);
+  lease.noteVote(key, prevote);
   tick(30 + slots);
   follow();
   if (isBack) lease.noteService(true);
@@ -88,4 +90,16 @@ test("a key is passed over after 13 slots with no signer, and its wishes in them
   assert.equal(isPassedOver(12, "after"), false);
   assert.equal(isPassedOver(13, "before"), false);
   assert.equal(isPassedOver(13, "after", true), false);
+});
+
+test("a key passes once a round ends while it has no signer, whatever the partner says", () => {
+  const { node, signer, lease, tick } = voting();
+  lease.noteEnd(node.position);
+  assert.equal(node.passes(signer), false);
+  lease.noteService(false);
+  lease.noteEnd(node.position);
+  lease.noteService(true);
+  lease.partners = { ...node.position, finalizedSlot: 0, keys: [key] };
+  tick(1);
+  assert.deepEqual([node.passes(signer), lease.allows(signer)], [true, true]);
 });

@@ -172,6 +172,11 @@ export class Consensus {
     return this.signers.find((signer) => signer.key === key);
   }
 
+  /** Whether the key passes at the node's position (S4.1, S8.1). */
+  passes(signer: Signer): boolean {
+    return signer.passesAt(this.position) || this.lease.passes(signer.key);
+  }
+
   get set(): ValidatorSet {
     return this.rounds.set;
   }
@@ -317,10 +322,11 @@ export class Consensus {
     const { announcement } = block.header;
     const justification = this.tree.marks.get(block)!;
     const mark = { setId: this.set.id, round: justification.round };
-    this.lease.noteEnd(mark);
+    this.lease.noteEnd(mark, !!announcement);
     this.listenIfMissed(block.header);
     if (announcement && this.endsLate(block.header)) this.listenAgain();
     this.tree.finalize(block);
+    this.lease.noteFinality();
     this.caughtUp ||= block.isFresh;
     const anchor = { ...mark, atTimer: this.clock.timer };
     for (const signer of block.isFresh ? this.returning : []) signer.anchor ??= anchor;

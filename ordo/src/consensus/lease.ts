@@ -1,22 +1,30 @@
-/** What keeps a key from sealing beside a standby that has taken it over (S4). */
+/** What keeps a key from signing beside a standby that has taken it over (S4, S4.1, G8.2). */
 
 import type { Key } from "../codec/block.js";
-import { UNTRUSTED, type Heartbeat } from "../codec/votes.js";
+import { isPass, UNTRUSTED, type Ballot, type Heartbeat } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
+import { STALL_AGE } from "./clock.js";
 import type { Consensus } from "./consensus.js";
 import { comparePositions, type Position } from "./set.js";
 import { LEASE_SLOTS } from "./slots.js";
 
 const FAILBACK_SLOTS = 20;
+/** By how much `STANDBY` is longer than `NEAR` (S5). */
+const STANDBY_PAST_NEAR_SLOTS = 2;
 /** `LEASE`, less the slots in which a silent signer goes unnoticed (G8.2). */
 const UNSERVED_SLOTS = 13;
 
 /** G8.2: the keys that no standby can have taken over, as far as a node has come. */
 export type Steady = Position & { finalizedSlot: number; keys: Key[] };
 
+const isAtLeast = (a: Position | undefined, b: Position) => !!a && comparePositions(a, b) >= 0;
+
 /** It goes by key, since it outlasts a signer's new run. */
 export class Lease {
   private readonly votedAt = new Map<Key, Position>();
+  private readonly asideAtTimer = new Map<Key, number>();
+  private readonly passesTo = new Map<Key, Position>();
+  /** The keys that yield, with when each last began to. */
   private readonly passedAtTimer = new Map<Key, number>();
   private readonly votingSinceTimer = new WeakMap<Signer, number>();
   /** G8.2: since when the node has had no connection to its signer. */
@@ -27,9 +35,10 @@ export class Lease {
   constructor(private readonly node: Consensus) {}
 
   /** For each new vote that this process signs, or wishes. */
-  noteVote(key: Key, position: Position): void {
-    const isServed = this.unservedSinceTimer === undefined;
-    if (isServed && !this.hasVoted(key, position)) this.votedAt.set(key, position);
+  noteVote(key: Key, ballot: Ballot): void {
+    if (this.unservedSinceTimer !== undefined) return;
+    if (!isAtLeast(this.votedAt.get(key), ballot)) this.votedAt.set(key, ballot);
+    if (!isPass(ballot.kind)) this.asideAtTimer.delete(key);
   }
 
   /** When a connection to the signer brings its first Keys, or ends. */
@@ -54,49 +63,93 @@ export class Lease {
   /** Once no rule is left to fire. */
   get steady(): Steady {
     const { clock, position, signers, tree } = this.node;
-    const keys = signers
-      .filter((it) => clock.slotsSince(this.votingSinceTimer.get(it) ?? Infinity) >= FAILBACK_SLOTS)
-      .map(({ key }) => key)
-      .filter((key) => !this.waits(key));
+    const isSteady = (signer: Signer) =>
+      clock.slotsSince(this.votingSinceTimer.get(signer) ?? Infinity) >= FAILBACK_SLOTS &&
+      !this.passedAtTimer.has(signer.key);
+    const keys = signers.filter(isSteady).map(({ key }) => key);
     return { ...position, finalizedSlot: tree.finalized.header.slot, keys };
   }
 
   /** Just before the node goes by the end of that round. If a key missed it, another may have it. */
-  noteEnd(ended: Position): void {
+  noteEnd(ended: Position, endsSet = false): void {
     const { clock, heartbeats, position, set, signers } = this.node;
+    const unservedSlots = clock.slotsSince(this.unservedSinceTimer ?? Infinity);
     const isHere = (beat: Heartbeat) =>
       heartbeats.agrees(beat) && comparePositions(beat, position) <= 0;
-    const isUnserved = clock.slotsSince(this.unservedSinceTimer ?? Infinity) >= UNSERVED_SLOTS;
-    if (!(this.hasRunOut || isUnserved) || heartbeats.members(isHere) >= set.t) return;
+    const isLate = this.lagSlots >= STALL_AGE || unservedSlots >= 0;
+    const wasAway = isLate && heartbeats.members(isHere) < set.t;
+    const wasLongAway = this.lagSlots >= LEASE_SLOTS || unservedSlots >= UNSERVED_SLOTS;
+    const next = endsSet
+      ? { setId: ended.setId + 1, round: 1 }
+      : { setId: ended.setId, round: ended.round + 1 };
     for (const { key, voting } of signers) {
-      if (voting && !this.hasVoted(key, ended)) this.passedAtTimer.set(key, clock.timer);
+      if (wasAway && voting && !isAtLeast(this.votedAt.get(key), ended)) {
+        this.asideAtTimer.set(key, clock.timer);
+        if (wasLongAway || this.passedAtTimer.has(key)) this.passedAtTimer.set(key, clock.timer);
+      }
+      if (!this.hasStoodBy(this.asideAtTimer.get(key) ?? -Infinity)) this.passFrom(key, next);
     }
   }
 
-  /** In the current slot. */
+  /** The key has rejoined with an untrusted log, and so may itself be a standby (S5). */
+  noteTakeover(key: Key): void {
+    this.passFrom(key, this.node.position);
+    this.passedAtTimer.set(key, this.node.clock.timer);
+  }
+
+  /** Just after F has moved. By that block's slot, any other process's lease may have ended. */
+  noteFinality(): void {
+    const { clock, slots, tree } = this.node;
+    const ageMillis = clock.now - slots.start(tree.finalized.header.slot);
+    for (const [key, sinceTimer] of this.passedAtTimer) {
+      if (clock.slotsSince(sinceTimer + ageMillis) >= FAILBACK_SLOTS)
+        this.passedAtTimer.delete(key);
+    }
+  }
+
+  /** Whether `STANDBY` has passed. */
+  hasStoodBy(sinceTimer: number): boolean {
+    const { clock } = this.node;
+    return clock.slotsSince(sinceTimer) >= clock.nearSlots + STANDBY_PAST_NEAR_SLOTS;
+  }
+
+  /** At the node's position. */
+  passes(key: Key): boolean {
+    return isAtLeast(this.passesTo.get(key), this.node.position);
+  }
+
+  /** Whether it may seal in the current slot. */
   allows({ key, voting }: Signer): boolean {
-    const { heartbeats, position, set } = this.node;
-    if (this.waits(key)) return false;
+    const { clock, tree } = this.node;
+    const sinceTimer = this.passedAtTimer.get(key);
     // A node that is cut off must stop before a standby can seal with its key.
+    if (sinceTimer === undefined)
+      return !voting || this.lagSlots < LEASE_SLOTS || this.isBacked(key);
+    // A standby that was cut off just as this node came back still has its own lease.
+    if (clock.slotsSince(sinceTimer) < FAILBACK_SLOTS) return false;
+    return clock.slotsSince(tree.headAtTimer) >= STALL_AGE && this.isBacked(key);
+  }
+
+  /** A change block may be final elsewhere, and the next set may not need those who are here. */
+  private isBacked(key: Key): boolean {
+    const { heartbeats, position, rounds, set, tree } = this.node;
     const backs = (beat: Heartbeat) =>
       heartbeats.agrees(beat) &&
       beat.standing !== UNTRUSTED &&
       (set.has(key) ? comparePositions(beat, position) <= 0 : beat.setId <= set.id);
-    return !voting || !this.hasRunOut || heartbeats.members(backs) > set.f;
+    const isChangeInSight = [
+      rounds.estimate(position.round - 1),
+      rounds.ghost(position.round),
+    ].some((block) => block !== tree.finalized && block?.header.announcement);
+    return heartbeats.members(backs) >= (isChangeInSight ? set.t : set.f + 1);
   }
 
-  /** A standby that was cut off just as this node came back still has its own lease. */
-  private waits(key: Key): boolean {
-    return this.node.clock.slotsSince(this.passedAtTimer.get(key) ?? -Infinity) < FAILBACK_SLOTS;
+  private get lagSlots(): number {
+    return this.node.slot - this.node.tree.finalized.header.slot;
   }
 
-  private get hasRunOut(): boolean {
-    return this.node.slot >= this.node.tree.finalized.header.slot + LEASE_SLOTS;
-  }
-
-  /** At that position, or past it. */
-  private hasVoted(key: Key, position: Position): boolean {
-    const last = this.votedAt.get(key);
-    return !!last && comparePositions(last, position) >= 0;
+  private passFrom(key: Key, { setId, round }: Position): void {
+    const last = { setId, round: round + 1 };
+    if (!isAtLeast(this.passesTo.get(key), last)) this.passesTo.set(key, last);
   }
 }

@@ -10,8 +10,6 @@ import { comparePositions } from "./set.js";
 
 /** How far past the confirmed clock a key that has lost its log seals nothing. */
 const LOST_LOG_SLOTS = 32;
-/** By how much `STANDBY` is longer than `NEAR`. */
-const STANDBY_PAST_NEAR_SLOTS = 2;
 /** How far past F every key beats, which lets the others go on sealing (S4). */
 const RENEW_SLOTS = 12;
 
@@ -45,19 +43,22 @@ export function contest(node: Consensus): Firing | undefined {
 
 /** S5 */
 export function rejoin(node: Consensus): Firing | undefined {
-  const { clock } = node;
+  const { clock, lease } = node;
   // A key with an untrusted log may be a standby, and the process that it replaces may be alive.
   const isDue = ({ anchor, log }: Signer) =>
     !!anchor &&
     comparePositions(node.position, anchor) > 0 &&
-    (log.trusted || clock.slotsSince(anchor.atTimer) >= clock.nearSlots + STANDBY_PAST_NEAR_SLOTS);
+    (log.trusted || lease.hasStoodBy(anchor.atTimer));
   function* firing(): Firing {
     yield { type: "saveRounds" };
     for (const signer of node.signers.filter(isDue)) {
       const { log } = signer;
       const { setId, round } = signer.anchor!;
       log.raiseFloor({ setId, round });
-      if (!log.trusted) log.recordSlots([], node.slots.at(clock.confirmed) + LOST_LOG_SLOTS);
+      if (!log.trusted) {
+        log.recordSlots([], node.slots.at(clock.confirmed) + LOST_LOG_SLOTS);
+        lease.noteTakeover(signer.key);
+      }
       signer.startVoting();
     }
     node.logsChanged = true;

@@ -263,7 +263,7 @@ function propose(node: Consensus): Firing | undefined {
   const { rounds, tree } = node;
   const primary = voters(node, PROPOSAL).filter((signer) => {
     const isPrimary = signer.key === node.set.primary(rounds.current);
-    return isPrimary && !hasPrevoted(node, signer) && !signer.passesAt(node.position);
+    return isPrimary && !hasPrevoted(node, signer) && !node.passes(signer);
   });
   if (primary.length === 0 || node.wakeTimer === undefined) return undefined;
   const estimate = rounds.estimate(rounds.current - 1);
@@ -281,7 +281,7 @@ function prevote(node: Consensus): Firing | undefined {
     rounds.isCompletable(rounds.current) ||
     hasWaited(node, 2) ||
     (isAdvancing && candidate !== rounds.estimate(rounds.current - 1));
-  const due = signers.filter((signer) => isDue || signer.passesAt(node.position));
+  const due = signers.filter((signer) => isDue || node.passes(signer));
   return due.length > 0 ? vote(node, due, PREVOTE, candidate) : undefined;
 }
 
@@ -338,14 +338,14 @@ function ballotFor({ position }: Consensus, kind: number, { header }: TreeBlock)
   return { kind, targetHash: header.hash, targetNumber: header.number, ...position };
 }
 
-/** A key that passes here names the last round's estimate instead (S8.1). */
+/** A key that passes here names the last round's estimate instead (S4.1, S8.1). */
 function vote(node: Consensus, signers: Signer[], stage: number, target: TreeBlock) {
   const { position, rounds } = node;
   const ballot = ballotFor(node, stage, target);
   const pass = ballotFor(node, passOf(stage), rounds.estimate(position.round - 1));
   const casts = signers.map((signer) => ({
     signer,
-    ballot: signer.passesAt(position) ? pass : ballot,
+    ballot: node.passes(signer) ? pass : ballot,
   }));
   // The target is at least the estimate, so what is saved for it serves a pass too.
   const saved = casts.some((it) => it.ballot === ballot) ? ballot : pass;

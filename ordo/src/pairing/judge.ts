@@ -157,13 +157,14 @@ export class Judge {
 
   /** G3.2 */
   private judgeBallot(ballot: Ballot, passers: Set<Key>, target: TreeBlock): Answer {
-    const { position, rounds, signers, tree } = this.node.consensus;
+    const { consensus } = this.node;
+    const { position, rounds, signers, tree } = consensus;
     const order = comparePositions(ballot, position);
     if (order < 0) return target === tree.finalized ? CONSENT : wait("better");
     if (order > 0 || !target.reaches(rounds.estimate(position.round - 1))) return wait("votes");
     if (ballot.kind === PROPOSAL) return CONSENT;
     // A partner that always passed would otherwise keep the pair from finalizing anything.
-    const wouldVote = (it: Signer) => passers.has(it.key) && it.voting && !it.passesAt(position);
+    const wouldVote = (it: Signer) => passers.has(it.key) && it.voting && !consensus.passes(it);
     if (signers.some(wouldVote)) return wait("better");
     if (isPass(ballot.kind)) {
       const last = position.round - 1;
