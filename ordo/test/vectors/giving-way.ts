@@ -1,6 +1,7 @@
 /** Scripts about a key that gives way to a standby which it cannot hear (S4.1). */
 
-import { authored, FIRST, T, type Block, type Stories, type Story } from "./story.js";
+import { authored, FIRST, T, timeOf, UNTRUSTED } from "./story.js";
+import type { Block, Stories, Story } from "./story.js";
 
 const OTHERS = [1, 2, 3];
 const othersThan = (own: number) => [0, 1, 2, 3].filter((member) => member !== own);
@@ -92,7 +93,8 @@ function handingOver(round: 1 | 2): Stories[string] {
       s.votes([...s.precommits([x, y], 1, head), ...s.precommits([z], 1, genesis)], { round });
     }
     s.tick(17, 0, { signed: s.beats([own], 17, { head, round }) });
-    s.heartbeats(s.beats([others[0]], 17));
+    // So t agree on the time, and only the lease holds the key back.
+    s.heartbeats([...s.beats([others[0]], 17), ...s.beats([others[2]], 17, { round: 9 })]);
     return s.heartbeats(s.beats([others[1]], 17), authored(s.child(head, 17)));
   };
 }
@@ -125,7 +127,48 @@ export const GIVING_WAY: Stories = {
     s.votes(s.both(OTHERS, 1, head, 1), { round: 2, signed });
     return s.votes(s.both(OTHERS, 2, head, 1), { round: 3, signed: passed("passedPrecommits", 2) });
   },
+  "S4.1: a mark of an earlier round does not shorten its passing": (s, genesis) => {
+    const [a, b] = s.chain(genesis, 3, 2);
+    const signed = s.beats([0], 4, { standing: UNTRUSTED });
+    s.start({ own: [0], log: { floor: 3 } }).tick(4, 0, { signed });
+    s.valid(a, b).finalize(a, 9).finalize(b, 1, { finalized: b });
+    s.heartbeats(s.beats(OTHERS, 4));
+    for (const round of [1, 2]) s.votes(s.both(OTHERS, round, b), { round: round + 1 });
+    return s.votes(s.both(OTHERS, 3, b), { round: 4, signed: s.passedPrevotes([0], 4, b) });
+  },
+  "S4.1: a primary that passes proposes nothing": (s, genesis, head) => {
+    const split = [...s.precommits([1, 2], 3, head), ...s.precommits([3], 3, genesis)];
+    s.start({ own: [0], log: { floor: 1 } }).tick(3, 0, { signed: s.beats([0], 3) });
+    s.valid(head).votes([...s.prevotes(OTHERS, 3, head), ...split], { round: 4 });
+    s.tick(4, 3 * T, { signed: s.beats([0], 4, { head, round: 4, challenge: FIRST }) });
+    return s.tick(4, 5 * T, { signed: s.passedPrevotes([0], 4, head) });
+  },
+  "S4.1: a silent key is not passed over": (s, genesis) => {
+    const head = s.fresh(genesis, 3, { rank: s.author(3) === 0 ? 1 : 0 });
+    const next = s.child(head, 4, { rank: s.author(4) === 0 ? 1 : 0 });
+    s.start({ own: [0], now: timeOf(3) }, { signed: s.asks([0], 3) }).valid(head);
+    s.votes(s.both(OTHERS, 1, head), { round: 2, voting: [0] });
+    s.tick(4, 3 * T, { signed: s.beats([0], 4, { head, round: 2, challenge: FIRST }) });
+    return s.tick(4, 5 * T).give(next, "valid", { signed: s.prevotes([0], 2, next) });
+  },
 
+  "S4.1: a standby yields too, also once its slot floor is past": (s, genesis) => {
+    const own = s.author(42);
+    const others = othersThan(own);
+    const rankIn = (slot: number) => (s.author(slot) === own ? 1 : 0);
+    const a = s.fresh(genesis, 1, { rank: rankIn(1) });
+    const b = s.child(a, 39, { rank: rankIn(39) });
+    const beat = (slot: number, head: Block) => s.beats([own], slot, { head, round: 2 });
+    const signed = s.asks([own], 1, { standing: UNTRUSTED });
+    s.start({ own: [own], now: timeOf(1), log: null }, { signed }).valid(a);
+    s.votes(s.both(others, 1, a), { round: 2 });
+    s.tick(5, 3 * T, { signed: s.beats([own], 5, { head: a, round: 2, challenge: FIRST }) });
+    s.tick(5, 5 * T, { signed: s.passedPrevotes([own], 2, a) });
+    s.tick(39, 3 * T, { signed: beat(39, a) }).valid(b);
+    s.tick(41, 3 * T, { signed: beat(41, b) }).tick(42, 3 * T - 1);
+    s.heartbeats(s.beats(others, 42));
+    return s.tick(42, 3 * T, { signed: [...beat(42, b), { header: s.child(b, 42).bytes }] });
+  },
   "S4.1: a key that yields begins again after a short absence": missingAgain(19, 39),
   "S4.1: but not if it was not passed over": missingAgain(18, 36),
   "S4.1: it ceases to yield once a block from after FAILBACK is final": (s) => {
@@ -142,6 +185,17 @@ export const GIVING_WAY: Stories = {
     return s.heartbeats(s.beats([others[0]], 41), authored(block()));
   },
 
+  "S4: a silent key needs no backers": (s, genesis) => {
+    const own = s.author(17);
+    s.start({ own: [own], now: timeOf(16), log: { lastSlot: 16 } }, { signed: s.asks([own], 16) });
+    s.heartbeats(s.beats(othersThan(own), 16, { standing: UNTRUSTED }));
+    return s.tick(17, 0, {
+      signed: [
+        { header: s.fresh(genesis, 17).bytes },
+        ...s.asks([own], 17, { head: s.fresh(genesis, 17) }),
+      ],
+    });
+  },
   "S4: fewer than t are too few while the ghost is a change block": handingOver(1),
   "S4: or the last estimate is": handingOver(2),
 };
