@@ -94,7 +94,9 @@ function ledAlone(slot: number, millis: number, seals: boolean): Stories[string]
   return (s, genesis) => {
     const [own, head] = [s.author(slot), s.child(genesis, 100)];
     const header = seals ? [{ header: s.child(head, slot).bytes }] : [];
-    s.start(authorOnly(own)).valid(head).finalize(head, 1);
+    s.start(authorOnly(own))
+      .valid(head)
+      .votes(s.precommits(OTHERS, 1, head));
     return s.tick(0, millis - 1, { signed: [...s.beats([own], slot, { head }), ...header] });
   };
 }
@@ -115,7 +117,9 @@ function ledEcho(slots: number[], echo: Buffer[]): Stories[string] {
   return (s, genesis) => {
     const [own, head] = [s.author(101), s.child(genesis, 100)];
     const other = ALL.find((member) => member !== own)!;
-    s.start(authorOnly(own)).valid(head).finalize(head, 1);
+    s.start(authorOnly(own))
+      .valid(head)
+      .votes(s.precommits(OTHERS, 1, head));
     s.heartbeats(
       slots.flatMap((slot, i) => s.asks([other], slot, { challenge: [FIRST, SECOND][i] })),
     );
@@ -496,7 +500,7 @@ const JUMPS: Stories = {
     const ahead = s.child(genesis, 100);
     s.start(authorOnly(s.author(101)))
       .valid(ahead)
-      .finalize(ahead, 1)
+      .votes(s.precommits(OTHERS, 1, ahead))
       .tick(0, LED_SLOT - 2);
     return s.tick(0, LED_SLOT - 1, authored(s.child(ahead, 101)));
   },

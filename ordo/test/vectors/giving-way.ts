@@ -1,6 +1,6 @@
 /** Scripts about a key that gives way to a standby which it cannot hear (S4.1). */
 
-import { authored, FIRST, SECOND, T, timeOf } from "./story.js";
+import { authored, FIRST, SECOND, T, timeOf, UNTRUSTED } from "./story.js";
 import type { Block, Log, Stories, Story } from "./story.js";
 
 const OTHERS = [1, 2, 3];
@@ -47,7 +47,8 @@ function yielding(s: Story, due: number) {
   const finalize = (slot: number) => {
     head = s.child(head, slot, { rank: s.author(slot) === own ? 1 : 0 });
     const precommits = s.precommits(others, round, head);
-    s.valid(head).justify(s.justification(round++, head, precommits), { finalized: head });
+    s.valid(head).votes(precommits, { finalized: head });
+    round++;
   };
   s.start({ own: [own], log: { floor: 1, lastSlot: due - 1 } });
   reach(16);
@@ -93,7 +94,8 @@ function handingOver(round: 1 | 2): Stories[string] {
       s.votes([...s.precommits([x, y], 1, head), ...s.precommits([z], 1, genesis)], { round });
     }
     s.tick(17, 0, { signed: s.beats([own], 17, { head, round }) });
-    s.heartbeats(s.beats([others[0]], 17));
+    // So t agree on the time, and only the lease holds the key back.
+    s.heartbeats([...s.beats([others[0]], 17), ...s.beats([others[2]], 17, { round: 9 })]);
     return s.heartbeats(s.beats([others[1]], 17), authored(s.child(head, 17)));
   };
 }
@@ -129,7 +131,33 @@ function rejoined(millis: number, seals: boolean): Stories[string] {
     s.votes(s.both(othersThan(own), 1, head), { round: 2, voting: [own] });
     const block = s.fresh(head, 7);
     const signed = [{ header: block.bytes }, ...s.prevotes([own], 2, block)];
-    return s.tick(7, 0, { signed: seals ? signed : [] });
+    return s.tick(7, 5 * T, { signed: seals ? signed : [] });
+  };
+}
+
+/** F moves in slot 2, in that way, and the first author of slot 17 then hears nobody. */
+function leasedBy(way: string, seals: boolean): Stories[string] {
+  return (s, genesis) => {
+    const own = s.author(17);
+    const others = othersThan(own);
+    const head = s.child(genesis, 2);
+    const precommits = s.precommits(others, 1, head);
+    const round = { leaving: 2, "having left": 2, jumping: 3 }[way] ?? 1;
+    s.start({ own: [own], log: { floor: round, lastSlot: 16 } });
+    s.tick(2).valid(head);
+    if (way === "few precommits") s.votes(precommits.slice(1));
+    if (way === "precommits") s.votes(precommits);
+    if (way === "having left") s.votes(s.both(others, 1, genesis));
+    s.justify(s.justification(1, head, precommits), { finalized: head });
+    if (way === "leaving" || way === "jumping")
+      s.votes(s.both(others, round - 1, head), {
+        round,
+        signed: way === "jumping" ? s.beats([own], 2, { head, round, challenge: FIRST }) : [],
+      });
+    const block = s.child(head, 17);
+    return s.tick(17, 5 * T, {
+      signed: [...s.beats([own], 17, { head, round }), ...(seals ? [{ header: block.bytes }] : [])],
+    });
   };
 }
 
@@ -161,7 +189,48 @@ export const GIVING_WAY: Stories = {
     s.votes(s.both(OTHERS, 1, head, 1), { round: 2, signed });
     return s.votes(s.both(OTHERS, 2, head, 1), { round: 3, signed: passed("passedPrecommits", 2) });
   },
+  "S4.1: a mark of an earlier round does not shorten its passing": (s, genesis) => {
+    const [a, b] = s.chain(genesis, 3, 2);
+    const signed = s.beats([0], 4, { standing: UNTRUSTED });
+    s.start({ own: [0], log: { floor: 3 } }).tick(4, 0, { signed });
+    s.valid(a, b).finalize(a, 9).finalize(b, 1, { finalized: b });
+    s.heartbeats(s.beats(OTHERS, 4));
+    for (const round of [1, 2]) s.votes(s.both(OTHERS, round, b), { round: round + 1 });
+    return s.votes(s.both(OTHERS, 3, b), { round: 4, signed: s.passedPrevotes([0], 4, b) });
+  },
+  "S4.1: a primary that passes proposes nothing": (s, genesis, head) => {
+    const split = [...s.precommits([1, 2], 3, head), ...s.precommits([3], 3, genesis)];
+    s.start({ own: [0], log: { floor: 1 } }).tick(3, 0, { signed: s.beats([0], 3) });
+    s.valid(head).votes([...s.prevotes(OTHERS, 3, head), ...split], { round: 4 });
+    s.tick(4, 3 * T, { signed: s.beats([0], 4, { head, round: 4, challenge: FIRST }) });
+    return s.tick(4, 5 * T, { signed: s.passedPrevotes([0], 4, head) });
+  },
+  "S4.1: a silent key is not passed over": (s, genesis) => {
+    const head = s.fresh(genesis, 3, { rank: s.author(3) === 0 ? 1 : 0 });
+    const next = s.child(head, 4, { rank: s.author(4) === 0 ? 1 : 0 });
+    s.start({ own: [0], now: timeOf(3) }, { signed: s.asks([0], 3) }).valid(head);
+    s.votes(s.both(OTHERS, 1, head), { round: 2, voting: [0] });
+    s.tick(4, 3 * T, { signed: s.beats([0], 4, { head, round: 2, challenge: FIRST }) });
+    return s.tick(4, 5 * T).give(next, "valid", { signed: s.prevotes([0], 2, next) });
+  },
 
+  "S4.1: a standby yields too, also once its slot floor is past": (s, genesis) => {
+    const own = s.author(42);
+    const others = othersThan(own);
+    const rankIn = (slot: number) => (s.author(slot) === own ? 1 : 0);
+    const a = s.fresh(genesis, 1, { rank: rankIn(1) });
+    const b = s.child(a, 39, { rank: rankIn(39) });
+    const beat = (slot: number, head: Block) => s.beats([own], slot, { head, round: 2 });
+    const signed = s.asks([own], 1, { standing: UNTRUSTED });
+    s.start({ own: [own], now: timeOf(1), log: null }, { signed }).valid(a);
+    s.votes(s.both(others, 1, a), { round: 2 });
+    s.tick(5, 3 * T, { signed: s.beats([own], 5, { head: a, round: 2, challenge: FIRST }) });
+    s.tick(5, 5 * T, { signed: s.passedPrevotes([own], 2, a) });
+    s.tick(39, 3 * T, { signed: beat(39, a) }).valid(b);
+    s.tick(41, 3 * T, { signed: beat(41, b) }).tick(42, 3 * T - 1);
+    s.heartbeats(s.beats(others, 42));
+    return s.tick(42, 3 * T, { signed: [...beat(42, b), { header: s.child(b, 42).bytes }] });
+  },
   "S4.1: a key that yields begins again after a short absence": missingAgain(19, 39),
   "S4.1: but not if it was not passed over": missingAgain(18, 36),
   "S4.1: it ceases to yield once a block from after FAILBACK is final": (s) => {
@@ -193,6 +262,42 @@ export const GIVING_WAY: Stories = {
 
   "S4: a key that has rejoined seals a slot that began RESTORED after the start": rejoined(0, true),
   "S4: but none that began sooner": rejoined(1, false),
+
+  "S4: a silent key needs no backers": (s, genesis) => {
+    const own = s.author(17);
+    s.start({ own: [own], now: timeOf(16), log: { lastSlot: 16 } }, { signed: s.asks([own], 16) });
+    s.heartbeats(s.beats(othersThan(own), 16, { standing: UNTRUSTED }));
+    return s.tick(17, 0, {
+      signed: [
+        { header: s.fresh(genesis, 17).bytes },
+        ...s.asks([own], 17, { head: s.fresh(genesis, 17) }),
+      ],
+    });
+  },
+  "S4: a justification alone keeps up no lease": leasedBy("justification", false),
+  "S4: nor with fewer than t precommits": leasedBy("few precommits", false),
+  "S4: t precommits of its round do": leasedBy("precommits", true),
+  "S4: so does leaving that round afterwards": leasedBy("leaving", true),
+  "S4: or a jump": leasedBy("jumping", true),
+  "S4: or having left it before": leasedBy("having left", true),
+  "S4: a node that catches up by a justification has a lease": (s, genesis) => {
+    const own = s.author(17);
+    const rank = s.author(15) === own ? 1 : 0;
+    const head = s.fresh(genesis, 15, { rank, announce: genesis.set });
+    s.start({ own: [own], now: timeOf(1), log: { lastSlot: 16 } }, { signed: s.asks([own], 1) });
+    s.tick(15, 3 * T, { signed: s.asks([own], 15) }).valid(head);
+    const proof = s.justification(1, head, s.precommits(othersThan(own), 1, head));
+    s.justify(proof, { set: 1, voting: [own] });
+    s.tick(16, 3 * T, { signed: s.beats([own], 16, { head, set: 1, challenge: FIRST }) });
+    const block = s.fresh(head, 17);
+    const signed = [{ header: block.bytes }, ...s.prevotes([own], 1, block, 1)];
+    return s.tick(17, 5 * T, { signed });
+  },
+  "S4.1: justifications alone pass a key over, though F is recent": (s, _, a, b, c) => {
+    s.start({ own: [0], log: { floor: 1 } });
+    s.tick(2).valid(a, b).finalize(b, 1).tick(3).valid(c).finalize(c, 2);
+    return s.votes(s.both(OTHERS, 1, b), { round: 2, signed: s.passedPrevotes([0], 2, c) });
+  },
 
   "S4: fewer than t are too few while the ghost is a change block": handingOver(1),
   "S4: or the last estimate is": handingOver(2),

@@ -60,7 +60,7 @@ function waiting(length: number, inNextSet: number[], seals: boolean): Stories[s
 
 /** The one key of the next set has restarted. As slot 2 starts it gets the change block, and calls. */
 function incoming(s: Story, change: Block, members = OTHERS, earlier: Beats = []): Story {
-  s.start({ own: [4], now: timeOf(1), log: { lastSlot: 1 } }).tick(2);
+  s.start({ own: [4], now: timeOf(-4), log: { lastSlot: 1 } }).tick(2);
   s.heartbeats([...s.beats(members, 2), ...earlier]).valid(change);
   return s.tick(2, T - 1).tick(2, T, { signed: s.asks([4], 2, { head: change }) });
 }
@@ -73,7 +73,7 @@ function cutOff(s: Story, a: Block, slot: number, seals: boolean): Story {
   const own = s.author(slot);
   s.start({ own: [own], log: { floor: 1, lastSlot: slot - 1 } });
   s.tick(1).valid(a);
-  s.justify(s.justification(1, a, s.precommits(othersThan(own), 1, a)));
+  s.votes(s.precommits(othersThan(own), 1, a));
   const header = seals ? [{ header: s.child(a, slot).bytes }] : [];
   return s.tick(slot, 0, { signed: [...s.beats([own], slot, { head: a }), ...header] });
 }
@@ -311,7 +311,10 @@ export const STANDBYS: Stories = {
     const head = seating(s);
     incoming(s, head, []).heartbeats(twinsCall(s, genesis));
     s.finalize(head, 1, { set: 1, voting: [4] }).tick(2, 2 * T - 1);
-    return s.tick(2, 2 * T, { signed: s.beats([4], 2, { head, set: 1, challenge: FIRST }) });
+    s.tick(2, 2 * T, { signed: s.beats([4], 2, { head, set: 1, challenge: FIRST }) });
+    const next = s.fresh(head, 2);
+    const signed = [{ header: next.bytes }, ...s.both([4], 1, next, 1)];
+    return s.tick(2, 4 * T - 1).tick(2, 4 * T, { signed, finalized: next });
   },
   "S6.4: a key that is caught up calls once finality is two slots old": (s, genesis) => {
     const head = s.child(genesis, 1, { announce: [4] });

@@ -355,6 +355,9 @@ public final class Consensus {
       keys.noteRoundEnded(block);
     }
     clock.follow(block);
+    if (!progress.isCaughtUp() || votes.hasFollowed(mark.round())) {
+      progress.noteInStep();
+    }
     progress.noteFinalized();
     keys.noteMark(marked);
     votes.noteFinalized(mark);

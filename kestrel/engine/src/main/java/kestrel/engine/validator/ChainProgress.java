@@ -22,6 +22,7 @@ public final class ChainProgress {
   private long headMillis;
   private long finalizedMillis;
   private long roundMillis;
+  private long leaseSlot;
   private boolean caughtUp;
   private HighSlot high = HighSlot.NONE;
 
@@ -35,6 +36,7 @@ public final class ChainProgress {
     this.headMillis = clock.timerMillis();
     this.finalizedMillis = clock.timerMillis();
     this.roundMillis = clock.timerMillis();
+    this.leaseSlot = clock.finalizedSlot();
     this.caughtUp = caughtUp;
     this.hasFinalizedEcho = caughtUp;
   }
@@ -115,11 +117,20 @@ public final class ChainProgress {
 
   /** S6.2: a stall, but not the wait for slot 0. */
   public boolean hasMissedFinality() {
-    return hasFinalityStalled() && isFinalizedSlotOld();
+    return hasFinalityStalled() && clock.slot() >= clock.finalizedSlot() + STALL_SLOTS;
   }
 
-  boolean isFinalizedSlotOld() {
-    return clock.slot() >= clock.finalizedSlot() + STALL_SLOTS;
+  /** S4: the node has followed the voting as far as F, and has not just been told its outcome. */
+  public void noteInStep() {
+    leaseSlot = clock.finalizedSlot();
+  }
+
+  long slotsIntoLease() {
+    return clock.slot() - leaseSlot;
+  }
+
+  boolean hasBeenOutOfStep() {
+    return slotsIntoLease() >= STALL_SLOTS;
   }
 
   boolean hasHeadStalled() {

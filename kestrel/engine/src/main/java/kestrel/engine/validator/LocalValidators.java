@@ -230,7 +230,7 @@ public final class LocalValidators {
   }
 
   private boolean hasOutrunLease(LocalValidator own) {
-    return own.voting && clock.slot() >= clock.finalizedSlot() + LEASE_SLOTS;
+    return own.voting && progress.slotsIntoLease() >= LEASE_SLOTS;
   }
 
   /**
@@ -240,7 +240,7 @@ public final class LocalValidators {
   public void noteQuorumAt(Position round, Position next) {
     for (LocalValidator own : keys.values()) {
       if (own.voting
-          && (progress.isFinalizedSlotOld() || own.isUnserved())
+          && (progress.hasBeenOutOfStep() || own.isUnserved())
           && own.standby.hasMissed(round)
           && !heartbeats.quorumIsNotPast(votes.position())) {
         own.standby.standAsideUntil(clock.timerMillis() + standbyWaitMillis());
@@ -319,6 +319,11 @@ public final class LocalValidators {
     if (progress.endsRoundLate(ghost) && !heartbeats.quorumIsNotPast(votes.position())) {
       listenAgain();
     }
+  }
+
+  /** S4: the node holds the votes that ended a round. */
+  void noteInStep() {
+    progress.noteInStep();
   }
 
   void noteRoundEntered() {
@@ -431,7 +436,8 @@ public final class LocalValidators {
       if (seals.stream().anyMatch(seal -> showsOldLog(own, seal.header()))) {
         beginYielding(own); // Its log is an old copy, and may lack later seals too (S4.1).
       }
-      boolean sealed = seals.stream().anyMatch(seal -> seal.isFresh() && !ownSeals.contains(seal.header()));
+      boolean sealed =
+          seals.stream().anyMatch(seal -> seal.isFresh() && !ownSeals.contains(seal.header()));
       boolean beat =
           foreign.stream()
               .anyMatch(held -> tree.isFresh(held.head()) || own.twins.needsNoFreshHead(held));

@@ -67,6 +67,7 @@ public final class Voter {
       if (votes.view(later).completable()) {
         long setId = votes.position().setId();
         keys.noteQuorumAt(new Position(setId, later), new Position(setId, later + 1));
+        keys.noteInStep();
         enter(later + 1);
         keys.listenAgain();
         return true;
@@ -153,6 +154,7 @@ public final class Voter {
       return false;
     }
     keys.noteRoundEnded(requireNonNull(thisRound().ghost()).header);
+    keys.noteInStep();
     enter(round() + 1);
     return true;
   }

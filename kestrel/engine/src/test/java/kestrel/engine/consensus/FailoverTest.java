@@ -34,6 +34,19 @@ class FailoverTest {
     assertThat(story.sealed).isNotEmpty().allMatch(own -> own.slot() < finalizedSlot + 16);
   }
 
+  /** Its only peer is a full node, which relays no votes and no heartbeats. */
+  @Test
+  void norDoesOneThatIsGivenOnlyJustifications() {
+    long finalizedSlot = story.finalized().slot();
+
+    while (story.node.clock().slot() < finalizedSlot + 60) {
+      passSlots(2);
+      justify(recentBlock());
+    }
+
+    assertThat(story.sealed).isNotEmpty().allMatch(own -> own.slot() < finalizedSlot + 16);
+  }
+
   @Test
   void aSideWithMoreThanAThirdGoesOnSealing() {
     passSlots(60, 1);
