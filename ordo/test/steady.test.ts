@@ -33,6 +33,7 @@ function voting() {
     tree.add(header, "valid");
     tree.place();
     tree.finalize(tree.get(header.hash)!);
+    lease.renew();
   }
   signer.startVoting();
   tick(0);
@@ -102,4 +103,13 @@ test("a key passes once a round ends while it has no signer, whatever the partne
   lease.partners = { ...node.position, finalizedSlot: 0, keys: [key] };
   tick(1);
   assert.deepEqual([node.passes(signer), lease.allows(signer)], [true, true]);
+});
+
+test("a pair's key does not yield for a seal that its node was not told of", () => {
+  const { node, signer, lease, tick } = voting();
+  const place = { parentHash: genesis.hash, number: 1, slot: 1, announcement: null };
+  node.tree.add(sealHeader({ ...genesis, ...place }, member(0)), "valid");
+  node.tree.place();
+  tick(1);
+  assert.equal(lease.allows(signer), true);
 });

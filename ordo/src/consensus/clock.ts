@@ -5,7 +5,7 @@ import type { Slots } from "./slots.js";
 
 /** How far the wall clock may be from the steady clock, and still be followed. */
 const STEP_MILLIS = 500;
-const AHEAD_SLOTS = 3;
+export const AHEAD_SLOTS = 3;
 const LAG_SLOTS = 5;
 const PATIENCE_SLOTS = 100;
 /** S7's `STALL`. */

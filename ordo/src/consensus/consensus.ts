@@ -4,7 +4,7 @@
  */
 
 import type { Challenge, Header, Key, UnsealedHeader } from "../codec/block.js";
-import { heartbeatMessage, voteMessage } from "../codec/votes.js";
+import { heartbeatMessage, PRECOMMIT, voteMessage } from "../codec/votes.js";
 import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
 import { verify } from "../crypto.js";
 import type { Signer } from "../signing/signer.js";
@@ -126,6 +126,7 @@ export class Consensus {
     this.rounds = new Rounds(this.tree, chain.set, 1);
     this.justifications = chain.justifications;
     this.heartbeats = new Heartbeats(this.clock, chain.set, (key) => this.isIncoming(key));
+    this.lease.renew();
     this.startKeys(start.isLaunch);
     this.tree.freshValues.add(start.challenge);
     for (const { header, status } of chain.blocks) this.reload(header, status);
@@ -325,7 +326,12 @@ export class Consensus {
     this.lease.noteEnd(mark, !!announcement);
     this.listenIfMissed(block.header);
     if (announcement && this.endsLate(block.header)) this.listenAgain();
+    const hasFollowed =
+      !this.caughtUp ||
+      mark.round < this.rounds.current ||
+      this.rounds.poll(mark.round, PRECOMMIT).byMember.size >= this.set.t;
     this.tree.finalize(block);
+    if (hasFollowed) this.lease.renew();
     this.lease.noteFinality();
     this.caughtUp ||= block.isFresh;
     const anchor = { ...mark, atTimer: this.clock.timer };

@@ -21,6 +21,7 @@ const isAtLeast = (a: Position | undefined, b: Position) => !!a && comparePositi
 
 /** It goes by key, since it outlasts a signer's new run. */
 export class Lease {
+  private leaseSlot = 0;
   private readonly votedAt = new Map<Key, Position>();
   private readonly asideAtTimer = new Map<Key, number>();
   private readonly passesTo = new Map<Key, Position>();
@@ -33,6 +34,11 @@ export class Lease {
   partners?: Steady;
 
   constructor(private readonly node: Consensus) {}
+
+  /** The node has followed the voting itself. Justifications keep F recent, but hide a standby. */
+  renew(): void {
+    this.leaseSlot = this.node.tree.finalized.header.slot;
+  }
 
   /** For each new vote that this process signs, or wishes. */
   noteVote(key: Key, ballot: Ballot): void {
@@ -85,7 +91,7 @@ export class Lease {
     for (const { key, voting } of signers) {
       if (wasAway && voting && !isAtLeast(this.votedAt.get(key), ended)) {
         this.asideAtTimer.set(key, clock.timer);
-        if (wasLongAway || this.passedAtTimer.has(key)) this.passedAtTimer.set(key, clock.timer);
+        if (wasLongAway || this.passedAtTimer.has(key)) this.beginYielding(key);
       }
       if (!this.hasStoodBy(this.asideAtTimer.get(key) ?? -Infinity)) this.passFrom(key, next);
     }
@@ -94,6 +100,10 @@ export class Lease {
   /** The key has rejoined with an untrusted log, and so may itself be a standby (S5). */
   noteTakeover(key: Key): void {
     this.passFrom(key, this.node.position);
+    this.beginYielding(key);
+  }
+
+  beginYielding(key: Key): void {
     this.passedAtTimer.set(key, this.node.clock.timer);
   }
 
@@ -145,7 +155,7 @@ export class Lease {
   }
 
   private get lagSlots(): number {
-    return this.node.slot - this.node.tree.finalized.header.slot;
+    return this.node.slot - this.leaseSlot;
   }
 
   private passFrom(key: Key, { setId, round }: Position): void {

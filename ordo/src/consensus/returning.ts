@@ -34,6 +34,11 @@ export function contest(node: Consensus): Firing | undefined {
     return isElsewhere && !signer.contested;
   });
   tree.freshAuthors.clear();
+  for (const { author, header } of tree.newSeals.splice(0)) {
+    // The log is an old copy, and the run that went on from it may be alive (S4.1).
+    const signer = node.signer(author);
+    if (signer?.pair && signer.log.allowsSlot(header.slot)) node.lease.beginYielding(author);
+  }
   node.lease.review();
   if (due.length === 0) return undefined;
   for (const signer of due) signer.contest();
@@ -59,6 +64,7 @@ export function rejoin(node: Consensus): Firing | undefined {
         log.recordSlots([], node.slots.at(clock.confirmed) + LOST_LOG_SLOTS);
         lease.noteTakeover(signer.key);
       }
+      signer.hasRejoined = true;
       signer.startVoting();
     }
     node.logsChanged = true;

@@ -9,7 +9,7 @@ import { passOf, PRECOMMIT, PREVOTE, PROPOSAL } from "../codec/votes.js";
 import type { UnsealedHeader } from "../codec/block.js";
 import type { Ballot, Beat, Heartbeat, Justification, Vote } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
-import { CLOCK_SPREAD_MILLIS, STALL_AGE } from "./clock.js";
+import { AHEAD_SLOTS, CLOCK_SPREAD_MILLIS, STALL_AGE } from "./clock.js";
 import type { Consensus, Duty } from "./consensus.js";
 import { justify } from "./justification.js";
 import { beat, clear, contest, rejoin, resume, tellRejoined } from "./returning.js";
@@ -136,7 +136,10 @@ function jump(node: Consensus): Firing | undefined {
   const highest = rounds.held.findLast((q) => q > rounds.current && rounds.isCompletable(q));
   const round = highest === undefined ? node.dueSavedRound : highest + 1;
   if (round <= rounds.current) return undefined;
-  if (highest !== undefined) node.lease.noteEnd({ setId: node.set.id, round: highest });
+  if (highest !== undefined) {
+    node.lease.noteEnd({ setId: node.set.id, round: highest });
+    node.lease.renew();
+  }
   node.enterRound(round);
   if (highest !== undefined) node.listenAgain();
   return FIRED;
@@ -193,6 +196,10 @@ function maySeal(node: Consensus, { signer, slot }: Duty): boolean {
   if (slot !== clock.slot || !signer.log.allowsSlot(slot)) return false;
   // An earlier run may have sealed any slot that had begun, and a rolled-back log would not know.
   if (clock.timer < CLOCK_SPREAD_MILLIS + clock.millisIntoSlot) return false;
+  // With a wrong clock, it may have sealed later ones too.
+  const restoredMillis = (AHEAD_SLOTS + clock.nearSlots + 1) * slots.millis;
+  const mayBeRestored = signer.hasRejoined && signer.pair;
+  if (mayBeRestored && clock.timer < restoredMillis + clock.millisIntoSlot) return false;
   if (!signer.log.trusted || signer.contested) return false;
   if (signer.log.isAheadOf(node.position)) return false;
   if (!caughtUp && isKnownBehind(node)) return false;
@@ -305,6 +312,7 @@ function leave(node: Consensus): Firing | undefined {
   const { rounds } = node;
   if (!rounds.isCompletable(rounds.current)) return undefined;
   if (node.endsLate(rounds.ghost(rounds.current)!.header)) node.listenAgain();
+  node.lease.renew();
   node.enterRound(rounds.current + 1);
   return FIRED;
 }

@@ -22,6 +22,8 @@ export class Signer {
   readonly key: Key;
   voting = false;
   contested = false;
+  /** S5 has made it voting in this process. */
+  hasRejoined = false;
   anchor?: Position & { atTimer: number };
   /** Where S8 made it voting. It is cleared once no earlier run can have been in a later set. */
   resumed?: { at: Position; isCleared: boolean };
