@@ -142,12 +142,16 @@ function leasedBy(way: string, seals: boolean): Stories[string] {
     const others = othersThan(own);
     const head = s.child(genesis, 2);
     const precommits = s.precommits(others, 1, head);
-    const round = { leaving: 2, "having left": 2, jumping: 3 }[way] ?? 1;
+    const round = { leaving: 2, "having left": 2, jumping: 3, "having jumped": 3 }[way] ?? 1;
     s.start({ own: [own], log: { floor: round, lastSlot: 16 } });
     s.tick(2).valid(head);
     if (way === "few precommits") s.votes(precommits.slice(1));
     if (way === "precommits") s.votes(precommits);
     if (way === "having left") s.votes(s.both(others, 1, genesis));
+    if (way === "having jumped") {
+      const signed = s.beats([own], 2, { head, round, challenge: FIRST });
+      s.votes(s.both(others, 2, genesis), { round, signed });
+    }
     s.justify(s.justification(1, head, precommits), { finalized: head });
     if (way === "leaving" || way === "jumping")
       s.votes(s.both(others, round - 1, head), {
@@ -280,6 +284,27 @@ export const GIVING_WAY: Stories = {
   "S4: so does leaving that round afterwards": leasedBy("leaving", true),
   "S4: or a jump": leasedBy("jumping", true),
   "S4: or having left it before": leasedBy("having left", true),
+  "S4: also if its precommits are no longer held": leasedBy("having jumped", true),
+  "S4: at a start the lease counts from F": (s, genesis) => {
+    const own = s.author(25);
+    const others = othersThan(own);
+    const rankIn = (slot: number) => (s.author(slot) === own ? 1 : 0);
+    const a = s.child(genesis, 10, { rank: rankIn(10) });
+    const head = s.child(a, 20, { rank: rankIn(20), echo: [SECOND] });
+    const view = { head, challenge: SECOND };
+    s.start({ own: [own], now: timeOf(10), log: { lastSlot: 24 } }, { signed: s.asks([own], 10) });
+    s.valid(a).justify(s.justification(1, a, s.precommits(others, 1, a)), { finalized: a });
+    s.restart(timeOf(19), {}, { signed: s.asks([own], 19, { ...view, head: a }) }).tick(20, 2 * T);
+    s.give(head, "valid", { signed: s.asks([own], 20, view) }).heartbeats(
+      s.beats(others, 20, view),
+    );
+    s.tick(20, 4 * T, { voting: [own], signed: s.passedPrevotes([own], 1, a) });
+    s.tick(24, 3 * T, { signed: s.beats([own], 24, { head }) });
+    s.heartbeats(s.beats(others, 24, { standing: UNTRUSTED }));
+    const block = s.child(head, 25);
+    const signed = [{ header: block.bytes }, ...s.beats([own], 25, { head: block })];
+    return s.tick(25, 0, { signed });
+  },
   "S4: a node that catches up by a justification has a lease": (s, genesis) => {
     const own = s.author(17);
     const rank = s.author(15) === own ? 1 : 0;
