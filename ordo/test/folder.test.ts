@@ -200,3 +200,11 @@ test("the justifications outlast a save from a lower F, and a skip saves them", 
   const skip = (store: RoundsStore) => store.skipTo({ setId: 1, round: 9 }, [justificationOf(5)]);
   assert.deepEqual(await run(skip), [5]);
 });
+
+test("a damaged lock is not taken for a running node, and deleting it loses nothing", async (context) => {
+  const { run, folder } = await machine(context);
+  writeFileSync(join(folder, "lock", "CURRENT"), "damaged");
+  await assert.rejects(run(), /lock is damaged/);
+  rmSync(join(folder, "lock"), { recursive: true });
+  assert.equal((await run()).trusted, true);
+});

@@ -69,7 +69,10 @@ export class SigningFolder {
     // Node has no file locks. LevelDB's dies with the process, which a file with a pid would not.
     const lock = new ClassicLevel(join(options.folder, "lock"));
     await openLevel(lock).catch((error: Error) => {
-      throw new Error(`cannot lock ${options.folder}; is a node running? (${error.cause})`);
+      const advice = `${error.cause}`.includes("Corruption")
+        ? `${lock.location} is damaged. It holds no data: with no node running, delete that folder`
+        : "is a node running?";
+      throw new Error(`cannot lock ${options.folder}; ${advice} (${error.cause})`);
     });
     const folder = new SigningFolder(options, lock);
     await folder.load();
