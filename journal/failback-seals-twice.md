@@ -7,9 +7,9 @@ It caught up, listened, heard nobody and sealed. The standby sealed the same slo
 
 **Cause.** The spec's. A standby waits out the old process's lease, by `LOST_LOG` (S5), but nothing made the old process wait out the standby's.
 
-**Fix.** A voting key is **passed over** (S4) if F is 16 slots old, and its node then finalizes by, or jumps past, a round later than any in which it voted. It seals nothing for 20 slots: the lease, and the time that it takes to listen. It votes as before.
+**Fix.** A voting key is **passed over** (S4) if F is 16 slots old, and its node then finalizes by, or jumps past, a round later than any in which it voted. It seals nothing for 20 slots: the lease, and the time that it takes to listen. The rule has since grown into S4.1.
 
-- After a shorter first absence the standby's own slot floor still covers its lease. After a second, [it does not](flapping-failover-seals-twice.md).
+- After a shorter first absence the standby's own slot floor still covers its lease. After a second, [it did not](flapping-failover-seals-twice.md).
 - A restarted key is silent, so it is not passed over.
 - Nor is one whose node has just heard t members that were no further, as when a stall ends in which nobody finalized.
 - A lying peer cannot stop all authors so. It takes a quorum's votes, and those who cast them are not passed over.
@@ -18,8 +18,7 @@ It caught up, listened, heard nobody and sealed. The standby sealed the same slo
 
 **Cost.** A validator that was cut off or frozen for 16 slots or more, while the others finalized, leaves its slots to backups for 20 more. If such keys are all that the next set has, there is no block for that long.
 
-**What is left.** The key can still [vote twice](failback-votes-twice.md). And by reading, it can seal twice if the others finalize the standby's challenge in the very round in which the old process last voted, then stall for over 32 slots, and the links are swapped in that stall.
-The old process is then not passed over, and the two can overlap for the few slots that the standby's heartbeats last. A process that is restarted as the links are swapped starts with a trusted log, which is [the second way](../docs/security.md#the-ways-to-sign-twice) to sign twice.
+**What was left.** The key could still [vote twice](failback-votes-twice.md), or seal twice after [several switches](flapping-failover-seals-twice.md). Both are mended.
 
 **Test.** In `FailoverTest`, `aKeyThatWasPassedOverVotesButWaitsOutTheLeaseOfItsStandby`, and the three after it for who must not wait. `OutageStoriesTest` swaps the links on whole networks.
 The vectors in `restarts.jsonl` that name S4 hold both clients to the rule, which Ordo has in `consensus/lease.ts`.

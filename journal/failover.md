@@ -37,7 +37,7 @@ On a machine so slow that every round is that long, each pays this.
 **Tests.** In `FailoverTest`, `aKeyThatIsGivenTheRoundsThatItMissedInOrderListensBeforeItVotes` and the four after it. `OutageStoriesTest` ends a cut after each of 1 to 12 slots.
 Three tests of a lost log now let the wait pass. Two that end a round late, to test other rules, first hear a quorum's heartbeats.
 
-A tester found two more holes: [`failover-heals-in-a-stall`](failover-heals-in-a-stall.md) and [`failback-seals-twice`](failback-seals-twice.md).
+Testers found more holes, all mended: [`failover-heals-in-a-stall`](failover-heals-in-a-stall.md), [`failback-seals-twice`](failback-seals-twice.md), [`failback-votes-twice`](failback-votes-twice.md), [`flapping-failover-seals-twice`](flapping-failover-seals-twice.md), [`cut-at-handover-seals-twice`](cut-at-handover-seals-twice.md) and [`lease-kept-by-a-full-node`](lease-kept-by-a-full-node.md).
 
 ## What is left
 
@@ -46,9 +46,11 @@ Each has a test in `FailoverTest` that is expected to fail.
 - **Faulty members beat for the old process while they vote with the standby.** It then hears just what the smaller side of an honest split hears, and such a side must seal (`aSideWithMoreThanAThirdGoesOnSealing`).
   We tried ending every lease after 96 slots, with a lost log waiting for 112. It broke no promise in 500 simulated runs of lost logs and crashes, but by reading it does not close this.
   Faulty members that are the old process's only peers can show it each finalized block, and hide the standby. It then sees a healthy network, where it must seal. And a chain would stop for up to 112 slots once all its members had lost their logs in turn. So we did not keep it.
-- **A standby starts from a copy of both log and mirror.** It sees just what a restarted node sees, so any cure makes every restarted key wait out the lease. After a restart of all, that stops the chain for 16 slots.
-  We tried making only a key that rejoins (S5) wait, which broke no promise in 300 simulated runs of crashes and wrong clocks. By reading, it still lets the copy seal in a stall, and a rolling restart within 16 slots leaves no author.
-  We did not keep it, since every restart would pay for a mistake that deleting the copy's `data/signing` avoids. It would narrow the bug, at that price.
+- **A faulty member that is the old process's only peer gives it old rounds one by one,** without the standby's votes. The key votes in each, so it never misses one, and the standby had voted there.
+  We built a rule by which a pass is no excuse once F is 16 slots old, and the test still failed. Voting only where a quorum has lately been heard would close it, but finality would then need clocks that agree, and heartbeats in every slow round.
+- **A standby starts from a copy of both log and mirror,** or a replaced process is restarted while its standby is cut off. Narrowed: the key now waits out a lease if the chain has a seal that its log lacks (S4.1), which costs an ordinary restart nothing. And it seals nothing in its first six slots if it rejoins (S4).
+  What remains is a log that has every seal on the chain. Such a node sees just what a restarted one sees, so any cure makes every restarted key wait out the lease. After a restart of all, that stops the chain for 16 slots.
+  We tried making only a key that rejoins (S5) wait so long, which broke no promise in 300 simulated runs of crashes and wrong clocks. By reading, it still lets the copy seal in a stall, and a rolling restart within 16 slots leaves no author, so we did not keep it. Deleting the copy's `data/signing` avoids the bug.
 
 A key listens once each time that it comes back. If it is cut off again for just those 2T, it is a twin that cannot hear the other.
 

@@ -17,7 +17,8 @@ Neither stops a key that a restart needs: under the first it could sign no vote,
 The cost is that a restarted network whose estimate is lost or rejected everywhere makes no blocks until `history skip`. It could finalize none before either.
 The tests are `aKeyThatIsBackInItsRoundSealsNothingBelowWhatItHadFinalized` and the five after it, and scripts in `restarts.jsonl`.
 
-A node goes by what it can see. If it has lost its chain and all record of it, and those that it hears are as far behind or lie, it can still seal an orphan. It then sees just what it would if all had restarted there, when it must seal. The simulator does not check this promise.
+**What is open.** A node goes by what it can see. If it has lost its chain and all record of it, and those that it hears are as far behind or lie, it can still seal an orphan. It then sees just what it would if all had restarted there, when it must seal. The simulator does not check this promise.
+`ComingBackTest.norDoesOneThatHasLostAllRecordAndHearsOnlyMembersAsFarBehind` is expected to fail. No fix is possible but a record that is kept off the machine, such as a mirror on another volume.
 
 **Above a change block** the two lines at first did not apply, since they could halt a skip (see "In Ordo"). So a restored machine whose old head was there sealed an orphan.
 Now they apply there too, until finality has stood still for 16 slots. And a third line always applies: no seal while over f members' heartbeats are all of later sets. A node that had finalized past the change block hears those, and a skip makes none.

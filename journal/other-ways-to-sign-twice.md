@@ -12,7 +12,9 @@
 | The time goes back, and the mirror survives | Closed. The mirror has every sealed slot (S10) | `MirrorTest` |
 | A second launch, and a skip that others do not join | See `signer-launch-never-ends` and `lone-skip` | |
 | Twins seal in a stall for a set that has yet to take over | Closed. Such a key calls for its twin (S6.4) | `TwinsTest`, `CallGossipTest` |
-| A machine is restored with its mirror within six slots of a seal by a fast clock | **Open** | `WrongClocksTest`, expected to fail |
+| A machine is restored with its mirror, and the chain has a seal that they lack | Closed. The key waits 20 slots (S4.1) | `GivingWayTest` |
+| One is restored within six slots of a seal by a fast clock, while the others finalize | Closed. A key that rejoins seals nothing in its first six slots (S4) | `GivingWayTest` |
+| The same in a stall, with no such seal on the chain | **Open** | `WrongClocksTest`, expected to fail |
 
 The first attempt at the first way only waited for the quorum. The simulator broke it in 8 runs of 500: a key's own next heartbeat drops its twin's last, and it then sealed at once.
 
@@ -24,12 +26,14 @@ Such a key now sends a heartbeat each slot, from just before a stall would let i
 A twin that was still catching up may have dropped the other's call. So a seal does not put such a key at work: both go on heeding each other, and both may give the key up.
 The cost is a heartbeat a slot on each link for each new key, in a stall, and half a slot before that key's first seal. The simulator and the history checker no longer excuse these twins.
 
-**Why one is open.** A restored machine could wait for `AHEAD` + `NEAR` slots before it seals. But it cannot tell itself from one that was restarted, so every restart of over a third would stop the chain for six more slots.
-That cure is left to build, in both clients and in every vector with a restart. Tried in Kestrel alone, it broke no promise in 150 simulated runs, and the p99 of recovery was 9.5 slots, where the bound after wrong clocks is 10.
-The short scenarios allow 8 slots and 5 s from a restart to finality, and starting a process takes most of the 5 s. So the wait does not fit, unless a restart first becomes quicker.
-Until then, `auto_resume = false` closes it for those who prefer that.
+**A restored machine** waits wherever that stops no chain: if the chain shows that its log is old, and if the others finalize without it. The first costs an ordinary restart nothing. The second leaves its slots to backups for six slots from its start, about half of which it spends catching up.
+A set made only of keys that have just started makes no block for that long. Neither rule holds in a pair, whose node knows only part of the log, and may be all that the pair has.
 
-The simulator has also shown it nine slots after the seal, when a led chain's clock went back in a restart of many: 1 run in 1,200 (`bin/lab sim --seed 630771 --replay 632`).
+**Why one is open.** Take a restart of all, and the key that seals the first block, in slot s. In another run that key had sealed s already, by a fast clock and unheard, and was then restored. It gets the same inputs in both, so it seals in both, unless s is six slots after its start.
+So any cure stops the chain for six slots after every restart of all. Tried in Kestrel alone, that broke no promise in 150 simulated runs, but the short scenarios allow 8 slots and 5 s from a restart to finality, and starting a process takes most of the 5 s.
+What is left to try is to let no key seal so far ahead, which needs a closer confirmed clock (B1.3), and would still cost a slot. `auto_resume = false` closes it for those who prefer that.
+
+The simulator has also shown it nine slots after the seal, when a led chain's clock went back in a restart of many: 1 run in 1,200 (`bin/lab sim --seed 630771 --replay 632`, at `4f801f8f`). That run now takes another course, which proves nothing.
 
 A second reader tried, on paper, to keep keys from sealing by replaying their old heartbeats to a led chain. That bars at most f of them, since more would move the chain's clock to those slots.
 

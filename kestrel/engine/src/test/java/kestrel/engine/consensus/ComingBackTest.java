@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
@@ -88,6 +89,23 @@ class ComingBackTest {
     Story story = new Story(4, 0);
     story.finalizeBy(story.nextBlock(), 1, 2, 3);
     story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    story.restartFromGenesis(null);
+    story.sealed.clear();
+
+    story.atSlot(story.slotWhere(0, 0, story.node.clock().slot()));
+    story.beat(1, 2, 3);
+    story.at(story.now + 2 * Story.T);
+
+    assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  @KnownBug("lost-chain-signs-and-accepts")
+  void norDoesOneThatHasLostAllRecordAndHearsOnlyMembersAsFarBehind() {
+    Story story = new Story(4, 0);
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    story.rollLogsBack();
     story.restartFromGenesis(null);
     story.sealed.clear();
 
