@@ -31,9 +31,10 @@ export class Backlog {
   private readonly loans = new Map<string, { hash: Hash; turn: number; isConfirmed: boolean }>();
   private turns = 0;
 
-  confirm(hash: Hash, now: number): void {
+  /** Returns whether that has made room. */
+  confirm(hash: Hash, now: number): boolean {
     const ask = this.asks.get(hash);
-    if (!ask) return;
+    if (!ask) return false;
     const loan = this.loans.get(ask.origin);
     if (loan?.hash === hash) loan.isConfirmed = true;
     for (const earlier of this.asks.keys()) {
@@ -41,6 +42,7 @@ export class Backlog {
       if (earlier === hash) break;
     }
     this.begunMillis = now;
+    return true;
   }
 
   /** Those that may be asked for now, which it then counts. An address's keep their order. */

@@ -101,8 +101,7 @@ export class Seeking {
 
   private takeKept(peer: Peer, { hashes }: Message<"kept">): void {
     for (const hash of peer.isVetted ? hashes : []) {
-      this.backlogs.get(peer)?.confirm(hash, performance.now());
-      this.askSoon();
+      if (this.backlogs.get(peer)?.confirm(hash, performance.now())) this.askSoon();
       if (!this.searches.has(hash)) continue;
       this.lastKeeper = peer;
       this.node.accepted.noteCopy(hash);
