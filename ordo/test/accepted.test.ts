@@ -1,6 +1,7 @@
 /** An accepted transaction is kept until it is final, or its client is told (R2, R5). */
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -334,6 +335,14 @@ test("an import that names its sender holds its nonce, though the sender cannot 
   assert.equal(nextNonce(sender), 1);
   await exportAccepted(disk, file);
   assert.equal(readFileSync(file, "utf8"), `0x0461 ${sender} 0 4294967295 18446744073709551615\n`);
+});
+
+test("an export replaces nothing but a plain file", async (context) => {
+  const folder = mkdtempSync(join(tmpdir(), "ordo-export-"));
+  context.after(() => rmSync(folder, { recursive: true }));
+  const pipe = join(folder, "pipe");
+  execFileSync("mkfifo", [pipe]);
+  await assert.rejects(exportAccepted(newPool().disk, pipe), /not a plain file/);
 });
 
 test("one that cannot pay for now holds its nonce, until a better one replaces it", async () => {

@@ -102,6 +102,15 @@ test("a full disk stops the signing", { skip: process.platform !== "linux" }, as
   await assertStops(node, /cannot write .*logs.new.*no space left/);
 });
 
+test("a damaged identity is named, and stays as it is", async (context) => {
+  const data = mkdtempSync(join(tmpdir(), "ordo-identity-"));
+  context.after(() => rmSync(data, { recursive: true }));
+  const file = join(data, "identity.pem");
+  writeFileSync(file, "junk");
+  await assert.rejects(loadIdentity(data), /identity.pem holds no/);
+  assert.equal(readFileSync(file, "utf8"), "junk");
+});
+
 test("two that make an identity at once get the same, and it is the one on disk", async (context) => {
   const data = mkdtempSync(join(tmpdir(), "ordo-identity-"));
   context.after(() => rmSync(data, { recursive: true }));

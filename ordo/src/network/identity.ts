@@ -18,7 +18,15 @@ export function newIdentityKey(): string {
 export async function loadIdentity(data: string): Promise<Identity> {
   const file = join(data, "identity.pem");
   if (!(await readIfPresent(file))) await createUnlessPresent(file, newIdentityKey());
-  return identityOf(String(await readIfPresent(file)));
+  const pem = String(await readIfPresent(file));
+  try {
+    return identityOf(pem);
+  } catch (error) {
+    throw new Error(
+      `${file} holds no Ed25519 key (${(error as Error).message}). Restore it, or delete it to get ` +
+        `a new identity, which a signer must then be given`,
+    );
+  }
 }
 
 export function identityOf(pem: string) {

@@ -5,6 +5,7 @@
  */
 
 import { ClassicLevel } from "classic-level";
+import { lstatSync } from "node:fs";
 import { open } from "node:fs/promises";
 import { join } from "node:path";
 import { Database } from "../chain/database.js";
@@ -30,6 +31,10 @@ function lineOf(stored: Decoded<typeof Stored>): string {
 
 /** Returns how many it wrote. */
 export async function exportAccepted(disk: Disk, path: string): Promise<number> {
+  // It is written under another name first, and the renaming would replace a pipe or a link.
+  if (lstatSync(path, { throwIfNoEntry: false })?.isFile() === false) {
+    throw new Error(`${path} is not a plain file: name one, or one that does not exist yet`);
+  }
   const imported = disk.keys(IMPORTED).flatMap((key) => disk.read(Transaction, key) ?? []);
   const kept = disk
     .keys("kept/")
