@@ -194,6 +194,12 @@ public final class VotePool {
     return held == null ? new Tally() : held.tally(kind);
   }
 
+  /** S4: whether the node is past that round, or holds a quorum's precommits of it. */
+  public boolean hasFollowed(long round) {
+    return round < position().round()
+        || tally(round, VoteKind.PRECOMMIT).voterCount() >= set().threshold();
+  }
+
   public List<TargetVotes> targets(long round) {
     List<TargetVotes> targets = new ArrayList<>();
     for (VoteKind kind : VoteKind.values()) {

@@ -10,10 +10,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.HeaderAdmission;
+import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.RoundState;
 import kestrel.engine.grandpa.VotePool;
@@ -58,6 +60,9 @@ public final class LocalValidators {
 
   /** The blocks above F that this process has sealed. */
   private final Set<Header> ownSeals = new HashSet<>();
+
+  /** The blocks that the node loaded from its disk at the start. */
+  private final Set<Hash> reloaded = new HashSet<>();
 
   private final long startedMillis;
   private boolean failed;
@@ -131,7 +136,7 @@ public final class LocalValidators {
           && isMember(own)
           && isRoundOpen()) {
         order(own, new SigningRequest.Cast(own.key, ballot));
-        own.noteVoted(ballot.position());
+        own.noteVoted(ballot);
         cast.add(ballot);
       }
     }
@@ -152,7 +157,7 @@ public final class LocalValidators {
     if (own == null || failed || own.contested || !own.log.trusted() || !own.log.maySeal(slot)) {
       return false;
     }
-    if (mayHaveBegunBeforeStart(slot)) {
+    if (mayHaveBegunBeforeStart(own, slot)) {
       return false;
     }
     if (own.isAheadOf(votes.position()) || waitsToCatchUp()) {
@@ -202,26 +207,57 @@ public final class LocalValidators {
 
   /** S4: a standby may be sealing with the key. */
   private boolean mayBeReplaced(LocalValidator own) {
-    return clock.timerMillis() < own.failbackMillis
-        || (hasOutrunLease(own) && !heartbeats.anHonestMemberBacks(isMember(own)));
-  }
-
-  private boolean hasOutrunLease(LocalValidator own) {
-    return own.voting && clock.slot() >= clock.finalizedSlot() + LEASE_SLOTS;
+    boolean isYielding = own.standby.isYielding();
+    return clock.timerMillis() < own.standby.failbackMillis()
+        || (isYielding && !progress.hasHeadStalled())
+        || ((isYielding || hasOutrunLease(own))
+            && heartbeats.countBackers(isMember(own)) < backersNeeded());
   }
 
   /**
-   * S4: a quorum has voted in this round, and the node is about to act on that. If it has long been
-   * away, a standby that is cut off at this moment would seal on until its own lease ends.
+   * S4: more than f keep the rest of this set from going on with a standby. But if they have
+   * precommitted a change block, the next set may be going on without them.
    */
-  public void noteQuorumAt(Position round) {
+  private int backersNeeded() {
+    long round = votes.position().round();
+    boolean mayHaveHandedOver =
+        endsSet(votes.view(round - 1).estimate()) || endsSet(votes.view(round).ghost());
+    return mayHaveHandedOver ? votes.set().threshold() : votes.set().tolerated() + 1;
+  }
+
+  private static boolean endsSet(@Nullable LiveBlock block) {
+    return block != null && !block.isFinalized() && block.header.announcement() != null;
+  }
+
+  private boolean hasOutrunLease(LocalValidator own) {
+    return own.voting && progress.slotsIntoLease() >= LEASE_SLOTS;
+  }
+
+  /**
+   * S4.1: a quorum has voted in this round, and so gone on to the next position. The node is about
+   * to act on that. If it has been away, a standby that is cut off at this moment would sign on.
+   */
+  public void noteQuorumAt(Position round, Position next) {
     for (LocalValidator own : keys.values()) {
-      if ((hasOutrunLease(own) || own.hasLongBeenUnserved(clock.timerMillis()))
-          && round.isAfter(own.votedAt)
+      if (own.voting
+          && (progress.hasBeenOutOfStep() || own.isUnserved())
+          && own.standby.hasMissed(round)
           && !heartbeats.quorumIsNotPast(votes.position())) {
-        own.failbackMillis = clock.timerMillis() + FAILBACK_SLOTS * params.slotMillis();
+        own.standby.standAsideUntil(clock.timerMillis() + standbyWaitMillis());
+        if (hasOutrunLease(own)
+            || own.hasLongBeenUnserved(clock.timerMillis())
+            || own.standby.isYielding()) {
+          beginYielding(own);
+        }
+      }
+      if (own.standby.standsAside(clock.timerMillis())) {
+        own.standby.passFrom(next);
       }
     }
+  }
+
+  private void beginYielding(LocalValidator own) {
+    own.standby.beginYielding(clock.timerMillis() + FAILBACK_SLOTS * params.slotMillis());
   }
 
   /** S4: by when a twin would have answered, since a quorum has been within earshot. */
@@ -229,10 +265,17 @@ public final class LocalValidators {
     return heartbeats.agreedMillis() + 2 * params.gossipMillis();
   }
 
-  /** An earlier run may have sealed such a slot, which a rolled-back log would not show (S4). */
-  private boolean mayHaveBegunBeforeStart(long slot) {
+  /**
+   * An earlier run may have sealed such a slot, which a rolled-back log would not show (S4). A key
+   * that the chain has done without can afford to allow for a clock that was fast, too.
+   */
+  private boolean mayHaveBegunBeforeStart(LocalValidator own, long slot) {
     long slotAgeMillis = clock.nowMillis() - params.slotStartMillis(slot);
-    return clock.timerMillis() - startedMillis < SlotClock.CLOCK_ERROR_MILLIS + slotAgeMillis;
+    long marginMillis =
+        own.hasRejoined && !(own instanceof SharedValidator)
+            ? (AHEAD_SLOTS + clock.nearSlots() + 1) * params.slotMillis()
+            : SlotClock.CLOCK_ERROR_MILLIS;
+    return clock.timerMillis() - startedMillis < marginMillis + slotAgeMillis;
   }
 
   /** S4: whether the slot is near enough to the confirmed clock. */
@@ -278,6 +321,11 @@ public final class LocalValidators {
     }
   }
 
+  /** S4: the node holds the votes that ended a round. */
+  void noteInStep() {
+    progress.noteInStep();
+  }
+
   void noteRoundEntered() {
     progress.noteRoundEntered();
   }
@@ -306,7 +354,7 @@ public final class LocalValidators {
       next = Math.min(next, Math.min(upcoming(due), upcoming(own.twins.quietMillis())));
       next = Math.min(next, upcoming(own.calls.mayCallMillis()));
       next = Math.min(next, upcoming(own.calls.heardMillis()));
-      next = Math.min(next, upcoming(own.failbackMillis));
+      next = Math.min(next, upcoming(own.standby.failbackMillis()));
       if (own.anchor != null) {
         next = Math.min(next, upcoming(standbyMillis(own)));
       }
@@ -321,7 +369,9 @@ public final class LocalValidators {
   /** S5: F has moved to a block that was marked at this position. */
   public void noteMark(Position mark) {
     ownSeals.removeIf(header -> header.number() <= tree.finalized().number());
+    long ageMillis = clock.nowMillis() - params.slotStartMillis(finalizedSlot());
     for (LocalValidator own : active()) {
+      own.standby.noteFinalized(clock.timerMillis() - ageMillis);
       own.mayHaveLeftSet &= !tree.finalized().isFresh;
       if (!own.voting && own.anchor == null && tree.finalized().isFresh) {
         own.anchor = mark;
@@ -338,8 +388,13 @@ public final class LocalValidators {
           && votes.position().isAfter(own.anchor)
           && (own.log.trusted() || clock.timerMillis() >= standbyMillis(own))) {
         long slotFloor = own.log.trusted() ? 0 : confirmedSlot() + SigningLog.LOST_LOG_SLOTS;
+        if (!own.log.trusted()) {
+          own.standby.passFrom(votes.position());
+          beginYielding(own);
+        }
         order(own, new SigningRequest.Trust(own.key, own.anchor, slotFloor));
         own.setVoting(true);
+        own.hasRejoined = true;
         any = true;
       }
     }
@@ -348,7 +403,11 @@ public final class LocalValidators {
 
   /** S5: by then a process that it replaces has answered, or knows that it has been away. */
   private long standbyMillis(LocalValidator own) {
-    return own.anchoredMillis + (clock.nearSlots() + 2) * params.slotMillis();
+    return own.anchoredMillis + standbyWaitMillis();
+  }
+
+  private long standbyWaitMillis() {
+    return (clock.nearSlots() + 2) * params.slotMillis();
   }
 
   /** S6: a vote has come to be held, which may be one that this node does not remember signing. */
@@ -362,7 +421,7 @@ public final class LocalValidators {
   }
 
   /** S6: whatever a key signed about a fresh block, no earlier run of this node can have signed. */
-  public void contest(List<HeaderAdmission.Seal> freshSeals) {
+  public void contest(List<HeaderAdmission.Seal> newSeals) {
     for (LocalValidator own : active()) {
       heartbeats.of(own.key).stream()
           .filter(heartbeats::agrees)
@@ -372,9 +431,13 @@ public final class LocalValidators {
         own.twins.noteForeign(clock.timerMillis());
       }
       boolean voted = own.twins.hasForeignFreshVote(votes, tree);
+      List<HeaderAdmission.Seal> seals =
+          newSeals.stream().filter(seal -> seal.author().equals(own.key)).toList();
+      if (seals.stream().anyMatch(seal -> showsOldLog(own, seal.header()))) {
+        beginYielding(own); // Its log is an old copy, and may lack later seals too (S4.1).
+      }
       boolean sealed =
-          freshSeals.stream()
-              .anyMatch(seal -> seal.author().equals(own.key) && !ownSeals.contains(seal.header()));
+          seals.stream().anyMatch(seal -> seal.isFresh() && !ownSeals.contains(seal.header()));
       boolean beat =
           foreign.stream()
               .anyMatch(held -> tree.isFresh(held.head()) || own.twins.needsNoFreshHead(held));
@@ -384,6 +447,15 @@ public final class LocalValidators {
         own.contested = true;
       }
     }
+  }
+
+  /** S4.1: a chain database may have come from elsewhere, with the operator's word for the log. */
+  private boolean showsOldLog(LocalValidator own, Header sealed) {
+    return own.log.maySeal(sealed.slot()) && !reloaded.contains(sealed.hash());
+  }
+
+  public void noteReloaded(Header header) {
+    reloaded.add(header.hash());
   }
 
   /** G8.1: what the keys have said in held heartbeats that this process did not ask for. */
@@ -427,8 +499,7 @@ public final class LocalValidators {
 
   private boolean hasLastRoundKeptTheSet() {
     RoundState last = votes.view(votes.position().round() - 1);
-    return last.completable()
-        && (last.estimate().isFinalized() || last.estimate().header.announcement() == null);
+    return last.completable() && !endsSet(last.estimate());
   }
 
   /** G3.2: whether any of these keys would cast a vote in this round, and not a pass. */

@@ -34,6 +34,19 @@ class FailoverTest {
     assertThat(story.sealed).isNotEmpty().allMatch(own -> own.slot() < finalizedSlot + 16);
   }
 
+  /** Its only peer is a full node, which relays no votes and no heartbeats. */
+  @Test
+  void norDoesOneThatIsGivenOnlyJustifications() {
+    long finalizedSlot = story.finalized().slot();
+
+    while (story.node.clock().slot() < finalizedSlot + 60) {
+      passSlots(2);
+      justify(recentBlock());
+    }
+
+    assertThat(story.sealed).isNotEmpty().allMatch(own -> own.slot() < finalizedSlot + 16);
+  }
+
   @Test
   void aSideWithMoreThanAThirdGoesOnSealing() {
     passSlots(60, 1);
@@ -84,6 +97,10 @@ class FailoverTest {
 
     Header next = story.nextBlock();
     story.at(story.now + 2 * Story.T);
+    if (absence == Absence.LEFT_BEHIND_IN_SETS) {
+      story.endRoundsOfPasses();
+      story.at(story.now + 2 * Story.T);
+    }
 
     assertThat(story.own(PREVOTE)).endsWith(next.id());
   }
@@ -216,7 +233,6 @@ class FailoverTest {
 
   /** Its standby has had its lease renewed in the second absence. */
   @Test
-  @KnownBug("flapping-failover-seals-twice")
   void itWaitsAgainAfterASecondShortAbsence() {
     passSlots(40);
     justify(recentBlock());
@@ -285,6 +301,23 @@ class FailoverTest {
     passSlots(15, 1, 2, 3);
 
     assertThat(story.sealed).isEmpty();
+  }
+
+  /** A liar that is its only peer leaves out the standby's votes, so it never misses a round. */
+  @Test
+  @KnownBug("failover")
+  void aKeyThatIsGivenOldRoundsOneByOneDoesNotVoteInThem() {
+    story.slowDown(Effect.Build.class::isInstance);
+    passSlots(40);
+    story.cast.clear();
+
+    for (int round = 1; round <= 6; round++) {
+      long slot = story.slotWhere(1, 0, story.finalized().slot());
+      story.finalizeBy(story.valid(story.block(story.finalized(), slot)), 1, 2, 3);
+      passSlots(2);
+    }
+
+    assertThat(story.own(PREVOTE)).as("only in the round that it was in").hasSizeLessThan(2);
   }
 
   /** Its own builds never end, so this is the only block of its round. */

@@ -1,0 +1,329 @@
+/** Scripts about a key that gives way to a standby which it cannot hear (S4.1). */
+
+import { authored, FIRST, SECOND, T, timeOf, UNTRUSTED } from "./story.js";
+import type { Block, Log, Stories, Story } from "./story.js";
+
+const OTHERS = [1, 2, 3];
+const othersThan = (own: number) => [0, 1, 2, 3].filter((member) => member !== own);
+
+/** Round 1 ends without member 0, 4T into that slot, on a block of that slot, which is returned. */
+function missed(s: Story, slot: number): Block {
+  const a = s.child(s.genesis, slot);
+  const isOld = slot >= 3;
+  s.start({ own: [0], log: { floor: 1 } });
+  s.tick(slot, 4 * T, { signed: isOld ? s.beats([0], slot) : [] }).valid(a);
+  s.votes(s.both(OTHERS, 1, a), { round: 2, signed: isOld ? s.passedPrevotes([0], 2, a) : [] });
+  return a;
+}
+
+/** The others end a round on F, in which member 0 passes. */
+function passOn(s: Story, round: number, target: Block, passesNext: boolean): Story {
+  const next = passesNext ? s.passedPrevotes([0], round + 1, target) : [];
+  const signed = [...s.passedPrecommits([0], round, target), ...next];
+  return s.votes(s.both(OTHERS, round, target), { round: round + 1, signed });
+}
+
+/** F moves again, in round 2, so far into slot 7. */
+function finalizingOn(millis: number, passes: boolean): Stories[string] {
+  return (s) => {
+    const head = missed(s, 3);
+    const b = s.child(head, 7);
+    s.tick(7, millis, { signed: s.beats([0], 7, { head, round: 2 }) }).valid(b);
+    passOn(s, 2, b, true);
+    return passOn(s, 3, b, passes);
+  };
+}
+
+/** A member that cannot vote in round 1, and first authors in slot `due`, yields from 3T into slot 16. */
+function yielding(s: Story, due: number) {
+  const own = s.author(due);
+  const others = othersThan(own);
+  let [head, round, challenge] = [s.genesis, 1, undefined as Buffer | undefined];
+  const beat = (slot: number) => s.beats([own], slot, { head, challenge });
+  const reach = (slot: number) => {
+    s.tick(slot, 3 * T, { signed: beat(slot) });
+    challenge = undefined;
+  };
+  const finalize = (slot: number) => {
+    head = s.child(head, slot, { rank: s.author(slot) === own ? 1 : 0 });
+    const precommits = s.precommits(others, round, head);
+    s.valid(head).votes(precommits, { finalized: head });
+    round++;
+  };
+  s.start({ own: [own], log: { floor: 1, lastSlot: due - 1 } });
+  reach(16);
+  finalize(16);
+  challenge = FIRST;
+  return { others, beat, reach, finalize, block: () => s.child(head, due) };
+}
+
+/** F moves again without it in that slot. It may seal from 3T into slot `due`. */
+function missingAgain(slot: number, due: number): Stories[string] {
+  return (s) => {
+    const { others, beat, reach, finalize, block } = yielding(s, due);
+    reach(slot);
+    finalize(slot);
+    reach(due - 1);
+    s.heartbeats(s.beats(others, due - 1)).tick(due, 3 * T - 1);
+    return s.tick(due, 3 * T, { signed: [...beat(due), { header: block().bytes }] });
+  };
+}
+
+/** F moves while a quorum is level with it: in slot 27, and in slot 37 to a block of `slot`. */
+function finalizedIn(s: Story, slot: number, due: number) {
+  const member = yielding(s, due);
+  member.reach(27);
+  s.heartbeats(s.beats(member.others, 27));
+  member.finalize(27);
+  member.reach(37);
+  s.heartbeats(s.beats(member.others, 37));
+  member.finalize(slot);
+  return member;
+}
+
+/** It is the author of slot 17 on a change block, which is the ghost or the last estimate. */
+function handingOver(round: 1 | 2): Stories[string] {
+  return (s, genesis) => {
+    const own = s.author(17);
+    const others = othersThan(own);
+    const head = s.child(genesis, 1, { announce: genesis.set });
+    s.start({ own: [own], log: { floor: round, lastSlot: 16 } }).tick(1);
+    s.valid(head).votes(s.prevotes(others, 1, head));
+    if (round === 2) {
+      const [x, y, z] = others;
+      s.votes([...s.precommits([x, y], 1, head), ...s.precommits([z], 1, genesis)], { round });
+    }
+    s.tick(17, 0, { signed: s.beats([own], 17, { head, round }) });
+    // So t agree on the time, and only the lease holds the key back.
+    s.heartbeats([...s.beats([others[0]], 17), ...s.beats([others[2]], 17, { round: 9 })]);
+    return s.heartbeats(s.beats([others[1]], 17), authored(s.child(head, 17)));
+  };
+}
+
+/** The next slot of which this member is the first author. */
+function nextOf(s: Story, own: number, after: number): number {
+  let slot = after + 1;
+  while (s.author(slot) !== own) slot++;
+  return slot;
+}
+
+/** The first author of slot 1 restarts in it, is given that block, and hears a quorum in its next slot. */
+function shownItsSeal(log: Log, yields: boolean): Stories[string] {
+  return (s, _, head) => {
+    const own = s.author(1);
+    const slot = nextOf(s, own, 1);
+    const opening = { own: [own], now: timeOf(1), log: { lastSlot: 0, ...log } };
+    s.start(opening, { signed: s.asks([own], 1) }).valid(head);
+    s.tick(slot, 3 * T, { signed: s.asks([own], slot, { head }) });
+    s.heartbeats(s.beats(othersThan(own), slot));
+    return s.tick(slot, 5 * T, yields ? {} : authored(s.fresh(head, slot)));
+  };
+}
+
+/** The first author of slot 7 starts so far into slot 1, and rejoins by a block of slot 6. */
+function rejoined(millis: number, seals: boolean): Stories[string] {
+  return (s, genesis) => {
+    const own = s.author(7);
+    const head = s.fresh(genesis, 6, { rank: s.author(6) === own ? 1 : 0 });
+    const opening = { own: [own], now: timeOf(1, millis), log: { lastSlot: 6 } };
+    s.start(opening, { signed: s.asks([own], 1) }).tick(6);
+    s.give(head, "valid", { signed: s.asks([own], 6, { head }) });
+    s.votes(s.both(othersThan(own), 1, head), { round: 2, voting: [own] });
+    const block = s.fresh(head, 7);
+    const signed = [{ header: block.bytes }, ...s.prevotes([own], 2, block)];
+    return s.tick(7, 5 * T, { signed: seals ? signed : [] });
+  };
+}
+
+/** F moves in slot 2, in that way, and the first author of slot 17 then hears nobody. */
+function leasedBy(way: string, seals: boolean): Stories[string] {
+  return (s, genesis) => {
+    const own = s.author(17);
+    const others = othersThan(own);
+    const head = s.child(genesis, 2);
+    const precommits = s.precommits(others, 1, head);
+    const round = { leaving: 2, "having left": 2, jumping: 3, "having jumped": 3 }[way] ?? 1;
+    s.start({ own: [own], log: { floor: round, lastSlot: 16 } });
+    s.tick(2).valid(head);
+    if (way === "few precommits") s.votes(precommits.slice(1));
+    if (way === "precommits") s.votes(precommits);
+    if (way === "having left") s.votes(s.both(others, 1, genesis));
+    if (way === "having jumped") {
+      const signed = s.beats([own], 2, { head, round, challenge: FIRST });
+      s.votes(s.both(others, 2, genesis), { round, signed });
+    }
+    s.justify(s.justification(1, head, precommits), { finalized: head });
+    if (way === "leaving" || way === "jumping")
+      s.votes(s.both(others, round - 1, head), {
+        round,
+        signed: way === "jumping" ? s.beats([own], 2, { head, round, challenge: FIRST }) : [],
+      });
+    const block = s.child(head, 17);
+    return s.tick(17, 5 * T, {
+      signed: [...s.beats([own], 17, { head, round }), ...(seals ? [{ header: block.bytes }] : [])],
+    });
+  };
+}
+
+export const GIVING_WAY: Stories = {
+  "S4.1: a key that is passed over passes in two rounds, and then votes": (s) => {
+    const a = missed(s, 3);
+    const b = s.child(a, 4);
+    passOn(s, 2, a, true);
+    passOn(s, 3, a, false).tick(4).valid(b);
+    s.tick(4, 2 * T, { signed: s.prevotes([0], 4, b) });
+    // That vote ends the time in which F's moves would have it pass on.
+    return s.votes(s.both(OTHERS, 4, b), { round: 5, signed: s.precommits([0], 4, b) });
+  },
+  "S4.1: it is not passed over while F's slot is less than STALL old": (s) => {
+    const next = s.child(missed(s, 2), 3);
+    return s.tick(3).give(next, "valid", { signed: s.prevotes([0], 2, next) });
+  },
+  "S4.1: it passes on while F moves within STANDBY": finalizingOn(4 * T - 1, true),
+  "S4.1: but no longer": finalizingOn(4 * T, false),
+  "S4.1: after a change block it passes in the new set's first two rounds": (s, genesis) => {
+    const head = s.child(genesis, 3, { announce: genesis.set });
+    const passed = (kind: "passedPrevotes" | "passedPrecommits", round: number) =>
+      s[kind]([0], round, head, 1);
+    s.start({ own: [0], log: { floor: 1 } }).tick(3, 0, { signed: s.beats([0], 3) });
+    s.valid(head).finalize(head, 9, { set: 1 });
+    s.tick(4, 3 * T, { signed: s.beats([0], 4, { head, set: 1, challenge: FIRST }) });
+    s.tick(4, 5 * T, { signed: passed("passedPrevotes", 1) });
+    const signed = [...passed("passedPrecommits", 1), ...passed("passedPrevotes", 2)];
+    s.votes(s.both(OTHERS, 1, head, 1), { round: 2, signed });
+    return s.votes(s.both(OTHERS, 2, head, 1), { round: 3, signed: passed("passedPrecommits", 2) });
+  },
+  "S4.1: a mark of an earlier round does not shorten its passing": (s, genesis) => {
+    const [a, b] = s.chain(genesis, 3, 2);
+    const signed = s.beats([0], 4, { standing: UNTRUSTED });
+    s.start({ own: [0], log: { floor: 3 } }).tick(4, 0, { signed });
+    s.valid(a, b).finalize(a, 9).finalize(b, 1, { finalized: b });
+    s.heartbeats(s.beats(OTHERS, 4));
+    for (const round of [1, 2]) s.votes(s.both(OTHERS, round, b), { round: round + 1 });
+    return s.votes(s.both(OTHERS, 3, b), { round: 4, signed: s.passedPrevotes([0], 4, b) });
+  },
+  "S4.1: a primary that passes proposes nothing": (s, genesis, head) => {
+    const split = [...s.precommits([1, 2], 3, head), ...s.precommits([3], 3, genesis)];
+    s.start({ own: [0], log: { floor: 1 } }).tick(3, 0, { signed: s.beats([0], 3) });
+    s.valid(head).votes([...s.prevotes(OTHERS, 3, head), ...split], { round: 4 });
+    s.tick(4, 3 * T, { signed: s.beats([0], 4, { head, round: 4, challenge: FIRST }) });
+    return s.tick(4, 5 * T, { signed: s.passedPrevotes([0], 4, head) });
+  },
+  "S4.1: a silent key is not passed over": (s, genesis) => {
+    const head = s.fresh(genesis, 3, { rank: s.author(3) === 0 ? 1 : 0 });
+    const next = s.child(head, 4, { rank: s.author(4) === 0 ? 1 : 0 });
+    s.start({ own: [0], now: timeOf(3) }, { signed: s.asks([0], 3) }).valid(head);
+    s.votes(s.both(OTHERS, 1, head), { round: 2, voting: [0] });
+    s.tick(4, 3 * T, { signed: s.beats([0], 4, { head, round: 2, challenge: FIRST }) });
+    return s.tick(4, 5 * T).give(next, "valid", { signed: s.prevotes([0], 2, next) });
+  },
+
+  "S4.1: a standby yields too, also once its slot floor is past": (s, genesis) => {
+    const own = s.author(42);
+    const others = othersThan(own);
+    const rankIn = (slot: number) => (s.author(slot) === own ? 1 : 0);
+    const a = s.fresh(genesis, 1, { rank: rankIn(1) });
+    const b = s.child(a, 39, { rank: rankIn(39) });
+    const beat = (slot: number, head: Block) => s.beats([own], slot, { head, round: 2 });
+    const signed = s.asks([own], 1, { standing: UNTRUSTED });
+    s.start({ own: [own], now: timeOf(1), log: null }, { signed }).valid(a);
+    s.votes(s.both(others, 1, a), { round: 2 });
+    s.tick(5, 3 * T, { signed: s.beats([own], 5, { head: a, round: 2, challenge: FIRST }) });
+    s.tick(5, 5 * T, { signed: s.passedPrevotes([own], 2, a) });
+    s.tick(39, 3 * T, { signed: beat(39, a) }).valid(b);
+    s.tick(41, 3 * T, { signed: beat(41, b) }).tick(42, 3 * T - 1);
+    s.heartbeats(s.beats(others, 42));
+    return s.tick(42, 3 * T, { signed: [...beat(42, b), { header: s.child(b, 42).bytes }] });
+  },
+  "S4.1: a key that yields begins again after a short absence": missingAgain(19, 39),
+  "S4.1: but not if it was not passed over": missingAgain(18, 36),
+  "S4.1: it ceases to yield once a block from after FAILBACK is final": (s) => {
+    const { block } = finalizedIn(s, 37, 38);
+    return s.tick(38, 0, authored(block()));
+  },
+  "S4.1: until then it seals nothing while the head moves": (s) => {
+    finalizedIn(s, 36, 38);
+    return s.tick(38, 0).tick(38, 5 * T);
+  },
+  "S4.1: nor while too few back it, though its lease lasts": (s) => {
+    const { others, reach, block } = finalizedIn(s, 36, 41);
+    reach(41);
+    return s.heartbeats(s.beats([others[0]], 41), authored(block()));
+  },
+
+  "S4.1: a key yields if a block has a seal that its log lacks": shownItsSeal({}, true),
+  "S4.1: but not if the log has that slot": shownItsSeal({ slots: [1] }, false),
+  "S4.1: nor if it is at the slot floor": shownItsSeal({ lastSlot: 1 }, false),
+  "S4.1: nor if the node loads the block from its disk": (s, _, a) => {
+    const own = s.author(1);
+    const slot = nextOf(s, own, 1);
+    const asks = (slot: number) => s.asks([own], slot, { head: a, challenge: SECOND });
+    s.start({ own: [own], log: { floor: 1, lastSlot: 0 } }).tick(1, 0, authored(a));
+    s.restart(timeOf(1), { log: { lastSlot: 0 } }, { signed: asks(1) });
+    s.tick(slot, 3 * T, { signed: asks(slot) }).heartbeats(s.beats(othersThan(own), slot));
+    return s.tick(slot, 5 * T, authored(s.child(a, slot, { echo: [SECOND] })));
+  },
+
+  "S4: a key that has rejoined seals a slot that began RESTORED after the start": rejoined(0, true),
+  "S4: but none that began sooner": rejoined(1, false),
+
+  "S4: a silent key needs no backers": (s, genesis) => {
+    const own = s.author(17);
+    s.start({ own: [own], now: timeOf(16), log: { lastSlot: 16 } }, { signed: s.asks([own], 16) });
+    s.heartbeats(s.beats(othersThan(own), 16, { standing: UNTRUSTED }));
+    return s.tick(17, 0, {
+      signed: [
+        { header: s.fresh(genesis, 17).bytes },
+        ...s.asks([own], 17, { head: s.fresh(genesis, 17) }),
+      ],
+    });
+  },
+  "S4: a justification alone keeps up no lease": leasedBy("justification", false),
+  "S4: nor with fewer than t precommits": leasedBy("few precommits", false),
+  "S4: t precommits of its round do": leasedBy("precommits", true),
+  "S4: so does leaving that round afterwards": leasedBy("leaving", true),
+  "S4: or a jump": leasedBy("jumping", true),
+  "S4: or having left it before": leasedBy("having left", true),
+  "S4: also if its precommits are no longer held": leasedBy("having jumped", true),
+  "S4: at a start the lease counts from F": (s, genesis) => {
+    const own = s.author(25);
+    const others = othersThan(own);
+    const rankIn = (slot: number) => (s.author(slot) === own ? 1 : 0);
+    const a = s.child(genesis, 10, { rank: rankIn(10) });
+    const head = s.child(a, 20, { rank: rankIn(20), echo: [SECOND] });
+    const view = { head, challenge: SECOND };
+    s.start({ own: [own], now: timeOf(10), log: { lastSlot: 24 } }, { signed: s.asks([own], 10) });
+    s.valid(a).justify(s.justification(1, a, s.precommits(others, 1, a)), { finalized: a });
+    s.restart(timeOf(19), {}, { signed: s.asks([own], 19, { ...view, head: a }) }).tick(20, 2 * T);
+    s.give(head, "valid", { signed: s.asks([own], 20, view) }).heartbeats(
+      s.beats(others, 20, view),
+    );
+    s.tick(20, 4 * T, { voting: [own], signed: s.passedPrevotes([own], 1, a) });
+    s.tick(24, 3 * T, { signed: s.beats([own], 24, { head }) });
+    s.heartbeats(s.beats(others, 24, { standing: UNTRUSTED }));
+    const block = s.child(head, 25);
+    const signed = [{ header: block.bytes }, ...s.beats([own], 25, { head: block })];
+    return s.tick(25, 0, { signed });
+  },
+  "S4: a node that catches up by a justification has a lease": (s, genesis) => {
+    const own = s.author(17);
+    const rank = s.author(15) === own ? 1 : 0;
+    const head = s.fresh(genesis, 15, { rank, announce: genesis.set });
+    s.start({ own: [own], now: timeOf(1), log: { lastSlot: 16 } }, { signed: s.asks([own], 1) });
+    s.tick(15, 3 * T, { signed: s.asks([own], 15) }).valid(head);
+    const proof = s.justification(1, head, s.precommits(othersThan(own), 1, head));
+    s.justify(proof, { set: 1, voting: [own] });
+    s.tick(16, 3 * T, { signed: s.beats([own], 16, { head, set: 1, challenge: FIRST }) });
+    const block = s.fresh(head, 17);
+    const signed = [{ header: block.bytes }, ...s.prevotes([own], 1, block, 1)];
+    return s.tick(17, 5 * T, { signed });
+  },
+  "S4.1: justifications alone pass a key over, though F is recent": (s, _, a, b, c) => {
+    s.start({ own: [0], log: { floor: 1 } });
+    s.tick(2).valid(a, b).finalize(b, 1).tick(3).valid(c).finalize(c, 2);
+    return s.votes(s.both(OTHERS, 1, b), { round: 2, signed: s.passedPrevotes([0], 2, c) });
+  },
+
+  "S4: fewer than t are too few while the ghost is a change block": handingOver(1),
+  "S4: or the last estimate is": handingOver(2),
+};
