@@ -9,7 +9,7 @@ import { passOf, PRECOMMIT, PREVOTE, PROPOSAL } from "../codec/votes.js";
 import type { UnsealedHeader } from "../codec/block.js";
 import type { Ballot, Beat, Heartbeat, Justification, Vote } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
-import { CLOCK_SPREAD_MILLIS, STALL_AGE } from "./clock.js";
+import { AHEAD_SLOTS, CLOCK_SPREAD_MILLIS, STALL_AGE } from "./clock.js";
 import type { Consensus, Duty } from "./consensus.js";
 import { justify } from "./justification.js";
 import { beat, clear, contest, rejoin, resume, tellRejoined } from "./returning.js";
@@ -136,7 +136,10 @@ function jump(node: Consensus): Firing | undefined {
   const highest = rounds.held.findLast((q) => q > rounds.current && rounds.isCompletable(q));
   const round = highest === undefined ? node.dueSavedRound : highest + 1;
   if (round <= rounds.current) return undefined;
-  if (highest !== undefined) node.lease.noteEnd({ setId: node.set.id, round: highest });
+  if (highest !== undefined) {
+    node.lease.noteEnd({ setId: node.set.id, round: highest });
+    node.lease.renew();
+  }
   node.enterRound(round);
   if (highest !== undefined) node.listenAgain();
   return FIRED;
@@ -193,6 +196,10 @@ function maySeal(node: Consensus, { signer, slot }: Duty): boolean {
   if (slot !== clock.slot || !signer.log.allowsSlot(slot)) return false;
   // An earlier run may have sealed any slot that had begun, and a rolled-back log would not know.
   if (clock.timer < CLOCK_SPREAD_MILLIS + clock.millisIntoSlot) return false;
+  // With a wrong clock, it may have sealed later ones too.
+  const restoredMillis = (AHEAD_SLOTS + clock.nearSlots + 1) * slots.millis;
+  const mayBeRestored = signer.hasRejoined && signer.pair;
+  if (mayBeRestored && clock.timer < restoredMillis + clock.millisIntoSlot) return false;
   if (!signer.log.trusted || signer.contested) return false;
   if (signer.log.isAheadOf(node.position)) return false;
   if (!caughtUp && isKnownBehind(node)) return false;
@@ -263,7 +270,7 @@ function propose(node: Consensus): Firing | undefined {
   const { rounds, tree } = node;
   const primary = voters(node, PROPOSAL).filter((signer) => {
     const isPrimary = signer.key === node.set.primary(rounds.current);
-    return isPrimary && !hasPrevoted(node, signer) && !signer.passesAt(node.position);
+    return isPrimary && !hasPrevoted(node, signer) && !node.passes(signer);
   });
   if (primary.length === 0 || node.wakeTimer === undefined) return undefined;
   const estimate = rounds.estimate(rounds.current - 1);
@@ -281,7 +288,7 @@ function prevote(node: Consensus): Firing | undefined {
     rounds.isCompletable(rounds.current) ||
     hasWaited(node, 2) ||
     (isAdvancing && candidate !== rounds.estimate(rounds.current - 1));
-  const due = signers.filter((signer) => isDue || signer.passesAt(node.position));
+  const due = signers.filter((signer) => isDue || node.passes(signer));
   return due.length > 0 ? vote(node, due, PREVOTE, candidate) : undefined;
 }
 
@@ -305,6 +312,7 @@ function leave(node: Consensus): Firing | undefined {
   const { rounds } = node;
   if (!rounds.isCompletable(rounds.current)) return undefined;
   if (node.endsLate(rounds.ghost(rounds.current)!.header)) node.listenAgain();
+  node.lease.renew();
   node.enterRound(rounds.current + 1);
   return FIRED;
 }
@@ -338,14 +346,14 @@ function ballotFor({ position }: Consensus, kind: number, { header }: TreeBlock)
   return { kind, targetHash: header.hash, targetNumber: header.number, ...position };
 }
 
-/** A key that passes here names the last round's estimate instead (S8.1). */
+/** A key that passes here names the last round's estimate instead (S4.1, S8.1). */
 function vote(node: Consensus, signers: Signer[], stage: number, target: TreeBlock) {
   const { position, rounds } = node;
   const ballot = ballotFor(node, stage, target);
   const pass = ballotFor(node, passOf(stage), rounds.estimate(position.round - 1));
   const casts = signers.map((signer) => ({
     signer,
-    ballot: signer.passesAt(position) ? pass : ballot,
+    ballot: node.passes(signer) ? pass : ballot,
   }));
   // The target is at least the estimate, so what is saved for it serves a pass too.
   const saved = casts.some((it) => it.ballot === ballot) ? ballot : pass;

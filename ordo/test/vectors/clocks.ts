@@ -70,10 +70,12 @@ function rejoinedAuthor(trusted: boolean, isConfirmed: boolean, slot: number): S
     s.tick(5).votes(s.both([0], 1, anchor), { voting: trusted ? [1] : [] });
     s.tick(9, 0, { voting: [1] }).justify(final(head));
     s.tick(9, T, { signed: s.beats([1], 9, { head, set: 1, challenge: FIRST }) });
-    if (!trusted) s.tick(slot - 1, 3 * T, { signed: s.beats([1], slot - 1, { head, set: 1 }) });
+    const passes = [1, 2].flatMap((round) => s.passes([1], round, head, 1)); // It was passed over.
+    const beat = s.beats([1], slot - 1, { head, set: 1 });
+    if (!trusted) s.tick(slot - 1, 3 * T, { signed: [...beat, ...passes] });
     const block = trusted ? s.fresh(head, slot) : s.child(head, slot);
-    const renewal = trusted ? [] : s.beats([1], slot, { head: block, set: 1 });
-    const signed = [{ header: block.bytes }, ...renewal, ...s.both([1], 1, block, 1)];
+    const next = trusted ? passes : s.beats([1], slot, { head: block, set: 1, round: 3 });
+    const signed = [{ header: block.bytes }, ...next];
     return s.tick(slot, 0, { signed });
   };
 }
@@ -92,7 +94,9 @@ function ledAlone(slot: number, millis: number, seals: boolean): Stories[string]
   return (s, genesis) => {
     const [own, head] = [s.author(slot), s.child(genesis, 100)];
     const header = seals ? [{ header: s.child(head, slot).bytes }] : [];
-    s.start(authorOnly(own)).valid(head).finalize(head, 1);
+    s.start(authorOnly(own))
+      .valid(head)
+      .votes(s.precommits(OTHERS, 1, head));
     return s.tick(0, millis - 1, { signed: [...s.beats([own], slot, { head }), ...header] });
   };
 }
@@ -113,7 +117,9 @@ function ledEcho(slots: number[], echo: Buffer[]): Stories[string] {
   return (s, genesis) => {
     const [own, head] = [s.author(101), s.child(genesis, 100)];
     const other = ALL.find((member) => member !== own)!;
-    s.start(authorOnly(own)).valid(head).finalize(head, 1);
+    s.start(authorOnly(own))
+      .valid(head)
+      .votes(s.precommits(OTHERS, 1, head));
     s.heartbeats(
       slots.flatMap((slot, i) => s.asks([other], slot, { challenge: [FIRST, SECOND][i] })),
     );
@@ -494,7 +500,7 @@ const JUMPS: Stories = {
     const ahead = s.child(genesis, 100);
     s.start(authorOnly(s.author(101)))
       .valid(ahead)
-      .finalize(ahead, 1)
+      .votes(s.precommits(OTHERS, 1, ahead))
       .tick(0, LED_SLOT - 2);
     return s.tick(0, LED_SLOT - 1, authored(s.child(ahead, 101)));
   },

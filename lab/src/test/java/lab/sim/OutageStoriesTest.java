@@ -2,22 +2,23 @@ package lab.sim;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
-import kestrel.crypto.KnownBug;
+import java.util.stream.Stream;
 import kestrel.protocol.block.ChainParams;
 import kestrel.signer.MemoryDisk;
+import kestrel.signer.Signer;
 import lab.Dice;
 import org.junit.jupiter.api.Test;
 
 /** Outages that random runs seldom meet. No key signs twice, and finality returns by itself. */
 class OutageStoriesTest {
   private static final int TELLINGS = 12;
+  private static final int FLAPS = 60;
 
   /** {@link CheapSignatures} loads this afresh. It gives the slots that finality took to return. */
   public static final class Stories implements BiFunction<String, Long, Long> {
@@ -31,6 +32,8 @@ class OutageStoriesTest {
         case "quick failover" -> story.failOver((int) (number % 12) + 1);
         case "undone failover" -> story.failOverAndBack(4);
         case "quickly undone failover" -> story.failOverAndBack(2);
+        case "flapping failover" -> story.flap(false);
+        case "stalled failover" -> story.flap(true);
         case "old folders" -> story.restoreOldFoldersOnOverAThird();
         case "rolling outage" -> story.bringBackTheFirstToFail();
         default -> story.restartOverAThirdAfterALongStall();
@@ -107,10 +110,60 @@ class OutageStoriesTest {
       world.wires.mend();
     }
 
+    /**
+     * The address goes to either machine or to neither, for times on both sides of each wait in the
+     * spec. The other is cut off or frozen. Meanwhile other members may be cut off too, so that the
+     * key is needed, or finality stalls.
+     */
+    void flap(boolean stalls) {
+      List<Machine> both = world.machinesOf(Scenario.Role.TWIN);
+      List<Machine> others = members.stream().filter(each -> !both.contains(each)).toList();
+      cut(List.of(both.getFirst()), members);
+      startEmpty(both.getLast());
+      pass(world.dice.oneOf(1, 2, 5, 8, 12, 20, 34, 45));
+      boolean resets = world.dice.percent(50);
+      List<Machine> down = List.of();
+      for (int move = 0; move < 8 && both.stream().noneMatch(Story::hasGivenUp); move++) {
+        if (world.dice.percent(85)) {
+          isolate(both, down, resets);
+          pass(world.dice.oneOf(0, 1, 1, 2, 2, 2, 3, 5));
+        }
+        if (stalls && world.dice.percent(50)) {
+          down = others.subList(0, world.dice.oneOf(0, tolerated, tolerated + 1));
+        }
+        isolate(List.of(both.get(1 - move % 2)), down, resets);
+        pass(world.dice.oneOf(0, 1, 2, 3, 4, 6, 10, 14, 18, 24));
+      }
+      isolate(List.of(both.getLast()), List.of(), resets);
+      pass(both.stream().anyMatch(Story::hasGivenUp) ? 2 : 24);
+      isolate(List.of(), List.of(), resets);
+    }
+
+    private static boolean hasGivenUp(Machine machine) {
+      return requireNonNull(machine.process).engine.consensus().keyStates().getFirst().contested();
+    }
+
+    /** If the move resets connections, what a cut wire held is lost, and the ends dial again. */
+    private void isolate(List<Machine> twins, List<Machine> down, boolean resets) {
+      List<Machine> isolated = Stream.concat(twins.stream(), down.stream()).toList();
+      for (Machine machine : world.machinesOf(Scenario.Role.TWIN)) {
+        SimulatedNode process = requireNonNull(machine.process);
+        process.resume();
+        if (twins.contains(machine) && world.dice.percent(15)) {
+          process.pause();
+        }
+      }
+      if (resets) {
+        world.wires.resetHeld();
+      }
+      world.wires.isolateOnly(isolated);
+    }
+
     private void startEmpty(Machine standby) {
       standby.log = new MemoryDisk();
       standby.mirror = new MemoryDisk();
       standby.isRetired = false;
+      world.promises.hasStandby(Signer.keyOf(standby.seeds.getFirst()));
       world.start(standby);
     }
 
@@ -196,8 +249,12 @@ class OutageStoriesTest {
   }
 
   private static List<Long> tell(String name) {
+    return tell(name, TELLINGS);
+  }
+
+  private static List<Long> tell(String name, int times) {
     BiFunction<String, Long, Long> stories = CheapSignatures.create(Stories.class);
-    return LongStream.range(0, TELLINGS).mapToObj(number -> stories.apply(name, number)).toList();
+    return LongStream.range(0, times).mapToObj(number -> stories.apply(name, number)).toList();
   }
 
   @Test
@@ -216,9 +273,18 @@ class OutageStoriesTest {
   }
 
   @Test
-  @KnownBug("failback-votes-twice")
   void norOneThatIsBackInTheRoundInWhichItsStandbyWasCutOff() {
-    assertThatCode(() -> tell("quickly undone failover")).doesNotThrowAnyException();
+    assertThat(tell("quickly undone failover")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void norDoesEitherHoweverTheLinksGoBackAndForth() {
+    assertThat(tell("flapping failover", FLAPS)).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void norIfTheKeyIsNeededOrFinalityStallsMeanwhile() {
+    assertThat(tell("stalled failover", FLAPS)).allMatch(slots -> slots <= 10);
   }
 
   @Test

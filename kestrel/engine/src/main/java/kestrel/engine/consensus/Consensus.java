@@ -216,6 +216,7 @@ public final class Consensus {
   /** A header that an earlier run saved. */
   public void reload(Header header) {
     freshness.noteReloaded(header);
+    keys.noteReloaded(header);
     header(header);
     placement.needed().addSaved(header);
   }
@@ -342,7 +343,11 @@ public final class Consensus {
     writes.finalized();
     Header block = checkpoint().header();
     Position marked = new Position(position().setId(), mark.round());
-    keys.noteQuorumAt(marked);
+    Position next =
+        block.announcement() == null
+            ? new Position(marked.setId(), marked.round() + 1)
+            : new Position(marked.setId() + 1, 1);
+    keys.noteQuorumAt(marked, next);
     if ((block.announcement() != null && progress.hasMissedFinality()) || keys.renewsLease(block)) {
       keys.listenAgainUnlessVotedFor(block.id());
     }
@@ -350,6 +355,9 @@ public final class Consensus {
       keys.noteRoundEnded(block);
     }
     clock.follow(block);
+    if (!progress.isCaughtUp() || votes.hasFollowed(mark.round())) {
+      progress.noteInStep();
+    }
     progress.noteFinalized();
     keys.noteMark(marked);
     votes.noteFinalized(mark);
@@ -410,7 +418,7 @@ public final class Consensus {
     if (heartbeats.leadClock(progress.slotsSinceFinality())) {
       return true;
     }
-    holder.beforeRules(placement.takeFreshSeals());
+    holder.beforeRules(placement.takeNewSeals());
     heartbeats.confirmClock();
     return writes.isIdle() && (writes.flush(holder) || fireLaterRule());
   }

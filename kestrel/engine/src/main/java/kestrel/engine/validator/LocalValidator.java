@@ -15,6 +15,7 @@ public sealed class LocalValidator permits SharedValidator {
 
   final TwinWatch twins;
   final IncomingWatch calls;
+  final StandbyWatch standby = new StandbyWatch();
 
   SigningLog log;
   boolean voting;
@@ -28,17 +29,14 @@ public sealed class LocalValidator permits SharedValidator {
   /** S5: the timer when it took that anchor. */
   long anchoredMillis;
 
+  /** S4: S5 has made it voting, in this process. */
+  boolean hasRejoined;
+
   /** S8.1: where it resumed, if that is how it came to be voting. */
   @Nullable Position resumedAt;
 
   /** S8.1: it has resumed, and an earlier run may have voted in the next set. */
   boolean mayHaveLeftSet;
-
-  /** S4: where this process last cast or wished a vote. A partner's do not count. */
-  Position votedAt = Position.ZERO;
-
-  /** S4: until when, on the timer, it seals nothing, since it was passed over. */
-  long failbackMillis = Long.MIN_VALUE;
 
   /** Negative until its first heartbeat. */
   long lastBeatSlot = -1;
@@ -75,11 +73,12 @@ public sealed class LocalValidator permits SharedValidator {
     mayHaveLeftSet = true;
   }
 
-  /** S8.1: an earlier run may have voted here, and a restored log would not show it. */
+  /** S8.1: an earlier run or a standby may have voted here, and the log would not show it. */
   boolean passesAt(Position position) {
-    return resumedAt != null
-        && position.setId() == resumedAt.setId()
-        && position.round() <= resumedAt.round() + 1;
+    return standby.passesAt(position)
+        || (resumedAt != null
+            && position.setId() == resumedAt.setId()
+            && position.round() <= resumedAt.round() + 1);
   }
 
   /** S1. */
@@ -87,8 +86,13 @@ public sealed class LocalValidator permits SharedValidator {
     return log.isAheadOf(position);
   }
 
-  void noteVoted(Position position) {
-    votedAt = position;
+  void noteVoted(Ballot ballot) {
+    standby.noteCast(ballot.position(), ballot.kind().isPass());
+  }
+
+  /** G8.2: whether its signer is away. */
+  boolean isUnserved() {
+    return false;
   }
 
   /** G8.2: whether its signer has been away for as long as a lease. */

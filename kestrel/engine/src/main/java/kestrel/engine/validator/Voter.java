@@ -65,7 +65,9 @@ public final class Voter {
   public boolean jump() {
     for (long later : votes.rounds().tailSet(round(), false).descendingSet()) {
       if (votes.view(later).completable()) {
-        keys.noteQuorumAt(new Position(votes.position().setId(), later));
+        long setId = votes.position().setId();
+        keys.noteQuorumAt(new Position(setId, later), new Position(setId, later + 1));
+        keys.noteInStep();
         enter(later + 1);
         keys.listenAgain();
         return true;
@@ -152,6 +154,7 @@ public final class Voter {
       return false;
     }
     keys.noteRoundEnded(requireNonNull(thisRound().ghost()).header);
+    keys.noteInStep();
     enter(round() + 1);
     return true;
   }
