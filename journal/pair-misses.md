@@ -2,7 +2,7 @@
 
 **Found by** the review that listed the bugs of `eb5758e0`.
 
-Three false alarms are mended, and so is [a hidden answer](#a-twins-answer-was-hidden). The known issues' "Pairs" lists the misses that remain.
+Four false alarms are mended, and so is [a hidden answer](#a-twins-answer-was-hidden). The known issues' "Pairs" lists the misses that remain.
 
 **How they showed.** With no bug in either client, the signer said that one had a bug, for 16 slots.
 Once in the simulator, where a deaf node's draft lost its slot. And once on real processes with a backlog of payments (`false-pair-alarm`), where a backup author's block overtook a draft.
@@ -28,6 +28,11 @@ A node that has restarted names no head until it is caught up, so its `better` d
 
 That costs one block sent to the signer, at most four for a draft. The signer does not check its seal: a node that makes one up can hold a draft up unreported, as it could by saying `votes`.
 The tests are `aSoundWisherThatLearnsOfTheBetterBlockLateRaisesNoAlarm` and the two after it.
+
+## A long chain that was shown
+
+**A tester** saw one more, once: a pair restarted in a stall, with one node deaf and 35 blocks behind. The alarm said that it "cannot get that block". We read the cause from the logs: it was being shown them one by one, which takes more than a slot and a quarter.
+Time in which a node is shown new blocks no longer counts, for up to 16 slots (G11). The test is `beingShownALongChainRaisesNoAlarmUnlessItRepeatsOrNeverEnds`.
 
 ## What cannot be mended
 

@@ -95,6 +95,9 @@ final class Attendance {
 
   /** It has as long to answer a block as a wish, since both must get there and back. */
   void shown(Seat seat, Hash block, long nowMillis) {
+    if (seat.excusedUntilMillis.containsKey(block) && seat.fetched.add(block)) {
+      seat.fetchedMillis = nowMillis;
+    }
     seat.excusedUntilMillis.computeIfPresent(
         block, (_, millis) -> Math.min(millis, nowMillis + gossipMillis / 4));
   }

@@ -125,6 +125,7 @@ final class Scheduler {
     if (message instanceof Progress progress) {
       if (progress.finalizedSlot() > seat.finalizedSlot()) {
         partner.unmetMillis.clear();
+        seat.fetchingMillis = 0;
         seat.followedMillis += Math.min(nowMillis - seat.finalizedMillis, params.slotMillis());
         seat.finalizedMillis = nowMillis;
       }

@@ -74,6 +74,14 @@ final class Seat {
   /** For each block that it has asked for, until when lacking it is no fault of its own. */
   final Map<Hash, Long> excusedUntilMillis = new BoundedMap<>(16);
 
+  /** The blocks that it has lately asked for and been shown, and when the last new one came. */
+  final Set<Hash> fetched = BoundedMap.newSet(1024);
+
+  long fetchedMillis = Long.MIN_VALUE;
+
+  /** For how long fetching has excused it, since its F last rose. */
+  long fetchingMillis;
+
   /** Its last wishes, until its allowance lets them be passed on. */
   final Map<Wish.Kind, Wish> arrived = new EnumMap<>(Wish.Kind.class);
 

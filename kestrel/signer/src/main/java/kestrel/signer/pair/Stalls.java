@@ -43,6 +43,7 @@ final class Stalls {
     Seat partner = attendance.partnerOf(seat);
     // A slow node wishes from a stale view, which is no sign that it disagrees.
     boolean counts = !attendance.isAnyoneSlow(nowMillis);
+    boolean isFetching = countFetching(partner, millis, nowMillis);
     for (Wish.Kind kind : List.of(Wish.Kind.PREVOTE, Wish.Kind.PRECOMMIT, Wish.Kind.DRAFT)) {
       Seat.Open open = seat.open.get(kind);
       if (open == null
@@ -53,7 +54,9 @@ final class Stalls {
           || !partner.isPresent()) {
         seat.unmetMillis.remove(kind);
       } else if (counts && open.wait instanceof Reply.Wait wait) {
-        boolean isExcused = wait == Reply.Wait.BETTER && isCatchingUp(partner, nowMillis);
+        boolean isExcused =
+            (wait == Reply.Wait.BETTER && isCatchingUp(partner, nowMillis))
+                || (wait == Reply.Wait.BLOCK && isFetching);
         if ((wait == Reply.Wait.TIME || wait == Reply.Wait.BETTER)
             && partner.stillNeeds(open.wish)) {
           open.objection = wait;
@@ -150,6 +153,13 @@ final class Stalls {
         dispute.stuck(attendance.partnerOf(seat), seat, lost.wish, lost.objection, nowMillis);
       }
     }
+  }
+
+  /** A long chain is shown one block at a time, which is no sign of a disagreement. */
+  private boolean countFetching(Seat seat, long millis, long nowMillis) {
+    boolean isFetching = seat.fetchedMillis >= nowMillis - 2 * params.gossipMillis();
+    seat.fetchingMillis += isFetching ? millis : 0;
+    return isFetching && seat.fetchingMillis < CATCHING_UP_SLOTS * params.slotMillis();
   }
 
   /** It shows the chain that it prefers only by its own wishes, and has none until then (G2). */

@@ -212,6 +212,24 @@ class PairSignerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"60, 60, false", "60, 2, true", "300, 300, true"})
+  void beingShownALongChainRaisesNoAlarmUnlessItRepeatsOrNeverEnds(
+      int shows, int blocks, boolean isAlarmed) throws SignerException {
+    Wish wish = prevote(5, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.BLOCK));
+    for (int count = 0; count < shows; count++) {
+      Block block = ((Wish.ToSeal) draft(11, count % blocks)).draft();
+      say(B, new AskBlock(block.hash()));
+      pass(200, A, B);
+      say(A, new ShowBlock(block));
+      pass(200, A, B);
+    }
+
+    assertThat(last(A, Pair.class).isInDispute()).isEqualTo(isAlarmed);
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"WORK", "VOTES"})
   void aWishWithNoKeyShowsAHungNodeButSignsNothingAndRaisesNoAlarm(Reply.Wait wait)
       throws SignerException {
