@@ -9,3 +9,5 @@
 **Fix.** The command makes the file readable by all. One that cannot be read counts as no choice, with a warning.
 
 **Test.** `KestrelNodeTest.aSignerOutlivesADamagedChoiceAndSaysWhenAReadHangs`. No test runs the command as another user.
+
+**A later tester** ran the command as root with a umask of 077, beside a real signer of another user, which took the choice. Another outlived a damaged file, with a warning.

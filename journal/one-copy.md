@@ -44,3 +44,5 @@ The planted bug `pass-nothing-on` lies in the same way.
 
 The long `accepted-then-killed` wants 15 orphaned blocks, and made 12, since a side with at most f keys now stops sealing after 16 slots (S4). Its cut-off side has one key more, and passed with 26 and the same bounds.
 A tester noted that the others then no longer finalize during the cut. So `accepted-then-killed-minority` keeps the old keys, and asks for 10.
+
+**A later tester** played lying keepers against real nodes of both clients. A stranger's Kept, one that came before its payment, and one of other hashes all left the answer at 4006. As keepers, both named nothing that was forged, outbid or unfunded.

@@ -11,3 +11,5 @@ The first node's keeper still had the first payment, which then ran too.
 A tester of that text still paid twice, by looking up only the second of two rivals. The guide now says to look up every payment of the nonce.
 
 **Test.** None: neither client has changed.
+
+**A later tester** followed that text on real nodes and still paid twice: the new payment got `stale`, and only it was looked up. A wallet that looked up both, as the guide now says, paid once.

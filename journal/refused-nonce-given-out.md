@@ -21,3 +21,5 @@ Ordo follows the same rules. The tests are "one that cannot pay for now holds it
 Three older tests used a lack of funds to show a kept transaction that holds no nonce, or is let go. They now use an era that has lost.
 
 **A later tester** ran the script with the overspent wallet again on real nodes. Both clients counted its put in the next nonce, and the put was finalized.
+
+**A later tester** moved real nodes of both clients off an era's fork in a stall. Both answered 4005 for that account alone, and counted its payments again when the fork won. In a run with a restart, in which it lost, they gave the nonce out only once finality had resumed.

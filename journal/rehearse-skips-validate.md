@@ -9,3 +9,5 @@
 **Fix.** It now asks both about the transactions that each rehearsed block took. Blocks with no transactions still show nothing of them, which the guide says.
 
 **Test.** `UpgradeRehearsalTest`.
+
+**A later tester** rehearsed on real nodes a program whose `validate` aborts, and one whose `nonce` does. Both failed, and the sound one passed.

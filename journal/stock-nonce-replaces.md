@@ -11,3 +11,5 @@
 **Cost.** For that one query, naming no block is no longer the same as naming the head. A library that reads the nonce from a block still counts nothing that waits, as on any chain, and the guide now says so.
 
 **Test.** `RpcMethodsTest.theQueryThatAWalletAsksForItsNextNonceCountsWhatWasAccepted`.
+
+**A later tester** ran the script again on real nodes, and all six transactions were finalized. That query also gave 4005 while the nonce was contested.

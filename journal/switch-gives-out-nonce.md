@@ -12,3 +12,5 @@
 
 **Tests.** `KeptTest.whatIsImportedHoldsItsNonceThoughItsSenderCannotPay`, and `TransactionJournalTest.anExportCarriesTheNonceThatTheProgramWouldNotNameForASenderWhoCannotPay`.
 Ordo's is "an import that names its sender holds its nonce, though the sender cannot pay" in `ordo/test/accepted.test.ts`.
+
+**A later tester** ran the script again on real nodes in both directions, and both payments were finalized. But after an import of an older file, Kestrel did not save the sender that it then learned, and gave the nonce out after a restart.

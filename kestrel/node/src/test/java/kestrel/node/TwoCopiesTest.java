@@ -67,6 +67,8 @@ class TwoCopiesTest {
 
   @Test
   void soDoesThatOfANodeThatNeedsNoCopy() {
+    full.kill();
+    network.settle();
     assertTheAnswerWaitsForTheDiskOf(validator, validator);
   }
 
