@@ -37,6 +37,8 @@ That was not enough: a faulty author could make a fork lead with headers whose b
 - Past 64 such blocks that have lost, it drops the oldest tip of the author that has most. A fork is spared only if an author's best block is on it (F10), so each faulty key can keep one fork, and not one for every few headers.
 - A body that waits above a missing or rejected one counts toward the budget for live headers, so fewer than 2,048 are kept.
 
+With the budget set to nothing, real nodes contested their own keys: a block of their own that was dropped and came back looked like a twin's (S6.3). A node now remembers those.
+
 **Cost.** While it counts, each entry takes two more reads and a write, and leaves about 60 bytes more if its block stays. A client that is still reading a dropped state gets an error, and a subscriber's connection is closed.
 The tests are in `ordo/test/stall.test.ts` and `ordo/test/losers.test.ts`, which executes real blocks and compares the entries on disk with those of the states that are kept.
 

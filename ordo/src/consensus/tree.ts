@@ -119,6 +119,8 @@ export class BlockTree {
   /** When the head last changed. */
   headAtTimer = 0;
   private notedHead: TreeBlock;
+  /** The numbers of its own blocks that were dropped. One that comes back is no twin's (S6.3). */
+  private readonly droppedOwn = new Map<Hash, number>();
   /** The waiting headers by their parent's hash, and those that B4 may now apply to. */
   private readonly orphans = new Map<Hash, Set<TreeBlock>>();
   private toPlace: TreeBlock[] = [];
@@ -173,7 +175,7 @@ export class BlockTree {
       this.waiting.set(header.hash, block);
       this.toPlace.push(block);
     }
-    block.isOwn ||= isOwn;
+    block.isOwn ||= isOwn || this.droppedOwn.has(header.hash);
     if (status !== "header" && block.status === "header") block.status = "whole";
     if (status === "valid" || status === "rejected") block.verdict ??= status;
     this.applyVerdicts(block);
@@ -234,6 +236,7 @@ export class BlockTree {
     const dropped = new Set(blocks);
     for (const block of dropped) {
       for (const child of block.children) dropped.add(child);
+      if (block.isOwn) this.droppedOwn.set(block.header.hash, block.header.number);
       this.live.delete(block.header.hash);
       this.unexecuted.delete(block);
       this.version++;
@@ -408,6 +411,9 @@ export class BlockTree {
     this.dead.clear();
     this.live.clear();
     this.marks.delete(target);
+    for (const [hash, number] of this.droppedOwn) {
+      if (number <= target.header.number) this.droppedOwn.delete(hash);
+    }
     this.finalized = target.votable = target;
     target.parent = target.changeBelow = target.announcer = undefined;
     target.bytesAboveFinalized = 0;
