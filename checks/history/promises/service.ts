@@ -123,5 +123,16 @@ export const nodesAnswer: Check = {
       }
     }
     findings.count("unanswered", silences.length);
+
+    // A nonce is held back only for one account, and only until finality settles a reorg (R1.1).
+    const held = failed.filter(
+      (it) => it.method === "system_accountNextIndex" && it.code === Code.Behind,
+    );
+    for (const [node, { length }] of groupBy(held.filter(isOwed), ({ node }) => node)) {
+      const given = nonce.filter((line) => line.node === node).length;
+      if (length >= LEAST_QUESTIONS && length > given) {
+        findings.violation(`${node} gave ${given} nonces, and held back ${length}`);
+      }
+    }
   },
 };

@@ -203,6 +203,8 @@ final class AcceptedTransactions {
     if (isKept(entry)) {
       if (entry.claim == null) {
         entry.bid = new Bid(valid.priority(), List.of());
+        // After a restart the program may refuse it, and so name no sender.
+        unsaved.add(entry.transaction.hash());
       }
       setClaim(entry, new Claim(valid.sender(), valid.nonce()));
       entry.lastBlock = valid.lastBlock();

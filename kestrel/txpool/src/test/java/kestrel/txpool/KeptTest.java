@@ -90,6 +90,15 @@ class KeptTest extends PoolFixture {
   }
 
   @Test
+  void aSenderThatIsLearnedAfterAnImportIsSaved() {
+    pool.restore(SavedTransaction.unclaimed(first));
+    extend();
+    assertThat(pool.takeUnsaved().kept())
+        .extracting(SavedTransaction::claim)
+        .containsExactly(claimOf(0));
+  }
+
+  @Test
   void whatIsImportedHoldsItsNonceThoughItsSenderCannotPay() {
     chain.broke.add(1);
     String line = new SavedTransaction(first, claimOf(0), 99, Bid.NONE).toLine();

@@ -1,0 +1,11 @@
+# `old-import-forgets-nonce`: Kestrel did not save a sender that it learned after an import
+
+**Found by** a tester of the fix of [`switch-gives-out-nonce`](switch-gives-out-nonce.md), on real nodes. Rank 2; it breaks P33.
+
+**How it showed.** A payment was imported from a line that named no sender. Its sender ran short, the node restarted, and its nonce was given out.
+
+**Cause.** The node learned the sender from the program, but wrote it down only when it next rewrote its journal.
+
+**Fix.** It saves the transaction again as soon as it learns that.
+
+**Test.** `KeptTest.aSenderThatIsLearnedAfterAnImportIsSaved`.
