@@ -347,7 +347,7 @@ public final class Consensus {
         block.announcement() == null
             ? new Position(marked.setId(), marked.round() + 1)
             : new Position(marked.setId() + 1, 1);
-    keys.noteQuorumAt(marked, next);
+    keys.noteQuorumAt(marked, next, block);
     if ((block.announcement() != null && progress.hasMissedFinality()) || keys.renewsLease(block)) {
       keys.listenAgainUnlessVotedFor(block.id());
     }

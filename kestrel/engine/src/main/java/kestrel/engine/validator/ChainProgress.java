@@ -125,12 +125,12 @@ public final class ChainProgress {
     leaseSlot = clock.finalizedSlot();
   }
 
-  long slotsIntoLease() {
-    return clock.slot() - leaseSlot;
+  long slotsIntoLease(long slot) {
+    return slot - leaseSlot;
   }
 
-  boolean hasBeenOutOfStep() {
-    return slotsIntoLease() >= STALL_SLOTS;
+  boolean isOutOfStepIn(long slot) {
+    return slotsIntoLease(slot) >= STALL_SLOTS;
   }
 
   boolean hasHeadStalled() {

@@ -230,21 +230,23 @@ public final class LocalValidators {
   }
 
   private boolean hasOutrunLease(LocalValidator own) {
-    return own.voting && progress.slotsIntoLease() >= LEASE_SLOTS;
+    return own.voting && progress.slotsIntoLease(clock.slot()) >= LEASE_SLOTS;
   }
 
   /**
    * S4.1: a quorum has voted in this round, and so gone on to the next position. The node is about
    * to act on that. If it has been away, a standby that is cut off at this moment would sign on.
    */
-  public void noteQuorumAt(Position round, Position next) {
+  public void noteQuorumAt(Position round, Position next, Header votedFor) {
+    // A suspended machine's timer stands still, so it wakes in an old slot (B1.1).
+    long slot = Math.max(clock.slot(), Math.min(votedFor.slot(), clock.wallSlot()));
     for (LocalValidator own : keys.values()) {
       if (own.voting
-          && (progress.hasBeenOutOfStep() || own.isUnserved())
+          && (progress.isOutOfStepIn(slot) || own.isUnserved())
           && own.standby.hasMissed(round)
           && !heartbeats.quorumIsNotPast(votes.position())) {
         own.standby.standAsideUntil(clock.timerMillis() + standbyWaitMillis());
-        if (hasOutrunLease(own)
+        if (progress.slotsIntoLease(slot) >= LEASE_SLOTS
             || own.hasLongBeenUnserved(clock.timerMillis())
             || own.standby.isYielding()) {
           beginYielding(own);

@@ -13,6 +13,7 @@ import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.grandpa.RoundState;
 import kestrel.engine.grandpa.VotePool;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
@@ -66,7 +67,8 @@ public final class Voter {
     for (long later : votes.rounds().tailSet(round(), false).descendingSet()) {
       if (votes.view(later).completable()) {
         long setId = votes.position().setId();
-        keys.noteQuorumAt(new Position(setId, later), new Position(setId, later + 1));
+        Header ghost = requireNonNull(votes.view(later).ghost()).header;
+        keys.noteQuorumAt(new Position(setId, later), new Position(setId, later + 1), ghost);
         keys.noteInStep();
         enter(later + 1);
         keys.listenAgain();

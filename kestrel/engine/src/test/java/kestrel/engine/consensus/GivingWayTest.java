@@ -5,6 +5,7 @@ import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.Header;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +115,29 @@ class GivingWayTest {
 
     work(12);
     assertThat(story.sealed).isNotEmpty();
+  }
+
+  @Test
+  void aMachineThatWasSuspendedYieldsThoughItsTimerStoodStill() {
+    assertThat(sealsAfterSuspension(40 * Story.SLOT)).isFalse();
+  }
+
+  @Test
+  @KnownBug("failover")
+  void soDoesOneWhoseWallClockStoodStillToo() {
+    assertThat(sealsAfterSuspension(0)).isFalse();
+  }
+
+  /** It wakes in slot 0, learns that a block of about slot 40 is final, and runs for 15 slots. */
+  private boolean sealsAfterSuspension(long wallStepMillis) {
+    story.atSlot(0);
+    story.node.wallClockMoved(wallStepMillis);
+    Header block = story.valid(story.block(story.genesis, story.slotWhere(1, 0, 34)));
+    story.send(story.votes(PRECOMMIT, 30, block, 1, 2, 3));
+    assertThat(story.finalized()).isEqualTo(block);
+    story.send(story.votes(PREVOTE, 30, block, 1, 2, 3));
+    idle(15, 1, 2, 3);
+    return !story.sealed.isEmpty();
   }
 
   /** It is alone for so long, and then learns of a much later round. */

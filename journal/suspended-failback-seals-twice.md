@@ -1,0 +1,13 @@
+# `suspended-failback-seals-twice`: a machine that woke from a suspension sealed its standby's slots
+
+**Found by** a tester of the fix of [`flapping-failover-seals-twice`](flapping-failover-seals-twice.md), on real Kestrels, in 3 of 3 runs.
+
+**How it showed.** A machine was suspended, a standby took over and was cut off, and the machine woke two slots later. It caught up, and sealed within the standby's lease.
+
+**Cause.** The spec's. Its timer had stood still, so it sat the step of its wall clock out (B1.1). By its old slot it had not been away, and it was not passed over (S4.1).
+
+**Fix.** The slot of the block that it learns of counts too, as far as the wall clock bears that out. By the wall clock alone, a step on every node would make a whole new set yield. By the block alone, so would a chain that is led.
+
+**Cost.** None in ordinary running. **What is left** is under [`failover`](failover.md#what-is-left).
+
+**Test.** `GivingWayTest.aMachineThatWasSuspendedYieldsThoughItsTimerStoodStill`.
