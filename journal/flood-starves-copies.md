@@ -15,3 +15,5 @@ Nothing is repeated to a keeper that may still be working on it. So one that get
 **Cost.** All addresses together have about 768 KiB confirmed for each round trip to a keeper, where it was 2 MiB.
 
 **Test.** In `ordo/test/copies.test.ts`, the two "a flood from … addresses puts little before another's Keep", and the three "a slow keeper confirms a put in time…".
+
+**A later tester** flooded a real Ordo from 250 addresses, with one keeper that ran a quarter of the time. All 39 puts of 600 bytes were confirmed, in one run.

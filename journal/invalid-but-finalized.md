@@ -14,3 +14,5 @@ So every watch begins while its transaction is in no finalized block, and the no
 **Cost.** One call of `nonce` for each kept transaction that is sent again.
 
 **Test.** "a record that is older than F gets no watch, since its own block may be final" in `ordo/test/accepted.test.ts`.
+
+**A later tester** ran the script again on a real Ordo with 6,000 payments, once with the kill and once with the copied chain. Each time all 20 wallets got 1010, and none got a watch.

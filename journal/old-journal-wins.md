@@ -18,3 +18,5 @@ A missing file is reported, and so is a `journal` that is older than its copy. A
 If both files are old, nothing shows it, and only the peer's copy helps (`one-copy`).
 
 **Test.** "a whole file from before a rewrite gives way to a newer copy" in `ordo/test/journal.test.ts`, and the six after it.
+
+**A later tester** started a real node from the earlier format, and put back either file from each of three ages beside the other, whole or with a flipped bit. In 24 such cases no payment was lost or revived. The earlier version refused the new files, and left them as they were.

@@ -29,3 +29,5 @@ Four older ones saw a transaction's age by its being let go, and now see it by i
 **A later tester** left two payments behind a gap for 321 blocks on a real Kestrel, which held them only as copies for a node that was down. Both were finalized once the gap was filled.
 
 **A later tester** kept payments with no era on a real Kestrel and Ordo for 8,800 blocks, behind gaps or short of funds. None was dropped, Kestrel's gave up their places, and all were finalized after a restart once they could run. The refusal of new ones by a node that keeps too much was only read.
+
+**A later tester** left two payments behind a gap, and one short of funds, on a real Ordo for over 8,300 blocks and a kill. All three were finalized once they could be. Full rooms were checked only by reading.

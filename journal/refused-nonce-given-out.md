@@ -23,3 +23,5 @@ Three older tests used a lack of funds to show a kept transaction that holds no 
 **A later tester** ran the script with the overspent wallet again on real nodes. Both clients counted its put in the next nonce, and the put was finalized.
 
 **A later tester** moved real nodes of both clients off an era's fork in a stall. Both answered 4005 for that account alone, and counted its payments again when the fork won. In a run with a restart, in which it lost, they gave the nonce out only once finality had resumed.
+
+**A later tester** had a real Ordo leave the fork of a kept payment's era in a stall. It answered 4005, and gave the nonce out once finality had passed the fork. A fork that wins after all was not staged.

@@ -43,3 +43,6 @@ With the budget set to nothing, real nodes contested their own keys: a block of 
 The tests are in `ordo/test/stall.test.ts` and `ordo/test/losers.test.ts`, which executes real blocks and compares the entries on disk with those of the states that are kept.
 
 **A later tester** had real Ordo nodes catch up over 2,300 blocks with payments, and leave a fork of over 160, to see whether the limits on bodies keep out honest bodies. They did not. No faulty author was staged.
+
+**A later tester** staged a faulty author against a real Ordo, and had a dropped fork win. The node fetched a dropped block of its own again, contested its key, and finality stayed stopped even after a restart.
+Once that was mended, two such runs finalized the fork and every accepted payment, and after a kill each finalized state equalled another node's. The disk was not measured.

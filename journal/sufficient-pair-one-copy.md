@@ -24,3 +24,5 @@ With no peer, such a node accepts with one copy. It may be the network's only no
 **A later tester** ran it on the pair's Ordo too, which answered 4006 when cut off. Before the cut, both nodes accepted payments.
 
 **A later tester** gave a real node of each client a quorum's keys and one silent vetted peer: a payment behind a gap got 4006, and one that could run was accepted. With no peer, each accepted at once.
+
+**A later tester** gave a real Ordo every key and one peer. It answered 4006 while the peer was paused, and a payment that it had accepted before was finalized though its own record was deleted.

@@ -14,3 +14,5 @@
 Ordo's is "an import that names its sender holds its nonce, though the sender cannot pay" in `ordo/test/accepted.test.ts`.
 
 **A later tester** ran the script again on real nodes in both directions, and both payments were finalized. But after an import of an older file, Kestrel did not save the sender that it then learned, and gave the nonce out after a restart.
+
+**A later tester** ran the script again on real nodes, in both directions. Each time the nonce was not given out, and both payments were finalized.

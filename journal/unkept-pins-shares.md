@@ -15,3 +15,5 @@ Addresses take turns in what is over their shares, and those whose last such ask
 **Cost.** A refusal is silence, so beside such a flood a large transaction can wait 4 s for each turn, unless the keeper confirms something else meanwhile. Addresses that are new compete with a new client for every second turn, once each.
 
 **Test.** The four "puts of … bytes are confirmed beside … large ones that nobody keeps" in `ordo/test/copies.test.ts`.
+
+**A later tester** flooded a real Ordo in a stall from 30 addresses with large transactions and 100 with tiny ones, which its one keeper refused. Puts of 600 bytes to 248 kB were confirmed 99 times, and got 4006 only while the keeper was paused.
