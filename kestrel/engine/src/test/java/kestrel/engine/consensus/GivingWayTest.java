@@ -128,11 +128,15 @@ class GivingWayTest {
     assertThat(sealsAfterSuspension(0)).isFalse();
   }
 
-  /** It wakes in slot 0, learns that a block of about slot 40 is final, and runs for 15 slots. */
+  /**
+   * It wakes in an early slot, learns that a block of about slot 40 is final, and runs for 15
+   * slots.
+   */
   private boolean sealsAfterSuspension(long wallStepMillis) {
-    story.atSlot(0);
+    story.finalizeBy(story.nextBlock(), 1, 2, 3); // At genesis it would not sit a step out.
+    story.sealed.clear();
     story.node.wallClockMoved(wallStepMillis);
-    Header block = story.valid(story.block(story.genesis, story.slotWhere(1, 0, 34)));
+    Header block = story.valid(story.block(story.finalized(), story.slotWhere(1, 0, 34)));
     story.send(story.votes(PRECOMMIT, 30, block, 1, 2, 3));
     assertThat(story.finalized()).isEqualTo(block);
     story.send(story.votes(PREVOTE, 30, block, 1, 2, 3));
