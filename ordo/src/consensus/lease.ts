@@ -76,15 +76,21 @@ export class Lease {
     return { ...position, finalizedSlot: tree.finalized.header.slot, keys };
   }
 
-  /** Just before the node goes by the end of that round. If a key missed it, another may have it. */
-  noteEnd(ended: Position, endsSet = false): void {
-    const { clock, heartbeats, position, set, signers } = this.node;
+  /**
+   * Just before the node goes by the end of that round, on a block of that slot. If a key missed it,
+   * another may have it.
+   */
+  noteEnd(ended: Position, blockSlot: number, endsSet = false): void {
+    const { clock, heartbeats, position, set, signers, slots } = this.node;
+    // A machine that was suspended wakes in its old slot, since its timer stood still.
+    const wokenSlot = Math.min(blockSlot, slots.at(clock.wall));
+    const lagSlots = Math.max(clock.slot, wokenSlot) - this.leaseSlot;
     const unservedSlots = clock.slotsSince(this.unservedSinceTimer ?? Infinity);
     const isHere = (beat: Heartbeat) =>
       heartbeats.agrees(beat) && comparePositions(beat, position) <= 0;
-    const isLate = this.lagSlots >= STALL_AGE || unservedSlots >= 0;
+    const isLate = lagSlots >= STALL_AGE || unservedSlots >= 0;
     const wasAway = isLate && heartbeats.members(isHere) < set.t;
-    const wasLongAway = this.lagSlots >= LEASE_SLOTS || unservedSlots >= UNSERVED_SLOTS;
+    const wasLongAway = lagSlots >= LEASE_SLOTS || unservedSlots >= UNSERVED_SLOTS;
     const next = endsSet
       ? { setId: ended.setId + 1, round: 1 }
       : { setId: ended.setId, round: ended.round + 1 };
@@ -134,7 +140,7 @@ export class Lease {
     const sinceTimer = this.passedAtTimer.get(key);
     // A node that is cut off must stop before a standby can seal with its key.
     if (sinceTimer === undefined)
-      return !voting || this.lagSlots < LEASE_SLOTS || this.isBacked(key);
+      return !voting || clock.slot < this.leaseSlot + LEASE_SLOTS || this.isBacked(key);
     // A standby that was cut off just as this node came back still has its own lease.
     if (clock.slotsSince(sinceTimer) < FAILBACK_SLOTS) return false;
     return clock.slotsSince(tree.headAtTimer) >= STALL_AGE && this.isBacked(key);
@@ -152,10 +158,6 @@ export class Lease {
       rounds.ghost(position.round),
     ].some((block) => block !== tree.finalized && block?.header.announcement);
     return heartbeats.members(backs) >= (isChangeInSight ? set.t : set.f + 1);
-  }
-
-  private get lagSlots(): number {
-    return this.node.slot - this.leaseSlot;
   }
 
   private passFrom(key: Key, { setId, round }: Position): void {
