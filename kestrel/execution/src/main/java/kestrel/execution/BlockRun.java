@@ -179,9 +179,12 @@ final class BlockRun {
             .u32((context.parent().number() + 2) & 0xffff_ffffL)
             .u64(turn.slot() + 1)
             .key(turn.author());
+    // With elections every honest block has a draw. This block's own is its author's choice.
+    byte[] draw = new byte[context.parent().seed() == null ? 0 : 2 * Hash.BYTES];
+    byte[] beginInput = new ScaleWriter().raw(input.toBytes()).raw(draw).toBytes();
     int mark = session.storage.mark();
     try {
-      CallResult begin = child.call(Entry.BEGIN, input.toBytes(), params.beginFuel());
+      CallResult begin = child.call(Entry.BEGIN, beginInput, params.beginFuel());
       if (begin.aborted()) {
         return false;
       }
