@@ -263,6 +263,8 @@ export class Execution {
     const child = new Execution({
       ...{ genesis, author, state, slot: slot + 1, program: Program.of(state.get(CODE)!) },
       parent: { ...parent, hash: ZERO_HASH, number: parent.number + 1 },
+      // With elections every honest block has a draw, but this block's would let its author choose.
+      draw: parent.seed && { secret: ZERO_HASH, commitment: ZERO_HASH },
     });
     const passes = !child.begin() && !!child.callEnd();
     state.undoTo(checkpoint);

@@ -8,6 +8,7 @@ import {
   CODE,
   electing,
   puppetOf,
+  seeding,
   transactionFor,
   UNLUCKY_SLOT,
   upgradingTo,
@@ -99,7 +100,7 @@ function* inputsAndFuel() {
     yield model.init(`a chain for: ${name}`);
     yield* tried(name, passes, model.child(model.genesis, orders, { slot: 5, passes }), orders);
   }
-  // With `:stake` the block has a draw, which the probation does not.
+  // With `:stake` the block has a draw. The probation has none, since the parent has no seed.
   const model = new ModelChain({}, [[join(":stake").toString("hex"), filled(12)]]);
   const { genesis } = model;
   const begin = join(genesis.hash, filled(32), uint(2, 4), uint(6, 8), model.author(genesis, 5, 0));
@@ -126,9 +127,31 @@ function* inputsAndFuel() {
   }
 }
 
+/** New code that traps on the input of `begin` with a draw of zeros, or on that with none. */
+function* draws() {
+  const model = new ModelChain({});
+  const { genesis } = model;
+  const seed = seeding(H("a seed"));
+  const seeded = model.child(genesis, [seed]);
+  yield model.init("a chain for the draws of probations");
+  yield builds("X2.1 a parent with a seed", seeded, [seed]);
+  const cases = [
+    ["after a seed, begin has a draw of zeros", seeded, 3, filled(64), false],
+    ["code that needs a draw passes after a seed", seeded, 3, join(), true],
+    ["the block's own seed gives it no draw", genesis, 2, join(), false],
+  ] as const;
+  for (const [name, parent, number, draw, passes] of cases) {
+    const author = model.author(parent, 5, 0);
+    const begin = join(genesis.hash, filled(32), uint(number, 4), uint(6, 8), author, draw);
+    const orders = [seed, installing(program(newCode(refusing(begin), RETURN_NONE)))];
+    yield* tried(name, passes, model.child(parent, orders, { slot: 5, passes }), orders);
+  }
+}
+
 export function* probations(): Iterable<Vector> {
   yield* puppetsOnProbation();
   yield* inputsAndFuel();
+  yield* draws();
 }
 
 export function* inherents(): Iterable<Vector> {
