@@ -11,3 +11,5 @@
 **Cost.** A side without a quorum that is cut off at just that moment makes no blocks after 16 slots.
 
 **Test.** `GivingWayTest.aSideThatHasPrecommittedAChangeBlockKeepsNoLeaseWithoutAQuorum`, and two vectors in `restarts.jsonl`.
+
+**A later tester** repeated the cut on real nodes, once with each client. No slot was sealed twice in the 65 slots after the standby had rejoined.

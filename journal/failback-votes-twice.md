@@ -16,3 +16,6 @@ A pass beside the other process's vote is no offence, but the key counts among t
 **What is left.** A liar that is the old process's only peer can lead it through old rounds: see [`failover`](failover.md#what-is-left).
 
 **Tests.** `norOneThatIsBackInTheRoundInWhichItsStandbyWasCutOff` and the two after it in `OutageStoriesTest`, `GivingWayTest`, and the vectors that name S4.1.
+
+**A later tester** cut off, froze or wiped a real node, then stopped another so that its key was needed, and restarted, froze or split the rest. Finality was back within 11 slots of the nodes' return each time, and no key voted twice.
+With passing taken out, the story with a gap of two slots fails.

@@ -19,3 +19,6 @@ We did not make every key that has once been away wait after each missed round: 
 
 **Tests.** `FailoverTest.itWaitsAgainAfterASecondShortAbsence`, `GivingWayTest`, and the vectors that name S4.1.
 `OutageStoriesTest` moves the address up to eight times on whole networks, with cuts, freezes, resets and stalls of lengths on both sides of each wait. Without the fix 8 of its 120 tellings sign twice. With it none of 2,000 did.
+
+**A later tester** ran five failovers on real nodes with changes of set, and switched the links six times in all, with no second signature. In each, one process heard the other and gave the key up.
+Under rolling cuts, freezes and restarts, also with slots of 300 ms on a crowded machine, finality never stood still for over 9 slots, and every key authored again within 30.

@@ -11,3 +11,5 @@
 **Cost.** A validator that gets no votes makes no blocks after 16 slots. It could not vote before either.
 
 **Test.** `FailoverTest.norDoesOneThatIsGivenOnlyJustifications`, and the vectors from "a justification alone keeps up no lease" on.
+
+**A later tester** repeated it on real nodes, once with each client. The old process left its turn to the standby, and gave the key up when it saw that block.

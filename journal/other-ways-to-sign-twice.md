@@ -39,6 +39,8 @@ A second reader tried, on paper, to keep keys from sealing by replaying their ol
 
 **A later tester** started a twin five times on real processes while the first was cut off or frozen for 2 to 12 slots, and heard no second signature. Calls (S6.4) were only read; [failover](failover.md) has two new ways to seal twice.
 
+**A later tester** only read the two rules for a restored machine. Real restarts of all and rolling restarts, with changes of set, showed no halt from them.
+
 ## In Ordo
 
 Ordo follows S4's waits after `agreed_at` and `foreign_at`, the heartbeat of slot 0, and S5's slot floor from the confirmed clock. Each has vectors, in `restarts.jsonl` and `clocks.jsonl`.
