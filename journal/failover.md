@@ -55,8 +55,7 @@ Each has a test in `FailoverTest` or `GivingWayTest` that is expected to fail.
 
 A key listens once each time that it comes back. If it is cut off again for just those 2T, it is a twin that cannot hear the other.
 
-**A later tester** got a second seal on real processes when the old machine had been suspended, and the links were switched back: it woke in its old slot, and was never passed over (S4.1).
-That took a stopped timer with Kestrel (3 of 3), and a stopped wall clock as well with Ordo (1 of 1). A freeze with running clocks gave none in two runs.
+**A later tester** got a second seal on real processes by a failback to a machine that had been suspended: see [`suspended-failback-seals-twice`](suspended-failback-seals-twice.md). A freeze with running clocks gave none in two runs.
 
 ## In Ordo
 

@@ -11,3 +11,5 @@
 **Cost.** None in ordinary running. **What is left** is under [`failover`](failover.md#what-is-left).
 
 **Test.** `GivingWayTest.aMachineThatWasSuspendedYieldsThoughItsTimerStoodStill`.
+
+**A later tester** ran the fix that is capped by the wall clock on real Kestrels, and saw no second seal in two runs. With the wall clock stopped too, it still sealed three slots twice; before the fix, so did Ordo.
