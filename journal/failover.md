@@ -55,6 +55,8 @@ Each has a test in `FailoverTest` or `GivingWayTest` that is expected to fail.
 
 A key listens once each time that it comes back. If it is cut off again for just those 2T, it is a twin that cannot hear the other.
 
+**A later tester** got a second seal on real processes by a failback to a machine that had been suspended: see [`suspended-failback-seals-twice`](suspended-failback-seals-twice.md). A freeze with running clocks gave none in two runs.
+
 ## In Ordo
 
 Ordo had the same rules, and follows the new ones: the lease, `RENEW`, and listening again after a jump, a missed change of set or a frozen process.
