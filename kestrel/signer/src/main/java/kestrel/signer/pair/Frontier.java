@@ -97,7 +97,11 @@ final class Frontier {
 
   /** A lost log's floors bar all below them, as a vote does (G8). */
   boolean allowsFloors(Position position, long finalizedSlot) {
-    return allows(position) && finalizedSlot <= wallSlot.getAsLong() + BEHIND_SLOTS;
+    return allows(position) && !isAheadOfClock(finalizedSlot);
+  }
+
+  boolean isAheadOfClock(long finalizedSlot) {
+    return finalizedSlot > wallSlot.getAsLong() + BEHIND_SLOTS;
   }
 
   // The partner's word.

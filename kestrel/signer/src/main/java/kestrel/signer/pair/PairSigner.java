@@ -57,6 +57,7 @@ public final class PairSigner {
   private final Attendance attendance;
   private final Scheduler scheduler;
   private final Rejoining rejoining;
+  private final Failback failback;
   private final List<SavedFrontier> savedFrontiers = new ArrayList<>();
   private final List<SigningRequest> distrusted = new ArrayList<>();
   private final Set<Seat> newcomers = new HashSet<>();
@@ -99,6 +100,7 @@ public final class PairSigner {
             frontiers,
             wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
     this.rejoining = new Rejoining(params, failsOver, wallMillis, scheduler::maySetFloors);
+    this.failback = new Failback(wallSlot);
     this.run = Challenge.draw(random);
   }
 
@@ -171,6 +173,7 @@ public final class PairSigner {
     signer.carryOut(distrusted);
     distrusted.clear();
     rejoin();
+    signer.carryOut(failback.takeDue(present().toList(), signer.logs()));
     savedFrontiers.forEach(each -> each.saveIfChanged(scheduler.nowMillis()));
     Scheduler.Decisions decisions = scheduler.finish();
 
@@ -288,6 +291,7 @@ public final class PairSigner {
     List<SigningRequest> orders = rejoining.takeDue(present().toList());
     signer.carryOut(orders);
     haveKeysChanged |= !orders.isEmpty();
+    attendance.seats().forEach(seat -> seat.awaitsFloors = rejoining.isWaiting(seat));
   }
 
   /**

@@ -81,6 +81,10 @@ final class Rejoining {
     seat.followedMillis = 0;
   }
 
+  boolean isWaiting(Seat seat) {
+    return !rejoined.get(seat.index).isEmpty();
+  }
+
   /** Gives each order once. */
   List<SigningRequest> takeDue(List<Seat> present) {
     List<Seat> asked =

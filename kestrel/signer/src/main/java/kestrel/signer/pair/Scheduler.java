@@ -24,6 +24,7 @@ import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Tried;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.vote.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes wishes and answers between the nodes, and says which wishes may be signed (G11). It has no
@@ -93,7 +94,7 @@ final class Scheduler {
     attendance.pass(millis, nowMillis, dispute.isOn(nowMillis));
     for (Seat seat : attendance.seats()) {
       stalls.noticeWaiting(seat, millis, nowMillis);
-      stalls.noticeUnproved(seat, isUnproved(seat), millis, nowMillis);
+      stalls.noticeUnproved(seat, whatIsUnproved(seat), millis, nowMillis);
     }
   }
 
@@ -345,10 +346,19 @@ final class Scheduler {
     }
   }
 
-  private boolean isUnproved(Seat seat) {
-    return !attendance.partnerOf(seat).isPresent()
-        && seat.open.values().stream()
+  /** Why G12 holds this node back, in words for an operator, or null if it does not. */
+  private @Nullable String whatIsUnproved(Seat seat) {
+    if (attendance.partnerOf(seat).isPresent() || !(seat.progress instanceof Progress told)) {
+      return null;
+    }
+    boolean areFloorsHeld = seat.awaitsFloors && !maySetFloors(seat, told.position());
+    if (areFloorsHeld && frontierOf(seat).isAheadOfClock(told.finalizedSlot())) {
+      return "is far ahead of the signer's clock, which must be set right to trust a lost log";
+    }
+    boolean isWishHeld =
+        seat.open.values().stream()
             .anyMatch(open -> !open.wish.isKeyless() && !isWithinFrontier(seat, open.wish));
+    return areFloorsHeld || isWishHeld ? "cannot show that its round has begun" : null;
   }
 
   private boolean isWithinFrontier(Seat seat, Wish wish) {

@@ -123,8 +123,11 @@ final class Seat {
   /** For how long its F has been rising, past the slot of this run's start, on this connection. */
   long followedMillis;
 
-  /** For how long it has been alone, with a wish that is past its frontier (G12). */
+  /** For how long it has been alone, with a wish or a Rejoined that G12 holds back. */
   long unprovedMillis;
+
+  /** Whether it has sent a Rejoined for a log that is still untrusted (G8). */
+  boolean awaitsFloors;
 
   /** Whether it connected as absent, and has yet to wish, as it does once it is caught up. */
   boolean isReturning;

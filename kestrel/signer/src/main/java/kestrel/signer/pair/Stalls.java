@@ -126,10 +126,10 @@ final class Stalls {
   }
 
   /** A node that lacks the proof, or whose partner showed a false set, needs its operator (G12). */
-  void noticeUnproved(Seat seat, boolean isUnproved, long millis, long nowMillis) {
-    seat.unprovedMillis = isUnproved ? seat.unprovedMillis + millis : 0;
+  void noticeUnproved(Seat seat, @Nullable String unproved, long millis, long nowMillis) {
+    seat.unprovedMillis = unproved != null ? seat.unprovedMillis + millis : 0;
     if (seat.unprovedMillis >= UNPROVED_SLOTS * params.slotMillis()) {
-      String trouble = seat.client + " cannot show that its round has begun (G12)";
+      String trouble = seat.client + " " + unproved + " (G12)";
       dispute.absent(attendance.partnerOf(seat), trouble, nowMillis);
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
@@ -958,6 +959,146 @@ class PairSignerTest {
     say(A, draft(20, 2));
 
     assertThat(last(A, Sealed.class).header().slot()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "5, 1000, the signer's clock",
+    "1000, 10, its round has begun",
+  })
+  void aLostLogThatALoneNodeCannotBringBackRaisesTheAlarm(long round, long slot, String why)
+      throws SignerException {
+    showEndOfSet(B, 6, 0, 1, 2);
+    disk = new MemoryDisk();
+    restartWithoutB();
+    signer.disconnected(B);
+    progress[A] = at(round, slot);
+    say(A, progress[A]);
+    say(A, new Rejoined(last(A, Keys.class).run(), KEY));
+
+    pass(9 * 6000, A);
+
+    assertThat(last(A, Pair.class).dispute()).contains(why);
+  }
+
+  @Test
+  @KnownBug("lone-node-held-back")
+  void aLostLogComesBackWithOneNodeThoughTheSignersClockIsSlow() throws SignerException {
+    showEndOfSet(B, 6, 0, 1, 2);
+    agree(prevote(5, 1));
+    disk = new MemoryDisk();
+    restartWithoutB();
+    signer.disconnected(B);
+    say(A, at(6, 100));
+    say(A, new Rejoined(last(A, Keys.class).run(), KEY));
+    pass(500);
+    say(A, new ShowVotes(precommits(7, 5, BLOCK, 0, 1, 2)));
+
+    assertThat(signer.status().untrustedKeys()).isZero();
+  }
+
+  @Test
+  @KnownBug("lone-node-held-back")
+  void aLoneNodeThatHasJoinedAcrossAChangeOfSetVotesWithoutBeingChosen() throws SignerException {
+    showEndOfSet(B, 6, 0, 1, 2);
+    restartWithoutB();
+
+    wishAloneAt(new Position(10, 2));
+    showEndOfSet(A, 9, 0, 1, 2);
+
+    assertThat(votes()).containsExactly(BLOCK);
+  }
+
+  enum Restart {
+    NONE,
+    IN_THE_CUT,
+    AFTER_THE_CUT,
+    IN_THE_WAIT
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aKeyThatTheChainWentOnWithoutSealsNothingInAStandbysLease(Restart restart)
+      throws SignerException {
+    agree(prevote(5, 1));
+    timerMillis = PARAMS.slotStartMillis(100);
+    if (restart == Restart.IN_THE_CUT) {
+      restart();
+    }
+    if (restart == Restart.AFTER_THE_CUT) {
+      Arrays.fill(progress, at(90, 99));
+      restart();
+    }
+    bothReach(at(90, 99), 100);
+    agree(prevote(90, 2));
+    if (restart == Restart.IN_THE_WAIT) {
+      restart();
+    }
+
+    assertFirstSealIsIn(121);
+  }
+
+  @Test
+  void aShortAbsenceInThatWaitBeginsItAnew() throws SignerException {
+    agree(prevote(5, 1));
+    bothReach(at(90, 99), 100);
+    agree(prevote(90, 2));
+
+    bothReach(at(96, 105), 106);
+
+    assertFirstSealIsIn(127);
+  }
+
+  @Test
+  void aKeyThatHelpedToEndALongStallSealsAtOnce() throws SignerException {
+    bothReach(at(9, 10), 99);
+    agree(prevote(9, 1));
+
+    bothReach(at(10, 99), 100);
+
+    assertFirstSealIsIn(100);
+  }
+
+  @Test
+  void soDoesOneThatWasNoMemberInIt() throws SignerException {
+    bothReach(new Progress("test", false, new Position(8, 1), GENESIS, 99), 100);
+
+    assertFirstSealIsIn(100);
+  }
+
+  @Test
+  void aNodeCannotMakeAKeyWaitBesideItsPartner() throws SignerException {
+    agree(prevote(5, 1));
+    timerMillis = PARAMS.slotStartMillis(100);
+
+    say(A, at(90, 99));
+
+    assertFirstSealIsIn(100);
+  }
+
+  @Test
+  @KnownBug("restarted-pair-seals-twice")
+  void aKeyThatComesBackJustAsASetTakesOverWaitsToo() throws SignerException {
+    agree(prevote(5, 1));
+
+    bothReach(new Progress("test", false, new Position(8, 1), GENESIS, 99), 100);
+
+    assertFirstSealIsIn(121);
+  }
+
+  private void bothReach(Progress told, long wallSlot) throws SignerException {
+    timerMillis = PARAMS.slotStartMillis(wallSlot);
+    Arrays.fill(progress, told);
+    say(A, told);
+    say(B, told);
+  }
+
+  private void assertFirstSealIsIn(long slot) throws SignerException {
+    if (slot > 100) {
+      agree(draft(slot - 1, 1));
+    }
+    agree(draft(slot, 2));
+    assertThat(heard(A, Sealed.class)).map(sealed -> sealed.header().slot()).containsExactly(slot);
   }
 
   private void goOnAloneTo(Position position) throws SignerException {
