@@ -165,6 +165,16 @@ function leasedBy(way: string, seals: boolean): Stories[string] {
   };
 }
 
+/** Member 0 is suspended with F in slot 1, and wakes in slot 41. Returns F and a block of slot 40. */
+function suspended(s: Story): Block[] {
+  const a = s.child(s.genesis, 1);
+  const b = s.child(a, 40);
+  s.start({ own: [0], log: { floor: 1 } }).tick(1);
+  s.valid(a).votes(s.precommits(OTHERS, 1, a), { finalized: a });
+  s.jump(41).valid(b);
+  return [a, b];
+}
+
 export const GIVING_WAY: Stories = {
   "S4.1: a key that is passed over passes in two rounds, and then votes": (s) => {
     const a = missed(s, 3);
@@ -208,6 +218,18 @@ export const GIVING_WAY: Stories = {
     s.valid(head).votes([...s.prevotes(OTHERS, 3, head), ...split], { round: 4 });
     s.tick(4, 3 * T, { signed: s.beats([0], 4, { head, round: 4, challenge: FIRST }) });
     return s.tick(4, 5 * T, { signed: s.passedPrevotes([0], 4, head) });
+  },
+  "S4.1: a suspended machine's key is passed over by the slot of the new F": (s) => {
+    const [a, b] = suspended(s);
+    s.votes(s.precommits(OTHERS, 2, b), { finalized: b });
+    return s.votes(s.prevotes(OTHERS, 1, a), { round: 2, signed: s.passedPrevotes([0], 2, b) });
+  },
+  "S4.1: or by that of the ghost, as it jumps": (s) => {
+    const [head, b] = suspended(s);
+    const split = [...s.precommits([1, 2], 5, b), ...s.precommits([3], 5, head)];
+    const signed = s.beats([0], 1, { head, round: 6, challenge: FIRST });
+    s.votes([...s.prevotes(OTHERS, 5, b), ...split], { round: 6, signed });
+    return s.tick(41, 2 * T, { signed: s.passedPrevotes([0], 6, b) });
   },
   "S4.1: a silent key is not passed over": (s, genesis) => {
     const head = s.fresh(genesis, 3, { rank: s.author(3) === 0 ? 1 : 0 });
