@@ -57,7 +57,7 @@ test("a key is steady once it has been voting for 20 slots with no break", () =>
 function waitsDespite(word: Partial<Steady>): boolean {
   const { node, signer, lease, tick, follow, isSteady } = voting();
   tick(30);
-  lease.noteEnd(node.position, 0);
+  lease.noteEnd(node.position, genesis);
   follow();
   node.enterRound(2);
   lease.partners = { ...node.position, finalizedSlot: 30, keys: [key], ...word };
@@ -82,7 +82,7 @@ function isPassedOver(slots: number, wishes: "before" | "after", isBack = false)
   tick(30 + slots);
   follow();
   if (isBack) lease.noteService(true);
-  lease.noteEnd(node.position, 0);
+  lease.noteEnd(node.position, genesis);
   return !lease.allows(signer);
 }
 
@@ -95,10 +95,10 @@ test("a key is passed over after 13 slots with no signer, and its wishes in them
 
 test("a key passes once a round ends while it has no signer, whatever the partner says", () => {
   const { node, signer, lease, tick } = voting();
-  lease.noteEnd(node.position, 0);
+  lease.noteEnd(node.position, genesis);
   assert.equal(node.passes(signer), false);
   lease.noteService(false);
-  lease.noteEnd(node.position, 0);
+  lease.noteEnd(node.position, genesis);
   lease.noteService(true);
   lease.partners = { ...node.position, finalizedSlot: 0, keys: [key] };
   tick(1);

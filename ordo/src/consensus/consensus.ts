@@ -323,7 +323,7 @@ export class Consensus {
     const { announcement } = block.header;
     const justification = this.tree.marks.get(block)!;
     const mark = { setId: this.set.id, round: justification.round };
-    this.lease.noteEnd(mark, block.header.slot, !!announcement);
+    this.lease.noteEnd(mark, block.header, !!announcement);
     this.listenIfMissed(block.header);
     if (announcement && this.endsLate(block.header)) this.listenAgain();
     const hasFollowed =

@@ -1,6 +1,6 @@
 /** What keeps a key from signing beside a standby that has taken it over (S4, S4.1, G8.2). */
 
-import type { Key } from "../codec/block.js";
+import type { Header, Key } from "../codec/block.js";
 import { isPass, UNTRUSTED, type Ballot, type Heartbeat } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
 import { STALL_AGE } from "./clock.js";
@@ -77,13 +77,16 @@ export class Lease {
   }
 
   /**
-   * Just before the node goes by the end of that round, on a block of that slot. If a key missed it,
+   * Just before the node goes by the end of that round, on that block. If a key missed it,
    * another may have it.
    */
-  noteEnd(ended: Position, blockSlot: number, endsSet = false): void {
-    const { clock, heartbeats, position, set, signers, slots } = this.node;
-    // A machine that was suspended wakes in its old slot, since its timer stood still.
-    const wokenSlot = Math.min(blockSlot, slots.at(clock.wall));
+  noteEnd(ended: Position, block: Header, endsSet = false): void {
+    const { clock, heartbeats, position, set, signers, slots, tree } = this.node;
+    // A machine that was suspended wakes in its old slot, since its timer stood still. So may
+    // its wall clock have, but each block since F took a slot.
+    const finalized = tree.finalized.header;
+    const countedSlot = finalized.slot + block.number - finalized.number;
+    const wokenSlot = Math.min(block.slot, Math.max(slots.at(clock.wall), countedSlot));
     const lagSlots = Math.max(clock.slot, wokenSlot) - this.leaseSlot;
     const unservedSlots = clock.slotsSince(this.unservedSinceTimer ?? Infinity);
     const isHere = (beat: Heartbeat) =>

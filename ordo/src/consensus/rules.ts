@@ -137,7 +137,7 @@ function jump(node: Consensus): Firing | undefined {
   const round = highest === undefined ? node.dueSavedRound : highest + 1;
   if (round <= rounds.current) return undefined;
   if (highest !== undefined) {
-    node.lease.noteEnd({ setId: node.set.id, round: highest }, rounds.ghost(highest)!.header.slot);
+    node.lease.noteEnd({ setId: node.set.id, round: highest }, rounds.ghost(highest)!.header);
     node.lease.renew();
   }
   node.enterRound(round);

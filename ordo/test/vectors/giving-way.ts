@@ -175,6 +175,20 @@ function suspended(s: Story): Block[] {
   return [a, b];
 }
 
+/** Both its clocks stand still in slot 1, with F there. F then moves by so many blocks, from slot 40 on. */
+function paused(length: number, passes: boolean): Stories[string] {
+  return (s, _, a) => {
+    const blocks = s.chain(a, 40, length);
+    const top = blocks.at(-1)!;
+    const next = s.child(top, 40 + length);
+    s.start({ own: [0], log: { floor: 1 } }).tick(1);
+    s.valid(a).votes(s.precommits(OTHERS, 1, a), { finalized: a });
+    s.valid(...blocks, next).votes(s.precommits(OTHERS, 2, top), { finalized: top });
+    const signed = passes ? s.passedPrevotes([0], 2, top) : [];
+    return s.votes(s.prevotes(OTHERS, 1, a), { round: 2, signed });
+  };
+}
+
 export const GIVING_WAY: Stories = {
   "S4.1: a key that is passed over passes in two rounds, and then votes": (s) => {
     const a = missed(s, 3);
@@ -231,6 +245,8 @@ export const GIVING_WAY: Stories = {
     s.votes([...s.prevotes(OTHERS, 5, b), ...split], { round: 6, signed });
     return s.tick(41, 2 * T, { signed: s.passedPrevotes([0], 6, b) });
   },
+  "S4.1: if its wall clock stood still too, each block counts for a slot": paused(3, true),
+  "S4.1: and for no more": paused(2, false),
   "S4.1: a silent key is not passed over": (s, genesis) => {
     const head = s.fresh(genesis, 3, { rank: s.author(3) === 0 ? 1 : 0 });
     const next = s.child(head, 4, { rank: s.author(4) === 0 ? 1 : 0 });
