@@ -43,7 +43,7 @@ Testers found more holes, all mended: [`failover-heals-in-a-stall`](failover-hea
 
 Each has a test in `FailoverTest` or `GivingWayTest` that is expected to fail.
 
-- **A suspended machine wakes with its wall clock still behind,** just as its standby is cut off. It takes the chain for one that is led, and does not yield. Going by the block's slot alone is left to try ([more](suspended-failback-seals-twice.md)).
+- **A suspended machine wakes with its wall clock still behind,** just as its standby is cut off. If it has missed under 16 blocks in the 32 slots or more that the standby waited, it takes the chain for one that is led, and does not yield. Going by the block's slot alone was tried, and stopped the keys of a chain that really was led ([more](suspended-failback-seals-twice.md)).
 - **Faulty members beat for the old process while they vote with the standby.** It then hears just what the smaller side of an honest split hears, and such a side must seal (`aSideWithMoreThanAThirdGoesOnSealing`).
   We tried ending every lease after 96 slots, with a lost log waiting for 112. It broke no promise in 500 simulated runs of lost logs and crashes, but by reading it does not close this.
   Faulty members that are the old process's only peers can show it each finalized block, and hide the standby. It then sees a healthy network, where it must seal. And a chain would stop for up to 112 slots once all its members had lost their logs in turn. So we did not keep it.

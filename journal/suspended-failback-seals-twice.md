@@ -8,8 +8,10 @@
 
 **Fix.** The slot of the block that it learns of counts too, as far as the wall clock bears that out. By the wall clock alone, a step on every node would make a whole new set yield. By the block alone, so would a chain that is led.
 
+The same tester then stopped the wall clock too, as in a paused virtual machine, and both clients sealed twice. So the number of blocks that it has missed now bears a slot out as well.
+
 **Cost.** None in ordinary running. **What is left** is under [`failover`](failover.md#what-is-left).
 
-**Test.** `GivingWayTest.aMachineThatWasSuspendedYieldsThoughItsTimerStoodStill`.
+**Test.** `GivingWayTest.aMachineThatWasSuspendedYieldsThoughItsTimerStoodStill`, and the one after it.
 
 **A later tester** ran the fix that is capped by the wall clock on real Kestrels, and saw no second seal in two runs. With the wall clock stopped too, it still sealed three slots twice; before the fix, so did Ordo.

@@ -339,6 +339,7 @@ public final class Consensus {
 
   /** The second half of F9's Finalize. */
   public void finalized() {
+    Header previous = checkpoint().header();
     Justification mark = finalizing.finish(placement);
     writes.finalized();
     Header block = checkpoint().header();
@@ -347,7 +348,7 @@ public final class Consensus {
         block.announcement() == null
             ? new Position(marked.setId(), marked.round() + 1)
             : new Position(marked.setId() + 1, 1);
-    keys.noteQuorumAt(marked, next, block);
+    keys.noteQuorumAt(marked, next, previous, block);
     if ((block.announcement() != null && progress.hasMissedFinality()) || keys.renewsLease(block)) {
       keys.listenAgainUnlessVotedFor(block.id());
     }

@@ -237,9 +237,12 @@ public final class LocalValidators {
    * S4.1: a quorum has voted in this round, and so gone on to the next position. The node is about
    * to act on that. If it has been away, a standby that is cut off at this moment would sign on.
    */
-  public void noteQuorumAt(Position round, Position next, Header votedFor) {
-    // A suspended machine's timer stands still, so it wakes in an old slot (B1.1).
-    long slot = Math.max(clock.slot(), Math.min(votedFor.slot(), clock.wallSlot()));
+  public void noteQuorumAt(Position round, Position next, Header finalized, Header votedFor) {
+    // A suspended machine's timer stands still, so it wakes in an old slot (B1.1). So may its wall
+    // clock, but each block has taken a slot. A block's own slot alone may be a fast clock's.
+    long borneOut =
+        Math.max(clock.wallSlot(), finalized.slot() + votedFor.number() - finalized.number());
+    long slot = Math.max(clock.slot(), Math.min(votedFor.slot(), borneOut));
     for (LocalValidator own : keys.values()) {
       if (own.voting
           && (progress.isOutOfStepIn(slot) || own.isUnserved())

@@ -68,7 +68,11 @@ public final class Voter {
       if (votes.view(later).completable()) {
         long setId = votes.position().setId();
         Header ghost = requireNonNull(votes.view(later).ghost()).header;
-        keys.noteQuorumAt(new Position(setId, later), new Position(setId, later + 1), ghost);
+        keys.noteQuorumAt(
+            new Position(setId, later),
+            new Position(setId, later + 1),
+            tree.finalized().header,
+            ghost);
         keys.noteInStep();
         enter(later + 1);
         keys.listenAgain();

@@ -119,24 +119,30 @@ class GivingWayTest {
 
   @Test
   void aMachineThatWasSuspendedYieldsThoughItsTimerStoodStill() {
-    assertThat(sealsAfterSuspension(40 * Story.SLOT)).isFalse();
+    assertThat(sealsAfterSuspension(40 * Story.SLOT, 0)).isFalse();
+  }
+
+  @Test
+  void soDoesOneWhoseWallClockStoodStillToo() {
+    assertThat(sealsAfterSuspension(0, 30)).isFalse();
   }
 
   @Test
   @KnownBug("failover")
-  void soDoesOneWhoseWallClockStoodStillToo() {
-    assertThat(sealsAfterSuspension(0)).isFalse();
+  void andOneThatHasMissedFewBlocksMeanwhile() {
+    assertThat(sealsAfterSuspension(0, 0)).isFalse();
   }
 
   /**
    * It wakes in an early slot, learns that a block of about slot 40 is final, and runs for 15
    * slots.
    */
-  private boolean sealsAfterSuspension(long wallStepMillis) {
+  private boolean sealsAfterSuspension(long wallStepMillis, int blocksBetween) {
     story.finalizeBy(story.nextBlock(), 1, 2, 3); // At genesis it would not sit a step out.
     story.sealed.clear();
     story.node.wallClockMoved(wallStepMillis);
-    Header block = story.valid(story.block(story.finalized(), story.slotWhere(1, 0, 34)));
+    Header parent = story.chainOn(story.finalized(), blocksBetween).getLast();
+    Header block = story.valid(story.block(parent, story.slotWhere(1, 0, 34)));
     story.send(story.votes(PRECOMMIT, 30, block, 1, 2, 3));
     assertThat(story.finalized()).isEqualTo(block);
     story.send(story.votes(PREVOTE, 30, block, 1, 2, 3));
