@@ -14,6 +14,8 @@ The history checker's model runs no code, and so expects every upgrade to be ena
 
 **Tests.** The first in `checks/clients/open-bugs.test.ts`, which failed before; `ProgramItemsTest`; the vectors; and the random programs of `lab diff`, of which some fail their probation.
 
+**A later tester** saw real nodes of both clients cancel a program whose `begin` aborts and one whose `end` does, and enact sound ones in a stall, at a change of set and just before an election. The trial block then had no draw, so code that aborts on any draw was enacted and halted the chain, and code that needs one was cancelled.
+
 ## What is left
 
 **No rule of the host can close the whole kind.** It would have to tell what a program will do with every later block. One that aborts from its second block on, or at its first election, still ends the chain. `kestrel rehearse` and the notice only let operators find out first.

@@ -16,3 +16,5 @@ One root can now stand for two bodies: with the inherent in the header, or with 
 **Cost.** A header is 16 bytes longer, and a block has one more event and one more read of the state. Whoever rebuilds a `Block` from RPC must drop the last extrinsic. Genesis has no inherent, and is still dated 1970.
 
 **Tests.** `checks/bugs/cases/subsquid-dates-1970.ts`, and "reads what the upgrade added" in `checks/clients/libraries.test.ts`, which both failed before. Also `ProgramItemsTest`, the vectors, and forged headers in `lab diff`.
+
+**A later tester** reran both cases, and gave both clients about 2,000 blocks with odd inherents and marks, on which they agreed. On real nodes, a faulty member's blocks took the roots of 31 honest empty ones and harmed none, and a pair, a join, an import and a report of two seals all worked with a marked change block. `PartnerTest` now has a partner's draft with the right root and the wrong body.

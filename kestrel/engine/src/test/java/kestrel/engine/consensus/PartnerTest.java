@@ -11,14 +11,19 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
+import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage.Answer;
 import kestrel.protocol.pair.SignerMessage.AskBlock;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Partner;
+import kestrel.protocol.pair.SignerMessage.Sealed;
 import kestrel.protocol.pair.SignerMessage.ShowVotes;
 import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.Wish;
@@ -148,6 +153,28 @@ class PartnerTest {
     assertThat(story.effects(Effect.CheckShown.class).getFirst().votes())
         .hasSize(11)
         .endsWith(shown.getLast());
+  }
+
+  /** The same root stands for the inherent in the header, or at the end of the body (E6). */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSealedHeaderTakesADraftsBodyOnlyIfItsInherentAgrees(boolean agrees) {
+    long slot = story.slotWhere(0, 0, 0);
+    story.atSlot(slot);
+    story.restartBehindSigner(0);
+    Key key = story.set.member(0);
+    Transaction time = Transaction.ofContent(new byte[] {4, 9, 0});
+    UnsealedHeader real = story.block(story.genesis, slot).unsealed().over(Body.EMPTY, time);
+    Body body = agrees ? Body.EMPTY : new Body(List.of(time));
+    Header draft = Wish.ToSeal.draftOf(agrees ? real : real.over(body, null));
+    assertThat(draft.bodyRoot()).isEqualTo(real.bodyRoot());
+    Header sealed = story.seal(key, real);
+
+    story.fromSigner(new Wish.ToSeal(key, new Block(draft, body)));
+    story.fromSigner(new Sealed(sealed));
+
+    assertThat(story.effects(Effect.Execute.class).contains(new Effect.Execute(sealed)))
+        .isEqualTo(agrees);
   }
 
   @Test

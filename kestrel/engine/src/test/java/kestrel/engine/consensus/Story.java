@@ -486,7 +486,7 @@ final class Story {
     return new Vote(ballot, key, sign(key, ballot.encode()));
   }
 
-  private Header seal(Key key, UnsealedHeader fields) {
+  Header seal(Key key, UnsealedHeader fields) {
     return fields.seal(sign(key, fields.sealMessage()));
   }
 
