@@ -14,7 +14,7 @@ The history checker's model runs no code, and so expects every upgrade to be ena
 
 **Tests.** The first in `checks/clients/open-bugs.test.ts`, which failed before; `ProgramItemsTest`; the vectors; and the random programs of `lab diff`, of which some fail their probation.
 
-**A later tester** saw real nodes of both clients cancel a program whose `begin` aborts and one whose `end` does, and enact sound ones in a stall, at a change of set and just before an election. The trial block then had no draw, so code that aborts on any draw was enacted and halted the chain, and code that needs one was cancelled.
+**A later tester** saw real nodes of both clients cancel a program whose `begin` aborts and one whose `end` does, and enact sound ones in a stall, at a change of set and just before an election. The trial block then had no draw, so code that aborts on any draw was enacted and halted the chain, and code that needs one was cancelled. With the draw of zeros, the first is cancelled and the second enacted.
 
 ## What is left
 

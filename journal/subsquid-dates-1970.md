@@ -17,4 +17,4 @@ One root can now stand for two bodies: with the inherent in the header, or with 
 
 **Tests.** `checks/bugs/cases/subsquid-dates-1970.ts`, and "reads what the upgrade added" in `checks/clients/libraries.test.ts`, which both failed before. Also `ProgramItemsTest`, the vectors, and forged headers in `lab diff`.
 
-**A later tester** reran both cases, and gave both clients about 2,000 blocks with odd inherents and marks, on which they agreed. On real nodes, a faulty member's blocks took the roots of 31 honest empty ones and harmed none, and a pair, a join, an import and a report of two seals all worked with a marked change block. `PartnerTest` now has a partner's draft with the right root and the wrong body.
+**A later tester** reran both cases, and gave both clients over 4,000 blocks with odd inherents and marks, on which they agreed. On real nodes, a faulty member's blocks took the roots of 31 honest empty ones and harmed none, and a pair, a join, an import and a report of two seals all worked with a marked change block. A stall of 2,100 blocks ended with every payment finalized. `PartnerTest` now has a partner's draft with the right root and the wrong body.
