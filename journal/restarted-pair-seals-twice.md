@@ -14,6 +14,8 @@ If the signer's clock is 16 to 36 slots fast, a key that has just been seated ma
 
 **Tests.** `PairSignerTest.aKeyThatTheChainWentOnWithoutSealsNothingInAStandbysLease` and those after it.
 
+**A later tester** saw a second seal in five of five runs on real processes before the fix, and in none of three after it. Three more variants, with the signer killed or frozen and with links that flapped, gave none either.
+
 ## What is left
 
 The signer cannot see in which round a set ended. So a restarted pair that comes back in the first two rounds of the next set looks as if it had helped to end a stall, and does not wait.
