@@ -8,7 +8,7 @@ The first node's keeper still had the first payment, which then ran too.
 **Cause.** [The guide](../docs/applications.md) said that any 1010 and an empty search make it safe to sign again. That is true only of `stale`. No node can know what another keeps, so no answer could say more.
 
 **Fix.** The guide says to keep the nonce after any other reason.
-A tester of that text still paid twice, by looking up only the second of two rivals. The guide now says to look up every payment of the nonce.
+That text [had a hole of its own](same-nonce-pays-twice.md).
 
 **Test.** None: neither client has changed.
 
