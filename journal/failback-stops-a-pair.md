@@ -21,3 +21,6 @@ On real pairs, with every Ordo frozen for 22 slots and every Kestrel killed four
 
 A wish that no signer hears no longer counts, and 13 slots with no signer count as an old F (G8.2). So such a key leaves its slots to backups for 20 more, unless finality had stopped too.
 The test is `PartnerTest.aKeyWhoseSignerWasLongAwayWaitsForAStandby`.
+
+**A later tester** froze each client of two real pairs for 22 slots and then killed the other: 14 blocks were final in the next 14 slots, both ways. In six failbacks of a pair that was cut off, or whose signer was frozen or killed, two of them flapping, no slot was sealed twice.
+With a restart during the cut one was: that is `restarted-pair-seals-twice`.

@@ -38,6 +38,8 @@ That costs two synced writes for each node and set. A lone node that has joined 
 The tests are `norCanItAfterTheSignerHasRestartedWithoutItsPartner` and those after it.
 On real processes, each client went on alone through a restart of its signer and changes of set, three in all, with no alarm. No node lied there.
 
+**A later tester** saw a lone Ordo sign on after its signer was down for three changes of set, was restored, lost its logs, or had old or damaged `*.set` files. Each client also went on alone through seven kills of its signer, across changes of set. No node lied there.
+
 ## What is left
 
 A signer that first starts on a running chain, or has lost both copies, has no set until the partner shows one. Until then it signs on the lone node's word. `norCanOneWhosePartnerHasNeverShownTheSignerASet` is expected to fail.

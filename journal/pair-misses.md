@@ -34,6 +34,9 @@ The tests are `aSoundWisherThatLearnsOfTheBetterBlockLateRaisesNoAlarm` and the 
 **A tester** saw one more, once: a pair restarted in a stall, with one node deaf and 35 blocks behind. The alarm said that it "cannot get that block". We read the cause from the logs: it was being shown them one by one, which takes more than a slot and a quarter.
 Time in which a node is shown new blocks no longer counts, for up to 16 slots (G11). The test is `beingShownALongChainRaisesNoAlarmUnlessItRepeatsOrNeverEnds`.
 
+**A later tester** still got the true alarm from a real pair whose Ordo was 0.9 s slow, with slots of 1 s. None came at 1.5 s, where the pair went on signing, we think because that node was led (B1.2).
+The late block and the long chain were not staged on real processes. The late block's tests fail if the signer ignores the shown head, or believes any.
+
 ## What cannot be mended
 
 A false refusal slows a pair, and stalls it if the refuser then crashes. A sound node that refuses a bad block, and then crashes, sends the signer the very same messages, and that block must not be signed.
