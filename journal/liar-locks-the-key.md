@@ -38,7 +38,8 @@ That costs two synced writes for each node and set. A lone node that has joined 
 The tests are `norCanItAfterTheSignerHasRestartedWithoutItsPartner` and those after it.
 On real processes, each client went on alone through a restart of its signer and changes of set, three in all, with no alarm. No node lied there.
 
-**A later tester** found two halts that this brought in: see [`lone-node-held-back`](lone-node-held-back.md).
+**A later tester** saw a lone Ordo sign on after its signer was down for three changes of set, was restored, lost its logs, or had old or damaged `*.set` files. Each client also went on alone through seven kills of its signer, across changes of set. No node lied there.
+That tester also found two halts that the fix brought in: see [`lone-node-held-back`](lone-node-held-back.md).
 
 ## What is left
 
