@@ -9,3 +9,5 @@
 **Fix.** It then refuses.
 
 **Test.** The end of the test of keys in `OperatingTest`.
+
+**A later tester** repeated a real export with the keys, with an empty seed file and with none. The last two were refused, and the file stayed the same.

@@ -57,6 +57,8 @@ A key listens once each time that it comes back. If it is cut off again for just
 
 **A later tester** got a second seal on real processes by a failback to a machine that had been suspended: see [`suspended-failback-seals-twice`](suspended-failback-seals-twice.md). A freeze with running clocks gave none in two runs.
 
+**A later tester** started a replaced process with its own log, just as its standby was cut off and before that had a seal on the chain. Both clients sealed twice, as [listed above](#what-is-left). A second restart gave [`restart-forgets-to-yield`](restart-forgets-to-yield.md).
+
 ## In Ordo
 
 Ordo had the same rules, and follows the new ones: the lease, `RENEW`, and listening again after a jump, a missed change of set or a frozen process.

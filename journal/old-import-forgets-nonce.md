@@ -9,3 +9,5 @@
 **Fix.** It saves the transaction again as soon as it learns that.
 
 **Test.** `KeptTest.aSenderThatIsLearnedAfterAnImportIsSaved`.
+
+**A later tester** reran the first case on real nodes of both clients. The next nonce was the same before and after the restart.

@@ -9,3 +9,5 @@
 **Fix.** It refuses a folder that holds two releases.
 
 **Test.** "the packaged launcher refuses a folder that holds two releases" in `checks/clients/tools.test.ts`.
+
+**A later tester** ran the launcher over stand-in jars. It refused two releases for `run` and `signer`, and took one.

@@ -24,6 +24,8 @@ The tests are four more of `LongStallTest`, and `StoreTest.aForgottenForkLosesIt
 
 **A later tester** took real nodes of both clients through a stall of over 2,200 blocks: two payments that were accepted past block 1,024 waited, and were final 5 s after the missing node was started. No author was faulty, and the disk was not measured.
 
+**A later tester** staged a faulty author against a real Kestrel, and found [`bare-headers-keep-forks`](bare-headers-keep-forks.md). A fork whose foot it had dropped was taken back within two seconds when it won, in two runs.
+
 ## In Ordo
 
 Ordo's authors follow the same rule of B7. The test is "an author more than 1,024 blocks above F takes no transactions" in `ordo/test/trust.test.ts`. Empty blocks, and faulty authors' blocks, still add to the disk.

@@ -15,3 +15,6 @@ The same tester then stopped the wall clock too, as in a paused virtual machine,
 **Test.** `GivingWayTest.aMachineThatWasSuspendedYieldsThoughItsTimerStoodStill`, and the one after it.
 
 **A later tester** ran the fix that is capped by the wall clock on real Kestrels, and saw no second seal in two runs. With the wall clock stopped too, it still sealed three slots twice; before the fix, so did Ordo.
+
+**A later tester** ran the rule of missed blocks on real nodes with both clocks stopped, twice with each client, once with epochs of 24 blocks. No slot was sealed twice, and the key sealed again 23 to 41 slots after it woke.
+By reading, the rule gives no slot later than the block's own, so it stops no key that a clock in step with the chain would not. Led chains were not run.

@@ -104,6 +104,26 @@ class GivingWayTest {
   }
 
   @Test
+  void aKeyThatStartsAfterAStandbyHasSealedWaitsOutALease() {
+    startAfterAStandbyHasSealed();
+
+    work(14);
+
+    assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  @KnownBug("restart-forgets-to-yield")
+  void andGoesOnWaitingIfItIsRestarted() {
+    startAfterAStandbyHasSealed();
+    story.restart();
+
+    work(14);
+
+    assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
   void aKeyThatRejoinsSealsNoSlotThatAnEarlierRunsFastClockCouldHaveReached() {
     long slot = story.slotWhere(0, 0, 4);
     story.now = Story.PARAMS.slotStartMillis(slot - 4);
@@ -148,6 +168,15 @@ class GivingWayTest {
     story.send(story.votes(PREVOTE, 30, block, 1, 2, 3));
     idle(15, 1, 2, 3);
     return !story.sealed.isEmpty();
+  }
+
+  private void startAfterAStandbyHasSealed() {
+    long slot = story.slotWhere(0, 0, 40);
+    Header standbys = story.block(story.genesis, slot);
+    story.now = Story.PARAMS.slotStartMillis(slot + 2);
+    story.restart();
+    story.finalizeBy(story.valid(standbys), 1, 2, 3);
+    work(2);
   }
 
   /** It is alone for so long, and then learns of a much later round. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.protocol.block.Header;
@@ -90,6 +91,25 @@ class LongStallTest {
     assertThat(story.effects(Effect.Forget.class))
         .flatExtracting(Effect.Forget::blocks)
         .containsExactlyInAnyOrderElementsOf(lost.stream().map(Header::id).toList());
+  }
+
+  @Test
+  @KnownBug("bare-headers-keep-forks")
+  void aBareHeaderOnEachDoesNotKeepAMembersFilledBlocksThatLost() {
+    Story story = new Story(4);
+    story.atSlot(5000);
+    story.chainOn(story.genesis, 1);
+
+    List<Header> lost = new ArrayList<>();
+    for (long slot = story.slotWhere(0, 0, 1); lost.size() < 400; ) {
+      lost.add(story.valid(story.block(story.genesis, slot)));
+      slot = story.slotWhere(0, 0, slot);
+      story.headerOnly(story.block(lost.getLast(), slot));
+      slot = story.slotWhere(0, 0, slot);
+    }
+
+    lost.retainAll(story.node.liveAndDeadHeaders());
+    assertThat(lost.size()).isLessThan(200);
   }
 
   @Test
