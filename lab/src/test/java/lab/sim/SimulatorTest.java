@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import kestrel.crypto.KnownBug;
 import lab.sim.scale.Cluster;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +60,14 @@ class SimulatorTest {
             "old signer logs",
             "signers cut from one node",
             "signers cut from both nodes");
+  }
+
+  @Test
+  @KnownBug("restarted-twins-seal")
+  void twinsThatRestartTogetherInAStallDoNotBothSeal() {
+    LongFunction<Outcome> simulator = CheapSignatures.create(PairSimulator.class, 7_010_602L, null);
+
+    assertThat(simulator.apply(262).broken()).isNull();
   }
 
   @Test
