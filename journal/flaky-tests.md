@@ -40,3 +40,7 @@ The pool was then rightly ahead of finality. It now waits for eight blocks past 
 
 **The guides' test could join before any block was final.** A developer's run found it: `kestrel join` rightly said "Ready to run from #0", two seconds before block 1. `bin/lab up` is up before its first slot, and the test did not wait.
 It now waits for a finalized block, and asks the same of the join.
+
+**"A key whose signer was long away is not steady"** failed once in CI, and in 2 of 24 crowded copies. Ordo was right. A node may wish for another target in the same round (G2), and the test's signer signed both, which no true signer does.
+In both copies the key was reported for signing twice, and the set changed. The partner's Steady named the old set, so the node rightly ignored it (G8.2). The CI kept no log of the node.
+The test's signer now signs one vote of each kind in a round and one seal in a slot, and repeats that if asked again. No assertion, limit or load changed.

@@ -62,6 +62,7 @@ class FakeSigner {
   isDown = false;
   caller?: string;
   link!: Link;
+  private readonly granted = new Map<string, SignerMessage>();
 
   constructor(private readonly net: Testnet) {}
 
@@ -118,10 +119,19 @@ class FakeSigner {
     if (message.type === "sign") {
       this.send({ type: "signed", id: message.id, signature: own.sign(message.message) });
     } else if (this.isGranting && message.type === "wishVote" && hasKeys(message)) {
-      if (this.grantsVotes) this.send({ type: "voted", vote: voteFor(message.ballot) });
+      const { setId, round, kind } = message.ballot;
+      const vote = voteFor(message.ballot);
+      if (this.grantsVotes) this.grant(`vote ${setId} ${round} ${kind}`, { type: "voted", vote });
     } else if (this.isGranting && message.type === "wishSeal") {
-      this.send({ type: "sealed", header: sealHeader(message.draft.header, own) });
+      const header = sealHeader(message.draft.header, own);
+      this.grant(`seal ${header.slot}`, { type: "sealed", header });
     }
+  }
+
+  /** A node may change its wish. To sign both would be an offence, and cost the key its seat. */
+  private grant(place: string, message: SignerMessage): void {
+    if (!this.granted.has(place)) this.granted.set(place, message);
+    this.send(this.granted.get(place)!);
   }
 }
 
