@@ -8,7 +8,9 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { ZERO_CHALLENGE } from "../src/codec/block.js";
+import { PREVOTE } from "../src/codec/votes.js";
 import { parseAddress } from "../src/network/addresses.js";
+import type { Json } from "./process.js";
 import { dialler } from "./stranger.js";
 import { Testnet, until, type TestNode } from "./testnet.js";
 
@@ -56,12 +58,16 @@ test("a block that only a stalled minority voted for outlives its chain database
   const [cut, rest] = [net.addTrusted([0, 1]).start(), net.addTrusted([2, 3]).start()];
   await rest.finalizesMore();
   await rest.stop();
-  const { finalized, head } = await cut.reaches("it goes on alone", (now) => {
-    return now.head.number > now.finalized.number + 4;
+  const { finalized } = await cut.reaches("it goes on alone", (now) => {
+    return now.peers === 0 && now.head.number > now.finalized.number + 4;
   });
-  const { logs } = await cut.call("tessera_signingHistory");
-  const voted = logs[0].votes.at(-1);
-  assert.ok(voted.number > finalized.number && voted.number < head.number);
+  // Its last vote may be a precommit for F, if the round's prevotes were split.
+  const voted = await until("it has prevoted above F", async () => {
+    const { logs } = await cut.call("tessera_signingHistory");
+    const prevote = logs[0].votes.findLast(({ kind }: Json) => kind === PREVOTE);
+    return prevote.number > finalized.number && prevote;
+  });
+  await cut.reaches("its head is above that", ({ head }) => head.number > voted.number);
   await cut.stop();
   rmSync(join(cut.folder, "data/chain"), { recursive: true });
   await cut.start().reaches("it answers", () => true);

@@ -23,6 +23,7 @@ import { heartbeatMessage, PRECOMMIT, PREVOTE, PROPOSAL, TRUSTED } from "../src/
 import {
   PASSED_PRECOMMIT,
   PASSED_PREVOTE,
+  stageOf,
   UNTRUSTED,
   voteMessage,
   type Ballot,
@@ -121,7 +122,8 @@ class FakeSigner {
     } else if (this.isGranting && message.type === "wishVote" && hasKeys(message)) {
       const { setId, round, kind } = message.ballot;
       const vote = voteFor(message.ballot);
-      if (this.grantsVotes) this.grant(`vote ${setId} ${round} ${kind}`, { type: "voted", vote });
+      const place = `vote ${setId} ${round} ${stageOf(kind)}`;
+      if (this.grantsVotes) this.grant(place, { type: "voted", vote });
     } else if (this.isGranting && message.type === "wishSeal") {
       const header = sealHeader(message.draft.header, own);
       this.grant(`seal ${header.slot}`, { type: "sealed", header });
