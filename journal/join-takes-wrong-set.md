@@ -10,4 +10,4 @@
 
 **Test.** `StateSyncTest.aCheckpointWithAMistypedSetIsNotSaved`.
 
-**A later tester** joined real nodes with the set 100 too high and 2 too low, and both were refused. With it 1 too low, the join was still waiting after 40 s. The right one joined.
+**A later tester** joined real nodes with the set 100 too high and 2 too low, and both were refused. With it 1 too low, the join was still waiting after 40 s ([`join-waits-for-ever`](join-waits-for-ever.md)). The right one joined.

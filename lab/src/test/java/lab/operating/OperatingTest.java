@@ -125,6 +125,7 @@ class OperatingTest {
     Path file = root.resolve("blocks");
     from.run("db", "export", "--file", file.toString());
     byte[] blocks = Files.readAllBytes(file);
+    assertThat(from.pipedOutputOf("db", "export", "--file", "/dev/stdout")).isEqualTo(blocks);
     // The file ends with a precommit's signature, its key, and an empty ancestry.
     blocks[blocks.length - 60] ^= 1;
     Path forged = Files.write(root.resolve("forged"), blocks);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.net.BindException;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -23,6 +24,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.wire.Address;
+import lab.Repository;
 import lab.ledger.Genesis;
 import lab.network.Client;
 import lab.network.NodePlan;
@@ -99,6 +101,18 @@ final class Site implements AutoCloseable {
 
   String refusalOf(String... arguments) throws IOException {
     return outputOf(1, arguments);
+  }
+
+  /** What a command that must succeed writes into a pipe, without its standard error. */
+  byte[] pipedOutputOf(String... arguments) throws IOException {
+    List<String> line = new ArrayList<>(List.of(arguments));
+    line.addFirst(plan.client().command().toString());
+    line.addAll(List.of("--config", config()));
+    Process command =
+        Repository.command(line).redirectErrorStream(false).redirectError(Redirect.INHERIT).start();
+    byte[] output = command.getInputStream().readAllBytes();
+    assertThat(command.onExit().join().exitValue()).as("%s", line).isZero();
+    return output;
   }
 
   void start() {

@@ -1,15 +1,16 @@
 package kestrel.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
+import kestrel.node.config.Config;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Transaction;
+import kestrel.store.disk.DurableFiles;
 import kestrel.wallet.CallError;
 import kestrel.wallet.ProgramEvent;
 import org.jspecify.annotations.Nullable;
@@ -219,12 +220,18 @@ final class Submission {
     }
   }
 
+  /** Only these bytes can finish the payment safely, so they must outlast a power cut. */
   private Path saveCopy() {
+    Path file = Config.userFolder().resolve("unfinished/" + transaction.hash() + ".txt");
     try {
-      Path file = Files.createTempFile("kestrel-transaction-", ".txt");
-      return Files.writeString(file, Hex.encode(transaction.encode()) + "\n");
+      DurableFiles.writePrivate(file, Hex.encode(transaction.encode()) + "\n");
+      return file;
     } catch (IOException e) {
-      throw new OperatorError("nothing was sent, since no copy of it could be saved: " + e, e);
+      throw new OperatorError(
+          "nothing was sent, since no copy of it could be saved: "
+              + e
+              + ". Set XDG_STATE_HOME to a folder that you can write to, and that a reboot keeps.",
+          e);
     }
   }
 

@@ -17,6 +17,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import kestrel.crypto.Hex;
+import kestrel.node.config.Config;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.store.disk.DurableFiles;
 import kestrel.wallet.AccountKey;
@@ -37,6 +40,7 @@ class SubmissionTest {
   private static final String SUBMIT = "author_submitExtrinsic";
   private static final String TRANSACTION = "0x0401";
   private static final byte[] SEED = Hex.decode("0x" + "01".repeat(32));
+  private static final String HOME = System.getProperty("user.home");
 
   /** Each block after genesis holds one transaction, and is final at once. */
   private final List<String> blocks = new CopyOnWriteArrayList<>();
@@ -45,6 +49,9 @@ class SubmissionTest {
 
   /** The node acts on these requests, in turn, but goes away before it answers. */
   private final List<String> unanswered = new CopyOnWriteArrayList<>();
+
+  /** The transactions that were in the user's own folder by the time that they arrived. */
+  private final List<String> savedFirst = new CopyOnWriteArrayList<>();
 
   private volatile boolean isFull;
 
@@ -58,6 +65,7 @@ class SubmissionTest {
   @BeforeEach
   void start(@TempDir Path temporary) throws IOException {
     folder = temporary;
+    System.setProperty("user.home", folder.toString());
     Files.writeString(folder.resolve("signed"), TRANSACTION);
     DurableFiles.writePrivate(folder.resolve("key"), Hex.encode(SEED));
     store(StorageItem.EVENTS.key(), new ScaleWriter().compact(0));
@@ -69,6 +77,7 @@ class SubmissionTest {
   @AfterEach
   void stop() {
     node.stop(0);
+    System.setProperty("user.home", HOME);
   }
 
   @Test
@@ -76,6 +85,12 @@ class SubmissionTest {
     unanswered.add(SUBMIT);
     bond();
     assertThat(blocks).hasSize(1);
+  }
+
+  @Test
+  void aPaymentIsSavedWhereARebootKeepsItBeforeItIsSent() {
+    bond();
+    assertThat(savedFirst).hasSize(1).isEqualTo(blocks);
   }
 
   @Test
@@ -159,7 +174,7 @@ class SubmissionTest {
     }
   }
 
-  private Object reply(String method, JsonNode first) {
+  private Object reply(String method, JsonNode first) throws IOException {
     return switch (method) {
       case SUBMIT -> submit(first.asString());
       case "system_accountNextIndex" -> result(nextNonce);
@@ -179,7 +194,12 @@ class SubmissionTest {
     return isCutOff ? 0 : blocks.size();
   }
 
-  private Object submit(String transaction) {
+  private Object submit(String transaction) throws IOException {
+    Transaction decoded = ScaleReader.decode(Hex.decode(transaction), Transaction::read);
+    Path copy = Config.userFolder().resolve("unfinished/" + decoded.hash() + ".txt");
+    if (Files.exists(copy)) {
+      savedFirst.add(Files.readString(copy).strip());
+    }
     if (isCutOff) {
       isCutOff = false;
       store(StorageItem.reapedNonce(new AccountKey(SEED).key()), new ScaleWriter().u32(1));

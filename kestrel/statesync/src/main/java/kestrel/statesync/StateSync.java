@@ -18,7 +18,6 @@ import org.slf4j.LoggerFactory;
 /** Brings a store to a recent finalized block, carrying on from any attempt that was cut short. */
 public record StateSync(Store store, SyncPeers source, ValidatorSetProof setProof, Pacing pacing) {
   private static final Logger log = LoggerFactory.getLogger(StateSync.class);
-  private static final long PAUSE_MILLIS = 2_000;
   private static final List<Gap> NEW_SWEEP = List.of(Gap.ALL);
 
   /** What a checkpoint notes: the block being fetched, and what is left of the sweep. */
@@ -36,11 +35,6 @@ public record StateSync(Store store, SyncPeers source, ValidatorSetProof setProo
       out.put(pivot.header()).option(pivot.justification(), ScaleWriter::put).u64(pivot.setId());
       out.list(pending, (to, gap) -> to.bytes(gap.from()).option(gap.until(), ScaleWriter::bytes));
     }
-  }
-
-  static void pauseBecause(String reason) throws InterruptedException {
-    log.warn("Waiting: {}", reason);
-    Thread.sleep(PAUSE_MILLIS);
   }
 
   /** Returns once the store is at a proven block, or at once if peers know of no later one. */

@@ -1,8 +1,10 @@
 package kestrel.statesync;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.crypto.Hash;
+import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Justification;
@@ -13,11 +15,20 @@ import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.Justifications;
 import kestrel.store.api.FinalHeader;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The finalized headers that lead, set by set, from a trusted block to the latest one known. */
 public final class ValidatorSetProof {
+  private static final Logger log = LoggerFactory.getLogger(ValidatorSetProof.class);
+
   /** One peer may be behind, or pretend to be. */
   private static final int ANSWERS_WITH_NO_NEWS = 4;
+
+  /** Peers are asked in turn, so this gives each of the twelve more than one chance. */
+  private static final int TRIES_FOR_CHECKPOINT = 30;
+
+  private static final Duration PAUSE = Duration.ofSeconds(2);
 
   private final Hash genesisHash;
   private final SyncPeers source;
@@ -46,7 +57,11 @@ public final class ValidatorSetProof {
    * Starts from the change block with this hash, which announced this set, on the operator's word.
    */
   public void trust(long setId, Hash changeBlock) throws InterruptedException {
-    while (setId > last.setId()) {
+    trust(setId, changeBlock, PAUSE);
+  }
+
+  void trust(long setId, Hash changeBlock, Duration pause) throws InterruptedException {
+    for (int tries = 1; setId > last.setId(); tries++) {
       for (Header header : shown(setId, changeBlock)) {
         if (header.hash().equals(changeBlock) && header.announcement() != null) {
           last = new Checkpoint(header, setId, header.announcement());
@@ -56,7 +71,16 @@ public final class ValidatorSetProof {
           return;
         }
       }
-      StateSync.pauseBecause("no peer has shown the checkpoint " + changeBlock.brief() + " yet");
+      String problem = "no peer has shown that " + changeBlock.brief() + " announced set " + setId;
+      if (tries == TRIES_FOR_CHECKPOINT) {
+        throw new OperatorError(
+            "not joining: "
+                + problem
+                + ". Check the checkpoint's number and hash, or get a fresh one. If both are"
+                + " right, check that the boot nodes have caught up, and run this again.");
+      }
+      log.warn("Waiting: {}", problem);
+      Thread.sleep(pause);
     }
   }
 

@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Named.named;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.SigningKey;
+import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ScheduleSeed;
@@ -146,6 +150,41 @@ class ValidatorSetProofTest {
     assertThatThrownBy(() -> proof.trust(SET_ID + 1, plain.hash()))
         .isInstanceOf(InterruptedException.class);
     assertThat(proof.proven()).isEmpty();
+  }
+
+  @Test
+  void aCheckpointWhoseSetIsOffByOneIsRefusedInTheEnd() {
+    Header earlier = header(Hash.ZERO, 5, OURS, NEXT);
+    Header later = header(Hash.ZERO, 30, OURS, null);
+    ValidatorSetProof tooLow = shownInTurn(Collections.nCopies(100, earlier));
+    ValidatorSetProof tooHigh = shownInTurn(Collections.nCopies(100, later));
+
+    assertThatThrownBy(() -> tooLow.trust(SET_ID + 1, CHANGE.hash(), Duration.ZERO))
+        .isInstanceOf(OperatorError.class)
+        .hasMessageContaining("Check the checkpoint's number");
+    assertThatThrownBy(() -> tooHigh.trust(SET_ID + 3, CHANGE.hash(), Duration.ZERO))
+        .isInstanceOf(OperatorError.class);
+  }
+
+  @Test
+  void peersThatAreBehindOrLieDoNotHaveASoundCheckpointRefused() throws InterruptedException {
+    List<Header> shown = new ArrayList<>(Collections.nCopies(23, header(FOREIGN, 5, OURS, NEXT)));
+    shown.add(CHANGE);
+    ValidatorSetProof patient = shownInTurn(shown);
+
+    patient.trust(SET_ID + 1, CHANGE.hash(), Duration.ZERO);
+
+    assertThat(patient.last().header()).isEqualTo(CHANGE);
+  }
+
+  /** Each answer has the next of these as the end of the set that was asked for. */
+  private ValidatorSetProof shownInTurn(List<Header> headers) {
+    Iterator<Header> left = headers.iterator();
+    SyncPeers peers =
+        _ ->
+            new SyncPeers.Reply(
+                new Justifications(1, List.of(justified(left.next(), FIRST, 0))), blames::add);
+    return new ValidatorSetProof(OURS, peers, Checkpoint.genesis(GENESIS));
   }
 
   private SyncPeers.Reply answer(LongFunction<Request> withId) {

@@ -112,11 +112,16 @@ public record Config(
     }
 
     private static Path defaultMirror() {
-      String state = System.getenv("XDG_STATE_HOME");
-      return state == null || state.isEmpty()
-          ? Path.of(System.getProperty("user.home"), ".local/state/kestrel/mirror")
-          : Path.of(state, "kestrel/mirror");
+      return userFolder().resolve("mirror");
     }
+  }
+
+  /** For what must outlast a reboot, and belongs in no data folder. */
+  public static Path userFolder() {
+    String state = System.getenv("XDG_STATE_HOME");
+    return state == null || state.isEmpty()
+        ? Path.of(System.getProperty("user.home"), ".local/state/kestrel")
+        : Path.of(state, "kestrel");
   }
 
   /** G1: the signer that holds a node's keys. */

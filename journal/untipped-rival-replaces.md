@@ -1,0 +1,18 @@
+# `untipped-rival-replaces`: a transfer replaces a put of the same nonce without a tip (open)
+
+**Found by** a tester of clients, as part of [`stock-nonce-replaces`](stock-nonce-replaces.md). Rank 3.
+
+**How it showed.** A wallet signed a put and a transfer with one nonce, and neither had a tip. Both were accepted, and only the transfer ran.
+
+**Cause.** One number, the priority, both orders a block and decides a replacement (X11). [The program](../runtime/README.md#priority) raises it for a tip, but also for the kind of call, and for a later birth.
+
+Only the sender can sign such a rival, so P34 counts this as its replacing the first. What is wrong is that it may not have meant to, and gets no error 1014. A nonce from `system_accountNextIndex`, of the node that accepted the first, avoids it.
+
+**Why it is left.** A pool is not told the tip (X7), and a step of tip gives the very priority that a birth one change of price later does. So no rule for pools can refuse the one and take the other. Two partial cures fail, on paper:
+
+- If a rival had to be higher in both halves of the priority, a transfer would not replace a current put. But it would still replace a lighter call, and a wallet that means to cancel a put by a transfer would need nine steps of tip.
+- If a node never replaced what it had accepted, a payment that is outranked in a flood could not be signed again with a tip.
+
+A cure needs `validate` to return the tip, which changes the program and both clients. Even then, two rivals that go to different nodes can both be accepted, and only one can run.
+
+**Test.** "a transfer with no tip does not rank high enough to replace a put of its nonce", in `runtime/test/fees.test.ts`, is expected to fail. It applies X11's rule to the program's answers, and runs no pool.
