@@ -165,7 +165,8 @@ async function later(folder: string, rewrites: number): Promise<Buffer[]> {
   journal.delete("b");
   await journal.close();
   for (let count = 0; count < rewrites; count++) {
-    fs.rmSync(join(folder, "journal"));
+    // Damage that the copy makes up for has both written anew.
+    fs.truncateSync(join(folder, "journal"), FIRST_PAGE_BYTES);
     await (await Journal.open(folder)).close();
   }
   const last = await Journal.open(folder);
@@ -212,6 +213,22 @@ test("a file from another journal, or from before a restore of both, takes nothi
   const journal = await Journal.open(folder);
   context.after(() => journal.close());
   assert.deepEqual(journal.keys(""), [..."cdfge"]);
+});
+
+test("a newer file that is put back after a start on an old one alone is not ignored", async (context) => {
+  const { folder, bytes, copy, after } = await written(context);
+  const newer = await later(folder, 0);
+  const read = (name: string) => fs.readFileSync(join(folder, name));
+  for (const [side, old] of [bytes, copy].entries()) {
+    const beside = (one: Buffer, other?: Buffer) =>
+      side === 0 ? after(one, other) : after(other, one);
+    const other = newer[1 - side];
+    for (const remains of [undefined, Buffer.of(), other.subarray(0, FIRST_PAGE_BYTES)]) {
+      await beside(old, remains);
+      const [kept] = await beside(read(["journal", "journal.copy"][side]), other);
+      assert.match([...kept].sort().join(""), /^b?cdefg$/);
+    }
+  }
 });
 
 test("a missing file is told", async (context) => {

@@ -96,18 +96,19 @@ export class Journal {
       this.forget(key);
       if (hasValue) this.place(key, { copies, at, length });
     }
-    const ids = new Set(scans.map(({ journalId }) => journalId).filter(Boolean));
-    this.lineage = { since: scans.at(0)?.since ?? 0, journalId: ids.size === 1 ? [...ids][0] : 0 };
+    const isMadeUp = scans.some((one) => scans.every((other) => makesUpFor(one, other)));
+    // If records may be lacking it goes on as a new journal, so as to supersede no file that has them.
+    const isSame = isMadeUp && scans[0].journalId === scans.at(1)?.journalId;
+    this.lineage = { since: scans.at(0)?.since ?? 0, journalId: isSame ? scans[0].journalId : 0 };
     this.lastStamp = Math.max(0, ...scans.map(({ lastStamp }) => lastStamp));
     this.length = scans.at(0)?.length ?? 0;
     const [first, second] = scans.map(({ copy, ...contents }) => contents);
     this.needsRewrite = !second?.isWhole || !isDeepStrictEqual(first, second);
-    this.reportFaults(scans);
+    this.reportFaults(scans, isMadeUp);
   }
 
-  private reportFaults(scans: Scan[]): void {
+  private reportFaults(scans: Scan[], isMadeUp: boolean): void {
     const damaged = scans.filter(({ isWhole }) => !isWhole).map(({ copy }) => copy);
-    const isMadeUp = scans.some((one) => scans.every((other) => makesUpFor(one, other)));
     this.reportDamage(damaged, !isMadeUp);
     const [first, second] = scans;
     // A crash can leave a first start with one empty file, and the copy one rewrite behind.
