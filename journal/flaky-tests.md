@@ -44,7 +44,9 @@ It now waits for a finalized block, and asks the same of the join.
 **"A key whose signer was long away is not steady"** failed once in CI, and in 2 of 24 crowded copies. Ordo was right. A node may wish for another target in the same round (G2), and the test's signer signed both, which no true signer does.
 In both copies the key was reported for signing twice, and the set changed. The partner's Steady named the old set, so the node rightly ignored it (G8.2). The CI kept no log of the node.
 The test's signer now signs one vote or pass of each stage in a round and one seal in a slot, and repeats that if asked again. No assertion, limit or load changed.
+That signer would hide a node that wishes too much, so `ordo/test/wishes.test.ts` checks that a wish changes only until the node is told of a vote.
 
 **"A block that only a stalled minority voted for"** failed once in CI, and in 4 of 48 crowded copies. Ordo was right. The test took the key's last vote to be for a block above F.
 But the other node may prevote for a rival block just before it is killed. The ghost is then F, and the last vote is a precommit for F (F9).
 The test now takes the last prevote, once the node has no peer. That block must still be above F and below the head, and what is asked of it after the loss is unchanged.
+Votes that the node already holds could still move F after it has lost its peer. We never saw that, but the test now reads F only once the node has made five more blocks.

@@ -58,8 +58,10 @@ test("a block that only a stalled minority voted for outlives its chain database
   const [cut, rest] = [net.addTrusted([0, 1]).start(), net.addTrusted([2, 3]).start()];
   await rest.finalizesMore();
   await rest.stop();
+  // The votes that it holds by now may still move F, but not once it has made a few more blocks.
+  const alone = await cut.reaches("it is alone", ({ peers }) => peers === 0);
   const { finalized } = await cut.reaches("it goes on alone", (now) => {
-    return now.peers === 0 && now.head.number > now.finalized.number + 4;
+    return now.head.number > Math.max(now.finalized.number, alone.head.number) + 4;
   });
   // Its last vote may be a precommit for F, if the round's prevotes were split.
   const voted = await until("it has prevoted above F", async () => {
