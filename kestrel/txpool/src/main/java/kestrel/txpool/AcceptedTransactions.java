@@ -86,6 +86,14 @@ final class AcceptedTransactions {
         .orElse(null);
   }
 
+  /** Whether one with this claim has expired at the head, but could run on another fork (R1.1). */
+  boolean hasExpiredOnlyAtHead(Claim claim, Header head) {
+    return byClaim.getOrDefault(claim, List.of()).stream()
+        .filter(entry -> !entry.isReplaced)
+        .anyMatch(
+            entry -> entry.hasExpiredAt(head.number()) && !entry.hasExpiredAt(finalizedNumber));
+  }
+
   List<AcceptedTransaction> unexamined() {
     return List.copyOf(unexamined);
   }

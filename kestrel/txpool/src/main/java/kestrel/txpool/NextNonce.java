@@ -11,8 +11,17 @@ import org.jspecify.annotations.Nullable;
  * transaction has, or one of the two would be lost; and skip none, or the new one could never run.
  */
 final class NextNonce {
-  /** A nonce that is free, unless the program finds that this kept transaction can still run. */
-  private record Candidate(long nonce, @Nullable AcceptedTransaction suspect) {}
+  /**
+   * A nonce that is free, unless the program finds that this kept transaction can still run.
+   *
+   * @param awaitsFinality a kept one with this nonce has expired at the head, and not yet for good
+   */
+  private record Candidate(
+      long nonce, @Nullable AcceptedTransaction suspect, boolean awaitsFinality) {
+    OptionalLong answer() {
+      return awaitsFinality ? OptionalLong.empty() : OptionalLong.of(nonce);
+    }
+  }
 
   private final TransactionPool pool;
   private final AcceptedTransactions accepted;
@@ -35,13 +44,11 @@ final class NextNonce {
       boolean holds = pool.examine(candidate.suspect);
       Candidate next = firstFrom(holds ? candidate.nonce + 1 : candidate.nonce, account);
       if (next.equals(candidate)) {
-        return wasContested || isContested()
-            ? OptionalLong.empty()
-            : OptionalLong.of(candidate.nonce);
+        return wasContested || isContested() ? OptionalLong.empty() : candidate.answer();
       }
       candidate = next;
     }
-    return OptionalLong.of(candidate.nonce);
+    return candidate.answer();
   }
 
   private boolean isContested() {
@@ -70,9 +77,10 @@ final class NextNonce {
     long next = least;
     while (true) {
       next = queues.nextNonce(account, next);
-      AcceptedTransaction kept = accepted.claimant(new Claim(account, next), pool.head());
+      Claim claim = new Claim(account, next);
+      AcceptedTransaction kept = accepted.claimant(claim, pool.head());
       if (kept == null || accepted.isSuspect(kept)) {
-        return new Candidate(next, kept);
+        return new Candidate(next, kept, accepted.hasExpiredOnlyAtHead(claim, pool.head()));
       }
       next++;
     }

@@ -234,6 +234,31 @@ class KeptTest extends PoolFixture {
   }
 
   @Test
+  void theNonceOfAPaymentThatHasExpiredOnlyAtTheHeadWaitsForFinality() {
+    chain.lastBlock = 2;
+    watch(first);
+    Block before = extend();
+    Block last = extend();
+    pool.finalized(before.header());
+    assertThat(pool.nextNonce(ToyChain.account(1), 0)).isEmpty();
+    assertThat(nextNonceOf(2)).isZero();
+
+    pool.finalized(last.header());
+    assertThat(nextNonce()).isZero();
+  }
+
+  @Test
+  void itsSenderMayStillSignARivalWhichThenCounts() {
+    chain.lastBlock = 1;
+    watch(first);
+    extend();
+
+    chain.lastBlock = 9;
+    assertThat(watch(sentBy(1, 0, 0, 4))).containsExactly(new TransactionStatus.Ready());
+    assertThat(nextNonce()).isOne();
+  }
+
+  @Test
   void sendingAgainIsNoErrorWhileThePoolHasNoRoom() {
     watch(first);
     fillThePool();
