@@ -1,14 +1,15 @@
-# `bare-headers-keep-forks`: in a stall, one faulty author can have a Kestrel keep forks beyond its budget
+# `bare-headers-keep-forks`: in a stall, one faulty author could have a Kestrel keep forks beyond its budget
 
-**Found by** a tester of the fix of [`stall-fills-disk`](stall-fills-disk.md), on real nodes. It is open.
+**Found by** a tester of the fix of [`stall-fills-disk`](stall-fills-disk.md), on real nodes.
 
-**How it shows.** Finality and the head stood still. In each slot one member filled a valid block that lost, and put on the last a header whose body it never gave.
+**How it showed.** Finality and the head stood still. In each slot one member filled a valid block that lost, and put on the last a header whose body it never gave.
 A Kestrel kept the states of all 400, in 2 of 2 runs. Without those headers it kept 38, and with them an Ordo kept 96. The disk was not measured.
 
-**Cause.** `LiveHeaderBudget.leadingBlocks` spares every chain that leads to a live block that is better than the head. F10 has a node count only each author's best, and none of a slot after the next.
+**Cause.** `LiveHeaderBudget.leadingBlocks` spared every chain that led to a live block that was better than the head. Only the budget for bare headers bounded that, at tens of thousands of forks where F10 means 128.
 
-By reading, the budget for bare headers still bounds it, but at tens of thousands of forks where F10 means 128. While the head moves, each fork needs more headers, so fewer are kept. All go when finality returns.
+**Fix.** It counts only each author's best, as F10 allows. The keys of a made-up set count with the member that announced it.
+An author's best of the slots after the next counts apart: without it, a node whose clock was behind dropped a valid chain that it would soon need. So each faulty member can keep two forks.
 
-**Fix.** None has been tried. Count only those tops that F10 names, as Ordo does.
+**Cost.** When the budget is checked, one draw of authors for each block that is better than the head.
 
-**Test.** `LongStallTest.aBareHeaderOnEachDoesNotKeepAMembersFilledBlocksThatLost` is expected to fail.
+**Tests.** `LongStallTest.aBareHeaderOnEachDoesNotKeepAMembersFilledBlocksThatLost` and the one after it.

@@ -123,7 +123,7 @@ public final class Consensus {
     authoring = new BlockAuthor(genesis, tree, turns, keys, heartbeats, outbox);
     expiry = new Expiry(tree, clock);
     finalizing = new Finalizer(checkpoint, tree, votes, expiry, outbox);
-    budget = new LiveHeaderBudget(genesis, limits, tree, this::isNeeded, outbox);
+    budget = new LiveHeaderBudget(genesis, limits, tree, clock, this::isNeeded, outbox);
     bodies = new WantedBodies(genesis.params(), tree, clock, this::isBacked, this::decidedNumber);
     executions = new ExecutionOrder(tree, clock, limits, this::isBacked);
     voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);

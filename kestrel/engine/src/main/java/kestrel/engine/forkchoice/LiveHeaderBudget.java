@@ -3,13 +3,16 @@ package kestrel.engine.forkchoice;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import kestrel.crypto.Key;
 import kestrel.engine.api.BlockStatus;
@@ -20,6 +23,7 @@ import kestrel.engine.api.Outbox;
 import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
 
 /**
  * F10: bounds the live blocks that nothing needs, and that cannot be executed or have lost. For
@@ -30,8 +34,12 @@ public final class LiveHeaderBudget {
   /** A valid block with transactions keeps a body and a state, and so many make one budget. */
   private static final int FILLED_BLOCKS = 64;
 
+  /** An author's blocks of slots after the next count apart, in case this node's clock is slow. */
+  private record Contender(Key author, boolean isOfLaterSlot) {}
+
   private final Header genesis;
   private final BlockTree tree;
+  private final SlotClock clock;
   private final Predicate<LiveBlock> isNeeded;
   private final Outbox outbox;
   private final long maxBytes;
@@ -44,10 +52,12 @@ public final class LiveHeaderBudget {
       Header genesis,
       EngineLimits limits,
       BlockTree tree,
+      SlotClock clock,
       Predicate<LiveBlock> isNeeded,
       Outbox outbox) {
     this.genesis = genesis;
     this.tree = tree;
+    this.clock = clock;
     this.isNeeded = isNeeded;
     this.outbox = outbox;
     this.maxBytes = limits.headerBytes();
@@ -78,16 +88,40 @@ public final class LiveHeaderBudget {
   /** The head's chain, and those that may yet overtake it. */
   private Set<LiveBlock> leadingBlocks() {
     LiveBlock head = tree.head();
+    List<LiveBlock> tops = new ArrayList<>(authorsBestsAbove(head));
+    tops.add(head);
     Set<LiveBlock> leading = new HashSet<>();
-    for (LiveBlock top : tree.blocks()) {
-      if (top.rejected == null && !head.isBetterThan(top)) {
-        LiveBlock block = top;
-        while (leading.add(block)) {
-          block = block.parent();
-        }
+    for (LiveBlock top : tops) {
+      LiveBlock block = top;
+      while (leading.add(block)) {
+        block = block.parent();
       }
     }
     return leading;
+  }
+
+  /** No others count, since headers cost a faulty author nothing, and could make any fork lead. */
+  private Collection<LiveBlock> authorsBestsAbove(LiveBlock head) {
+    ValidatorSet members = tree.finalized().nextAuthors;
+    Map<LiveBlock, LiveBlock> lowestChanges = new HashMap<>();
+    Map<Contender, LiveBlock> bests = new LinkedHashMap<>();
+    for (LiveBlock block : tree.blocks()) {
+      if (!block.isInCurrentSet()) {
+        lowestChanges.put(block, lowestChanges.getOrDefault(block.parent(), block.parent()));
+      }
+      if (block.rejected == null && block.isBetterThan(head)) {
+        Key author = authorOf(block);
+        if (!block.hasProvenAuthor() && !members.contains(author)) {
+          author = authorOf(lowestChanges.getOrDefault(block, block));
+        }
+        boolean isOfLaterSlot = block.header.slot() > clock.slot() + 1;
+        bests.merge(
+            new Contender(author, isOfLaterSlot),
+            block,
+            BinaryOperator.minBy(LiveBlock.BEST_FIRST));
+      }
+    }
+    return bests.values();
   }
 
   private void dropIfOverBudget(List<LiveBlock> spare) {
@@ -152,10 +186,11 @@ public final class LiveHeaderBudget {
   }
 
   private Optional<Key> provenAuthorOf(LiveBlock block) {
+    return block.hasProvenAuthor() ? Optional.of(authorOf(block)) : Optional.empty();
+  }
+
+  private Key authorOf(LiveBlock block) {
     LiveBlock parent = block.parent();
-    return block.hasProvenAuthor()
-        ? Optional.of(
-            AuthorSchedule.authorOf(genesis, parent.nextAuthors, parent.header, block.header))
-        : Optional.empty();
+    return AuthorSchedule.authorOf(genesis, parent.nextAuthors, parent.header, block.header);
   }
 }

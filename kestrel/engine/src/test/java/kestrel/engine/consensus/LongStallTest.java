@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.protocol.block.Header;
@@ -94,7 +93,6 @@ class LongStallTest {
   }
 
   @Test
-  @KnownBug("bare-headers-keep-forks")
   void aBareHeaderOnEachDoesNotKeepAMembersFilledBlocksThatLost() {
     Story story = new Story(4);
     story.atSlot(5000);
@@ -105,6 +103,25 @@ class LongStallTest {
       lost.add(story.valid(story.block(story.genesis, slot)));
       slot = story.slotWhere(0, 0, slot);
       story.headerOnly(story.block(lost.getLast(), slot));
+      slot = story.slotWhere(0, 0, slot);
+    }
+
+    lost.retainAll(story.node.liveAndDeadHeaders());
+    assertThat(lost.size()).isLessThan(200);
+  }
+
+  @Test
+  void norDoHeadersOfKeysThatItHasMadeUp() {
+    Story story = new Story(4);
+    story.atSlot(5000);
+    story.chainOn(story.genesis, 2);
+
+    List<Header> lost = new ArrayList<>();
+    for (long slot = story.slotWhere(0, 0, 2); lost.size() < 400; ) {
+      lost.add(story.valid(story.block(story.genesis, slot)));
+      slot = story.slotWhere(0, 0, slot);
+      Header change = story.block(lost.getLast(), slot, 0, story.strangers(lost.size()));
+      story.headerOnly(story.block(story.headerOnly(change), slot + 1));
       slot = story.slotWhere(0, 0, slot);
     }
 
