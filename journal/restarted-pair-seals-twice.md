@@ -16,11 +16,18 @@ If the signer's clock is 16 to 36 slots fast, a key that has just been seated ma
 
 **A later tester** saw a second seal in five of five runs on real processes before the fix, and in none of three after it. Three more variants, with the signer killed or frozen and with links that flapped, gave none either.
 
-## What is left
+## At a change of set
 
-The signer cannot see in which round a set ended. So a restarted pair that comes back in the first two rounds of the next set looks as if it had helped to end a stall, and does not wait.
-If the signer itself starts only after the nodes have caught up, that goes for the first 16 rounds. `aKeyThatComesBackJustAsASetTakesOverWaitsToo` is expected to fail.
+The signer could not see in which round a set had ended. So a restarted pair that came back in the first rounds of the next set looked as if it had helped to end a stall, and did not wait.
 
-Making every key wait there could leave a new set with no author for 20 slots. What is left to try is to ask a node for the votes that ended the set, as G12 does, and compare their round with the log's.
+**Fix.** The signer asks its nodes for the votes that ended the set, as G12 does, and counts those rounds too. Until it knows, it holds back that key's seals. It holds back its votes too, since a restart after such a vote would forget the question.
+Making every key wait there would have been simpler, but could leave a new set with no author after every long stall.
 
-The rule also rests on the signer's wall clock. A single node that restarts is safe only if the standby has a seal on the chain, as [`failover`](failover.md#what-is-left) says.
+**Cost.** One exchange with the nodes, only after F has been old or the signer has started in the next set. If no node can show those votes, as after a `join`, the key votes two slots late, and leaves its slots to backups for 20 more.
+A key that is new in the set waits those 20 too, if the old set took over two rounds to get out of its stall. A new set of such keys alone then has no author for that long.
+
+**Tests.** `PairSignerTest.aKeyThatComesBackJustAsASetTakesOverWaitsToo` and the three after it.
+
+## Limits
+
+The rule rests on the signer's wall clock, and a node that lies about the round can end the wait, as it can G8.2's. A single node that restarts is safe only if the standby has a seal on the chain, as [`failover`](failover.md#what-is-left) says.

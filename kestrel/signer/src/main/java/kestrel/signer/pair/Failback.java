@@ -2,9 +2,15 @@ package kestrel.signer.pair;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
+import kestrel.crypto.Key;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.pair.SignerMessage.AskVotes;
 import kestrel.protocol.pair.SignerMessage.Progress;
+import kestrel.protocol.pair.Wish;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
@@ -23,7 +29,25 @@ final class Failback {
   /** A key that takes part is never more than this behind its nodes. */
   private static final int OPEN_ROUNDS = 2;
 
+  /** For so long the nodes may take to show how a set ended. */
+  private static final int DOUBT_SLOTS = 2;
+
+  /** A key was left behind, unless that set ended by that round. */
+  private record Doubt(long setId, long lastRound, long endsMillis) {
+    boolean isClearedBy(Seat seat) {
+      return seat.endOfSet instanceof Position end
+          && end.setId() == setId
+          && end.round() <= lastRound;
+    }
+
+    boolean awaits(Seat seat) {
+      return seat.endOfSet == null || seat.endOfSet.setId() != setId;
+    }
+  }
+
+  private final ChainParams params;
   private final LongSupplier wallSlot;
+  private final Map<Key, Doubt> doubts = new LinkedHashMap<>();
 
   /** Where the pair was when its F was last recent. Null until a node has told. */
   private @Nullable Position followed;
@@ -33,12 +57,15 @@ final class Failback {
   /** The highest slot floor that this process has ordered. */
   private long barredSlot;
 
-  Failback(LongSupplier wallSlot) {
+  private long askMillis;
+
+  Failback(ChainParams params, LongSupplier wallSlot) {
+    this.params = params;
     this.wallSlot = wallSlot;
   }
 
   /** It goes by the lower of two claims, so that neither node can bar a key beside its partner. */
-  List<SigningRequest> takeDue(List<Seat> present, List<SigningLog> logs) {
+  List<SigningRequest> takeDue(List<Seat> present, List<SigningLog> logs, long nowMillis) {
     Position position = null;
     long finalizedSlot = Long.MAX_VALUE;
     for (Seat seat : present) {
@@ -48,9 +75,18 @@ final class Failback {
       }
     }
     if (position == null) {
-      return List.of();
+      List<SigningLog> doubted = logs.stream().filter(log -> isInDoubt(log.key())).toList();
+      doubts.clear();
+      return bar(doubted, lastFinalizedSlot);
     }
-    List<SigningRequest> orders = bar(leftBehind(logs, position, finalizedSlot), finalizedSlot);
+    List<SigningLog> behind = new ArrayList<>();
+    for (SigningLog log : logs) {
+      boolean isFoundBehind = judge(log, position, finalizedSlot, nowMillis);
+      if (settleDoubt(log.key(), present, nowMillis) || isFoundBehind) {
+        behind.add(log);
+      }
+    }
+    List<SigningRequest> orders = bar(behind, finalizedSlot);
     if (followed == null || !isOld(finalizedSlot)) {
       followed = position;
     }
@@ -58,17 +94,68 @@ final class Failback {
     return orders;
   }
 
-  private List<SigningLog> leftBehind(List<SigningLog> logs, Position now, long finalizedSlot) {
-    if (!(followed instanceof Position before)) {
-      return logs.stream()
-          .filter(log -> !log.votes().isEmpty() && isPast(now, lastVoted(log), LEASE_SLOTS))
-          .toList();
-    }
-    boolean hasCaughtUp = finalizedSlot > lastFinalizedSlot && isOld(lastFinalizedSlot);
-    if (!hasCaughtUp || !isPast(now, before, OPEN_ROUNDS)) {
+  /**
+   * Not even a vote of a key in doubt may be signed, since a restart would then forget the doubt.
+   */
+  boolean holdsBack(Wish wish) {
+    return switch (wish) {
+      case Wish.ToVote vote -> vote.keys().stream().anyMatch(this::isInDoubt);
+      case Wish.ToSeal seal -> isInDoubt(seal.key());
+    };
+  }
+
+  private boolean isInDoubt(Key key) {
+    return doubts.containsKey(key);
+  }
+
+  /** Asks for the votes that ended a set, of the nodes that have yet to show them. */
+  List<Delivery> takeAsks(List<Seat> present, long nowMillis) {
+    if (doubts.isEmpty() || nowMillis < askMillis) {
       return List.of();
     }
-    return logs.stream().filter(log -> isPast(now, lastVoted(log), OPEN_ROUNDS)).toList();
+    askMillis = nowMillis + params.gossipMillis() / 2;
+    Doubt oldest = doubts.values().iterator().next();
+    return present.stream()
+        .filter(oldest::awaits)
+        .map(seat -> new Delivery(seat.index, new AskVotes(oldest.setId())))
+        .toList();
+  }
+
+  /** Says whether the key is left behind for sure. If a set's end decides that, it is in doubt. */
+  private boolean judge(SigningLog log, Position now, long finalizedSlot, long nowMillis) {
+    if (!(followed instanceof Position before)) {
+      return !log.votes().isEmpty()
+          && judgeSince(lastVoted(log), LEASE_SLOTS, log.key(), now, nowMillis);
+    }
+    boolean hasCaughtUp = finalizedSlot > lastFinalizedSlot && isOld(lastFinalizedSlot);
+    return hasCaughtUp
+        && judgeSince(later(before, lastVoted(log)), OPEN_ROUNDS, log.key(), now, nowMillis);
+  }
+
+  private boolean judgeSince(Position then, int rounds, Key key, Position now, long nowMillis) {
+    if (isPast(now, then, rounds)) {
+      return true;
+    }
+    if (now.setId() <= then.setId()) {
+      return false;
+    }
+    long endsMillis = nowMillis + DOUBT_SLOTS * params.slotMillis();
+    Doubt doubt = new Doubt(then.setId(), then.round() + rounds - now.round(), endsMillis);
+    Doubt open = doubts.putIfAbsent(key, doubt);
+    return open != null && open.setId() != doubt.setId();
+  }
+
+  /** Says whether a doubt has just ended against the key. One node's word is enough for it. */
+  private boolean settleDoubt(Key key, List<Seat> present, long nowMillis) {
+    if (!(doubts.get(key) instanceof Doubt doubt)) {
+      return false;
+    }
+    boolean isCleared = present.stream().anyMatch(doubt::isClearedBy);
+    if (!isCleared && nowMillis < doubt.endsMillis() && present.stream().anyMatch(doubt::awaits)) {
+      return false;
+    }
+    doubts.remove(key);
+    return !isCleared;
   }
 
   /**
@@ -93,7 +180,7 @@ final class Failback {
     return wallSlot.getAsLong() - finalizedSlot >= slots;
   }
 
-  /** By more than so many rounds. How many the earlier set still had is not known. */
+  /** By more than so many rounds, even if the earlier set had no more. */
   private static boolean isPast(Position now, Position then, int rounds) {
     long sets = now.setId() - then.setId();
     return sets > 1 || (sets >= 0 && now.round() - (sets == 0 ? then.round() : 0) > rounds);
@@ -108,5 +195,9 @@ final class Failback {
 
   private static Position earlier(Position one, Position other) {
     return one.isAfter(other) ? other : one;
+  }
+
+  private static Position later(Position one, Position other) {
+    return one.isAfter(other) ? one : other;
   }
 }

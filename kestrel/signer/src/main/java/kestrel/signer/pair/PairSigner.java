@@ -62,6 +62,10 @@ public final class PairSigner {
   private final List<SigningRequest> distrusted = new ArrayList<>();
   private final Set<Seat> newcomers = new HashSet<>();
   private final List<Delivery> replies = new ArrayList<>();
+
+  /** Approved, but not yet signed. A doubt lasts two slots at most, so G11's shares bound it. */
+  private final List<Wish> heldBack = new ArrayList<>();
+
   private Challenge run;
   private boolean haveKeysChanged;
   private long lackedVotes;
@@ -100,7 +104,7 @@ public final class PairSigner {
             frontiers,
             wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
     this.rejoining = new Rejoining(params, failsOver, wallMillis, scheduler::maySetFloors);
-    this.failback = new Failback(wallSlot);
+    this.failback = new Failback(params, wallSlot);
     this.run = Challenge.draw(random);
   }
 
@@ -173,7 +177,7 @@ public final class PairSigner {
     signer.carryOut(distrusted);
     distrusted.clear();
     rejoin();
-    signer.carryOut(failback.takeDue(present().toList(), signer.logs()));
+    signer.carryOut(failback.takeDue(present().toList(), signer.logs(), scheduler.nowMillis()));
     savedFrontiers.forEach(each -> each.saveIfChanged(scheduler.nowMillis()));
     Scheduler.Decisions decisions = scheduler.finish();
 
@@ -183,12 +187,13 @@ public final class PairSigner {
         deliveries.add(new Delivery(seat.index, keys()));
       }
     }
+    deliveries.addAll(failback.takeAsks(present().toList(), scheduler.nowMillis()));
     deliveries.addAll(decisions.deliveries());
     for (Seat seat : attendance.seats()) {
       List<Wish> late = decisions.late().getOrDefault(seat, List.of());
       repeat(seat, late).forEach(vote -> deliveries.add(new Delivery(seat.index, new Voted(vote))));
     }
-    for (Wish wish : decisions.approved()) {
+    for (Wish wish : takeUnheld(decisions.approved())) {
       for (SignerMessage result : sign(wish)) {
         attendance.seats().forEach(seat -> deliveries.add(new Delivery(seat.index, result)));
       }
@@ -208,6 +213,13 @@ public final class PairSigner {
   }
 
   // Signing.
+
+  private List<Wish> takeUnheld(List<Wish> approved) {
+    heldBack.addAll(approved);
+    List<Wish> due = heldBack.stream().filter(wish -> !failback.holdsBack(wish)).toList();
+    heldBack.removeIf(wish -> !failback.holdsBack(wish));
+    return due;
+  }
 
   private List<SignerMessage> sign(Wish wish) throws SignerException {
     SigningResult signed = signer.carryOut(ordersFor(wish));

@@ -19,11 +19,13 @@ import kestrel.protocol.pair.SignerMessage.Partner;
 import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Show;
 import kestrel.protocol.pair.SignerMessage.ShowBlock;
+import kestrel.protocol.pair.SignerMessage.ShowVotes;
 import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Tried;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -313,6 +315,9 @@ final class Scheduler {
     frontierOf(partner).partnerShows(show);
     if (seat.progress instanceof Progress told) {
       frontierOf(seat).nodeShows(show, told.position());
+    }
+    if (show instanceof ShowVotes(List<Vote> votes)) {
+      seat.noteEndOfSet(votes);
     }
     boolean isForSigner =
         show instanceof ShowBlock(Block head) && stalls.objectorShows(seat, head.header());

@@ -16,6 +16,8 @@ import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.Wish;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.BoundedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +108,9 @@ final class Seat {
   /** Null until it has told one on this connection. */
   @Nullable Progress progress;
 
+  /** The round in which an earlier set ended, as it last showed on this connection (G8.3). */
+  @Nullable Position endOfSet;
+
   /** Its last, on any connection, and whether its partner has yet to be sent that (G8.2). */
   @Nullable Steady steady;
 
@@ -172,6 +177,7 @@ final class Seat {
   void disconnect() {
     isConnected = false;
     progress = null;
+    endOfSet = null;
     head = null;
     told = null;
     trial = null;
@@ -181,6 +187,14 @@ final class Seat {
     presence.leave();
     arrived.clear();
     open.clear();
+  }
+
+  /** Of a set that it has left, a node shows only the precommits that ended it (G5). */
+  void noteEndOfSet(List<Vote> shown) {
+    if (progress != null && !shown.isEmpty()) {
+      Position position = shown.getFirst().ballot().position();
+      endOfSet = position.setId() < progress.position().setId() ? position : endOfSet;
+    }
   }
 
   /** G6. */

@@ -77,6 +77,8 @@ class PairSignerTest {
       IntStream.range(0, 4).mapToObj(i -> SigningKey.fromSeed(hash(200 + i).toBytes())).toList();
   private static final ValidatorSet SET =
       new ValidatorSet(MEMBERS.stream().map(SigningKey::key).toList());
+  private static final Progress IN_NEXT_SET =
+      new Progress("test", false, new Position(8, 1), GENESIS, 99);
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<List<SignerMessage>> heard = List.of(new ArrayList<>(), new ArrayList<>());
@@ -1061,7 +1063,8 @@ class PairSignerTest {
 
   @Test
   void soDoesOneThatWasNoMemberInIt() throws SignerException {
-    bothReach(new Progress("test", false, new Position(8, 1), GENESIS, 99), 100);
+    bothReach(IN_NEXT_SET, 100);
+    showEndInRound(A, 6);
 
     assertFirstSealIsIn(100);
   }
@@ -1076,14 +1079,79 @@ class PairSignerTest {
     assertFirstSealIsIn(100);
   }
 
-  @Test
-  @KnownBug("restarted-pair-seals-twice")
-  void aKeyThatComesBackJustAsASetTakesOverWaitsToo() throws SignerException {
+  @ParameterizedTest
+  @EnumSource
+  void aKeyThatComesBackJustAsASetTakesOverWaitsToo(Restart restart) throws SignerException {
     agree(prevote(5, 1));
-
-    bothReach(new Progress("test", false, new Position(8, 1), GENESIS, 99), 100);
+    timerMillis = PARAMS.slotStartMillis(100);
+    if (restart == Restart.AFTER_THE_CUT) {
+      Arrays.fill(progress, IN_NEXT_SET);
+    }
+    if (restart == Restart.IN_THE_CUT || restart == Restart.AFTER_THE_CUT) {
+      restart();
+    }
+    bothReach(IN_NEXT_SET, 100);
+    agree(draft(100, 3));
+    agree(firstPrevoteOfNextSet());
+    showEndInRound(A, 90);
+    showEndInRound(B, 90);
+    assertThat(votes()).contains(BLOCK);
+    if (restart == Restart.IN_THE_WAIT) {
+      restart();
+    }
 
     assertFirstSealIsIn(121);
+  }
+
+  @Test
+  void aRestartBeforeTheSetsEndIsShownDoesNotSpareItThatWait() throws SignerException {
+    agree(prevote(5, 1));
+    bothReach(IN_NEXT_SET, 100);
+    agree(firstPrevoteOfNextSet());
+
+    restart();
+    showEndInRound(A, 90);
+    showEndInRound(B, 90);
+
+    assertFirstSealIsIn(121);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 90", "90, 6"})
+  void aKeyThatHelpedToEndTheSetSealsOnceEitherNodeShowsThat(long first, long second)
+      throws SignerException {
+    failsOver = true;
+    restart();
+    agree(prevote(5, 1));
+    bothReach(IN_NEXT_SET, 100);
+    assertThat(heard(A, Ask.class)).contains(new AskVotes(7));
+    agree(draft(100, 1));
+
+    showEndInRound(A, first);
+    showEndInRound(B, second);
+
+    assertThat(heard(A, Sealed.class)).hasSize(1);
+  }
+
+  @Test
+  void ifNoNodeShowsItTheKeyVotesAfterTwoSlotsAndWaitsToSeal() throws SignerException {
+    agree(prevote(5, 1));
+    bothReach(IN_NEXT_SET, 100);
+    agree(firstPrevoteOfNextSet());
+
+    pass(2 * 6000, A, B);
+
+    assertThat(votes()).contains(BLOCK);
+    assertFirstSealIsIn(122);
+  }
+
+  private static Wish firstPrevoteOfNextSet() {
+    Ballot ballot = new Ballot(IN_NEXT_SET.position(), VoteKind.PREVOTE, BLOCK);
+    return new Wish.ToVote(ballot, List.of(KEY));
+  }
+
+  private void showEndInRound(int node, long round) throws SignerException {
+    say(node, new ShowVotes(precommits(7, round, BLOCK, 0, 1, 2)));
   }
 
   private void bothReach(Progress told, long wallSlot) throws SignerException {
