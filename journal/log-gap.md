@@ -7,7 +7,14 @@ Found by reading the fix of [manifest-hole](manifest-hole.md), and shown by putt
 **Cause.** RocksDB begins a new log a moment before it syncs the old one. A power cut then may keep the new log, and lose the old one's end. If that end falls between two records, RocksDB replays both logs, and leaves a hole.
 The serial numbers find the hole, which used to go unseen. It would be better to drop the new log.
 
-**Not mended.** RocksDB's `track_and_verify_wals` should do that. We did not try it: it is marked as experimental, and a false alarm would drop writes that were synced.
-Dropping the new log ourselves has the same danger: an old log that was damaged later looks just the same, and the new one then holds synced writes. Refusing loses nothing.
+**Not mended.** We tried two of RocksDB's settings on a small database whose old log was cut between two records. In one case the new log held only an unsynced write, as after a power cut. In the other it held a synced one, as when the old log is damaged later.
+
+| Settings | After a power cut | After later damage |
+|---|---|---|
+| Ours | A hole, which we refuse | A hole, which we refuse |
+| `track_and_verify_wals` | Recovers | **Opens without the synced writes** |
+| That and `track_and_verify_wals_in_manifest` | Recovers | Refuses, but **opens without the synced writes** if the manifest has lost its end too |
+
+So each drops synced writes in a case that is now refused, and refusing loses nothing. The first setting also begins each log with a new kind of record, which `RocksFiles` does not know. Dropping the new log ourselves has the same danger.
 
 **Test.** `RocksDatabaseTest.aPowerCutThatKeepsANewLogButNotTheEndOfTheOldOneCostsOnlyUnsyncedWrites` is expected to fail.

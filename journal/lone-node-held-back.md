@@ -19,5 +19,5 @@ These halts are reported, sign nothing wrong, and end when the partner is back o
 
 Both halts. Their tests are the two after that one, and are expected to fail.
 
-- For the first, the signer would need a set that the operator vouches for, as `join` has.
-- For the second, it could ask for F's header and a quorum's precommits of it, and take the slot from there in place of its clock.
+- The first has no cure in the signer alone. A node that has joined holds nothing that ties its set to the one that the signer knows, so a liar could show all that it can. Only an operator can vouch for it, which is what `signer --choose` does.
+- For the second, the signer would have to take the time from a quorum's votes. But votes name no slot, and those that a node shows (G5) need not name F or any block that it can show. That would be a second proof, with new ways to fail, in the guard that keeps a liar from barring a key for ever. We did not build it for a halt that needs a lost log, a wrong clock and an absent partner at once.
