@@ -22,6 +22,7 @@ import kestrel.node.service.BlockService;
 import kestrel.node.service.ConflictWatch;
 import kestrel.node.service.CopyService;
 import kestrel.node.service.DiskService;
+import kestrel.node.service.DiskWait;
 import kestrel.node.service.DivergenceService;
 import kestrel.node.service.HeadPublisher;
 import kestrel.node.service.PairService;
@@ -126,6 +127,7 @@ final class NodeWiring {
             world.signer(),
             clock,
             threads,
+            new DiskWait(clock),
             launch::follow,
             loop::post);
 
@@ -156,7 +158,8 @@ final class NodeWiring {
             activity,
             new Warnings(clock),
             new Participation(),
-            ownKeys.retiredKeys());
+            disk.waiting(),
+            silentKeys());
     OperatorMethods operator =
         new OperatorMethods(loop, disk, divergences, chain, collector, shadow);
     api =
@@ -238,6 +241,16 @@ final class NodeWiring {
     Config.Rpc rpc = config.rpc();
     return new Service(
         api.methods(), rpc.access(), rpc.limits(), activity::refused, activity::readFailed);
+  }
+
+  /** The keys that an operator would expect this node to sign with, though it cannot. */
+  private List<Key> silentKeys() {
+    Config.Validator settings = config.validator();
+    boolean namesKeys = settings.keys() != null || settings.seedFile() != null;
+    List<Key> retired = ownKeys.retiredKeys();
+    return namesKeys && pair == null && keys.isEmpty() && retired.isEmpty()
+        ? ownKeys.missingKeys()
+        : retired;
   }
 
   /** This comes last, so that a start which fails uses nothing up (S2). */

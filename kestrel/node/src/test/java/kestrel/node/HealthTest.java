@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.monitor.Condition;
 import kestrel.protocol.wire.Votes;
@@ -74,6 +75,48 @@ class HealthTest {
   }
 
   @Test
+  void aNeededValidatorWhoseDiskHangsDoesNotBlameTheNetwork() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 4)) {
+      TestNode node = network.start(0);
+      TestNode others = network.start(1, 2);
+      network.runSlots(10);
+      node.threads().stick(NodeThread.DISK);
+      network.runSlots(2 * Condition.STALL_SLOTS);
+      assertThat(node.overview().conditions()).containsExactly(Condition.NOT_SIGNING);
+      assertThat(others.overview().condition()).isEqualTo(Condition.STALLED);
+
+      node.heal();
+      network.runSlots(2 * Condition.STALL_SLOTS);
+      assertThat(node.overview().condition()).isEqualTo(Condition.NO_MARGIN);
+    }
+  }
+
+  @Test
+  void aNodeWhoseSeatedKeyHasGoneMissingSaysThatItIsNotVoting() throws Exception {
+    try (TestNetwork network = new TestNetwork(folder, 4)) {
+      network.start(1, 2, 3);
+      Map<String, String> validator =
+          Map.of("validator.seed_file", "seeds", "validator.mirror", "mirror");
+      TestNode missing = network.add(validator);
+      TestNode exported = network.add(validator);
+      TestNode full = network.add(Map.of());
+      for (TestNode node : List.of(missing, exported, full)) {
+        try (SlashingProtection logs = logsOfFirstKey(network, node)) {
+          if (node == exported) {
+            logs.export();
+          }
+        }
+        node.start();
+      }
+      network.runSlots(10);
+
+      assertThat(missing.overview().condition()).isEqualTo(Condition.NOT_VOTING);
+      assertThat(exported.overview().ready()).isTrue();
+      assertThat(full.overview().ready()).isTrue();
+    }
+  }
+
+  @Test
   void aWrongClockHidesNothingThatMakesANodeUnready() throws IOException {
     try (TestNetwork network = new TestNetwork(folder, 4)) {
       TestNode node = network.start(0);
@@ -98,13 +141,7 @@ class HealthTest {
       network.start(1, 2, 3);
       network.runSlots(6);
       node.kill();
-      try (SlashingProtection logs =
-          SlashingProtection.open(
-              network.genesis.hash(),
-              List.of(TestNetwork.key(0)),
-              node.signingLog,
-              node.mirror,
-              true)) {
+      try (SlashingProtection logs = logsOfFirstKey(network, node)) {
         logs.export();
       }
       node.start();
@@ -112,5 +149,11 @@ class HealthTest {
 
       assertThat(node.overview().condition()).isEqualTo(Condition.NOT_VOTING);
     }
+  }
+
+  private static SlashingProtection logsOfFirstKey(TestNetwork network, TestNode node)
+      throws SignerException {
+    return SlashingProtection.open(
+        network.genesis.hash(), List.of(TestNetwork.key(0)), node.signingLog, node.mirror, true);
   }
 }

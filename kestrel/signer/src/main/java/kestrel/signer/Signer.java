@@ -71,6 +71,11 @@ public final class Signer implements StatementSigner, AutoCloseable {
     return secrets.keySet().stream().filter(key -> logs.entry(key).retired()).toList();
   }
 
+  /** Those that it does not hold, though they have a log here and were never exported. */
+  public List<Key> missingKeys() {
+    return logs.missingKeys();
+  }
+
   /** Null unless this is one of the keys that may sign. */
   public @Nullable SigningLog logOf(Key key) {
     return secrets.containsKey(key) && !logs.entry(key).retired() ? logs.entry(key).log() : null;

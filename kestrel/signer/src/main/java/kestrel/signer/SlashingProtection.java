@@ -142,6 +142,12 @@ public final class SlashingProtection implements AutoCloseable {
     }
   }
 
+  List<Key> missingKeys() {
+    return entries.keySet().stream()
+        .filter(key -> !keys.contains(key) && !entry(key).retired())
+        .toList();
+  }
+
   boolean hasEverSigned() {
     return own()
         .map(SigningHistory.Entry::log)

@@ -11,7 +11,9 @@ public enum Condition {
   LOCAL_FAULT(
       false,
       "A read met a fault of this node's disk or memory. See the log, then run kestrel db verify."),
-  NOT_SIGNING(false, "A write to the signing log failed. Repair the disk, then restart the node."),
+  NOT_SIGNING(
+      false,
+      "A write to the signing log failed, or a disk hangs. Repair the disk. After a failed write, restart the node."),
   NO_SIGNER(false, "The signer cannot be reached, so nothing is signed. The log says why."),
   CONTESTED(
       false,
@@ -52,7 +54,7 @@ public enum Condition {
       "The network has stopped finalizing. Do not restart: kestrel status lists the validators that are missing."),
   NOT_VOTING(
       false,
-      "Blocks are finalized without a vote from one of this node's keys. Check its signer, its disk, that the key has not been exported, and that some of its peers follow votes."),
+      "Blocks are finalized without a vote from one of this node's keys. Check its signer, its disk, that the key is there and has not been exported, and that some of its peers follow votes."),
   ONE_CLIENT(
       true,
       "One client signs unchecked: a node of this pair is absent, or both run the same client. Bring the other client back, or find why it is slow."),

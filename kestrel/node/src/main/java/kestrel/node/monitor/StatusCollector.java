@@ -22,6 +22,7 @@ import kestrel.node.config.Config;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.EventLoop;
 import kestrel.node.service.Activity;
+import kestrel.node.service.DiskWait;
 import kestrel.node.service.DivergenceService;
 import kestrel.node.service.PairReport;
 import kestrel.node.service.PairService;
@@ -45,7 +46,8 @@ public record StatusCollector(
     Activity activity,
     Warnings warnings,
     Participation participation,
-    List<Key> retiredKeys) {
+    DiskWait diskWait,
+    List<Key> silentKeys) {
 
   private static final int SLOTS_LOOKED_AHEAD = 1_000;
 
@@ -189,7 +191,10 @@ public record StatusCollector(
             ? participation.millisSinceFinality(clock.timerMillis()) / params().slotMillis()
             : status.slot() - finalized.slot();
     if (slotsOld >= Condition.STALL_SLOTS) {
-      holding.add(causeOfStall(finalized, PeerSummary.mostCredible(peers)));
+      Condition cause = causeOfStall(finalized, PeerSummary.mostCredible(peers));
+      // If its own vote is needed, a node whose disk hangs looks like one more victim of the stall.
+      boolean isOwnFault = cause == Condition.STALLED && waitsForDisk(status);
+      holding.add(isOwnFault ? Condition.NOT_SIGNING : cause);
     }
     ValidatorSet set = status.finalized().set();
     Participation.Report votes = votes();
@@ -197,10 +202,15 @@ public record StatusCollector(
     note(
         holding,
         Condition.NOT_VOTING,
-        lacksOwnVotes || retiredKeys.stream().anyMatch(set::contains));
+        lacksOwnVotes || silentKeys.stream().anyMatch(set::contains));
     note(holding, Condition.ONE_CLIENT, pair() instanceof PairReport pair && pair.oneClient());
     boolean someAreMissing = votes.voted() > 0 && votes.voted() < set.size();
     note(holding, Condition.NO_MARGIN, someAreMissing && votes.spare() == 0);
+  }
+
+  private boolean waitsForDisk(ConsensusStatus status) {
+    return status.keys().stream().anyMatch(KeyState::member)
+        && diskWait.millis() >= Condition.STALL_SLOTS * params().slotMillis();
   }
 
   private static void note(Set<Condition> holding, Condition condition, boolean holds) {

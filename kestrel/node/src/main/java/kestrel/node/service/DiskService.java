@@ -35,12 +35,19 @@ public record DiskService(
     Signer signer,
     Clock clock,
     Threads threads,
+    DiskWait waiting,
     Consumer<Header> finalized,
     Consumer<Event> events) {
   private static final Logger log = LoggerFactory.getLogger(DiskService.class);
 
   private void inTurn(Runnable write) {
-    threads.executor(NodeThread.DISK).execute(write);
+    waiting.asked();
+    threads
+        .executor(NodeThread.DISK)
+        .execute(() -> {
+          write.run();
+          waiting.finished();
+        });
   }
 
   public void store(Block block) {

@@ -51,7 +51,7 @@ const CONDITIONS = {
   no_signer: (now) => ["No signer.", `It cannot be reached: ${now.pair.trouble}`],
   not_signing: () => [
     "Not signing.",
-    "A write to the signing log failed. Repair the disk, then restart the node.",
+    "A write to the signing log failed, or a disk hangs. Repair the disk. After a failed write, restart the node.",
   ],
   diverged: ({ divergence }) => [
     "Diverged.",
