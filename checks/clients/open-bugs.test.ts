@@ -2,10 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { u8aToHex } from "@polkadot/util";
-import assembler from "wabt";
 import { makeGenesis } from "./genesis.js";
 import { type Client, CLIENTS, type Hex } from "./repository.js";
+import { programWith } from "./small-program.js";
 import { Target } from "./target.js";
 import { account, person, soleCouncillor, tx, Wallet } from "./wallet.js";
 
@@ -22,20 +21,6 @@ async function newChain(t: TestContext, client: Client, pairs: [Hex, Hex][]) {
   const genesis = await makeGenesis([author], [account(payer.id, 100n * TSR), ...pairs]);
   await target.ask("init", { genesis: genesis.file, seeds: [author.seed] });
   return { target, genesis: genesis.hash, wallet: new Wallet(genesis.hash) };
-}
-
-/** A valid program whose `end` returns no set, and whose `begin` is given. The rest abort. */
-async function programWith(begin: string): Promise<Hex> {
-  const bodies = { begin, end: "(i64.const 0x100000000)" } as Record<string, string>;
-  const entries = ["begin", "admit", "dispatch", "end", "validate", "nonce"].map(
-    (name) =>
-      `(func (export "Tessera_${name}") (param i32 i32) (result i64) ${bodies[name] ?? "unreachable"})`,
-  );
-  const text = `(module
-    (import "env" "memory" (memory 1))
-    (global (export "__heap_base") i32 (i32.const 8192))
-    ${entries.join(" ")})`;
-  return u8aToHex((await assembler()).parseWat("aborting.wat", text).toBinary({}).buffer);
 }
 
 async function outlivesUpgrade(t: TestContext, client: Client, begin: string): Promise<void> {

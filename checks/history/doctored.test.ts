@@ -11,6 +11,7 @@ import { justify, reseal, type StoryBlock, transactionHash, vote } from "./stori
 import {
   BALANCE,
   fork,
+  FORK_END,
   FORK_POINT,
   LAST,
   losers,
@@ -19,6 +20,7 @@ import {
   SET_CHANGE,
   slashing,
   spare,
+  stranded,
   validators,
 } from "./stories/chains.js";
 import {
@@ -163,6 +165,14 @@ function accept({ lines }: Story, changes: Partial<LineTypes["watch"]> = {}): vo
 function giveNextNonce({ lines }: Story, next: number): void {
   const t = time(LAST, 900);
   lines.nonce.push({ node: "kestrel-0", sent: t, t, account: validators[3].id, next });
+}
+
+/** kestrel-1 accepts this payment on the fork, and later answers 4005 for an account's next nonce. */
+function holdNonceBack(story: Story, transaction: Hex, t: number, { id } = validators[3]): void {
+  const node = "kestrel-1";
+  accept(story, { node, transaction, sent: time(FORK_END, 1200) });
+  const question = { method: "system_accountNextIndex", params: [id] };
+  story.lines.error.push({ node, sent: t - 1, t, ...question, code: Code.Behind });
 }
 
 /** In place of the partition, these nodes lose that part of their disks, and start again at once. */
@@ -494,6 +504,7 @@ const LIES: Record<string, Record<string, Doctor>> = {
       story.replaceLast({ announced: [OTHER] }),
     "a draw is not the one in the state": (story) =>
       story.replaceLast({ draw: { ...main[LAST].draw!, commitment: OTHER } }),
+    "every node finalizes a mark with no upgrade": (story) => story.replaceLast({ upgrades: true }),
     "every node finalizes a wrong root": (story) => story.replaceLast({ stateRoot: OTHER }),
   },
   "block-limits": {
@@ -585,6 +596,15 @@ const LIES: Record<string, Record<string, Doctor>> = {
       pause(story);
       deny(story, "state_getStorage", -32603);
     },
+    "a nonce is held back for a payment with no era": (story) =>
+      holdNonceBack(story, spare[0], time(HEALED, 200)),
+    "or for one that was born at a finalized block": (story) =>
+      holdNonceBack(story, mortal, time(HEALED, 200)),
+    "or for another account's": (story) =>
+      holdNonceBack(story, stranded, time(HEALED, 200), validators[2]),
+    "or before it was sent": (story) => holdNonceBack(story, stranded, time(FORK_END, 1150)),
+    "or once finality has passed the reorg": (story) =>
+      holdNonceBack(story, stranded, time(HEALED + 1, 700)),
     "the signing history is refused": (story) => deny(story, "tessera_signingHistory", 4001),
   },
   "keys-vote": {
@@ -720,6 +740,8 @@ const ALIBIS: Record<string, Doctor> = {
   },
   "a block's fuel figures were not recorded": ({ lines }) => delete lines.block[HEALED].last_block,
   "the last block is resealed with no change": (story) => story.replaceLast({}),
+  "a nonce is held back after a reorg, for a payment whose era began on the fork": (story) =>
+    holdNonceBack(story, stranded, time(HEALED, 200)),
   "the last block echoes challenges": (story) => story.replaceLast({ echo: ECHO }),
   "a log lists its slots above a low floor": (story) =>
     Object.assign(logAfterCut(story), {

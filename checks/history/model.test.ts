@@ -12,8 +12,10 @@ import {
   stakerOf,
   twoSeals,
 } from "../clients/stake.js";
+import { program } from "../clients/repository.js";
+import { programWith } from "../clients/small-program.js";
 import { RICH, STAKE } from "../clients/traffic.js";
-import { account, person, stored, tx, valueOf, Wallet } from "../clients/wallet.js";
+import { account, person, soleCouncillor, stored, tx, valueOf, Wallet } from "../clients/wallet.js";
 import { Chain } from "./chain.js";
 import { readGenesis } from "./formats.js";
 import type { Audit } from "./ledger/audit.js";
@@ -195,4 +197,23 @@ test("it splits events into the same pages, and clears those that are not needed
   );
   assert.equal(crowded.line.more_events!.length, 1);
   replay(genesis, [crowded, await builder.build(crowded.hash, 2, [])]);
+});
+
+test("it marks only a change of code, and follows an upgrade that fails its probation", async () => {
+  const alice = person("alice");
+  const pairs = [account(alice.id, RICH), soleCouncillor(alice)];
+  const genesis = await makeGenesis([KEYS[0]], pairs, { genesisMillis: 0, slotMillis: 6000 });
+  await builder.init(genesis);
+  const wallet = new Wallet(genesis.hash);
+  const blocks: StoryBlock[] = [];
+  for (const code of [await programWith("unreachable"), program(1), program(2)]) {
+    const schedule = wallet.sign(alice, tx.upgrade.schedule(code, blocks.length + 2));
+    for (const body of [[schedule], []]) {
+      const parent = blocks.at(-1)?.hash ?? genesis.hash;
+      blocks.push(await builder.build(parent, blocks.length + 1, body));
+    }
+  }
+  replay(genesis, blocks);
+  const unmarked = reseal(blocks.pop()!, { upgrades: false });
+  assert.throws(() => replay(genesis, [...blocks, unmarked]), /upgrade mark/);
 });

@@ -7,7 +7,7 @@ const TIMEOUT_MILLIS = 30_000;
 
 export interface Reply {
   result?: any;
-  error?: { code?: number; message: string };
+  error?: { code?: number; message: string; data?: unknown };
 }
 
 export interface PostOptions {

@@ -3,6 +3,7 @@ import { badGhost } from "./bad-ghost-outlasts-the-patch.js";
 import { unreportedBody, unreportedDisagreement } from "./disagreement-goes-unreported.js";
 import { importTrustsOldKeys } from "./import-trusts-old-keys.js";
 import { oneCopy } from "./one-copy.js";
+import { joinedNode, refusedForFunds } from "./pays-twice.js";
 import { prunedPeers } from "./pruned-peers.js";
 import { subsquidDates } from "./subsquid-dates-1970.js";
 import { surrounded } from "./surrounded.js";
@@ -18,5 +19,7 @@ export const CASES: Case[] = [
   unreportedDisagreement,
   unreportedBody,
   oneCopy,
+  joinedNode,
+  refusedForFunds,
   subsquidDates,
 ];

@@ -46,19 +46,25 @@ const INHERENT_INFO = "0x00000201";
 
 const versions = new WeakMap<Buffer, number>();
 
-/** The `spec_version` of a state's program (spec P12). */
 export function programVersion(trie: Trie): number {
-  const code = trie.get(Key.Code)!;
+  return versionOf(trie.get(Key.Code)!);
+}
+
+/** A program's `spec_version` (spec P12), or 0 if it states none. */
+function versionOf(code: Buffer): number {
   if (!versions.has(code)) {
     const module = new WebAssembly.Module(new Uint8Array(code));
     const [section] = WebAssembly.Module.customSections(module, "runtime_version");
-    const cursor = new Cursor(Buffer.from(section));
-    cursor.bytes();
-    cursor.bytes();
-    cursor.take(4);
-    versions.set(code, cursor.number(4));
+    versions.set(code, section ? readVersion(new Cursor(Buffer.from(section))) : 0);
   }
   return versions.get(code)!;
+}
+
+function readVersion(cursor: Cursor): number {
+  cursor.bytes();
+  cursor.bytes();
+  cursor.take(4);
+  return cursor.number(4);
 }
 
 export function model(block: Block, parent: Trie, genesisHash: Hex): Modelled {
@@ -151,7 +157,7 @@ class BlockRun {
     movePrice(state, block.slot, isFull(params, load));
     const seed = statedSeed(stake) ?? block.parent!.seed?.value;
     const elected = stake.isEpochEnd ? endEpoch(stake, block.slot) : undefined;
-    this.enact();
+    const upgrades = this.enact();
 
     const beginFuel = block.lastBlock?.subarray(-FUEL_SIZE) ?? Buffer.alloc(FUEL_SIZE);
     const summary = concat(uint(8, block.slot), block.author!, uint(4, this.version), beginFuel);
@@ -165,6 +171,7 @@ class BlockRun {
     const difference = [
       String(elected) !== String(block.announced) && "announcement",
       seed !== block.seed?.value && "seed",
+      upgrades !== Boolean(block.upgrades) && "upgrade mark",
       inherentOf(BigInt.asUintN(64, now)) !== block.inherent && "inherent",
       block.lastBlock?.equals(summary) === false && "LastBlock",
       block.events && !concat(...block.events).equals(concat(...pages)) && "Events",
@@ -236,14 +243,24 @@ class BlockRun {
     return pages;
   }
 
-  private enact(): void {
+  /**
+   * Says whether the code changes. The model runs no probation (spec X2.1), so it holds a version that
+   * it knows to pass, and takes the header's word for any other.
+   */
+  private enact(): boolean {
     const { state } = this;
-    if (state.uint(Key.At) !== BigInt(state.number)) return;
-    state.set(Key.Code, state.trie.get(Key.NextCode));
+    if (state.uint(Key.At) !== BigInt(state.number)) return false;
+    const [code, next] = [state.trie.get(Key.Code)!, state.trie.get(Key.NextCode)!];
     state.set(Key.NextCode, undefined);
     state.set(Key.At, undefined);
+    if (!isPriced(versionOf(next)) && !this.block.upgrades) {
+      state.events.emit("Cancelled");
+      return false;
+    }
+    state.set(Key.Code, next);
     if (this.version === 1) state.set(Key.OldFeesUntil, uint(4, state.number + QUOTE_BLOCKS));
     state.events.emit("CodeUpdated");
+    return !next.equals(code);
   }
 }
 

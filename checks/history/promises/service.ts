@@ -7,10 +7,12 @@ import type { History } from "../history.js";
 import { type Answer, Code, DENIALS, type LineTypes } from "../record.js";
 import { PLACE_OF_BLOCK } from "../replay.js";
 import type { Incarnation } from "../timeline.js";
+import { mayHoldNonceBack } from "./held-nonces.js";
 
 /** A busy machine may lose some answers, so silence is judged by the share of at least this many. */
 const LEAST_QUESTIONS = 10;
 const WATCH = "author_submitAndWatchExtrinsic";
+const NEXT_NONCE = "system_accountNextIndex";
 
 /** Spec R3. Any other method may be denied. */
 const ALLOWED: Record<string, number[]> = {
@@ -27,7 +29,7 @@ const ALLOWED: Record<string, number[]> = {
   chain_getBlockHash: [Code.CatchingUp, Code.Pruned],
   // These two are asked about the head.
   state_queryStorageAt: [Code.CatchingUp],
-  system_accountNextIndex: [Code.CatchingUp, Code.Behind],
+  [NEXT_NONCE]: [Code.CatchingUp],
   tessera_signingHistory: [],
 };
 
@@ -102,10 +104,13 @@ export const nodesAnswer: Check = {
       wasUp(line) && timeline.isUndisturbed(line.node, line.sent, line.t);
 
     const failed = failures(history).filter(wasUp);
-    for (const { node, sent, t, method, code, params } of failed) {
+    const held = failed.filter(({ method, code }) => method === NEXT_NONCE && code === Code.Behind);
+    const contested = new Set(held.filter((line) => mayHoldNonceBack(history, line)));
+    for (const line of failed) {
+      const { node, sent, t, method, code, params } = line;
       if (code === Code.NoAnswer || !timeline.isSound(node, sent, t)) continue;
       findings.expect(
-        allowedErrors(method, params).includes(code),
+        allowedErrors(method, params).includes(code) || contested.has(line),
         () => `${node} at ${t} answered ${method} with error ${code}`,
       );
     }
@@ -125,9 +130,6 @@ export const nodesAnswer: Check = {
     findings.count("unanswered", silences.length);
 
     // A nonce is held back only for one account, and only until finality settles a reorg (R1.1).
-    const held = failed.filter(
-      (it) => it.method === "system_accountNextIndex" && it.code === Code.Behind,
-    );
     for (const [node, { length }] of groupBy(held.filter(isOwed), ({ node }) => node)) {
       const given = nonce.filter((line) => line.node === node).length;
       if (length >= LEAST_QUESTIONS && length > given) {

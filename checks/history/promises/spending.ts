@@ -9,7 +9,7 @@ class Spending {
   private readonly chain: Chain;
   private readonly signed = new Map<Hex, Signed>();
   private readonly used: Map<Hex, { sender: Hex; nonce: number; block: Block }[]>;
-  private readonly expiries = new Map<Signed, number | undefined>();
+  private readonly births = new Map<Signed, Block | undefined>();
 
   constructor({ chain, finalChain, lines }: History) {
     this.chain = chain;
@@ -35,8 +35,7 @@ class Spending {
    */
   decidedAt(signed: Signed): number | undefined {
     const used = this.used.get(signed.sender)?.find(({ nonce }) => nonce === signed.nonce);
-    if (!this.expiries.has(signed)) this.expiries.set(signed, this.lastBlockOf(signed));
-    const expiry = this.expiries.get(signed);
+    const expiry = this.lastBlockOf(signed);
     return used ? Math.min(used.block.number, expiry ?? Infinity) : expiry;
   }
 
@@ -44,15 +43,23 @@ class Spending {
     return this.used.get(sender)?.findLast(({ block }) => block.number <= upTo)?.nonce;
   }
 
-  /** Only the signature says which block of its phase it was born at. */
+  /** For one with an era. Only the signature says which block of its phase it was born at. */
+  birthOf(signed: Signed): Block | undefined {
+    if (!this.births.has(signed)) {
+      const { period, phase } = signed.era!;
+      const { blocks, root } = this.chain;
+      const birth = [...blocks.values()].find(
+        ({ number, hash }) => number % period === phase && isSignedFor(signed, root.hash, hash),
+      );
+      this.births.set(signed, birth);
+    }
+    return this.births.get(signed);
+  }
+
   private lastBlockOf(signed: Signed): number | undefined {
     if (!signed.era) return Infinity;
-    const { period, phase } = signed.era;
-    const { blocks, root } = this.chain;
-    const birth = [...blocks.values()].find(
-      ({ number, hash }) => number % period === phase && isSignedFor(signed, root.hash, hash),
-    );
-    return birth && birth.number + period - 1;
+    const birth = this.birthOf(signed);
+    return birth && birth.number + signed.era.period - 1;
   }
 
   private note(hash: Hex, bytes: Buffer): Signed | undefined {

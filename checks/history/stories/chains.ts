@@ -136,3 +136,10 @@ export const spare = [[1n, 2n], [3n]].flatMap((amounts) => {
 
 /** Another that no block holds. It is born at block 1, and block 64 is its last. */
 export const mortal = new Wallet(genesis.hash).sign(validators[3], tx.staking.bond(4n), main[1]);
+
+/** And one that is born on the fork, which loses. */
+export const stranded = new Wallet(genesis.hash).sign(
+  validators[3],
+  tx.staking.bond(5n),
+  fork[FORK_END - 1],
+);

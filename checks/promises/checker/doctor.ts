@@ -219,6 +219,12 @@ function otherLies(runs: Runs): Lie[] {
       tell: (line) => [{ ...line, isPlanned: false }],
     },
     {
+      promise: 28,
+      name: "a nonce that is held back for no reason",
+      fits: answerTo("system_accountNextIndex"),
+      tell: (line) => [{ ...line, result: undefined, error: { code: Code.Behind } }],
+    },
+    {
       promise: 33,
       name: "a used nonce",
       fits: answerTo("system_accountNextIndex", ({ result }) => result > 50),

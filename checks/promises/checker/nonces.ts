@@ -1,50 +1,125 @@
-// P33: the next nonce is neither final, nor that of a transaction which the node keeps.
+// P33: the next nonce is neither final, nor that of a transaction which the node keeps. And P28: it
+// is held back only where spec R1.1 says so.
 
+import { isUndecided } from "../common/answers.js";
 import { append } from "../common/maps.js";
 import type { Line } from "../common/record.js";
+import type { Block } from "./blocks.js";
 import type { Evidence } from "./evidence.js";
 import { hasLostJournal, isLetGo } from "./transactions.js";
+
+/** A block may be a node's head this long before the recorder sees it. */
+export const UNSEEN_MILLIS = 5000;
 
 export class NextNonces {
   /** By node and sender. */
   private readonly accepted = new Map<string, Line[]>();
+  /** By sender: all that some node may keep, as its acceptor or as a keeper (R5.3). */
+  private readonly unrefused = new Map<string, Line[]>();
   private readonly letGoAt = new Map<string, number>();
+  private readonly statuses = new Map<string, Line[]>();
 
   constructor(private readonly evidence: Evidence) {
     for (const line of evidence.runs.linesOf("submit")) {
       if (!line.error) append(this.accepted, `${line.node} ${line.sender}`, line);
+      if (!line.error || isUndecided(line.error)) append(this.unrefused, line.sender, line);
     }
     for (const { hash, result, time } of evidence.runs.linesOf("update")) {
       if (isLetGo(result)) this.letGoAt.set(hash, time);
     }
+    for (const line of evidence.statuses) append(this.statuses, `${line.node} ${line.run}`, line);
   }
 
-  /** Only a payment with an era, which the node has not seen end, can hold a nonce back (R1.1). */
-  mayBeContested({ method, params, node, sent, time }: Line): boolean {
-    if (method !== "system_accountNextIndex") return false;
-    const { runs, finality } = this.evidence;
-    const height = finality.heightOf(node, sent);
-    return runs
-      .linesOf("submit")
-      .some((it) => it.sender === params[0] && it.sent < time && it.lastBlock >= height);
+  /**
+   * Whether R1.1 may have called for error 4005. Each era in a record begins at a finalized block, so
+   * the program can refuse a payment for its era only while the node has yet to finalize that block.
+   */
+  mayBeContested(line: Line): boolean {
+    if (line.method !== "system_accountNextIndex") return false;
+    const [sender] = line.params;
+    const finalized = this.finalizedAt(line);
+    const used = finalized.state?.nonceOf(sender) ?? 0;
+    const isInDoubt = ({ sent, nonce, birth }: Line) =>
+      sent < line.time && nonce >= used && birth > finalized.number;
+    return (
+      (this.unrefused.get(sender) ?? []).some(isInDoubt) &&
+      finalized.slot < Math.max(this.slotOfStart(line), this.lastSlotLeft(line))
+    );
   }
 
   check(line: Line, alsoAtStake: number[], show: () => string): void {
     const { runs, finality, verdicts } = this.evidence;
     const [sender] = line.params;
-    const finalized = finality.chain[finality.heightOf(line.node, line.sent)];
-    const used = finalized?.state?.nonceOf(sender) ?? 0;
+    const used = this.finalizedAt(line)?.state?.nonceOf(sender) ?? 0;
     verdicts.hold([33, ...alsoAtStake], line.result >= used, "next-nonce-is-finalized", line, show);
 
     const kept = (this.accepted.get(`${line.node} ${sender}`) ?? [])
-      .filter(({ nonce, time, lastBlock }) => nonce >= used && time < line.sent && !lastBlock)
+      .filter(({ nonce, time }) => nonce >= used && time < line.sent)
       .filter(({ hash }) => (this.letGoAt.get(hash) ?? Infinity) >= line.time)
       .filter((submission) => !hasLostJournal(runs, submission, line.time))
-      .map(({ nonce }) => nonce);
+      .filter((submission) => !submission.lastBlock || this.holdsItsNonce(submission, line));
     if (kept.length === 0) return;
+    if (kept.some(({ lastBlock }) => lastBlock)) verdicts.note("next nonces judged beside an era");
+    const nonces = kept.map(({ nonce }) => nonce);
     const detail = () =>
       `${show()}; ${Math.round(line.time - finality.caughtUpAt(runs.of(line)))} ms after it caught ` +
-      `up; it had accepted ${kept.length}, from ${Math.min(...kept)} to ${Math.max(...kept)}`;
-    verdicts.hold(33, !kept.includes(line.result), "next-nonce-is-one-it-accepted", line, detail);
+      `up; it had accepted ${kept.length}, from ${Math.min(...nonces)} to ${Math.max(...nonces)}`;
+    verdicts.hold(33, !nonces.includes(line.result), "next-nonce-is-one-it-accepted", line, detail);
+  }
+
+  private finalizedAt({ node, sent }: Line): Block {
+    const { finality } = this.evidence;
+    return finality.chain[finality.heightOf(node, sent)];
+  }
+
+  /** For one with an era. A rival may have replaced it unseen, so each must be within its era too. */
+  private holdsItsNonce({ sender, nonce, ...submission }: Line, question: Line): boolean {
+    const height = this.evidence.finality.heightOf(question.node, submission.sent);
+    return this.unrefused
+      .get(sender)!
+      .filter((it) => it.nonce === nonce && it.sent < question.time)
+      .filter(({ hash, lastBlock }) => hash === submission.hash || lastBlock > height)
+      .every((it) => this.isWithinEra(it, question));
+  }
+
+  /** The node's next status bounds its head, however late the recorder hears of blocks. */
+  private isWithinEra({ birth, lastBlock }: Line, question: Line): boolean {
+    const { node, run, time } = question;
+    const later = this.statuses.get(`${node} ${run}`)?.find(({ sent }) => sent > time);
+    return (
+      birth <= this.finalizedAt(question).number &&
+      later?.result.head?.number < lastBlock &&
+      !this.evidence.blocks.byNumber[lastBlock]?.some(({ seen }) => seen < later!.time)
+    );
+  }
+
+  /** The highest slot that the node's wall clock can have shown when it started. */
+  private slotOfStart(line: Line): number {
+    const { runs, finality } = this.evidence;
+    const run = runs.of(line);
+    const startedBy = Math.min(finality.caughtUpAt(run), line.time);
+    const steps = runs
+      .linesOf("clock")
+      .filter(({ node, time }) => node === line.node && time < startedBy);
+    const inForce = steps.filter((_, at) => (steps[at + 1]?.time ?? Infinity) > run.time);
+    const ahead = Math.max(0, ...inForce.map(({ offsetMillis }) => offsetMillis));
+    const { genesisAt, options } = runs.setup;
+    return Math.floor((startedBy + ahead - genesisAt) / Number(options.slot));
+  }
+
+  /** The highest slot of a block that its head may have left. A feed may skip heads, so any orphan counts. */
+  private lastSlotLeft(line: Line): number {
+    const { runs, blocks, finality } = this.evidence;
+    const heardBy = line.time + UNSEEN_MILLIS;
+    const orphans = blocks.all.filter((it) => !finality.isFinal(it) && it.seen < heardBy);
+    const heads = runs
+      .linesOf("notice")
+      .filter((it) => it.method === "chain_newHead" && it.node === line.node && it.run === line.run)
+      .filter(({ time }) => time < heardBy)
+      .map((it) => blocks.shownIn(it)!);
+    const left = heads
+      .slice(0, -1)
+      .filter((head, at) => blocks.ancestor(heads[at + 1], head.number) !== head);
+    return Math.max(0, ...[...orphans, ...left].map(({ slot }) => slot));
   }
 }

@@ -7,7 +7,7 @@ import { Call } from "../common/program.js";
 import type { Line } from "../common/record.js";
 import type { Block } from "./blocks.js";
 import type { Evidence } from "./evidence.js";
-import { NextNonces } from "./nonces.js";
+import { NextNonces, UNSEEN_MILLIS } from "./nonces.js";
 import { RightAnswers } from "./right-answers.js";
 
 /** Where each method has its block parameter. */
@@ -28,8 +28,6 @@ const ALWAYS_ANSWERED = /^(system_(?!account)|rpc_methods|tessera_status|tessera
 const KEPT = { blocks: 4095, states: 255, changes: 90 };
 /** A node may be this far ahead of what it has told the recorder. */
 const UNTOLD_MILLIS = 3000;
-/** A block may be a node's head this long before the recorder sees it. */
-const UNSEEN_MILLIS = 5000;
 const DEEP_REORG_BLOCKS = 50;
 const UNKNOWN_FORK = "reads of a fork that the model cannot follow";
 

@@ -13,6 +13,8 @@ export type LineType =
   | "exit"
   | "paused"
   | "joined"
+  /** A node's wall clock was set to be so far ahead. */
+  | "clock"
   /** Every fault has ended. */
   | "healed"
   /** A quorum was running and connected, since `from`. */

@@ -8,7 +8,15 @@ import { attend } from "./finality.js";
 import { cutFirstStarts } from "./first-starts.js";
 import type { Machine } from "./machine.js";
 import { flushAll, furnishNetwork, machines, nodes } from "./network.js";
-import { debts, followChain, followed, keepPaying, settle, wallets } from "./payments.js";
+import {
+  debts,
+  followChain,
+  followed,
+  keepPaying,
+  settle,
+  settleAll,
+  wallets,
+} from "./payments.js";
 import { count, counts, fail, folder, genesisMillis, isControl, options, plan } from "./run.js";
 import { report, SLOT_MILLIS, slots, stage } from "./run.js";
 import { overhear, signerAudits } from "./signatures.js";
@@ -75,7 +83,7 @@ async function cutNetwork(): Promise<void> {
     isWell = await recover();
   }
   stage.isLoaded = false;
-  if (isWell) await slots(2).then(() => settle([...debts.keys()]));
+  if (isWell) await slots(2).then(settleAll);
   counts["finalized blocks"] = followed;
 }
 

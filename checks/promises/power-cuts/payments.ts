@@ -20,8 +20,10 @@ interface Wallet {
   key: Signer;
   node: Machine;
   nonce: number;
-  /** The next that no finalized block has used. */
-  finalNonce: number;
+  /** The hash that was finalized with each nonce. */
+  winners: Hex[];
+  /** The payment whose answer it is waiting for. */
+  awaited?: Hex;
 }
 
 /** An accepted transaction that is not final yet. */
@@ -36,7 +38,7 @@ interface Debt {
 }
 
 export const wallets: Wallet[] = genesis.accounts.map(({ seed }: { seed: Hex }, at: number) => {
-  return { key: new Signer(seed), node: nodes[at % nodes.length], nonce: 0, finalNonce: 0 };
+  return { key: new Signer(seed), node: nodes[at % nodes.length], nonce: 0, winners: [] };
 });
 /** By sender and nonce. */
 export const debts = new Map<string, Debt>();
@@ -46,17 +48,19 @@ let serial = 0n;
 
 /** Where it is refused or gets no answer, it signs a different payment with that nonce. */
 export async function keepPaying(wallet: Wallet): Promise<void> {
-  const { key, node } = wallet;
+  const { key, node, winners } = wallet;
   let rivals: Hex[] = [];
   for (; stage.isLoaded; await sleep(luck.between(0, 1500))) {
-    const { nonce, finalNonce } = wallet;
+    const [nonce, finalNonce] = [wallet.nonce, winners.length];
     if (finalNonce > nonce) [wallet.nonce, rivals] = [finalNonce, []];
     if (finalNonce > nonce || !node.link) continue;
 
     const action = call.transfer(luck.pick(wallets).key.id, LEAST_PAYMENT + serial++);
     const payment = key.transaction(genesis.hash, nonce, action);
     const { island } = node;
+    wallet.awaited = hashOf(payment);
     const { error } = await node.link.call("author_submitExtrinsic", [payment]);
+    wallet.awaited = undefined;
     if (isUndecided(error)) rivals.push(hashOf(payment));
     if (error) continue;
 
@@ -69,7 +73,9 @@ export async function keepPaying(wallet: Wallet): Promise<void> {
       island,
       acceptedAt: new Date().toISOString(),
     };
-    if (wallet.finalNonce <= nonce) debts.set(`${key.id} ${nonce}`, debt);
+    // An answer can come after the block that used its nonce.
+    if (nonce < winners.length) judge(debt, winners[nonce]);
+    else debts.set(`${key.id} ${nonce}`, debt);
     [wallet.nonce, rivals] = [nonce + 1, []];
     node.hasLetOut("accept");
   }
@@ -113,13 +119,28 @@ export async function followChain(): Promise<void> {
 function credit({ hash, sender, nonce }: Transaction): void {
   const wallet = wallets.find(({ key }) => key.id === sender);
   if (!wallet) return;
-  if (nonce !== wallet.finalNonce++) fail("a nonce out of turn", "chain", `#${followed}`);
+  if (nonce !== wallet.winners.length) fail("a nonce out of turn", "chain", `#${followed}`);
+  wallet.winners.push(hash);
   const debt = debts.get(`${sender} ${nonce}`);
   if (!debt) return;
   debts.delete(`${sender} ${nonce}`);
-  if (debt.hash === hash) count("accepted transactions finalized");
-  else if (debt.rivals.includes(hash)) count("accepted transactions beaten by an unanswered rival");
+  judge(debt, hash);
+}
+
+function judge(debt: Debt, winner: Hex): void {
+  if (debt.hash === winner) count("accepted transactions finalized");
+  else if (debt.rivals.includes(winner))
+    count("accepted transactions beaten by an unanswered rival");
   else fail("an accepted transaction was replaced", debt.node.name, debt.hash);
+}
+
+/** At the end. An answer that is still on its way may be one more debt, so it waits for all of them. */
+export async function settleAll(): Promise<void> {
+  await until(() => wallets.every(({ awaited }) => !awaited), SETTLING_SLOTS * SLOT_MILLIS);
+  for (const { node, awaited } of wallets) {
+    if (awaited) fail("a submission was never answered", node.name, awaited);
+  }
+  await settle([...debts.keys()]);
 }
 
 /** Says whether these debts were all paid in time. */

@@ -8,7 +8,7 @@ import { Link } from "../common/link.js";
 import { listen, type Listener } from "../common/listener.js";
 import { now, until } from "../common/time.js";
 import { view } from "./chain-view.js";
-import { genesis, users, wallets } from "./genesis.js";
+import { genesis, hasty, users, wallets } from "./genesis.js";
 import type { Machine } from "./machine.js";
 import { connected, nodes, SUBNET } from "./network.js";
 import { askEverything, askSomething } from "./questions.js";
@@ -86,6 +86,7 @@ function keepAsking(node: Machine, link: Link): void {
 
   every(pace(100), () => ask(node, "chain_getFinalizedHead"));
   every(pace(100), askNonce);
+  every(pace(400), () => ask(node, "system_accountNextIndex", hasty.id));
   every(pace(400), () => ask(node, "tessera_status"));
   every(() => 5000, askHistory);
   every(pace(60), () => askSomething(node));

@@ -97,6 +97,7 @@ export class Machine {
   }
 
   setClock(offsetMillis: number): void {
+    record("clock", { node: this.name, offsetMillis });
     fs.writeFileSync(`${this.home}/offset.new`, `${offsetMillis}`);
     fs.renameSync(`${this.home}/offset.new`, `${this.home}/offset`);
   }

@@ -94,7 +94,8 @@ await furnishNetwork();
 const described = nodes.map(({ name, client, key, role }) => {
   return { name, client, key: key?.id, isPaired: role === "paired" };
 });
-record("setup", { options, ...describeGenesis(), nodes: described });
+const genesisAt = now() + genesisMillis - Date.now();
+record("setup", { options, genesisAt, ...describeGenesis(), nodes: described });
 say(`seed ${options.seed}; the nodes' files and the record are in ${folder}`);
 start(machines);
 nodes.forEach(attend);

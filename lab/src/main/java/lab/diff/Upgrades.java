@@ -17,6 +17,7 @@ import lab.wasm.RandomProgram;
 /** Episodes that change the program (X2). The two versions charge different fees, so it shows. */
 record Upgrades(Stage stage) {
   private static final int PUPPET_BLOCKS = 12;
+  private static final int MAX_PUPPETS = 100;
 
   private static final List<Boundaries.Case> INVALID =
       Boundaries.ALL.stream()
@@ -96,12 +97,7 @@ record Upgrades(Stage stage) {
    */
   Branch toPuppet(Branch start) {
     Branch doomed = start.fork();
-    RandomProgram puppet;
-    do {
-      puppet = new RandomProgram(stage.dice);
-      enact(doomed, puppet.assembly().encode());
-      stage.coverage.count("puppet: " + (doomed.runsShippedProgram ? "not enacted" : "enacted"));
-    } while (doomed.runsShippedProgram);
+    RandomProgram puppet = enactPuppet(doomed);
     for (int i = 0; i < PUPPET_BLOCKS; i++) {
       List<Transaction> candidates =
           Stream.generate(puppet::transaction).limit(stage.dice.nextInt(8)).toList();
@@ -117,6 +113,20 @@ record Upgrades(Stage stage) {
     }
     stage.grow(start, 2);
     return start;
+  }
+
+  /** A random program may fail its probation, and then another is tried. */
+  private RandomProgram enactPuppet(Branch branch) {
+    for (int i = 0; i < MAX_PUPPETS; i++) {
+      RandomProgram puppet = new RandomProgram(stage.dice);
+      enact(branch, puppet.assembly().encode());
+      stage.coverage.count("puppet: " + (branch.runsShippedProgram ? "not enacted" : "enacted"));
+      if (!branch.runsShippedProgram) {
+        return puppet;
+      }
+    }
+    throw new IllegalStateException(
+        "both targets enacted none of %d random programs in a row".formatted(MAX_PUPPETS));
   }
 
   private void examinePuppet(Built built) {
