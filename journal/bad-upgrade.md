@@ -10,7 +10,7 @@
 Rejecting the block instead would halt the chain, since every author's `end` would enact the same code. Silently keeping the old code would leave a false `CodeUpdated` event.
 
 **Cost.** The enacting block takes one more compilation and one more empty block, with any migration. Traces do not show the probation, so a disagreement in it appears as a difference in `end`.
-The history checker's model runs no code, and so expects every upgrade to be enacted.
+The history checker's model runs no code. So it expects a program of version 1 or 2 to be enacted, and for any other it takes the word of the header's upgrade mark.
 
 **Tests.** The first in `checks/clients/open-bugs.test.ts`, which failed before; `ProgramItemsTest`; the vectors; and the random programs of `lab diff`, of which some fail their probation.
 

@@ -1,6 +1,6 @@
 # `cheap-heads`: cheap offenders multiplied the loss of two honest slips (partly open)
 
-The second reader of the fix of [cheap-offenders](cheap-offenders.md) found it. It is of rank 2.
+**Found by** the second reader of the fix of [cheap-offenders](cheap-offenders.md). It is of rank 2.
 
 **How it showed.** Two of ten members slipped, and the second lost 16% of its stake. With two more offenders, of a thousandth of that stake each, it lost everything.
 

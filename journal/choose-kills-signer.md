@@ -8,6 +8,8 @@
 
 **Fix.** The command makes the file readable by all. One that cannot be read counts as no choice, with a warning.
 
+**Cost.** Any local user who can reach the file can read the choice. A damaged choice is lost, and must be made again.
+
 **Test.** `KestrelNodeTest.aSignerOutlivesADamagedChoiceAndSaysWhenAReadHangs`. No test runs the command as another user.
 
 **A later tester** ran the command as root with a umask of 077, beside a real signer of another user, which took the choice. Another outlived a damaged file, with a warning.

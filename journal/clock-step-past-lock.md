@@ -1,6 +1,8 @@
 # `clock-step-past-lock`: a brief step of the clock paused a running node (open)
 
-**How it showed.** A tester of the promises set a running node's wall clock ahead by more than the lock, for 12 slots. Either client stopped signing and finalizing, and answered 4001, until the clock came back. Nothing was lost. P23 says that so short a step costs nothing.
+**Found by** a tester of the promises.
+
+**How it showed.** The tester set a running node's wall clock ahead by more than the lock, for 12 slots. Either client stopped signing and finalizing, and answered 4001, until the clock came back. Nothing was lost. P23 says that so short a step costs nothing.
 
 **Cause.** F12 judges expiry by the wall clock too, since a suspended machine's timer stands still.
 
@@ -9,5 +11,7 @@ The node's timer, wall clock and messages are then just those of the step. If it
 A timer that runs through a suspension would tell them apart, but a paused virtual machine may have none.
 
 **What changed.** Kestrel's 4001 said that no block had been finalized since the start, which was false here. It now names expiry too. The guide tells of the pause.
+
+**Cost.** None, since it is not mended.
 
 **Test.** `ExpiryTest.aBriefStepOfTheClockCostsNothingHoweverFarItGoes` is expected to fail.

@@ -1,8 +1,8 @@
 # `dead-behind-live-holds-nonce`: Ordo counted a payment whose era had lost
 
-Only in Ordo. Nothing was lost.
+**Found by** a tester of the fixes. It was only in Ordo. Nothing was lost.
 
-**How it showed.** A tester of the fixes had a payment accepted on a fork, behind one with no era. The fork lost, and with it that payment's era. Ordo still counted it in the next nonce, and refused a new one of its nonce with 1014 (spec R1.1).
+**How it showed.** The tester had a payment accepted on a fork, behind one with no era. The fork lost, and with it that payment's era. Ordo still counted it in the next nonce, and refused a new one of its nonce with 1014 (spec R1.1).
 
 **Cause.** At a new head the pool validates only each sender's first transaction again.
 

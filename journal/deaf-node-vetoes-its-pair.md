@@ -1,7 +1,8 @@
 # `deaf-node-vetoes-its-pair`: a node with no peers stopped its pair for good
 
-**How it showed.** One node of a pair was down for over 64 blocks, and came back with its signer but no peers. The pair signed no more votes, and finality stopped until that node was stopped again.
-A tester of the promises found it, on real processes of both clients. It is a twin of [lagging-partner](lagging-partner.md).
+**Found by** a tester of the promises, on real processes of both clients.
+
+**How it showed.** One node of a pair was down for over 64 blocks, and came back with its signer but no peers. The pair signed no more votes, and finality stopped until that node was stopped again. It is a twin of [lagging-partner](lagging-partner.md).
 
 **Cause.** The node fetched every block from its partner, but was shown only the votes of the last two rounds. Those were out of its reach (F3), so it could not finalize or enter their round.
 It answered each ballot with `votes`, which the signer takes for a disagreement and not for lateness. So it stayed present, and its consent never came.

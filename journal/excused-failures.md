@@ -16,6 +16,8 @@ One run of `all-faults`, with seed 1 on eight shared cores, lost nothing and had
 
 A loss can still pass that check if it lies behind a gap, or if its node is down at the end. The report counts both.
 
+**Cost.** Three floods are now expected to fail. No node changed for this.
+
 **Tests.** `ScenarioTest.floodsAndFaultsAreHeldToTheirBoundsOnPayments`, `FinalNoncesTest`, and three lies in `checks/history/doctored.test.ts`: two that are "forgotten", and one "dropped after a long wait".
 
 **A later tester** read the changes and ran the doctored records, and found each check at least as strict as before. But `accepted-is-kept` still excuses the drop, after 64 blocks, of a transaction that is behind a gap or cannot pay, which R5 no longer allows.

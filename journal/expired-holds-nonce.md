@@ -16,4 +16,4 @@
 
 ## In Ordo
 
-Ordo's pool drops a transaction as soon as it has expired at the head, so it did not have this bug. "one that has expired at the head, or cannot pay, leaves its nonce to another" in `ordo/test/accepted.test.ts` now holds it to that.
+Ordo's pool drops a transaction as soon as it has expired at the head, so it did not have this bug. "one that has expired at the head, or whose fork has lost, leaves its nonce to another" in `ordo/test/accepted.test.ts` now holds it to that.

@@ -8,6 +8,8 @@
 
 **Fix.** It then refuses.
 
-**Test.** The end of the test of keys in `OperatingTest`.
+**Cost.** An export with no keys now fails.
+
+**Test.** The end of `OperatingTest.keysRestEncryptedAndOnlyANewOneHasATrustedLog`.
 
 **A later tester** repeated a real export with the keys, with an empty seed file and with none. The last two were refused, and the file stayed the same.

@@ -1,7 +1,8 @@
 # `false-alarm-deaf-node-and-restart`: a restart beside a deaf partner raised the alarm
 
+**Found by** a tester of the promises, on real processes of both clients.
+
 **How it showed.** One node of a pair was cut off from its peers, its partner restarted, and finality needed the pair. In 4 of 14 turns, both nodes and the signer said for 16 slots that one client had a bug. Nothing was lost.
-A tester of the promises found it, on real processes of both clients.
 
 **Cause.** The deaf node wished for a block of its own fork, and the restarted one rightly answered `better`. That makes nobody ask for anything: a node shows its better chain by its own wishes, and has none until it is caught up (G2).
 After a slot and a quarter, the signer took the wait for a disagreement (G11).

@@ -2,6 +2,8 @@
 
 **Found by** the review that listed the bugs of `eb5758e0`.
 
+Each fix is to a test or a check, so none costs a node anything.
+
 **The checker's `same-fork-choice`** raised a false alarm once, in `clock-faults.toml`: three nodes "left #175 for the worse #173".
 Their clocks had been set right some seconds before. They sat the step out, as B1.1 says, then took the new time, and found their heads to be of the future.
 The checker excused a head that falls back only during the fault itself.

@@ -1,8 +1,8 @@
 # `flood-starves-copies`: one client's flood kept others' payments from their copies
 
-Seen in Ordo. Nothing was lost, since the answer was 4006. It came with the fix of [`one-copy`](one-copy.md).
+**Found by** a tester of the fixes, in Ordo. Nothing was lost, since the answer was 4006. It came with the fix of [`one-copy`](one-copy.md).
 
-**How it showed.** A tester of the fixes gave a node one keeper, which ran a quarter of the time, and flooded the node with transactions of 250 kB. Other wallets' puts of 600 bytes got 4006: 8 of 29 beside one address, and 9 and 12 of 31 beside 250.
+**How it showed.** The tester gave a node one keeper, which ran a quarter of the time, and flooded the node with transactions of 250 kB. Other wallets' puts of 600 bytes got 4006: 8 of 29 beside one address, and 9 and 12 of 31 beside 250.
 
 **Cause.** The node asked for every copy at once, so an honest Keep queued behind the flood.
 

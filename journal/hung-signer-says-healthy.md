@@ -8,6 +8,8 @@
 
 **Fix.** After 5 s with no step it is `stuck`, with 503. Its gauges still show the last status; its nodes' `no_signer` raises the alert.
 
+**Cost.** A signer that is only slow for 5 s gives 503 too.
+
 **Test.** `KestrelNodeTest.aSignerOutlivesADamagedChoiceAndSaysWhenAReadHangs`.
 
 **A later tester** froze a real signer's mirror for 40 s. It gave 503 and `stuck`, and was healthy and signing 20 s after the thaw.

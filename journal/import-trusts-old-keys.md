@@ -12,6 +12,6 @@ The forged F was recent, so the node then followed the forger, said that it was 
 
 **Cost.** Restoring a backup of a chain that is older than the lock takes a checkpoint, with which the file is read twice, or that flag.
 
-**Test.** The case in `checks/bugs`, on real processes: it failed without the fix.
+**Test.** `checks/bugs/cases/import-trusts-old-keys.ts`, on real processes: it failed without the fix.
 
 **A later tester** ran the first script again on real processes, and then offered files that joined forged and true blocks in three orders, and checkpoints that had run out or said `never`. No forged block was finalized, and the true chain was imported.

@@ -8,6 +8,8 @@
 
 **Fix.** With no such justification, the join stops if most peers are in another set. Peers that lie can so make it stop, but not go on. And only the first item of an answer can show the checkpoint, since the rest end later sets.
 
+**Cost.** Peers that lie can stop a join.
+
 **Test.** `StateSyncTest.aCheckpointWithAMistypedSetIsNotSaved`.
 
 **A later tester** joined real nodes with the set 100 too high and 2 too low, and both were refused. With it 1 too low, the join was still waiting after 40 s. The right one joined.

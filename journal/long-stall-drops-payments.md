@@ -1,5 +1,7 @@
 # `long-stall-drops-payments`: a long stall used up an accepted payment's lifetime
 
+**Found by** the check of the promises.
+
 **How it showed.** After a stall of 9,400 blocks, the checker of the promises saw Ordo tell an accepted payment "dropped" before any block could have held it. A unit test showed the same in Kestrel.
 
 **Cause.** R5 counted every finalized block towards the 8,192 of a lifetime. A stall's blocks are empty, and are finalized in steps once it ends.

@@ -42,6 +42,6 @@ A second reader read this half, and found no way round it.
 A second reader compared Ordo with S4's two lines as they first stood, for any node that is not caught up, and found no difference. They also looked, by reading alone, for a mass restart that the lines halt, with f liars, wrong clocks, a signer or a waiting change of set.
 They found one. The members skip (S12) while the head is above a change block, and none of them is in the set that it announces. The authors (B2) were then all behind the members, so those that had restarted sealed nothing, and nobody resumed.
 So both lines were lifted while the head is at or above a waiting change block, at first at once, and now after 16 slots.
-Ordo has that condition, written from the text. Its tests are two scripts in `restarts.jsonl`, "nor do any while its head is a change block" and "or is above one". Both fail without it.
+Ordo has that condition, written from the text. Its tests are two scripts in `restarts.jsonl`, "nor do any after LEASE, while its head is a change block" and "or is above one". Both fail without it.
 
 Those two scripts now wait for `LEASE`, and show that nothing is sealed a millisecond sooner. A third shows the line for later sets.

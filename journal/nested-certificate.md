@@ -1,6 +1,6 @@
 # `nested-certificate`: one handshake from a stranger ended a signer
 
-Found while looking for input that kills a thread, since that now [ends the process](memory-spike.md). It is of rank 1: it needs no key, and stops all the keys of a pair.
+**Found by** looking for input that kills a thread, since that now [ends the process](memory-spike.md). It is of rank 1: it needs no key, and stops all the keys of a pair.
 
 **How it showed.** A caller's certificate held a string nested 7,900 deep, in 32 kB. The signer printed a `StackOverflowError`, and exited.
 

@@ -1,6 +1,8 @@
 # `next-nonce-skips-dead-payments`: Kestrel counted payments that a reorg had killed
 
-**How it showed.** A tester of the wallets' libraries sent three payments whose era began at a block that then lost. The next nonces were 0, 3 and 4, so two new payments waited behind a gap until they expired.
+**Found by** a tester of the wallets' libraries.
+
+**How it showed.** The tester sent three payments whose era began at a block that then lost. The next nonces were 0, 3 and 4, so two new payments waited behind a gap until they expired.
 
 **Cause.** Only the first of a run was validated again. The rest were taken to be behind a gap, and so counted, and kept rivals out.
 

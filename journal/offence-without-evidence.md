@@ -13,4 +13,6 @@ A quorum's clock glitch that is longer than the lock also frees stake that was l
 A vote would have to sign the genesis hash, which leaves the format that light clients read.
 Votes in different rounds are no better: an honest member may leave a block that it precommitted, if it has seen prevotes that free it, and a report cannot show that it saw none. That needs an inquiry in which members must answer, which is a new protocol. We have built neither.
 
+**Cost.** None, since it is not mended.
+
 **Test.** `runtime/test/slashing.test.ts`, "two prevotes of one round are evidence though one names a block that nobody has", is expected to fail.

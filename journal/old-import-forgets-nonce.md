@@ -8,6 +8,8 @@
 
 **Fix.** It saves the transaction again as soon as it learns that.
 
+**Cost.** One more write for each such payment. It was not measured.
+
 **Test.** `KeptTest.aSenderThatIsLearnedAfterAnImportIsSaved`.
 
 **A later tester** reran the first case on real nodes of both clients. The next nonce was the same before and after the restart.

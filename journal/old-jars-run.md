@@ -8,6 +8,8 @@
 
 **Fix.** It refuses a folder that holds two releases.
 
+**Cost.** Such a folder starts nothing until the older release is removed.
+
 **Test.** "the packaged launcher refuses a folder that holds two releases" in `checks/clients/tools.test.ts`.
 
 **A later tester** ran the launcher over stand-in jars. It refused two releases for `run` and `signer`, and took one.

@@ -1,6 +1,6 @@
 # `packed-key-updates`: 32 subnets kept callers out while they lasted
 
-The second reader of [key-updates](key-updates.md) found it. It was of rank 3: votes and payments went on, and nothing outlasted the attacker.
+**Found by** the second reader of [key-updates](key-updates.md). It was of rank 3: votes and payments went on, and nothing outlasted the attacker.
 
 **How it showed.** One record of 16 KiB holds 3,276 key updates, and takes the network thread 130 ms or more. It ends its connection, and the attacker calls again.
 From one subnet, that delayed a newcomer by at most 0.4 s. From 32, newcomers waited 7 to 10 s or timed out. Every vote was on time, and a newcomer was greeted 0.14 s after the attacker had left.

@@ -1,6 +1,6 @@
 # One address took a Kestrel's RPC threads with pings
 
-Found while looking for the twins of [tiny-frames](tiny-frames.md). It is of rank 2: it hangs RPC, and leaves consensus alone.
+**Found by** looking for the twins of [tiny-frames](tiny-frames.md). It is of rank 2: it hangs RPC, and leaves consensus alone.
 
 **How it showed.** One address sent WebSocket pings on 120 connections. Another address's call timed out after 30 s. HTTP chunks and WebSocket fragments of one byte made it wait 8 and 5 s, and still 3 and 2 s well after the attacker had left.
 

@@ -8,4 +8,6 @@
 
 **Fix.** It gets one of zeros if the parent has a seed. The block's own draw would let its author choose.
 
-**Test.** The vectors of the probation.
+**Cost.** A rule of execution changed (X2.1), so all nodes of a chain need it before its next upgrade.
+
+**Test.** The vectors "X2.1 after a seed, begin has a draw of zeros" and "X2.1 code that needs a draw passes after a seed", in `spec/vectors/chains.jsonl`.

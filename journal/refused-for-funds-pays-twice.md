@@ -10,6 +10,8 @@ The first node's keeper still had the first payment, which then ran too.
 **Fix.** The guide says to keep the nonce after any other reason.
 That text [had a hole of its own](same-nonce-pays-twice.md).
 
-**Test.** None: neither client has changed.
+**Cost.** None.
+
+**Test.** "a wallet that follows the guide pays once, though it was short of funds" in `checks/bugs/cases/pays-twice.ts`, on real nodes. Its wallet follows this advice only while the guide has it, and pays twice without it.
 
 **A later tester** followed that text on real nodes and still paid twice: the new payment got `stale`, and only it was looked up. A wallet that looked up both, as the guide now says, paid once.

@@ -1,6 +1,8 @@
 # `refused-nonce-given-out`: the next nonce was that of a kept payment
 
-**How it showed.** The checker of the promises left a wallet short for its second payment. Both clients gave that nonce out again, and the next payment replaced it, though the wallet was funded at once.
+**Found by** a tester of the promises.
+
+**How it showed.** The tester left a wallet short for its second payment. Both clients gave that nonce out again, and the next payment replaced it, though the wallet was funded at once.
 
 **Cause.** R1.1 counted no transaction that the program refused, whatever the reason.
 

@@ -8,6 +8,8 @@
 
 **Fix.** It now asks both about the transactions that each rehearsed block took. Blocks with no transactions still show nothing of them, which the guide says.
 
+**Cost.** A rehearsal makes two more calls for each transaction. That was not measured.
+
 **Test.** `UpgradeRehearsalTest`.
 
 **A later tester** rehearsed on real nodes a program whose `validate` aborts, and one whose `nonce` does. Both failed, and the sound one passed.

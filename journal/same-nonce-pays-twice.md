@@ -8,4 +8,6 @@
 
 **Fix.** It says to look up every payment of that nonce, and what 1014 means. The tester's control, which does so, paid once.
 
-**Test.** None: neither client has changed.
+**Cost.** A wallet must remember each payment that it signs with one nonce.
+
+**Test.** "a wallet that follows the guide pays once, though it was short of funds" in `checks/bugs/cases/pays-twice.ts`, on real nodes. Its wallet follows this advice only while the guide has it, and pays twice without it.

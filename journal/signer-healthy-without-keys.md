@@ -8,6 +8,8 @@
 
 **Fix.** It is now `no_keys`, with 503 and an alert. A Kestrel whose signer names no key is `not_voting`.
 
+**Cost.** None.
+
 **Test.** `KestrelNodeTest.aSignerThatFindsNoKeysSaysSo` and `aNodeWhoseSignerHasNoKeySaysThatItIsNotVoting`.
 
 **A later tester** started a real signer after an export, and with its folder of keys missing. Both times it gave 503 and `no_keys`.

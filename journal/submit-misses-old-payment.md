@@ -8,6 +8,8 @@
 
 **Fix.** It goes on looking further back for as long as it waits, and then says only that no block which it searched holds the payment.
 
+**Cost.** The command reads more blocks while it waits. That was not measured.
+
 **Test.** `SubmissionTest.soDoesSubmittingWhatWasFinalLongAgoThroughANodeWithNoIndex`.
 
 **A later tester** ran the script again on real nodes. Through an Ordo, the command found a payment that was 80 blocks old in 12 s.

@@ -1,6 +1,8 @@
 # `switch-forgets-sender`: a change of client lost a payment whose sender could not pay for a while
 
-**How it showed.** A tester of the operator's tools switched a node while an accepted payment lacked funds. The new client let it go after 64 blocks. A node that was only restarted kept it.
+**Found by** a tester of the operator's tools.
+
+**How it showed.** The tester switched a node while an accepted payment lacked funds. The new client let it go after 64 blocks. A node that was only restarted kept it.
 
 **Cause.** An export holds only bytes, and a refusal names no sender. R5 let such a transaction go after 64 blocks of refusals, since it might be final already.
 

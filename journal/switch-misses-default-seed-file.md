@@ -8,6 +8,8 @@
 
 **Fix.** It applies Ordo's default to Ordo's file. Kestrel still has none, since a forgotten file must not begin to sign. It now warns of a folder of keys that does not exist.
 
+**Cost.** None.
+
 **Test.** `ConfigTest.ordoHasADefaultSeedFileAndKestrelHasNone`.
 
 **A later tester** ran the script again on real nodes, and the key moved and voted. An Ordo whose file has no `validator` table ran no key, and the switch moved none.

@@ -1,6 +1,8 @@
 # `two-payments-one-paid`: two commands said "Done" for one payment
 
-**How it showed.** A tester of clients ran `kestrel validator transfer` twice with the same words: at once, or the second through a node that was cut off. Both said "Done, in block 5", and one payment was made.
+**Found by** a tester of clients.
+
+**How it showed.** The tester ran `kestrel validator transfer` twice with the same words: at once, or the second through a node that was cut off. Both said "Done, in block 5", and one payment was made.
 
 **Cause.** Both runs were given the same nonce, and Ed25519 then gives the same bytes. Each took the one transaction for its own.
 

@@ -11,4 +11,6 @@ It gets the same inputs in both. If its key is needed for a quorum it must sign 
 
 **What was done.** A restored machine that starts as usual no longer votes twice ([restored-machine](restored-machine.md)). The rest needs a record that is kept off the machine, such as a mirror on another volume.
 
+**Cost.** None, since it is not mended.
+
 **Test.** `checks/bugs/cases/unseen-rollback.ts` is expected to fail, for both clients.
