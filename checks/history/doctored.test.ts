@@ -167,10 +167,10 @@ function giveNextNonce({ lines }: Story, next: number): void {
   lines.nonce.push({ node: "kestrel-0", sent: t, t, account: validators[3].id, next });
 }
 
-/** kestrel-1 accepts this payment on the fork, and later answers 4005 for an account's next nonce. */
+/** kestrel-1 accepts this payment, and later answers 4005 for an account's next nonce. */
 function holdNonceBack(story: Story, transaction: Hex, t: number, { id } = validators[3]): void {
   const node = "kestrel-1";
-  accept(story, { node, transaction, sent: time(FORK_END, 1200) });
+  accept(story, { node, transaction, sent: time(transaction === mortal ? 40 : FORK_END, 1200) });
   const question = { method: "system_accountNextIndex", params: [id] };
   story.lines.error.push({ node, sent: t - 1, t, ...question, code: Code.Behind });
 }
@@ -598,8 +598,10 @@ const LIES: Record<string, Record<string, Doctor>> = {
     },
     "a nonce is held back for a payment with no era": (story) =>
       holdNonceBack(story, spare[0], time(HEALED, 200)),
-    "or for one that was born at a finalized block": (story) =>
-      holdNonceBack(story, mortal, time(HEALED, 200)),
+    "or for one that was born at a finalized block, and is within its era": (story) =>
+      holdNonceBack(story, mortal, time(50)),
+    "or that has expired at the finalized block": (story) =>
+      holdNonceBack(story, mortal, time(HEALED, 700)),
     "or for another account's": (story) =>
       holdNonceBack(story, stranded, time(HEALED, 200), validators[2]),
     "or before it was sent": (story) => holdNonceBack(story, stranded, time(FORK_END, 1150)),
@@ -742,6 +744,8 @@ const ALIBIS: Record<string, Doctor> = {
   "the last block is resealed with no change": (story) => story.replaceLast({}),
   "a nonce is held back after a reorg, for a payment whose era began on the fork": (story) =>
     holdNonceBack(story, stranded, time(HEALED, 200)),
+  "or for one that has expired at the head alone": (story) =>
+    holdNonceBack(story, mortal, time(FORK_END, 1200)),
   "the last block echoes challenges": (story) => story.replaceLast({ echo: ECHO }),
   "a log lists its slots above a low floor": (story) =>
     Object.assign(logAfterCut(story), {

@@ -39,7 +39,7 @@ class Story {
       const [{ json, hash }, time] = [this.chain[number], number * SLOT_MILLIS];
       this.add("notice", time, { method: "chain_newHead", result: json });
       if (number > FINAL && time < ASKED_AT) continue;
-      const result = { caughtUp: true, head: { number }, finalized: { hash } };
+      const result = { caughtUp: true, head: { number }, finalized: { hash, number } };
       this.add("ask", time + 100, { method: "tessera_status", result });
     }
   }
@@ -51,7 +51,7 @@ class Story {
 
   /** By default the node accepts it, and its era begins at the sixth block. */
   pay(changes: object = {}): this {
-    const terms = { sender: SENDER, nonce: 0, birth: 6, lastBlock: 13 };
+    const terms = { sender: SENDER, nonce: 0, birth: 6, lastBlock: 21 };
     this.add("submit", 6500, { hash: `${this.lines.length}`, ...terms, ...changes });
     return this;
   }
@@ -60,6 +60,13 @@ class Story {
   orphan(slot: number): this {
     const header = childOf(this.chain[slot - 2].hash, slot - 1, slot).encoded;
     this.add("header", slot * SLOT_MILLIS, { header });
+    return this;
+  }
+
+  /** Its next status shows that it has finalized no more. */
+  stall(): this {
+    const result = { caughtUp: true, head: { number: 7 }, finalized: this.chain[FINAL] };
+    this.add("ask", ASKED_AT + 100, { method: "tessera_status", result });
     return this;
   }
 
@@ -99,6 +106,11 @@ describe("error 4005 for a next nonce", () => {
     assert.ok(story.mayHoldBack());
   });
 
+  test("and for a payment that has expired at the head, until F has reached its last block", () => {
+    assert.ok(new Story().pay({ birth: 0, lastBlock: FINAL + 1 }).mayHoldBack());
+    assert.ok(!new Story().pay({ birth: 0, lastBlock: FINAL }).mayHoldBack());
+  });
+
   test("but not with no reorg above the finalized block", () => {
     assert.ok(!new Story().pay().mayHoldBack());
     assert.ok(!new Story().pay().orphan(FINAL).mayHoldBack());
@@ -123,7 +135,10 @@ describe("the nonce of an accepted payment with an era", () => {
     assert.ok(!new Story().pay({ birth: 1, lastBlock: 4 }).pay(alive).mayAnswer(0));
   });
 
-  test("unless it may have expired at the head", () =>
+  test("though it has expired at the head", () =>
+    assert.ok(!new Story().stall().pay({ birth: 0, lastBlock: 7 }).mayAnswer(0)));
+
+  test("unless F may have reached its last block", () =>
     assert.ok(new Story().pay({ birth: 1, lastBlock: 8 }).mayAnswer(0)));
 
   test("or its era's block may be off the head's chain", () =>

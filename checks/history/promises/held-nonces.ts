@@ -7,35 +7,50 @@ import { spendingIn } from "./spending.js";
 
 type Refusal = LineTypes["error"];
 
-/** Each condition is taken as met unless the record shows that it was not. */
+/**
+ * A payment has expired at the head but not at F, or its era's block is in doubt below the contested
+ * slot. Each condition is taken as met unless the record shows that it was not.
+ */
 export function mayHoldNonceBack(history: History, refusal: Refusal): boolean {
   const { finalChain } = history;
   const { highest } = history.finalizedBefore(refusal.node, refusal.sent);
   const finalized = finalChain[Math.min(Math.max(0, highest), finalChain.length - 1)];
+  const payments = openPayments(history, refusal, finalized);
+  if (!payments) return true;
+  const eras = payments.map((signed) => ({ ...signed.era!, birth: spendingIn(history).birthOf(signed) }));
+  const top = highestHead(history, refusal);
+  if (eras.some(({ birth, period }) => !birth || birth.number + period - 1 <= top)) return true;
   return (
-    mayKeepOneInDoubt(history, refusal, finalized) &&
+    eras.some(({ birth }) => !descends(finalized, birth!)) &&
     (finalized.slot < slotOfStart(history, refusal) || mayHaveLeft(history, refusal, finalized))
   );
 }
 
-/** Case 3: a payment of the account can still run, and its era's block may be off the head's chain. */
-function mayKeepOneInDoubt(history: History, { t, params }: Refusal, finalized: Block): boolean {
+/** The account's payments with an era that could still run, or nothing if the record cannot tell. */
+function openPayments(history: History, { t, params }: Refusal, finalized: Block) {
   const { watch, transaction, exit } = history.lines;
   // A power cut can end the recorder too, before it has written what it sent.
-  if (!params?.[0] || exit.some((line) => line.cause === "power" && line.t < t)) return true;
+  if (!params?.[0] || exit.some((line) => line.cause === "power" && line.t < t)) return undefined;
   const spending = spendingIn(history);
   const unrefused = watch.filter(({ error }) => !error || error === Code.Unconfirmed);
-  const sent = [...unrefused, ...transaction.filter(({ expect }) => expect !== "never")];
-  return sent.some((line) => {
-    if (line.sent > t) return false;
-    // One whose bytes the record lacks may be anyone's.
-    const signed = spending.of(line.hash);
-    if (!signed) return !history.finalIn.has(line.hash);
-    if (signed.sender !== params[0] || !signed.era) return false;
-    const birth = spending.birthOf(signed);
-    const isOpen = (spending.decidedAt(signed) ?? Infinity) > finalized.number;
-    return isOpen && !(birth && descends(finalized, birth));
-  });
+  const hashes = [...unrefused, ...transaction.filter(({ expect }) => expect !== "never")]
+    .filter(({ sent }) => sent <= t)
+    .map(({ hash }) => hash);
+  // One whose bytes the record lacks may be anyone's.
+  if (hashes.some((hash) => !spending.of(hash) && !history.finalIn.has(hash))) return undefined;
+  return hashes
+    .flatMap((hash) => spending.of(hash) ?? [])
+    .filter(({ sender, era }) => sender === params[0] && era)
+    .filter((signed) => (spending.decidedAt(signed) ?? Infinity) > finalized.number);
+}
+
+/** The highest number that the node's head can have had. */
+function highestHead({ chain, heads, timeline, manifest }: History, { t }: Refusal): number {
+  const heardBy = t + manifest.deadlines.finality_millis;
+  if (heardBy > timeline.end) return Infinity;
+  const made = [...chain.blocks.values()].filter((it) => (it.seen ?? it.madeAfter) <= heardBy);
+  const told = heads.filter((head) => head.t <= heardBy);
+  return [...made, ...told].reduce((top, { number }) => Math.max(top, number), 0);
 }
 
 /** The highest slot that the node's wall clock can have shown when it started. */

@@ -31,19 +31,23 @@ export class NextNonces {
   }
 
   /**
-   * Whether R1.1 may have called for error 4005. Each era in a record begins at a finalized block, so
-   * the program can refuse a payment for its era only while the node has yet to finalize that block.
+   * Whether R1.1 may have called for error 4005: a payment has expired at the head but not at F, or
+   * the program refuses it for its era. Each era in a record begins at a finalized block, so that
+   * takes a node which has yet to finalize that block.
    */
   mayBeContested(line: Line): boolean {
     if (line.method !== "system_accountNextIndex") return false;
     const [sender] = line.params;
     const finalized = this.finalizedAt(line);
     const used = finalized.state?.nonceOf(sender) ?? 0;
-    const isInDoubt = ({ sent, nonce, birth }: Line) =>
-      sent < line.time && nonce >= used && birth > finalized.number;
+    const open = (this.unrefused.get(sender) ?? []).filter(
+      ({ sent, nonce, lastBlock }) =>
+        sent < line.time && nonce >= used && lastBlock > finalized.number,
+    );
     return (
-      (this.unrefused.get(sender) ?? []).some(isInDoubt) &&
-      finalized.slot < Math.max(this.slotOfStart(line), this.lastSlotLeft(line))
+      open.some(({ lastBlock }) => this.wasSeen(lastBlock, line.time + UNSEEN_MILLIS)) ||
+      (open.some(({ birth }) => birth > finalized.number) &&
+        finalized.slot < Math.max(this.slotOfStart(line), this.lastSlotLeft(line)))
     );
   }
 
@@ -72,25 +76,29 @@ export class NextNonces {
     return finality.chain[finality.heightOf(node, sent)];
   }
 
-  /** For one with an era. A rival may have replaced it unseen, so each must be within its era too. */
-  private holdsItsNonce({ sender, nonce, ...submission }: Line, question: Line): boolean {
-    const height = this.evidence.finality.heightOf(question.node, submission.sent);
-    return this.unrefused
-      .get(sender)!
-      .filter((it) => it.nonce === nonce && it.sent < question.time)
-      .filter(({ hash, lastBlock }) => hash === submission.hash || lastBlock > height)
-      .every((it) => this.isWithinEra(it, question));
+  private wasSeen(number: number, time: number): boolean {
+    return !!this.evidence.blocks.byNumber[number]?.some(({ seen }) => seen < time);
   }
 
-  /** The node's next status bounds its head, however late the recorder hears of blocks. */
-  private isWithinEra({ birth, lastBlock }: Line, question: Line): boolean {
+  /**
+   * For one with an era: it holds its nonce until F reaches its last block. But a rival may have
+   * replaced it unseen, and that is surely counted only until the head reaches its own last block.
+   * The node's next status bounds both, however late the recorder hears of blocks.
+   */
+  private holdsItsNonce(submission: Line, question: Line): boolean {
     const { node, run, time } = question;
     const later = this.statuses.get(`${node} ${run}`)?.find(({ sent }) => sent > time);
-    return (
-      birth <= this.finalizedAt(question).number &&
-      later?.result.head?.number < lastBlock &&
-      !this.evidence.blocks.byNumber[lastBlock]?.some(({ seen }) => seen < later!.time)
-    );
+    if (!later?.result.caughtUp) return false;
+    const { head, finalized } = later.result;
+    const isBorn = ({ birth }: Line) => birth <= this.finalizedAt(question).number;
+    const height = this.evidence.finality.heightOf(node, submission.sent);
+    const rivals = this.unrefused
+      .get(submission.sender)!
+      .filter((it) => it !== submission && it.nonce === submission.nonce)
+      .filter(({ sent, lastBlock }) => sent < time && lastBlock > height);
+    const isCounted = (it: Line) =>
+      isBorn(it) && head.number < it.lastBlock && !this.wasSeen(it.lastBlock, later.time);
+    return isBorn(submission) && finalized.number < submission.lastBlock && rivals.every(isCounted);
   }
 
   /** The highest slot that the node's wall clock can have shown when it started. */
