@@ -17,7 +17,10 @@ export function mayHoldNonceBack(history: History, refusal: Refusal): boolean {
   const finalized = finalChain[Math.min(Math.max(0, highest), finalChain.length - 1)];
   const payments = openPayments(history, refusal, finalized);
   if (!payments) return true;
-  const eras = payments.map((signed) => ({ ...signed.era!, birth: spendingIn(history).birthOf(signed) }));
+  const eras = payments.map((signed) => ({
+    ...signed.era!,
+    birth: spendingIn(history).birthOf(signed),
+  }));
   const top = highestHead(history, refusal);
   if (eras.some(({ birth, period }) => !birth || birth.number + period - 1 <= top)) return true;
   return (
