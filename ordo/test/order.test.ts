@@ -59,7 +59,7 @@ class Disk {
       const { slot, rank, parentHash } = effect.header;
       const author = tree.authorsOn(tree.get(parentHash)!)[rank];
       assert.ok(!this.logs.find(({ key }) => key === author)!.allowsSlot(slot), name);
-    } else if (!effect) {
+    } else if (!effect || effect.type === "saveFinalized") {
       const logs = signers.map(({ log }) => log);
       assert.equal(
         JSON.stringify(this.logs),
@@ -80,6 +80,15 @@ test("in every script, whatever is signed or changed is saved first", () => {
         .observe(name, effect);
     });
   }
+});
+
+test("the log shows that a key yields before the F that passed it over is saved (S4.1)", () => {
+  const { request } = SCRIPTS.find(({ name }) => name.includes("a restart does not end the wait"));
+  const marks: boolean[] = [];
+  runScript(request, ({ signers }, effect) => {
+    if (effect?.type === "saveFinalized") marks.push(signers[0].log.hasYielded);
+  });
+  assert.deepEqual(marks, [true]);
 });
 
 test("a key that is silenced while it waits for the disk lets nothing out", () => {

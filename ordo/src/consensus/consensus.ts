@@ -128,6 +128,9 @@ export class Consensus {
     this.heartbeats = new Heartbeats(this.clock, chain.set, (key) => this.isIncoming(key));
     this.lease.renew();
     this.startKeys(start.isLaunch);
+    for (const { key, pair, log } of start.isLaunch ? [] : signers) {
+      if (pair && log.hasYielded) this.lease.beginYielding(key);
+    }
     this.tree.freshValues.add(start.challenge);
     for (const { header, status } of chain.blocks) this.reload(header, status);
     for (const { header, isWhole } of savedRounds?.blocks ?? []) {
@@ -318,12 +321,18 @@ export class Consensus {
     this.wakeTimer = undefined;
   }
 
+  /** S4.1: F is about to move to that block. */
+  noteEndBy(block: TreeBlock): void {
+    const mark = { setId: this.set.id, round: this.tree.marks.get(block)!.round };
+    this.lease.noteEnd(mark, block.header, !!block.header.announcement);
+  }
+
   /** The rule Finalize, with what follows from it by S5 and S9. */
   finalize(block: TreeBlock): void {
     const { announcement } = block.header;
     const justification = this.tree.marks.get(block)!;
     const mark = { setId: this.set.id, round: justification.round };
-    this.lease.noteEnd(mark, block.header, !!announcement);
+    this.noteEndBy(block);
     this.listenIfMissed(block.header);
     if (announcement && this.endsLate(block.header)) this.listenAgain();
     const hasFollowed =

@@ -100,7 +100,7 @@ export class Lease {
     for (const { key, voting } of signers) {
       if (wasAway && voting && !isAtLeast(this.votedAt.get(key), ended)) {
         this.asideAtTimer.set(key, clock.timer);
-        if (wasLongAway || this.passedAtTimer.has(key)) this.beginYielding(key);
+        if (wasLongAway || this.passedAtTimer.has(key)) this.yieldFor(key, block);
       }
       if (!this.hasStoodBy(this.asideAtTimer.get(key) ?? -Infinity)) this.passFrom(key, next);
     }
@@ -114,6 +114,18 @@ export class Lease {
 
   beginYielding(key: Key): void {
     this.passedAtTimer.set(key, this.node.clock.timer);
+  }
+
+  /** The log notes it too, so that a restart does not end the wait. A pair has G8.3 instead. */
+  yieldFor(key: Key, block: Header): void {
+    this.beginYielding(key);
+    const { pair, log } = this.node.signer(key)!;
+    if (!pair || !log.trusted || log.hasYielded) return;
+    const floor = log.slots.at(-1) ?? 1;
+    // Clocks that were far ahead would bar the key for as long.
+    if (floor > block.slot + LEASE_SLOTS) return;
+    log.recordSlots([], floor);
+    this.node.logsChanged = true;
   }
 
   /** Just after F has moved. By that block's slot, any other process's lease may have ended. */

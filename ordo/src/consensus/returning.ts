@@ -37,10 +37,10 @@ export function contest(node: Consensus): Firing | undefined {
   for (const { author, header } of tree.newSeals.splice(0)) {
     // The log is an old copy, and the run that went on from it may be alive (S4.1).
     const signer = node.signer(author);
-    if (signer?.pair && signer.log.allowsSlot(header.slot)) node.lease.beginYielding(author);
+    if (signer?.pair && signer.log.allowsSlot(header.slot)) node.lease.yieldFor(author, header);
   }
   node.lease.review();
-  if (due.length === 0) return undefined;
+  if (due.length === 0) return node.logsChanged ? [] : undefined;
   for (const signer of due) signer.contest();
   node.logsChanged = true;
   return due.map(({ key }) => ({ type: "contested", key }));

@@ -127,6 +127,10 @@ function finalize(node: Consensus): Firing | undefined {
 }
 
 function* moveFinalized(node: Consensus, block: TreeBlock): Firing {
+  // Once F is saved, a restart could not tell that a key was passed over (S4.1). The waits may
+  // be long, so `finalize` judges that again.
+  node.noteEndBy(block);
+  if (node.logsChanged) yield* saveLogs(node);
   yield { type: "saveFinalized", block, justification: node.tree.marks.get(block)! };
   node.finalize(block);
 }
@@ -203,7 +207,10 @@ function maySeal(node: Consensus, { signer, slot }: Duty): boolean {
   if (!signer.log.trusted || signer.contested) return false;
   if (signer.log.isAheadOf(node.position)) return false;
   if (!caughtUp && isKnownBehind(node)) return false;
-  if (!hasListened && clock.timer < signer.foreignAtTimer + 2 * slots.T) return false;
+  // A key that joins or leaves the set loses sight of its twin, which may not beat for a slot.
+  const { foreignAtTimer, joined } = signer;
+  const unseenMillis = joined && joined.atTimer >= foreignAtTimer ? slots.millis : 0;
+  if (!hasListened && clock.timer < foreignAtTimer + unseenMillis + 2 * slots.T) return false;
   if (!hasListened && caughtUp && clock.finalityAge < STALL_AGE) return false;
   // No head can be fresh before somebody seals, so a twin gets this time to answer instead.
   const { agreedAtTimer = Infinity } = heartbeats;

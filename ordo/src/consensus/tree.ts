@@ -112,7 +112,7 @@ export class BlockTree {
   readonly freshValues = new Set<Challenge>();
   /** Who sealed the fresh blocks that have come from elsewhere, until S6 has looked. */
   readonly freshAuthors = new Set<Key>();
-  /** The blocks that have become live, and not from the node's own disks, until S4.1 has looked. */
+  /** The blocks that have become live, until S4.1 has looked. */
   readonly newSeals: TreeBlock[] = [];
   /** The blocks that a signer will sign nothing for (G4). */
   bans = new Set<Hash>();
@@ -274,7 +274,7 @@ export class BlockTree {
     const isEchoed = parent.isFresh || !!header.echo?.some((value) => this.freshValues.has(value));
     block.isFresh = isEchoed && !this.reloaded.has(header.hash);
     if (block.isFresh && !block.isOwn) this.freshAuthors.add(block.author);
-    if (!this.reloaded.has(header.hash)) this.newSeals.push(block);
+    this.newSeals.push(block);
     block.parent = parent;
     block.nextAuthors = header.announcement ?? parent.nextAuthors;
     this.relateToFinalized(block);

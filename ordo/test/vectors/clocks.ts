@@ -1,7 +1,8 @@
 /** Scripts about early blocks, wrong clocks and the slots that a key may seal (B1, B4, S4, S7). */
 
 import { authored, authorOnly, byKey, FIRST, SECOND, SLOT, Story, T, tell } from "./story.js";
-import { SKEW, timeOf, TRUSTED, UNTRUSTED, type Block, type Log, type Stories } from "./story.js";
+import { sealedIn, SKEW, timeOf, TRUSTED, UNTRUSTED } from "./story.js";
+import type { Block, Log, Stories } from "./story.js";
 import { ERROR, H, range, type Vector } from "./vector.js";
 
 const ALL = byKey([0, 1, 2, 3]);
@@ -330,7 +331,7 @@ const LOCAL: Stories = {
 
   "B1.3: heartbeats that are near only by the wall clock do not agree": (s, _, a) => {
     const own = s.author(2);
-    s.start({ own: [own], now: timeOf(1), log: { lastSlot: 1 } }, { signed: s.asks([own], 1) });
+    s.start({ own: [own], now: timeOf(1), log: sealedIn(1) }, { signed: s.asks([own], 1) });
     s.valid(a).finalize(a, 1).jump(601).tick(602);
     return s.heartbeats(
       s.beats(
@@ -607,7 +608,7 @@ const SEALS: Stories = {
   "S4: a contested key seals nothing": (s, genesis) => {
     const own = s.author(2);
     const head = s.fresh(genesis, 1);
-    s.start({ own: [own], now: timeOf(1), log: { lastSlot: 1 } }, { signed: s.asks([own], 1) });
+    s.start({ own: [own], now: timeOf(1), log: sealedIn(1) }, { signed: s.asks([own], 1) });
     s.valid(head).heartbeats(s.beats(ALL, 1, { head }), { contested: [own] });
     return s.tick(2, 5 * T);
   },

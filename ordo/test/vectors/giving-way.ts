@@ -1,6 +1,6 @@
 /** Scripts about a key that gives way to a standby which it cannot hear (S4.1). */
 
-import { authored, FIRST, SECOND, T, timeOf, UNTRUSTED } from "./story.js";
+import { authored, FIRST, sealedIn, SECOND, T, timeOf, UNTRUSTED } from "./story.js";
 import type { Block, Log, Stories, Story } from "./story.js";
 
 const OTHERS = [1, 2, 3];
@@ -120,12 +120,37 @@ function shownItsSeal(log: Log, yields: boolean): Stories[string] {
   };
 }
 
+/** The first author of that slot restarts in the one before, and hears a quorum in its own. */
+function restartedFor(s: Story, own: number, slot: number, head: Block, seals: boolean, disk = {}) {
+  const asks = (slot: number) => ({ signed: s.asks([own], slot, { head, challenge: SECOND }) });
+  s.restart(timeOf(slot - 1), disk, asks(slot - 1));
+  s.tick(slot, 3 * T, asks(slot)).heartbeats(s.beats(othersThan(own), slot));
+  return s.tick(slot, 5 * T, seals ? authored(s.child(head, slot, { echo: [SECOND] })) : { head });
+}
+
+/** A key that has sealed those slots is passed over in slot 16, and restarts in the one before `due`. */
+function restartedInWait(
+  slots: number[],
+  due: number,
+  seals: boolean,
+  isRestored = false,
+): Stories[string] {
+  return (s, genesis) => {
+    const own = s.author(due);
+    const log = { floor: 1, lastSlot: 0, slots };
+    const head = s.child(genesis, 16, { rank: s.author(16) === own ? 1 : 0 });
+    s.start({ own: [own], log }).tick(16, 3 * T, { signed: s.beats([own], 16) });
+    s.valid(head).votes(s.precommits(othersThan(own), 1, head), { finalized: head });
+    return restartedFor(s, own, due, head, seals, isRestored ? { log } : {});
+  };
+}
+
 /** The first author of slot 7 starts so far into slot 1, and rejoins by a block of slot 6. */
 function rejoined(millis: number, seals: boolean): Stories[string] {
   return (s, genesis) => {
     const own = s.author(7);
     const head = s.fresh(genesis, 6, { rank: s.author(6) === own ? 1 : 0 });
-    const opening = { own: [own], now: timeOf(1, millis), log: { lastSlot: 6 } };
+    const opening = { own: [own], now: timeOf(1, millis), log: sealedIn(6) };
     s.start(opening, { signed: s.asks([own], 1) }).tick(6);
     s.give(head, "valid", { signed: s.asks([own], 6, { head }) });
     s.votes(s.both(othersThan(own), 1, head), { round: 2, voting: [own] });
@@ -291,15 +316,44 @@ export const GIVING_WAY: Stories = {
 
   "S4.1: a key yields if a block has a seal that its log lacks": shownItsSeal({}, true),
   "S4.1: but not if the log has that slot": shownItsSeal({ slots: [1] }, false),
-  "S4.1: nor if it is at the slot floor": shownItsSeal({ lastSlot: 1 }, false),
-  "S4.1: nor if the node loads the block from its disk": (s, _, a) => {
+  "S4.1: nor if it is at the slot floor": shownItsSeal({ lastSlot: 1, slots: [99] }, false),
+  "S4.1: it does if the node loads the block from its disk": (s, _, a) => {
     const own = s.author(1);
     const slot = nextOf(s, own, 1);
     const asks = (slot: number) => s.asks([own], slot, { head: a, challenge: SECOND });
     s.start({ own: [own], log: { floor: 1, lastSlot: 0 } }).tick(1, 0, authored(a));
     s.restart(timeOf(1), { log: { lastSlot: 0 } }, { signed: asks(1) });
     s.tick(slot, 3 * T, { signed: asks(slot) }).heartbeats(s.beats(othersThan(own), slot));
-    return s.tick(slot, 5 * T, authored(s.child(a, slot, { echo: [SECOND] })));
+    return s.tick(slot, 5 * T, { head: a });
+  },
+
+  "S4.1: a restart does not end the wait of a key that has sealed nothing": restartedInWait(
+    [],
+    18,
+    false,
+  ),
+  "S4.1: nor of one that has": restartedInWait([2, 5], 18, false),
+  "S4.1: but it would with the log as it was before": restartedInWait([2, 5], 18, true, true),
+  "S4.1: the slot floor rises to a slot that is LEASE above B": restartedInWait([32], 34, false),
+  "S4.1: but to none that is later": restartedInWait([33], 34, true),
+  "S4.1: nor does it end a wait for a seal that the log lacks": (s, _, a) => {
+    const own = s.author(1);
+    const slot = nextOf(s, own, 1);
+    const opening = { own: [own], now: timeOf(1), log: { lastSlot: 0 } };
+    s.start(opening, { signed: s.asks([own], 1) }).valid(a);
+    return restartedFor(s, own, slot, s.genesis, false, { chain: "empty" });
+  },
+  "S4.1: a start with a slot floor and no slot yields for FAILBACK, and a seal ends that": (
+    s,
+    genesis,
+  ) => {
+    const own = s.author(21);
+    const head = s.fresh(genesis, 21);
+    const opening = { own: [own], now: timeOf(1, 1), log: { lastSlot: 1 } };
+    s.start(opening, { signed: s.asks([own], 1) });
+    s.tick(20, 3 * T, { signed: s.asks([own], 20) }).heartbeats(s.beats(othersThan(own), 20));
+    s.tick(21).tick(21, 1, { signed: [...authored(head).signed, ...s.asks([own], 21, { head })] });
+    return restartedFor(s, own, nextOf(s, own, 21), head, true);
   },
 
   "S4: a key that has rejoined seals a slot that began RESTORED after the start": rejoined(0, true),
@@ -307,7 +361,7 @@ export const GIVING_WAY: Stories = {
 
   "S4: a silent key needs no backers": (s, genesis) => {
     const own = s.author(17);
-    s.start({ own: [own], now: timeOf(16), log: { lastSlot: 16 } }, { signed: s.asks([own], 16) });
+    s.start({ own: [own], now: timeOf(16), log: sealedIn(16) }, { signed: s.asks([own], 16) });
     s.heartbeats(s.beats(othersThan(own), 16, { standing: UNTRUSTED }));
     return s.tick(17, 0, {
       signed: [
@@ -330,7 +384,7 @@ export const GIVING_WAY: Stories = {
     const a = s.child(genesis, 10, { rank: rankIn(10) });
     const head = s.child(a, 20, { rank: rankIn(20), echo: [SECOND] });
     const view = { head, challenge: SECOND };
-    s.start({ own: [own], now: timeOf(10), log: { lastSlot: 24 } }, { signed: s.asks([own], 10) });
+    s.start({ own: [own], now: timeOf(10), log: sealedIn(24) }, { signed: s.asks([own], 10) });
     s.valid(a).justify(s.justification(1, a, s.precommits(others, 1, a)), { finalized: a });
     s.restart(timeOf(19), {}, { signed: s.asks([own], 19, { ...view, head: a }) }).tick(20, 2 * T);
     s.give(head, "valid", { signed: s.asks([own], 20, view) }).heartbeats(
@@ -347,7 +401,7 @@ export const GIVING_WAY: Stories = {
     const own = s.author(17);
     const rank = s.author(15) === own ? 1 : 0;
     const head = s.fresh(genesis, 15, { rank, announce: genesis.set });
-    s.start({ own: [own], now: timeOf(1), log: { lastSlot: 16 } }, { signed: s.asks([own], 1) });
+    s.start({ own: [own], now: timeOf(1), log: sealedIn(16) }, { signed: s.asks([own], 1) });
     s.tick(15, 3 * T, { signed: s.asks([own], 15) }).valid(head);
     const proof = s.justification(1, head, s.precommits(othersThan(own), 1, head));
     s.justify(proof, { set: 1, voting: [own] });

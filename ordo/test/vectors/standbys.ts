@@ -1,7 +1,7 @@
 /** Scripts about a node whose key may have been taken over, or which has lost ground (S4, S6, S7). */
 
 import { authored, authorOnly, byKey, FIRST, PREVOTE, SECOND, SLOT, T, timeOf } from "./story.js";
-import { unknown, type Block, type Log, type Stories, type Story } from "./story.js";
+import { sealedIn, unknown, type Block, type Log, type Stories, type Story } from "./story.js";
 
 type Beats = ReturnType<Story["beats"]>;
 
@@ -20,7 +20,7 @@ function ahead(log: Log): Stories[string] {
 /** The first author of slot 2 has restarted, and asks in it. Returns the other members. */
 function restarted(s: Story): number[] {
   const own = s.author(2);
-  s.start({ own: [own], now: timeOf(1), log: { lastSlot: 1 } }, { signed: s.asks([own], 1) });
+  s.start({ own: [own], now: timeOf(1), log: sealedIn(1) }, { signed: s.asks([own], 1) });
   s.tick(2, 3 * T, { signed: s.asks([own], 2) });
   return othersThan(own);
 }
@@ -45,7 +45,7 @@ function waiting(length: number, inNextSet: number[], seals: boolean): Stories[s
     const blocks = [change, ...s.chain(change, 2, length - 1)];
     const [head, slot] = [blocks.at(-1)!, length + 16];
     const skipped = OTHERS.filter((member) => !inNextSet.includes(member));
-    s.start({ own: [4], now: timeOf(length), log: { lastSlot: length } });
+    s.start({ own: [4], now: timeOf(length), log: sealedIn(length) });
     s.tick(slot - 1).valid(...blocks);
     s.heartbeats([
       ...s.beats(skipped, slot, { round: 9 }),
@@ -60,13 +60,22 @@ function waiting(length: number, inNextSet: number[], seals: boolean): Stories[s
 
 /** The one key of the next set has restarted. As slot 2 starts it gets the change block, and calls. */
 function incoming(s: Story, change: Block, members = OTHERS, earlier: Beats = []): Story {
-  s.start({ own: [4], now: timeOf(-4), log: { lastSlot: 1 } }).tick(2);
+  s.start({ own: [4], now: timeOf(-4), log: sealedIn(1) }).tick(2);
   s.heartbeats([...s.beats(members, 2), ...earlier]).valid(change);
   return s.tick(2, T - 1).tick(2, T, { signed: s.asks([4], 2, { head: change }) });
 }
 
 const seating = (s: Story) => s.fresh(s.genesis, 1, { announce: [4] });
 const twinsCall = (s: Story, head: Block) => s.asks([4], 2, { head, challenge: SECOND });
+
+/** It is seated by a block that is not fresh, while it holds those calls, and beats 2T into slot 2. */
+function seated(s: Story, calls: Beats) {
+  const head = s.child(s.genesis, 1, { announce: [4] });
+  const asks = (slot: number, challenge = FIRST) => s.asks([4], slot, { head, set: 1, challenge });
+  incoming(s, head).heartbeats(calls).finalize(head, 1, { set: 1, caught_up: false });
+  s.tick(2, 2 * T, { signed: asks(2) });
+  return { asks, seal: (slot: number) => authored(s.fresh(head, slot)) };
+}
 
 /** F is in slot 1 when the first author of a later slot comes to it, alone. */
 function cutOff(s: Story, a: Block, slot: number, seals: boolean): Story {
@@ -190,7 +199,7 @@ export const STANDBYS: Stories = {
 
   "S4: a silent key that has listened seals only once t members agree": (s, genesis) => {
     const [own, head] = [s.author(2), s.fresh(genesis, 1)];
-    s.start({ own: [own], now: timeOf(0), log: { lastSlot: 1 } }, { signed: s.asks([own], 0) });
+    s.start({ own: [own], now: timeOf(0), log: sealedIn(1) }, { signed: s.asks([own], 0) });
     s.valid(head).tick(1, 0, { signed: s.asks([own], 1, { head }) });
     const block = s.fresh(head, 2);
     const signed = [{ header: block.bytes }, ...s.asks([own], 2, { head: block })];
@@ -201,10 +210,25 @@ export const STANDBYS: Stories = {
     const own = s.author(4);
     const [x, y] = othersThan(own);
     const asks = (slot: number) => ({ signed: s.asks([own], slot) });
-    s.start({ own: [own], now: timeOf(3), log: { lastSlot: 3 } }, asks(3));
+    s.start({ own: [own], now: timeOf(3), log: sealedIn(3) }, asks(3));
     s.heartbeats([...s.beats([x], 1), ...s.beats([y], 3)]).tick(4, 3 * T, asks(4));
     s.heartbeats(s.beats([x], 4)).tick(4, 5 * T - 1);
     return s.tick(4, 5 * T, authored(s.fresh(genesis, 4)));
+  },
+
+  "S4: a key that held a twin's call as it joined waits for a slot and 2T": (s, genesis) => {
+    const { asks, seal } = seated(s, twinsCall(s, genesis));
+    s.tick(2, 5 * T).tick(3, 3 * T - 1);
+    return s.tick(3, 3 * T, { signed: [...asks(3), ...seal(3).signed] });
+  },
+  "S4: one that held none does not": (s) => {
+    const { seal } = seated(s, []);
+    return s.tick(2, 4 * T, seal(2));
+  },
+  "S4: and one that last held a twin's heartbeat after it joined waits for 2T": (s, genesis) => {
+    const { asks, seal } = seated(s, twinsCall(s, genesis));
+    s.heartbeats(asks(2, SECOND)).tick(3, 0, { signed: asks(3) });
+    return s.tick(3, 2 * T - 1).tick(3, 2 * T, seal(3));
   },
 
   "S7.1: a key beats from 12 slots past F, though F has just moved": (s, _, a, b) => {

@@ -104,6 +104,8 @@ interface Beat {
 
 /** A launch whose keys cannot vote in round 1, so that all they sign is blocks. */
 export const authorOnly = (...own: number[]) => ({ own, log: { floor: 1, lastSlot: 0 } });
+/** A log that allows only later slots. With a floor alone, its key would yield at a start (S4.1). */
+export const sealedIn = (slot: number): Log => ({ lastSlot: slot - 1, slots: [slot] });
 export const authored = (block: Block) => ({ head: block, signed: [{ header: block.bytes }] });
 
 /** A signature with another nonce than RFC 8032's, which is as valid. */
