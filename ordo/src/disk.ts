@@ -1,7 +1,15 @@
 /** Small files that must survive a power cut, and noticing when a disk fails or lies. */
 
 import { randomBytes } from "node:crypto";
-import { closeSync, fsync, linkSync, openSync, renameSync, writeFileSync } from "node:fs";
+import {
+  closeSync,
+  fsync,
+  linkSync,
+  lstatSync,
+  openSync,
+  renameSync,
+  writeFileSync,
+} from "node:fs";
 import { mkdir, readFile, rm } from "node:fs/promises";
 import { dirname } from "node:path";
 import { promisify } from "node:util";
@@ -63,6 +71,13 @@ export async function makeFolder(path: string): Promise<void> {
 export async function replaceFile(path: string, contents: string | Buffer, suffix = ".new") {
   await sync(path + suffix, "w", contents);
   await renameFile(path + suffix, path);
+}
+
+/** For a path that an operator names, since `replaceFile` would replace a pipe or a link itself. */
+export function ensurePlainFile(path: string): void {
+  if (lstatSync(path, { throwIfNoEntry: false })?.isFile() === false) {
+    throw new Error(`${path} is not a plain file: name one, or one that does not exist yet`);
+  }
 }
 
 export async function renameFile(from: string, path: string): Promise<void> {

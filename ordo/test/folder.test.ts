@@ -1,7 +1,7 @@
 /** When a log on disk is trusted (S10), what moving it keeps (S11), and the rounds beside it. */
 
 import assert from "node:assert/strict";
-import { cpSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, mkdtempSync, readFileSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
@@ -207,4 +207,13 @@ test("a damaged lock is not taken for a running node, and deleting it loses noth
   await assert.rejects(run(), /lock is damaged/);
   rmSync(join(folder, "lock"), { recursive: true });
   assert.equal((await run()).trusted, true);
+});
+
+test("an export to a link is refused, and retires nothing", async (context) => {
+  const { run, file } = await machine(context);
+  writeFileSync(`${file}.earlier`, "");
+  symlinkSync(`${file}.earlier`, file);
+  const exporting = run((logs) => logs.exportTo(file));
+  await assert.rejects(exporting, /not a plain file/);
+  assert.equal((await run()).retired, false);
 });

@@ -5,14 +5,13 @@
  */
 
 import { ClassicLevel } from "classic-level";
-import { lstatSync } from "node:fs";
 import { open } from "node:fs/promises";
 import { join } from "node:path";
 import { Database } from "../chain/database.js";
 import { Transaction, type Header } from "../codec/block.js";
 import { fromHex, toHex, tryDecode, type Decoded } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
-import { removeFile, replaceFile } from "../disk.js";
+import { ensurePlainFile, removeFile, replaceFile } from "../disk.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
 import type { Accepted, Disk, Host } from "./accepted.js";
 import { areTimely, hasRecentHead, patienceFor } from "./ageing.js";
@@ -31,10 +30,7 @@ function lineOf(stored: Decoded<typeof Stored>): string {
 
 /** Returns how many it wrote. */
 export async function exportAccepted(disk: Disk, path: string): Promise<number> {
-  // It is written under another name first, and the renaming would replace a pipe or a link.
-  if (lstatSync(path, { throwIfNoEntry: false })?.isFile() === false) {
-    throw new Error(`${path} is not a plain file: name one, or one that does not exist yet`);
-  }
+  ensurePlainFile(path);
   const imported = disk.keys(IMPORTED).flatMap((key) => disk.read(Transaction, key) ?? []);
   const kept = disk
     .keys("kept/")

@@ -5,7 +5,8 @@ import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { openLevel } from "../chain/database.js";
 import type { Hash, Key } from "../codec/block.js";
-import { ifIntact, makeFolder, readIfPresent, replaceFile, withChecksum } from "../disk.js";
+import { ensurePlainFile, ifIntact, makeFolder, readIfPresent } from "../disk.js";
+import { replaceFile, withChecksum } from "../disk.js";
 import { report } from "../report.js";
 import { SigningLog, type LogJson } from "./log.js";
 import { Mirrors } from "./mirrors.js";
@@ -124,6 +125,7 @@ export class SigningFolder {
   }
 
   async exportTo(path: string): Promise<void> {
+    ensurePlainFile(path);
     for (const log of this.own) log.retired = true;
     await this.save({ isExport: true });
     await replaceFile(path, JSON.stringify(history(this.options.genesis, this.own), null, 2));
