@@ -290,7 +290,7 @@ test("one that has expired at the head, or whose fork has lost, leaves its nonce
   const heard = watch("a 0 9 5");
   for (const nonce of [0, 1, 2]) accept(`b ${nonce} 9 99`);
   for (const _ of [1, 2]) await move({ number: 5, "b's fork has lost": 1 }, [], []);
-  assert.deepEqual([nextNonce("a"), nextNonce("b")], [0, 0]);
+  assert.deepEqual([nextNonce("a"), nextNonce("b")], ["contested", 0]);
   assert.deepEqual([accept("a 0 1"), ready()], [undefined, ["a 0 1"]]);
   await finalize({ number: 5 }, []);
   assert.deepEqual(heard, ["ready", "invalid"]);
@@ -315,10 +315,21 @@ test("its nonce is not given out while its fork may still win, after a start or 
       consensus.slot = 105;
       await move(lost, ["c 0"], []);
     }
-    await finalize({ slot }, []);
+    await finalize({ number: 9, slot }, []);
     answers.push(nextNonce("a"), nextNonce("b"));
   }
   assert.deepEqual(answers, ["contested", 0, 1, 0, "contested", 0, 1, 0]);
+});
+
+test("nor is that of one that has expired at the head, until F has reached its last block", async () => {
+  const { accept, move, finalize, nextNonce } = newPool();
+  for (const text of ["a 0 9 5", "b 0 9 5", "c 0", "c 1 9 5", "d 1 9 5"]) accept(text);
+  await move({ number: 6 }, [], []);
+  accept("b 0");
+  await finalize({ number: 4, slot: 100 }, []);
+  assert.deepEqual([..."abcd"].map(nextNonce), ["contested", 1, "contested", 0]);
+  await finalize({ number: 5, slot: 101 }, []);
+  assert.deepEqual([..."abcd"].map(nextNonce), [0, 1, 1, 0]);
 });
 
 test("an import that names its sender holds its nonce, though the sender cannot pay", async (context) => {

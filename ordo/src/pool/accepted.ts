@@ -189,8 +189,11 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
         [head, next] = [told.head, Math.max(next, pool.nextNonce(sender) ?? 0)];
     }
     const mayComeBack = (kept: Kept) =>
-      kept.nonce === next && this.byHash.has(kept.hash) && !this.hasExpired(kept);
-    return told.finalized.slot < this.contestedSlot && run.some(mayComeBack) ? "contested" : next;
+      this.hasExpired(kept)
+        ? told.finalized.number < kept.lastBlock
+        : told.finalized.slot < this.contestedSlot;
+    const skipped = run.filter((kept) => kept.nonce === next && this.byHash.has(kept.hash));
+    return skipped.some(mayComeBack) ? "contested" : next;
   }
 
   /** R1.1: it has not expired at the head, and it lacks nothing there but perhaps funds. */
