@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import kestrel.crypto.KnownBug;
 import lab.sim.scale.Cluster;
 import org.junit.jupiter.api.Test;
 
@@ -63,7 +62,6 @@ class SimulatorTest {
   }
 
   @Test
-  @KnownBug("restarted-twins-seal")
   void twinsThatRestartTogetherInAStallDoNotBothSeal() {
     LongFunction<Outcome> simulator = CheapSignatures.create(PairSimulator.class, 7_010_602L, null);
 

@@ -245,7 +245,7 @@ public final class Signer implements StatementSigner, AutoCloseable {
             sealed.add(header.seal(sign(key, header.sealMessage())));
         case SigningRequest.SignBeat(Key key, Beat beat) ->
             heartbeats.add(new Heartbeat(beat, key, sign(key, beat.message(logs.genesisHash()))));
-        case SigningRequest.Trust _, SigningRequest.Distrust _ -> {}
+        case SigningRequest.Trust _, SigningRequest.Yield _, SigningRequest.Distrust _ -> {}
       }
     }
     return new SigningResult(cast, repeated, sealed, heartbeats);

@@ -216,7 +216,6 @@ public final class Consensus {
   /** A header that an earlier run saved. */
   public void reload(Header header) {
     freshness.noteReloaded(header);
-    keys.noteReloaded(header);
     header(header);
     placement.needed().addSaved(header);
   }

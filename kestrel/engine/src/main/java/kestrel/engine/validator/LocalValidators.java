@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.BlockTree;
@@ -61,9 +60,6 @@ public final class LocalValidators {
   /** The blocks above F that this process has sealed. */
   private final Set<Header> ownSeals = new HashSet<>();
 
-  /** The blocks that the node loaded from its disk at the start. */
-  private final Set<Hash> reloaded = new HashSet<>();
-
   private final long startedMillis;
   private boolean failed;
 
@@ -86,6 +82,8 @@ public final class LocalValidators {
     start.logs().forEach(log -> keys.put(log.key(), new LocalValidator(log, params)));
     if (start.launch()) {
       keys.values().forEach(this::launch);
+    } else {
+      keys.values().stream().filter(own -> own.log.isLeftYielding()).forEach(this::beginYielding);
     }
   }
 
@@ -252,7 +250,7 @@ public final class LocalValidators {
         if (progress.slotsIntoLease(slot) >= LEASE_SLOTS
             || own.hasLongBeenUnserved(clock.timerMillis())
             || own.standby.isYielding()) {
-          beginYielding(own);
+          beginYieldingDurably(own, votedFor);
         }
       }
       if (own.standby.standsAside(clock.timerMillis())) {
@@ -263,6 +261,20 @@ public final class LocalValidators {
 
   private void beginYielding(LocalValidator own) {
     own.standby.beginYielding(clock.timerMillis() + FAILBACK_SLOTS * params.slotMillis());
+  }
+
+  /**
+   * S4.1: the log tells the next run too, unless it holds a slot that fast clocks had reached: such
+   * a floor would bar the key for long. A pair's signer keeps a floor of its own (G8.3).
+   */
+  private void beginYieldingDurably(LocalValidator own, Header cause) {
+    beginYielding(own);
+    if (!(own instanceof SharedValidator)
+        && own.log.trusted()
+        && !own.log.isLeftYielding()
+        && own.log.yieldingFloor() <= cause.slot() + LEASE_SLOTS) {
+      order(own, new SigningRequest.Yield(own.key));
+    }
   }
 
   /** S4: by when a twin would have answered, since a quorum has been within earshot. */
@@ -438,8 +450,11 @@ public final class LocalValidators {
       boolean voted = own.twins.hasForeignFreshVote(votes, tree);
       List<HeaderAdmission.Seal> seals =
           newSeals.stream().filter(seal -> seal.author().equals(own.key)).toList();
-      if (seals.stream().anyMatch(seal -> showsOldLog(own, seal.header()))) {
-        beginYielding(own); // Its log is an old copy, and may lack later seals too (S4.1).
+      for (HeaderAdmission.Seal seal : seals) {
+        if (own.log.maySeal(seal.header().slot())) {
+          // Its log is an old copy, and may lack later seals too (S4.1).
+          beginYieldingDurably(own, seal.header());
+        }
       }
       boolean sealed =
           seals.stream().anyMatch(seal -> seal.isFresh() && !ownSeals.contains(seal.header()));
@@ -452,15 +467,6 @@ public final class LocalValidators {
         own.contested = true;
       }
     }
-  }
-
-  /** S4.1: a chain database may have come from elsewhere, with the operator's word for the log. */
-  private boolean showsOldLog(LocalValidator own, Header sealed) {
-    return own.log.maySeal(sealed.slot()) && !reloaded.contains(sealed.hash());
-  }
-
-  public void noteReloaded(Header header) {
-    reloaded.add(header.hash());
   }
 
   /** G8.1: what the keys have said in held heartbeats that this process did not ask for. */

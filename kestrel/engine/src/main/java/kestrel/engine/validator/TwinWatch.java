@@ -155,9 +155,11 @@ final class TwinWatch {
 
   /**
    * The key's next heartbeat drops a twin's last (S7.2), and the answer needs time to come (S4).
+   * Joining or leaving the set hides a twin too, which may not beat again until the next slot.
    */
   long quietMillis() {
-    return foreignMillis + 2 * params.gossipMillis();
+    long hiddenMillis = foreignMillis <= joinedMillis ? params.slotMillis() : 0;
+    return foreignMillis + hiddenMillis + 2 * params.gossipMillis();
   }
 
   /** The key signs a vote or a seal. Of two processes, the one that is at work carries on. */

@@ -6,6 +6,7 @@ import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import kestrel.crypto.KnownBug;
+import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Header;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,7 +114,6 @@ class GivingWayTest {
   }
 
   @Test
-  @KnownBug("restart-forgets-to-yield")
   void andGoesOnWaitingIfItIsRestarted() {
     startAfterAStandbyHasSealed();
     story.restart();
@@ -121,6 +121,73 @@ class GivingWayTest {
     work(14);
 
     assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  void soDoesOneThatWasPassedOver() {
+    work(12);
+    comeBackAfter(20);
+    story.restart();
+
+    work(18);
+
+    assertThat(story.sealed).isEmpty();
+  }
+
+  /** The standby may have been at work until just now. */
+  @Test
+  void howeverLongItWasDown() {
+    startAfterAStandbyHasSealed();
+    story.now += 100 * Story.SLOT;
+    story.restart();
+
+    work(18);
+
+    assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  void andThoughItDiedBeforeItsLogSaidSo() {
+    long slot = story.slotWhere(0, 0, 40);
+    Header standbys = story.block(story.genesis, slot);
+    story.now = Story.PARAMS.slotStartMillis(slot + 2);
+    story.restart();
+
+    story.node.reload(standbys);
+    story.finalizeBy(story.valid(standbys), 1, 2, 3);
+    work(18);
+
+    assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  void onceItHasSealedAgainARestartCostsItNoSuchWait() {
+    startAfterAStandbyHasSealed();
+    story.restart();
+    work(40);
+    assertThat(story.sealed).isNotEmpty();
+    story.sealed.clear();
+    story.restart();
+
+    work(18);
+
+    assertThat(story.sealed).isNotEmpty();
+  }
+
+  @Test
+  void aSlotThatFastClocksHadReachedDoesNotBecomeItsFloor() {
+    long startMillis = story.now;
+    story.now = Story.PARAMS.slotStartMillis(1000);
+    story.restart();
+    idle(12, 1, 2, 3);
+    assertThat(story.sealed).isNotEmpty();
+    story.sealed.clear();
+    story.now = startMillis;
+    startAfterAStandbyHasSealed();
+
+    work(40);
+
+    assertThat(story.sealed).isNotEmpty();
   }
 
   @Test
@@ -135,6 +202,26 @@ class GivingWayTest {
 
     work(12);
     assertThat(story.sealed).isNotEmpty();
+  }
+
+  /** It may be all that the pair has, if the other node fails. */
+  @Test
+  void butAPairsKeyDoes() {
+    Story pair = new Story(4);
+    long slot = pair.slotWhere(0, 0, 4);
+    pair.now = Story.PARAMS.slotStartMillis(slot - 4);
+    pair.restartBehindSigner(0);
+    for (long next = slot - 3; next < slot; next++) {
+      pair.atSlot(next);
+      pair.finalizeBy(pair.valid(pair.block(pair.finalized(), next)), 1, 2, 3);
+    }
+    assertThat(pair.isVoting()).isTrue();
+    pair.effects.clear();
+
+    pair.atSlot(slot);
+    pair.at(pair.now + Story.T);
+
+    assertThat(pair.effects(Effect.Build.class)).extracting(Effect.Build::slot).contains(slot);
   }
 
   @Test

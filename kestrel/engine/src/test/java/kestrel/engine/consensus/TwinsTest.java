@@ -16,6 +16,8 @@ import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TwinsTest {
   @Test
@@ -291,6 +293,32 @@ class TwinsTest {
 
     assertThat(story.beats.getLast().beat().slot()).isEqualTo(slot);
     assertThat(story.sealed).isEmpty();
+  }
+
+  /** Both have beaten in that slot, so neither shows itself again before the next. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norWhenTheKeyLeavesTheSetAndJoinsItAgain(boolean hasTwin) {
+    Story story = new Story(4, 0);
+    ValidatorSet others = new ValidatorSet(story.set.members().subList(1, 4));
+    Header out = story.block(story.genesis, story.slotWhere(1, 0, 0), 0, others);
+    Header back = story.block(out, out.slot() + 1, 0, story.set);
+    long slot = story.slotWhere(0, 0, back.slot() + 1);
+    story.now = Story.PARAMS.slotStartMillis(slot - 1);
+    story.restart();
+    story.beat(1, 2, 3);
+    if (hasTwin) {
+      story.beat(0);
+    }
+    story.finalizeBy(story.valid(out), 1, 2, 3);
+    story.finalizeBy(story.valid(back), 1, 2, 3);
+
+    story.atSlot(slot);
+    story.at(story.now + 2 * Story.T - 1);
+    assertThat(story.sealed.isEmpty()).isEqualTo(hasTwin);
+
+    story.at(story.now + 1);
+    assertThat(story.sealed).hasSize(1);
   }
 
   @Test

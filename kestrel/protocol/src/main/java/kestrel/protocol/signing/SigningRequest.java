@@ -26,6 +26,9 @@ public sealed interface SigningRequest {
   /** Raise the floors to at least these, and mark the log trusted (S2, S5). */
   record Trust(Key key, Position floor, long slotFloor) implements SigningRequest {}
 
+  /** Raise the slot floor to the last sealed slot, so that the next run yields too (S4.1). */
+  record Yield(Key key) implements SigningRequest {}
+
   /** Record any vote that the key signed elsewhere, and mark the log untrusted (S6). */
   record Distrust(Key key, @Nullable Ballot seen) implements SigningRequest {}
 }
