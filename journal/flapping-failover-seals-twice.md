@@ -15,7 +15,7 @@ We did not make every key that has once been away wait after each missed round: 
 
 **Cost.** The wait is a slot or two longer. If every author yields, there is a block only in every third slot or so, until one is final.
 
-**What is left,** by reading. If every other author is silent too, in a stall, both processes can seal in the two slots for which the heartbeats last after a switch. A process that is restarted forgets that it yields: see [`failover`](failover.md#what-is-left).
+**What is left,** by reading. If every other author is silent too, in a stall, both processes can seal in the two slots for which the heartbeats last after a switch. A restart once ended the wait: see [`restart-forgets-to-yield`](restart-forgets-to-yield.md).
 
 **Tests.** `FailoverTest.itWaitsAgainAfterASecondShortAbsence`, `GivingWayTest`, and the vectors that name S4.1.
 `OutageStoriesTest` moves the address up to eight times on whole networks, with cuts, freezes, resets and stalls of lengths on both sides of each wait. Without the fix 8 of its 120 tellings sign twice. With it none of 2,000 did.

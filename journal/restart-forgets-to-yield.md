@@ -1,16 +1,23 @@
-# `restart-forgets-to-yield`: a restart ends a key's wait for its standby's lease
+# `restart-forgets-to-yield`: a restart ended a key's wait for its standby's lease
 
-**Found by** a tester of the fixes of [`failover`](failover.md), on real nodes of both clients. It is open.
+**Found by** a tester of the fixes of [`failover`](failover.md), on real nodes of both clients.
 
-**How it shows.** A machine is down, and a standby with an empty disk puts a seal on the chain and is then cut off. The machine starts, catches up, and is restarted at once.
-It seals within the standby's lease, and the offence is finalized. That happened in 3 of 5 runs with a Kestrel, and 2 of 4 with an Ordo. In the other two with a Kestrel, the restart came as the lease ended.
-With one start and no restart, none of four runs sealed twice.
+**How it showed.** A machine was down, and a standby with an empty disk put a seal on the chain and was then cut off. The machine started, caught up, and was restarted at once.
+It sealed within the standby's lease, and the offence was finalized. That happened in 3 of 5 runs with a Kestrel, and 2 of 4 with an Ordo. A key that yielded because it was passed over forgot that too.
 
-**Cause.** The spec's. The key begins to yield when it sees a seal that its log lacks (S4.1), but that is not saved, and the next run does not judge blocks that it already has.
+**Cause.** The spec's. That a key yields (S4.1) was not saved, and the next run did not judge blocks that it already had.
 
-A key that yields because it was passed over forgets that too. Both clients sealed twice that way, in one run each. Its log then has every seal on the chain, which is the form that [`failover`](failover.md#what-is-left) lists.
+**Fix.** The log says it, in its old format. A seal always leaves its slot above the slot floor. A key that begins to yield raises the floor to its last sealed slot, so that none is left,
+and a key that starts with such a log begins to yield. Its next seal ends that. Blocks above F that a node loads from its disk are now judged too, in case it died before the log was written.
 
-**Fix.** None has been tried. Raising the log's slot floor by `FAILBACK` whenever a key begins to yield may close both, at no cost to an ordinary restart.
-Until then, stop the standby before restarting the old process.
+A pair is not affected: its signer keeps a floor of its own ([`restarted-pair-seals-twice`](restarted-pair-seals-twice.md)).
 
-**Test.** `GivingWayTest.andGoesOnWaitingIfItIsRestarted` is expected to fail. The one before it is the same story with no restart.
+We did not raise the floor by 20 slots from now. A fast clock would then bar the key for long, the floor would hide the standby's later seals, and it would run out while the machine was down.
+
+**Cost.** One more write of the log when a key begins to yield. Until its next seal, each restart makes that key wait for 20 slots; in a set of 600, that seal can be an hour away.
+The same holds for a key whose log was lost, or was imported with no `slots`. Other keys restart as before. If every author is such a key, a restart of all stops the chain for 20 slots.
+So does `history trust` on every author's empty log, if their blocks above F are on their disks.
+
+**What is left** is under [`failover`](failover.md#what-is-left): a process that is restarted before it has learnt of the standby, and a log that holds a slot far ahead of the chain. Such a slot must not become the floor, so that key's log does not change.
+
+**Tests.** `GivingWayTest.andGoesOnWaitingIfItIsRestarted` and the three after it fail without the fix. The next two show that the wait ends, and that fast clocks do not prolong it.

@@ -1,11 +1,15 @@
-# `restarted-twins-seal`: twins that restart together in a stall can both seal (open)
+# `restarted-twins-seal`: twins that restarted together in a stall both sealed
 
-**Found by** the simulator, in 1 of 700 runs with pairs: `bin/lab sim --pairs --seed 7010602 --replay 262`. It has not been staged on real processes, or with Ordo.
+**Found by** the simulator, in 1 of 700 runs with pairs: `bin/lab sim --pairs --seed 7010602 --replay 262`, at `dbd4bca1`. It was not staged on real processes.
 
-**How it shows.** One key ran on a pair and on a single node, which could hear each other. Both were restarted with many others, and were silent. At the start of the key's slot both sent a heartbeat, and within 130 ms one had wished a seal and the other had ordered one.
+**How it showed.** One key ran on a pair and on a single node, which could hear each other. Both were restarted with many others, and were silent. At the start of the key's slot both sent a heartbeat, and within 130 ms one had wished a seal and the other had ordered one.
 
-**Cause,** by reading the trace. A key that has not listened seals in a stall once 2T have passed since it last held a twin's heartbeat (S4). Silent twins beat once a slot, and each one's own heartbeat drops the other's, so that time can run out between two beats.
+**Cause.** The spec's. A key that has not listened seals in a stall once 2T have passed since it last held a twin's heartbeat (S4). Several change blocks had piled up, and within one slot the key left the set and joined it again.
+The twin's heartbeats from before then no longer counted, and each had already beaten in that slot. So the 2T ran out before either was heard again.
 
-**Left to try.** Have `foreign_at` bar such a key for a slot and 2T, in both clients. Twins would then keep each other from sealing, and one heartbeat of an earlier run would cost a restarted key up to a slot.
+**Fix.** If the key has joined or left the set since it last held a twin's heartbeat, it waits for a slot and 2T (S4). By then the twin has beaten again.
+We did not lengthen the wait for every key, since an earlier run's heartbeat would then slow each restart of all.
 
-**Test.** `SimulatorTest.twinsThatRestartTogetherInAStallDoNotBothSeal` is expected to fail. It replays that run, so a change that only moves the run's timing can make it pass.
+**Cost.** Up to a slot, for a key that joins the set just after a restart.
+
+**Tests.** `TwinsTest.norWhenTheKeyLeavesTheSetAndJoinsItAgain` fails without the fix. `SimulatorTest.twinsThatRestartTogetherInAStallDoNotBothSeal` replays the run.

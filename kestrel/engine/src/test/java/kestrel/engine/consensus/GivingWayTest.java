@@ -5,9 +5,12 @@ import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.pair.SignerMessage.Pair;
+import kestrel.protocol.pair.SignerMessage.Partner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -211,6 +214,7 @@ class GivingWayTest {
     long slot = pair.slotWhere(0, 0, 4);
     pair.now = Story.PARAMS.slotStartMillis(slot - 4);
     pair.restartBehindSigner(0);
+    pair.fromSigner(new Pair(Partner.PRESENT, true, List.of(), ""));
     for (long next = slot - 3; next < slot; next++) {
       pair.atSlot(next);
       pair.finalizeBy(pair.valid(pair.block(pair.finalized(), next)), 1, 2, 3);
@@ -219,7 +223,6 @@ class GivingWayTest {
     pair.effects.clear();
 
     pair.atSlot(slot);
-    pair.at(pair.now + Story.T);
 
     assertThat(pair.effects(Effect.Build.class)).extracting(Effect.Build::slot).contains(slot);
   }
