@@ -223,6 +223,7 @@ class GivingWayTest {
     pair.effects.clear();
 
     pair.atSlot(slot);
+    pair.at(pair.now + 5 * Story.T); // The signer has cast no vote, so its turn is late (B8).
 
     assertThat(pair.effects(Effect.Build.class)).extracting(Effect.Build::slot).contains(slot);
   }
