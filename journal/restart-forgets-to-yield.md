@@ -21,3 +21,4 @@ So does `history trust` on every author's empty log, if their blocks above F are
 **What is left** is under [`failover`](failover.md#what-is-left): a process that is restarted before it has learnt of the standby, and a log that holds a slot far ahead of the chain. Such a slot must not become the floor, so that key's log does not change.
 
 **Tests.** `GivingWayTest.andGoesOnWaitingIfItIsRestarted` and the three after it fail without the fix. The next two show that the wait ends, and that fast clocks do not prolong it.
+Vectors in `restarts.jsonl` show both rules, and Ordo has a test in `order.test.ts`. Older vectors barred slots with a floor alone, and now give the log a slot too.

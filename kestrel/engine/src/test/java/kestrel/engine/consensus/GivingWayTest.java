@@ -220,7 +220,7 @@ class GivingWayTest {
       pair.finalizeBy(pair.valid(pair.block(pair.finalized(), next)), 1, 2, 3);
     }
     assertThat(pair.isVoting()).isTrue();
-    pair.effects.clear();
+    pair.slowDown(Effect.Build.class::isInstance);
 
     pair.atSlot(slot);
     pair.at(pair.now + 5 * Story.T); // The signer has cast no vote, so its turn is late (B8).
