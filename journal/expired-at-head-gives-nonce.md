@@ -12,3 +12,4 @@ Unlike [`refused-nonce-given-out`](refused-nonce-given-out.md), this does not wa
 **Cost.** A wallet whose payment expires gets no nonce for a block or two, or for as long as a stall lasts. One that waits for `invalid` loses no time.
 
 **Tests.** `KeptTest.theNonceOfAPaymentThatHasExpiredOnlyAtTheHeadWaitsForFinality`, and the next.
+In `ordo/test/accepted.test.ts`, "nor is that of one that has expired at the head, until F has reached its last block". With the fix, the tester's case got 4005 from a real Ordo, and lost nothing there, in its one run.
