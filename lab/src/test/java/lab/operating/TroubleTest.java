@@ -16,6 +16,7 @@ import lab.network.Client;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** What real nodes say when their disk, their files or their network cannot be relied on. */
 class TroubleTest {
@@ -221,6 +222,30 @@ class TroubleTest {
       }
       both.forEach(Site::start);
       kestrel.awaitFinality();
+    }
+  }
+
+  @Test
+  void aNodeThatHasLostItsSavedRoundsSkipsOnlyFarPastThoseThatItKnowsOf() throws Exception {
+    Site.writeGenesis(root);
+    try (Site site = validator("validator", Map.of())) {
+      site.start();
+      site.awaitFinality();
+      JsonNode log = site.await("tessera_signingHistory", _ -> true);
+      site.stop();
+      Folders.delete(site.folder.resolve("data/signing"));
+      Folders.delete(site.folder.resolve("mirror"));
+
+      assertThat(site.refusalOf("history", "skip", "--round", "500")).contains("vote twice");
+
+      JsonNode later = log.at("/logs/0");
+      ((ObjectNode) later.get("floor")).put("round", 2000).set("set", later.at("/votes/0/set"));
+      Path file = Files.writeString(root.resolve("history.json"), log.toString());
+      site.run("history", "import", "--file", file.toString());
+      Folders.delete(site.folder.resolve("data/signing"));
+
+      assertThat(site.refusalOf("history", "skip", "--round", "2499")).contains("round 2000");
+      site.run("history", "skip", "--round", "2500");
     }
   }
 
