@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { cpSync, existsSync, mkdirSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, existsSync, mkdirSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
@@ -87,6 +87,25 @@ test("operators can skip to a later round, and never to an earlier one", async (
   await node.stop();
   assert.deepEqual(["1", "1e3", `${2 ** 47}`, "1000", "1000"].map(skip), [1, 1, 1, 0, 1]);
   assert.ok((await node.start().finalizesMore()).round > 1000);
+});
+
+test("nor to one that is near a round of their chain or logs, though the saved rounds are lost", async (context) => {
+  const node = testnet(context, 1).addTrusted([0]);
+  const skip = (round: number) => node.command("history", "skip", "--round", `${round}`);
+  const lose = (path: string) => rmSync(join(node.folder, path), { recursive: true });
+  const knownRound = () => Number(/round (\d+)/.exec(skip(1001).stderr)?.[1]);
+  assert.deepEqual([skip(499).status, skip(2000).status], [1, 0]);
+  await node.start().finalizesMore();
+  await node.stop();
+  const [chain, aside] = ["data/chain", "aside"].map((it) => join(node.folder, it));
+  renameSync(chain, aside);
+  lose("data/signing");
+  assert.ok(knownRound() >= 2000, "by the mirror");
+  for (const path of ["data/chain", "data/signing", "mirror"]) lose(path);
+  renameSync(aside, chain);
+  const known = knownRound();
+  assert.ok(known >= 2000, "by the justification");
+  assert.deepEqual([skip(known + 499).status, skip(known + 500).status], [1, 0]);
 });
 
 test("a node that never votes keeps the blocks above F through a kill (F11)", async (context) => {

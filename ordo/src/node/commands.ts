@@ -7,7 +7,7 @@ import { fileURLToPath } from "node:url";
 import { readGenesis } from "../chain/genesis.js";
 import { ChainStore } from "../chain/store.js";
 import type { Hash, Header } from "../codec/block.js";
-import { toSave } from "../consensus/consensus.js";
+import { toSave, type SavedChain } from "../consensus/consensus.js";
 import { hashOf } from "../crypto.js";
 import { makeFolder } from "../disk.js";
 import { loadIdentity } from "../network/identity.js";
@@ -23,6 +23,9 @@ import type { Config } from "./config.js";
 import { Records } from "./records.js";
 import { Node } from "./node.js";
 import { describe, report } from "../report.js";
+
+/** S12: keys may have voted in later rounds than this node knows of. */
+const SKIP_MARGIN_ROUNDS = 500;
 
 /** Changes with any patch to Ordo, its plant or Node, since any of them might change a verdict. */
 function runningCode(plant: string): Hash {
@@ -122,6 +125,16 @@ export async function moveAccepted(config: Config, verb: "export" | "import", fi
   report(`${verb}ed ${count} accepted transactions`);
 }
 
+/** S12: a node that has lost its saved rounds is in round 1, whatever it has voted in. */
+async function knownRound(config: Config, genesis: Header, chain: SavedChain): Promise<number> {
+  const signing = config.pairs.length > 0 ? await openSigning(config, genesis) : undefined;
+  await signing?.close();
+  const logged = (signing?.own ?? []).flatMap(({ floor, votes }) => [floor, ...votes]);
+  const rounds = logged.filter(({ setId }) => setId === chain.set.id).map(({ round }) => round);
+  const justification = chain.finalized.announcement ? undefined : chain.justifications.at(-1);
+  return Math.max(justification?.round ?? 0, ...rounds);
+}
+
 /** S12 */
 export async function skipRounds(config: Config, text: string): Promise<void> {
   const round = /^[1-9]\d*$/.test(text) ? Number(text) : Infinity;
@@ -131,6 +144,13 @@ export async function skipRounds(config: Config, text: string): Promise<void> {
   if (!rounds) throw new Error("the configuration has no validator keys");
   const chain = new Records(store).load();
   const { set } = chain;
+  const known = await knownRound(config, store.genesis, chain);
+  if (round < known + SKIP_MARGIN_ROUNDS) {
+    throw new Error(
+      `the chain or the logs show round ${known}: agree on one that is at least ` +
+        `${SKIP_MARGIN_ROUNDS} above the highest that any node names`,
+    );
+  }
   await rounds.skipTo({ setId: set.id, round }, toSave(chain));
   await Promise.all([rounds.close(), store.database.close()]);
   report(
