@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Transaction;
@@ -41,6 +42,16 @@ class WatchTest extends PoolFixture {
     resubmitter.run();
     assertThat(fates)
         .containsExactly(new TransactionStatus.Ready(), new TransactionStatus.Invalid());
+  }
+
+  @Test
+  @KnownBug("invalid-after-replacing-pays-twice")
+  void aReplacementIsNotCalledInvalidIfWhatItReplacedHasRun() {
+    watch(own);
+    List<TransactionStatus> fates = watch(rival);
+    pool.finalized(extend(own).header());
+    finalizeEmptyBlocks(4);
+    assertThat(fates).doesNotContain(new TransactionStatus.Invalid());
   }
 
   @Test
