@@ -31,7 +31,7 @@ function chainOf(length: number): Header[] {
 }
 
 /** A node that has these headers, and one peer. Whatever the peer is asked goes to `answer`. */
-function syncing(headers: Header[], head: Header, answer: (it: Message<"getBlocks">) => void) {
+function syncing(headers: Header[], head: Header, answer: (it: Message<"getBlocks">) => unknown) {
   const start = { wallMillis: 2 ** 30, challenge: ZERO_CHALLENGE, isLaunch: false };
   const consensus = new Consensus(genesis, emptyChain(genesis), [], start);
   const { tree } = consensus;
@@ -42,7 +42,7 @@ function syncing(headers: Header[], head: Header, answer: (it: Message<"getBlock
     async request(request: Message<"getBlocks">) {
       peer.room--;
       await sleep(10);
-      answer(request);
+      await answer(request);
       peer.room++;
     },
     ...{ justifications: [], announced: [], credit: 0, room: 16, noteMiss() {} },
@@ -92,3 +92,19 @@ test("bodies that never come keep no other from being asked for, again and again
   });
   await passUntil("it is asked for twice", () => asks >= 2);
 });
+
+test(
+  "bodies that are still on a slow link are not asked of that peer again",
+  { todo: "known bug slow-link-never-catches-up" },
+  async () => {
+    const chain = chainOf(20);
+    const asked: unknown[] = [];
+    const { passUntil } = syncing(chain, chain[19], ({ from }) => {
+      asked.push(from);
+      return new Promise(() => {});
+    });
+    let passes = 0;
+    await passUntil("the first answer is long overdue", () => ++passes > 60);
+    assert.equal(asked.length, new Set(asked).size);
+  },
+);
