@@ -1,14 +1,20 @@
 package kestrel.engine;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
+import kestrel.crypto.KnownBug;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.engine.api.BlockStatus;
@@ -81,6 +87,71 @@ class FetchingTest {
     story.hear(peer, new Status(parent.id(), story.genesis.id(), story.firstRound));
     answer(peer, false, chain.toArray(Block[]::new));
     assertThat(node.statusOf(parent.hash()).isPlaced()).isTrue();
+  }
+
+  @Test
+  void aBodyThatComesLongAfterItsRequestWasGivenUpIsStillTaken() {
+    node.header(first.header());
+    passHearingPeer(7);
+    long id = asked(peer, true).getFirst().id();
+    passHearingPeer(30);
+
+    story.hear(peer, new Blocks(id, List.of(new Blocks.Item(first.header(), first.body(), null))));
+
+    assertThat(node.statusOf(first.hash())).isEqualTo(BlockStatus.WHOLE);
+  }
+
+  @Test
+  void aPeerThatAnswersSlowlyIsAskedNoFasterThanItAnswers() {
+    story.sleep(20 * PeerStory.SLOT_MILLIS);
+    for (long slot = 1; slot <= 12; slot++) {
+      node.header(story.block(story.genesis, slot, first.body()).header());
+    }
+
+    for (int answered = 0; answered < 4; answered++) {
+      passHearingPeer(15);
+      assertThat(story.sentTo(peer, GetBlocks.class)).hasSize(8 + answered);
+      long id = story.sentTo(peer, GetBlocks.class).get(answered).id();
+      story.hear(peer, new Blocks(id, List.of()));
+    }
+  }
+
+  @Test
+  @KnownBug("slow-link-never-catches-up")
+  void aSlowLinkCarriesEachBodyAtMostTwice() {
+    story.sleep(20 * PeerStory.SLOT_MILLIS);
+    List<PeerId> peers = List.of(story.greetedPeer(), story.greetedPeer(), story.greetedPeer());
+    Map<GetBlocks.Start, Header> wanted = new HashMap<>();
+    for (long slot = 1; slot <= 4; slot++) {
+      Header header = story.block(story.genesis, slot, first.body()).header();
+      wanted.put(new GetBlocks.DownFrom(header.hash()), header);
+      node.header(header);
+    }
+
+    Queue<Effect.Send> link = new ArrayDeque<>();
+    int carried = 0;
+    do {
+      peers.forEach(each -> story.hear(each, story.atGenesis));
+      passHearingPeer(3);
+      story.take(Effect.Send.class).stream()
+          .filter(send -> send.message() instanceof GetBlocks)
+          .forEach(link::add);
+      if (link.poll() instanceof Effect.Send send && send.message() instanceof GetBlocks get) {
+        Blocks.Item item =
+            new Blocks.Item(requireNonNull(wanted.get(get.start())), first.body(), null);
+        story.hear(send.peer(), new Blocks(get.id(), List.of(item)));
+        carried++;
+      }
+    } while (!link.isEmpty() && carried < 100);
+
+    assertThat(carried).isBetween(wanted.size(), 2 * wanted.size());
+  }
+
+  private void passHearingPeer(int seconds) {
+    for (int passed = 0; passed < seconds; passed++) {
+      story.hear(peer, story.atGenesis);
+      story.pass(1000);
+    }
   }
 
   @Test

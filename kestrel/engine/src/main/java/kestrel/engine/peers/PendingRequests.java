@@ -7,6 +7,7 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import kestrel.protocol.wire.Answer;
+import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Request;
 
@@ -20,11 +21,30 @@ public final class PendingRequests {
 
   private static final long GIVE_UP_MILLIS = 20_000;
 
-  private record Pending(long sentMillis, Consumer<Answer> whenAnswered) {}
+  /** As many as a server may still have open. */
+  private static final int MAX_OVERDUE_PER_PEER = Request.MAX_OUTSTANDING;
+
+  private static final class Pending {
+    final long serial;
+    final Consumer<Answer> whenAnswered;
+
+    /** When it was sent, or the peer last answered an earlier one, behind which it had to queue. */
+    long sinceMillis;
+
+    Pending(long serial, Consumer<Answer> whenAnswered, long sinceMillis) {
+      this.serial = serial;
+      this.whenAnswered = whenAnswered;
+      this.sinceMillis = sinceMillis;
+    }
+  }
 
   private final PeerContext context;
   private final Map<PeerId, SequencedMap<Long, Pending>> pending = new HashMap<>();
-  private long lastId;
+
+  /** Those that hold no place any more. On a slow link their answers are still on the way (N14). */
+  private final Map<PeerId, Map<Long, Pending>> overdue = new HashMap<>();
+
+  private long lastSerial;
 
   public PendingRequests(PeerContext context) {
     this.context = context;
@@ -38,41 +58,57 @@ public final class PendingRequests {
   public int roomAt(Peer peer) {
     SequencedMap<Long, Pending> open = pendingAt(peer);
     if (!open.isEmpty() && ageOfOldest(open) >= GIVE_UP_MILLIS) {
-      open.pollFirstEntry();
+      Map.Entry<Long, Pending> oldest = open.pollFirstEntry();
+      overdueAt(peer).put(oldest.getKey(), oldest.getValue());
     }
     return MAX_PER_PEER - open.size();
   }
 
   public <A extends Answer> void ask(
       Peer peer, LongFunction<Request> withId, Class<A> type, Consumer<A> whenAnswered) {
-    lastId = (lastId + 1) & 0xffff_ffffL;
-    Request request = withId.apply(lastId);
+    lastSerial++;
+    long id = lastSerial & 0xffff_ffffL;
+    Request request = withId.apply(id);
     Consumer<Answer> typed =
         answer ->
             whenAnswered.accept(
                 type.cast(type.isInstance(answer) ? answer : request.emptyAnswer()));
-    pendingAt(peer).put(lastId, new Pending(context.now(), typed));
+    pendingAt(peer).put(id, new Pending(lastSerial, typed, context.now()));
     context.send(peer, request);
   }
 
   /** Returns whether the answer was asked for. */
   public boolean receive(Peer peer, Answer answer) {
     Pending request = pendingAt(peer).remove(answer.id());
-    if (request != null) {
-      request.whenAnswered.accept(answer);
+    if (request == null) {
+      request = overdueAt(peer).remove(answer.id());
     }
-    return request != null;
+    if (request == null) {
+      return false;
+    }
+    for (Pending other : pendingAt(peer).values()) {
+      if (other.serial > request.serial) {
+        other.sinceMillis = context.now();
+      }
+    }
+    request.whenAnswered.accept(answer);
+    return true;
   }
 
   public void forget(Peer peer) {
     pending.remove(peer.id);
+    overdue.remove(peer.id);
   }
 
   private long ageOfOldest(SequencedMap<Long, Pending> open) {
-    return context.now() - open.firstEntry().getValue().sentMillis;
+    return context.now() - open.firstEntry().getValue().sinceMillis;
   }
 
   private SequencedMap<Long, Pending> pendingAt(Peer peer) {
     return pending.computeIfAbsent(peer.id, _ -> new LinkedHashMap<>());
+  }
+
+  private Map<Long, Pending> overdueAt(Peer peer) {
+    return overdue.computeIfAbsent(peer.id, _ -> new BoundedMap<>(MAX_OVERDUE_PER_PEER));
   }
 }

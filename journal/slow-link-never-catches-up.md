@@ -1,0 +1,31 @@
+# `slow-link-never-catches-up`: a node on a slow link fills it with repeated bodies, and stays behind (open)
+
+**Found by** a tester of P21, on real nodes of both clients.
+
+**How it showed.** A node with a link of 10 Mbit/s was down for 150 s, while the chain carried 2 Mbit/s. It missed 37 MB. In the next 240 s a Kestrel fetched 291 MB, and imported nothing after the first 26 s.
+An Ordo fetched 298 MB, and was still 10 blocks behind. Both caught up at 25 Mbit/s, and an Ordo that was never stopped stayed level at 10.
+
+**Cause.** A peer that does not deliver may delay the next request by one timeout at most (N14). On a slow link every answer is late, so each body is asked of every peer, and the copies queue behind each other.
+Kestrel also forgot a request after 20 s, dropped its answer against N14, and sent another in its place. So its queue never drained.
+
+**Mended in Kestrel.** It takes the answers to the last 16 requests that it has given up at each peer. And a request's 20 s begin anew whenever its peer answers an earlier one, so a slow peer is asked no faster than it answers.
+In one run of the same case a Kestrel then went on importing, but was 9 blocks behind after 200 s and 241 MB. At 7 Mbit/s it was 15 behind.
+
+**Cost.** A request that a peer ignores can hold one of that peer's eight places for longer, while the peer answers earlier ones. No other peer waits for that.
+
+**Tests.** `FetchingTest.aBodyThatComesLongAfterItsRequestWasGivenUpIsStillTaken` and the one after it.
+
+## What is left
+
+Both clients still ask for the same bodies again, and so stay behind on such a link. `FetchingTest.aSlowLinkCarriesEachBodyAtMostTwice` is expected to fail.
+
+We tried three rules in Ordo, with one run each. An unchanged Ordo beside them was 51 blocks behind after 240 s.
+
+| A body is asked for again | After 240 s |
+|---|---|
+| Not of a peer that has yet to answer for it | 18 behind |
+| Only of peers with under two such requests open | 5 behind |
+| Only of peers with none | Level, after 293 MB |
+
+All three still filled the link, and the last two could let a liar's requests starve a retry at an honest peer. So none was kept.
+A cure must tell the node's own full link from a silent peer, and neither client measures that.
