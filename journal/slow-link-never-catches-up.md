@@ -17,7 +17,7 @@ In one run of the same case a Kestrel then went on importing, but was 9 blocks b
 
 ## What is left
 
-Both clients still ask for the same bodies again, and so stay behind on such a link. `FetchingTest.aSlowLinkCarriesEachBodyAtMostTwice` is expected to fail.
+Both clients still ask for the same bodies again, and so stay behind on such a link. `FetchingTest.aSlowLinkCarriesEachBodyAtMostTwice` is expected to fail. So is "bodies that are still on a slow link are not asked of that peer again" in `ordo/test/sync.test.ts`, which shows only the first kind of repeat below.
 
 We tried three rules in Ordo, with one run each. An unchanged Ordo beside them was 51 blocks behind after 240 s.
 
