@@ -22,3 +22,5 @@ So does `history trust` on every author's empty log, if their blocks above F are
 
 **Tests.** `GivingWayTest.andGoesOnWaitingIfItIsRestarted` and the three after it fail without the fix. The next two show that the wait ends, and that fast clocks do not prolong it.
 Vectors in `restarts.jsonl` show both rules, and Ordo has a test in `order.test.ts`. Older vectors barred slots with a floor alone, and now give the log a slot too.
+
+With the fix, the tester's case sealed no slot twice in 3 runs with a Kestrel and 4 with an Ordo, nor in one run with a Kestrel that had been passed over.

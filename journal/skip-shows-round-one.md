@@ -13,4 +13,4 @@ Every key voted again in rounds 1,001 to 1,060, and a report of that cost one it
 
 **What is left** is the operator's word. No node can know how far the set went if the logs and mirrors are lost, and over 500 rounds had ended since the F that it still has. The guide says to go far higher if a finalized block was lost.
 
-**Test.** `TroubleTest.aNodeThatHasLostItsSavedRoundsSkipsOnlyFarPastThoseThatItKnowsOf`.
+**Test.** `TroubleTest.aNodeThatHasLostItsSavedRoundsSkipsOnlyFarPastThoseThatItKnowsOf`. In `ordo/test/clock.test.ts`, "nor to one that is near a round of their chain or logs, though the saved rounds are lost".
