@@ -8,4 +8,6 @@
 
 **Fix.** A node remembers its own blocks when it drops them (F10). Kestrel already did, by reading.
 
+**Cost.** A node holds a little more memory for each block of its own that it drops. It was not measured.
+
 **Test.** "a block of its own that is dropped, and comes back, is not taken for a twin's" in `ordo/test/stall.test.ts`. The tester's case then passed in 2 of 2 runs.

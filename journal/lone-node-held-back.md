@@ -15,6 +15,8 @@ The test is `PairSignerTest.aLostLogThatALoneNodeCannotBringBackRaisesTheAlarm`.
 We kept both rules, because the old bug was worse. It let a liar bar a key for an epoch or for ever, and no operator could undo that.
 These halts are reported, sign nothing wrong, and end when the partner is back or with `signer --choose`. The second also ends when the clock is set right.
 
+**Cost.** The alarm costs nothing. The halts are the cost of the fix of `liar-locks-the-key`.
+
 ## What is left
 
 Both halts. Their tests are the two after that one, and are expected to fail.
