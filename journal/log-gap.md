@@ -1,6 +1,6 @@
 # `log-gap`: a power cut between two logs has the database refused (open)
 
-Found by reading the fix of [manifest-hole](manifest-hole.md), and shown by putting the files together by hand. No real power cut has shown it. It is of rank 3: it gives no wrong answer, and the chain can be fetched again.
+**Found by** reading the fix of [manifest-hole](manifest-hole.md), and shown by putting the files together by hand. No real power cut has shown it. It is of rank 3: it gives no wrong answer, and the chain can be fetched again.
 
 **How it shows.** The start says that the database "has lost some earlier writes", though only writes that were never synced are gone. An operator must move the chain folder aside.
 
@@ -16,5 +16,7 @@ The serial numbers find the hole, which used to go unseen. It would be better to
 | That and `track_and_verify_wals_in_manifest` | Recovers | Refuses, but **opens without the synced writes** if the manifest has lost its end too |
 
 So each drops synced writes in a case that is now refused, and refusing loses nothing. The first setting also begins each log with a new kind of record, which `RocksFiles` does not know. Dropping the new log ourselves has the same danger.
+
+**Cost.** None, since it is not mended.
 
 **Test.** `RocksDatabaseTest.aPowerCutThatKeepsANewLogButNotTheEndOfTheOldOneCostsOnlyUnsyncedWrites` is expected to fail.
