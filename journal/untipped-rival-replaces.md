@@ -8,10 +8,11 @@
 
 Only the sender can sign such a rival, so P34 counts this as its replacing the first. What is wrong is that it may not have meant to, and gets no error 1014. A nonce from `system_accountNextIndex`, of the node that accepted the first, avoids it.
 
-**Why it is left.** A pool is not told the tip (X7), and a step of tip gives the very priority that a birth one change of price later does. So no rule for pools can refuse the one and take the other. Two partial cures fail, on paper:
+**Why it is left.** A pool is not told the tip (X7), and a step of tip gives the very priority that a birth one change of price later does. So no rule for pools can refuse the one and take the other. Two partial cures fail:
 
-- If a rival had to be higher in both halves of the priority, a transfer would not replace a current put. But it would still replace a lighter call, and a wallet that means to cancel a put by a transfer would need nine steps of tip.
-- If a node never replaced what it had accepted, a payment that is outranked in a flood could not be signed again with a tip.
+- We made a real Kestrel ask a rival to be higher in the priority's low half too. It then refused the transfer with 1014. But an untipped transfer or put with an era still replaced one without.
+  And it refused a transfer that meant to cancel a put with a tip of half its fee, since that would take nine steps.
+- If a node never replaced what it had accepted, a payment that is outranked in a flood could not be signed again with a tip. This was not built.
 
 A cure needs `validate` to return the tip, which changes the program and both clients. Even then, two rivals that go to different nodes can both be accepted, and only one can run.
 
