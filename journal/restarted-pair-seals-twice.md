@@ -27,6 +27,7 @@ Making every key wait there would have been simpler, but could leave a new set w
 A key that is new in the set waits those 20 too, if the old set took over two rounds to get out of its stall. A new set of such keys alone then has no author for that long.
 
 **Tests.** `PairSignerTest.aKeyThatComesBackJustAsASetTakesOverWaitsToo` and the three after it.
+On real processes, a pair whose nodes and signer had all restarted came back in round 4 of the next set, and sealed none of its standby's slots (one run; we made no run without the fix).
 
 ## Limits
 
