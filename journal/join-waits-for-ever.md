@@ -8,6 +8,8 @@
 
 **Fix.** It gives up after 30 tries, two seconds apart, and says what to check. A try needs a peer, so a join with none still waits for one.
 
-**Cost.** A sound checkpoint is refused if for a minute every peer is behind it, or lies. Nothing has been fetched by then, so run the command again.
+**Second fix.** A tester had a sound join refused, with one boot node that was behind and one that had itself joined. A try's two requests went to them in turn, so the one that had the header was never asked for it. Every tenth try now asks each peer alone.
 
-**Tests.** `ValidatorSetProofTest.aCheckpointWhoseSetIsOffByOneIsRefusedInTheEnd`, and the next.
+**Cost.** A sound checkpoint is refused if for a minute every peer is behind it, or lies. Nothing has been fetched by then, so run the command again. Slow peers can make each tenth try take minutes.
+
+**Tests.** `ValidatorSetProofTest.aCheckpointWhoseSetIsOffByOneIsRefusedInTheEnd`, and the next two.

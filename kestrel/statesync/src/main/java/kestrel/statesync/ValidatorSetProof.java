@@ -28,6 +28,7 @@ public final class ValidatorSetProof {
   /** Peers are asked in turn, so this gives each of the twelve more than one chance. */
   private static final int TRIES_FOR_CHECKPOINT = 30;
 
+  private static final int TRIES_BETWEEN_ASKING_EACH = 10;
   private static final Duration PAUSE = Duration.ofSeconds(2);
 
   private final Hash genesisHash;
@@ -62,7 +63,14 @@ public final class ValidatorSetProof {
 
   void trust(long setId, Hash changeBlock, Duration pause) throws InterruptedException {
     for (int tries = 1; setId > last.setId(); tries++) {
-      for (Header header : shown(setId, changeBlock)) {
+      List<Header> headers = new ArrayList<>(shown(source, setId, changeBlock));
+      // Peers that take turns may split a try's two requests the same way every time.
+      if (tries % TRIES_BETWEEN_ASKING_EACH == 0) {
+        for (SyncPeers.Peer peer : source.peers()) {
+          headers.addAll(shown(peer.source(), setId, changeBlock));
+        }
+      }
+      for (Header header : headers) {
         if (header.hash().equals(changeBlock) && header.announcement() != null) {
           last = new Checkpoint(header, setId, header.announcement());
           trusted = last;
@@ -85,7 +93,8 @@ public final class ValidatorSetProof {
   }
 
   /** The hash is the proof. A peer that has itself joined keeps no justification of this block. */
-  private List<Header> shown(long setId, Hash changeBlock) throws InterruptedException {
+  private static List<Header> shown(SyncPeers source, long setId, Hash changeBlock)
+      throws InterruptedException {
     List<Justifications.Item> ends = items(source.ask(id -> new GetJustifications(id, setId - 1)));
     if (!ends.isEmpty()) {
       // The others end later sets, so a mistyped id would be taken for theirs.

@@ -24,9 +24,12 @@ import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
+import kestrel.protocol.wire.Blocks;
+import kestrel.protocol.wire.GetBlocks;
 import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.Justifications;
 import kestrel.protocol.wire.Request;
+import kestrel.protocol.wire.Status;
 import kestrel.store.api.FinalHeader;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
@@ -171,6 +174,34 @@ class ValidatorSetProofTest {
     List<Header> shown = new ArrayList<>(Collections.nCopies(23, header(FOREIGN, 5, OURS, NEXT)));
     shown.add(CHANGE);
     ValidatorSetProof patient = shownInTurn(shown);
+
+    patient.trust(SET_ID + 1, CHANGE.hash(), Duration.ZERO);
+
+    assertThat(patient.last().header()).isEqualTo(CHANGE);
+  }
+
+  @Test
+  void aJoinedPeerShowsTheCheckpointThoughTheHeaderIsNeverItsTurn() throws InterruptedException {
+    Blocks header = new Blocks(1, List.of(new Blocks.Item(CHANGE, null, null)));
+    SyncPeers joined =
+        withId ->
+            new SyncPeers.Reply(
+                withId.apply(1) instanceof GetBlocks ? header : withId.apply(1).emptyAnswer(),
+                blames::add);
+    Status status = new Status(CHANGE.id(), CHANGE.id(), new Position(SET_ID + 1, 0));
+    SyncPeers inTurn =
+        new SyncPeers() {
+          @Override
+          public Reply ask(LongFunction<Request> withId) {
+            return new Reply(withId.apply(1).emptyAnswer(), blames::add);
+          }
+
+          @Override
+          public List<Peer> peers() {
+            return List.of(new Peer("joined", true, status, joined));
+          }
+        };
+    ValidatorSetProof patient = new ValidatorSetProof(OURS, inTurn, Checkpoint.genesis(GENESIS));
 
     patient.trust(SET_ID + 1, CHANGE.hash(), Duration.ZERO);
 
