@@ -16,4 +16,6 @@ Only the sender can sign such a rival, so P34 counts this as its replacing the f
 
 A cure needs `validate` to return the tip, which changes the program and both clients. Even then, two rivals that go to different nodes can both be accepted, and only one can run.
 
+**Cost.** Nothing was changed. A wallet that reuses a nonce by mistake can lose its first transaction, and hears of it only from a watch, as `usurped`.
+
 **Test.** "a transfer with no tip does not rank high enough to replace a put of its nonce", in `runtime/test/fees.test.ts`, is expected to fail. It applies X11's rule to the program's answers, and runs no pool.
