@@ -13,3 +13,5 @@ Unlike [`refused-nonce-given-out`](refused-nonce-given-out.md), this does not wa
 
 **Tests.** `KeptTest.theNonceOfAPaymentThatHasExpiredOnlyAtTheHeadWaitsForFinality`, and the next.
 In `ordo/test/accepted.test.ts`, "nor is that of one that has expired at the head, until F has reached its last block". With the fix, the tester's case got 4005 from a real Ordo, and lost nothing there, in its one run.
+
+**A later tester** ran that case again, and got 4005 from both clients. Killed and restarted in the stall, neither gave a nonce, and afterwards both gave the right one, whichever fork won (one run each way).

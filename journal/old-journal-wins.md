@@ -24,3 +24,4 @@ If both files are old, nothing shows it, and only the peer's copy helps (`one-co
 **Test.** "a whole file from before a rewrite gives way to a newer copy" in `ordo/test/journal.test.ts`, and the seven after it.
 
 **A later tester** started a real node from the earlier format, and put back either file from each of three ages beside the other, whole or with a flipped bit. In 24 such cases no payment was lost or revived. The earlier version refused the new files, and left them as they were.
+Another ran the second form on a real node, with kills: a start on either old file, with the other missing, empty or cut short, and then the newer one put back. In 20 such cases no payment was lost.

@@ -11,3 +11,5 @@
 **Cost.** An operator must name the link's target. Kestrel writes through a link.
 
 **Test.** "an export to a link is refused, and retires nothing" in `ordo/test/folder.test.ts`.
+
+**A later tester** ran the case again. Ordo refused a link to an earlier export and a link to its output, and left the links and that export as they were.

@@ -24,3 +24,5 @@ So does `history trust` on every author's empty log, if their blocks above F are
 Vectors in `restarts.jsonl` show both rules, and Ordo has a test in `order.test.ts`. Older vectors barred slots with a floor alone, and now give the log a slot too.
 
 With the fix, the tester's case sealed no slot twice in 3 runs with a Kestrel and 4 with an Ordo, nor in one run with a Kestrel that had been passed over.
+
+**A later tester** paused a real Ordo until it was passed over, and killed it once its log showed that. In 6 runs it sealed no sooner than 19 slots after it answered again, also with the earlier log put back beside the mirror, or after an export and import. After a plain restart it took 9 and 12.

@@ -14,3 +14,5 @@ Every key voted again in rounds 1,001 to 1,060, and a report of that cost one it
 **What is left** is the operator's word. No node can know how far the set went if the logs and mirrors are lost, and over 500 rounds had ended since the F that it still has. The guide says to go far higher if a finalized block was lost.
 
 **Test.** `TroubleTest.aNodeThatHasLostItsSavedRoundsSkipsOnlyFarPastThoseThatItKnowsOf`. In `ordo/test/clock.test.ts`, "nor to one that is near a round of their chain or logs, though the saved rounds are lost".
+
+**A later tester** ran the case again on a Kestrel and an Ordo: with the logs lost, with the mirrors too, and with the logs and Ordo's chain. Each time both named round 1,060, and refused 1,001 and 1,559. After a skip to 1,560 finality resumed, and no key voted twice.
