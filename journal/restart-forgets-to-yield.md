@@ -26,3 +26,5 @@ Vectors in `restarts.jsonl` show both rules, and Ordo has a test in `order.test.
 With the fix, the tester's case sealed no slot twice in 3 runs with a Kestrel and 4 with an Ordo, nor in one run with a Kestrel that had been passed over.
 
 **A later tester** paused a real Ordo until it was passed over, and killed it once its log showed that. In 6 runs it sealed no sooner than 19 slots after it answered again, also with the earlier log put back beside the mirror, or after an export and import. After a plain restart it took 9 and 12.
+
+**A later tester** saw no second seal in three runs on real nodes, two with a Kestrel and one with an Ordo. Two nodes of each client were also restarted together after their keys had lost their logs in turn, or been cut off in turn, and after `history skip` with `history trust`: finality was back within 10 slots each time.

@@ -15,3 +15,5 @@ We did not lengthen the wait for every key, since an earlier run's heartbeat wou
 **Tests.** `TwinsTest.norWhenTheKeyLeavesTheSetAndJoinsItAgain` fails without the fix. `SimulatorTest.twinsThatRestartTogetherInAStallDoNotBothSeal` replays the run.
 
 **A later tester** read Ordo's half against S4, and saw its vectors fail when the comparison with `joined` was made strict. That tester did not stage it on real processes.
+
+**A later tester** read the rule and Kestrel's code, and staged nothing on real nodes. The replayed run now holds even with the fix taken out, so it no longer shows this bug.

@@ -16,3 +16,5 @@ Every key voted again in rounds 1,001 to 1,060, and a report of that cost one it
 **Test.** `TroubleTest.aNodeThatHasLostItsSavedRoundsSkipsOnlyFarPastThoseThatItKnowsOf`. In `ordo/test/clock.test.ts`, "nor to one that is near a round of their chain or logs, though the saved rounds are lost".
 
 **A later tester** ran the case again on a Kestrel and an Ordo: with the logs lost, with the mirrors too, and with the logs and Ordo's chain. Each time both named round 1,060, and refused 1,001 and 1,559. After a skip to 1,560 finality resumed, and no key voted twice.
+
+**A later tester** reran the case on real nodes: both clients refused round 1,001 and named round 1,059, and a skip to a thousand above the true round ended the stall with no second vote.
