@@ -12,7 +12,7 @@ We did not lengthen the wait for every key, since an earlier run's heartbeat wou
 
 **Cost.** Up to a slot, for a key that joins the set just after a restart.
 
-**Tests.** `TwinsTest.norWhenTheKeyLeavesTheSetAndJoinsItAgain` fails without the fix. `SimulatorTest.twinsThatRestartTogetherInAStallDoNotBothSeal` replays the run.
+**Tests.** `TwinsTest.norWhenTheKeyLeavesTheSetAndJoinsItAgain` fails without the fix. So do vectors in `restarts.jsonl`. The test that replayed the run has given way to these.
 
 **A later tester** read Ordo's half against S4, and saw its vectors fail when the comparison with `joined` was made strict. That tester did not stage it on real processes.
 

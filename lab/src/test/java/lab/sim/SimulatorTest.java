@@ -62,13 +62,6 @@ class SimulatorTest {
   }
 
   @Test
-  void twinsThatRestartTogetherInAStallDoNotBothSeal() {
-    LongFunction<Outcome> simulator = CheapSignatures.create(PairSimulator.class, 7_010_602L, null);
-
-    assertThat(simulator.apply(262).broken()).isNull();
-  }
-
-  @Test
   void aRunReplaysExactlyInAnotherCopyOfTheClasses() {
     for (long run = 0; run < 3; run++) {
       assertThat(traceOf(run)).hasSizeGreaterThan(100).isEqualTo(traceOf(run));
