@@ -50,7 +50,7 @@ Each has a test in `FailoverTest` or `GivingWayTest` that is expected to fail.
 - **A faulty member that is the old process's only peer gives it old rounds one by one,** without the standby's votes. The key votes in each, so it never misses one, and the standby had voted there.
   We built a rule by which a pass is no excuse once F is 16 slots old, and the test still failed. Voting only where a quorum has lately been heard would close it, but finality would then need clocks that agree, and heartbeats in every slow round.
 - **A standby starts from a copy of both log and mirror,** or a replaced process is restarted while its standby is cut off. Narrowed: the key now waits out a lease if the chain has a seal that its log lacks (S4.1), which costs an ordinary restart nothing. And it seals nothing in its first six slots if it rejoins (S4).
-  A key that has begun to yield [goes on doing so](restart-forgets-to-yield.md) after a restart, unless its log holds a slot far ahead of the chain, from a time when a quorum's clocks were fast.
+  A key that has begun to yield [goes on doing so](restart-forgets-to-yield.md) after a restart, unless its log holds a slot far ahead of the chain, from a time when a quorum's clocks were fast (`aKeyWhoseLogHoldsSuchASlotGoesOnWaitingIfItIsRestarted`).
   What remains besides is a log that has every seal on the chain, and whose key has not been passed over since its last. Such a node sees just what a restarted one sees, so any cure makes every restarted key wait out the lease. After a restart of all, that stops the chain for 16 slots.
   We tried making only a key that rejoins (S5) wait so long, which broke no promise in 300 simulated runs of crashes and wrong clocks. By reading, it still lets the copy seal in a stall, and a rolling restart within 16 slots leaves no author, so we did not keep it. Deleting the copy's `data/signing` avoids the bug.
 

@@ -179,18 +179,24 @@ class GivingWayTest {
 
   @Test
   void aSlotThatFastClocksHadReachedDoesNotBecomeItsFloor() {
-    long startMillis = story.now;
-    story.now = Story.PARAMS.slotStartMillis(1000);
-    story.restart();
-    idle(12, 1, 2, 3);
-    assertThat(story.sealed).isNotEmpty();
-    story.sealed.clear();
-    story.now = startMillis;
+    sealFarAheadWithFastClocks();
     startAfterAStandbyHasSealed();
 
     work(40);
 
     assertThat(story.sealed).isNotEmpty();
+  }
+
+  @Test
+  @KnownBug("failover")
+  void aKeyWhoseLogHoldsSuchASlotGoesOnWaitingIfItIsRestarted() {
+    sealFarAheadWithFastClocks();
+    startAfterAStandbyHasSealed();
+    story.restart();
+
+    work(14);
+
+    assertThat(story.sealed).isEmpty();
   }
 
   @Test
@@ -259,6 +265,17 @@ class GivingWayTest {
     story.send(story.votes(PREVOTE, 30, block, 1, 2, 3));
     idle(15, 1, 2, 3);
     return !story.sealed.isEmpty();
+  }
+
+  /** The clocks are then set right. */
+  private void sealFarAheadWithFastClocks() {
+    long startMillis = story.now;
+    story.now = Story.PARAMS.slotStartMillis(1000);
+    story.restart();
+    idle(12, 1, 2, 3);
+    assertThat(story.sealed).isNotEmpty();
+    story.sealed.clear();
+    story.now = startMillis;
   }
 
   private void startAfterAStandbyHasSealed() {
