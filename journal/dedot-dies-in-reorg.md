@@ -13,4 +13,4 @@ A wallet can still get the error if the node takes 16 more unfinalized blocks be
 
 **Test.** `NetworkedNodesTest.aWalletCanStillAskAboutTheBlockThatHeldItsTransactionOnceFinalityHasDeletedIt`.
 
-**A second reader** read the fix, and found nothing more.
+**A second reader** read the fix, and found nothing more. **A later tester** found [`late-watch-names-deleted-block`](late-watch-names-deleted-block.md), which is mended.

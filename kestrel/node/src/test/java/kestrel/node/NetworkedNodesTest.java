@@ -177,6 +177,28 @@ class NetworkedNodesTest {
   }
 
   @Test
+  void aWatchWhoseAnswerWaitedDoesNotNameABlockThatLostMeanwhile() {
+    TestNode minority = network.start(3);
+    network.start(0, 1, 2);
+    network.runUntil(() -> minority.durable().number() == 2);
+    minority.threads().stick(NodeThread.JOURNAL);
+    minority.wires().pull();
+    var answer = minority.rpc().begin("author_submitAndWatchExtrinsic", TRANSACTION);
+    network.runUntil(() -> minority.pool().size() == 0);
+    Hash lost = minority.pool().head().hash();
+    minority.wires().heal();
+    network.runUntil(() -> !minority.chain().store().hasState(lost));
+    network.settle();
+    assertThat(answer).isNotDone();
+
+    minority.threads().stick();
+    network.runUntil(answer::isDone);
+    JsonNode watch = answer.join().required("result");
+    network.runUntil(() -> minority.rpc().told(watch).getLast().has("finalized"));
+    assertThat(minority.rpc().told(watch).toString()).doesNotContain(lost.toString());
+  }
+
+  @Test
   void aPoolThatFinalityLeftOnADeletedForkStillTakesItsTransactionsBack() {
     TestNode minority = network.start(3);
     TestNode majority = network.start(0, 1, 2);

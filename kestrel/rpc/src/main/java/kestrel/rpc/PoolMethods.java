@@ -53,14 +53,23 @@ record PoolMethods(
     @Override
     public void accept(TransactionStatus fate) {
       if (subscription != null) {
-        subscription.send(JsonShapes.fate(fate));
-        if (fate.isLast()) {
-          subscription.finish();
-        }
+        tell(subscription, fate);
       }
       // What was dropped may still need to be finalized, and so needs its copy.
       if (fate.isLast() && !(fate instanceof TransactionStatus.Dropped)) {
         settled.complete(true);
+      }
+    }
+
+    private static void tell(Subscription subscription, TransactionStatus fate) {
+      // A block that has lost while the answer waited (R5.3) may be deleted, so it goes unnamed.
+      if (fate instanceof TransactionStatus.Retracted(Hash block)
+          && subscription.takeBack(JsonShapes.fate(new TransactionStatus.InBlock(block)))) {
+        return;
+      }
+      subscription.send(JsonShapes.fate(fate));
+      if (fate.isLast()) {
+        subscription.finish();
       }
     }
   }

@@ -1,6 +1,7 @@
 package kestrel.rpc.json;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -24,16 +25,28 @@ public final class Subscription {
   }
 
   public synchronized void send(Object result) {
-    Map<String, Object> params = Map.of("subscription", id, "result", result);
-    byte[] message =
-        Session.JSON.writeValueAsBytes(
-            Map.of("jsonrpc", "2.0", "method", notification, "params", params));
+    byte[] message = messageOf(result);
     if (early != null) {
       early.add(message);
       earlyMeter.accept(message.length);
     } else {
       session.push(message);
     }
+  }
+
+  /** Takes this result back, if it was the last one sent and still waits for the reply. */
+  public synchronized boolean takeBack(Object result) {
+    if (early == null || early.isEmpty() || !Arrays.equals(early.getLast(), messageOf(result))) {
+      return false;
+    }
+    early.removeLast();
+    return true;
+  }
+
+  private byte[] messageOf(Object result) {
+    Map<String, Object> params = Map.of("subscription", id, "result", result);
+    return Session.JSON.writeValueAsBytes(
+        Map.of("jsonrpc", "2.0", "method", notification, "params", params));
   }
 
   /** Says that the feed has stopped by itself. */
