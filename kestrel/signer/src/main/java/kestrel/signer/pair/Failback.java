@@ -54,6 +54,12 @@ final class Failback {
 
   private long lastFinalizedSlot;
 
+  /** The pair's highest position in this process. */
+  private Position highest = Position.ZERO;
+
+  /** F's slot when that was reached, unless it was the first. F can move without the rounds. */
+  private @Nullable Long movedSlot;
+
   /** The highest slot floor that this process has ordered. */
   private long barredSlot;
 
@@ -87,6 +93,10 @@ final class Failback {
       }
     }
     List<SigningRequest> orders = bar(behind, finalizedSlot);
+    if (position.isAfter(highest)) {
+      highest = position;
+      movedSlot = followed == null ? null : finalizedSlot;
+    }
     if (followed == null || !isOld(finalizedSlot)) {
       followed = position;
     }
@@ -128,8 +138,17 @@ final class Failback {
           && judgeSince(lastVoted(log), LEASE_SLOTS, log.key(), now, nowMillis);
     }
     boolean hasCaughtUp = finalizedSlot > lastFinalizedSlot && isOld(lastFinalizedSlot);
-    return hasCaughtUp
-        && judgeSince(later(before, lastVoted(log)), OPEN_ROUNDS, log.key(), now, nowMillis);
+    boolean hasMoved = now.isAfter(highest) && !isOld(finalizedSlot);
+    if (!hasCaughtUp && !hasMoved) {
+      return false;
+    }
+    Position then = later(before, lastVoted(log));
+    if (hasCaughtUp || (movedSlot != null && isOld(movedSlot))) {
+      return judgeSince(then, OPEN_ROUNDS, log.key(), now, nowMillis);
+    }
+    return movedSlot == null
+        ? judgeSince(then, LEASE_SLOTS, log.key(), now, nowMillis)
+        : isPast(now, then, LEASE_SLOTS);
   }
 
   private boolean judgeSince(Position then, int rounds, Key key, Position now, long nowMillis) {

@@ -1145,6 +1145,48 @@ class PairSignerTest {
     assertFirstSealIsIn(122);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aKeyWaitsTooIfAJustificationMadeFRecentBeforeTheRoundMoved(
+      boolean restarts, boolean hasSetEnded) throws SignerException {
+    bothReach(at(6, 11), 12);
+    agree(prevote(6, 1));
+    bothReach(at(6, 97), 98);
+    if (restarts) {
+      restart();
+    }
+
+    bothReach(hasSetEnded ? IN_NEXT_SET : at(90, 99), 100);
+    if (hasSetEnded) {
+      showEndInRound(A, 90);
+      showEndInRound(B, 90);
+    }
+
+    assertFirstSealIsIn(121);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"22, 100", "23, 121"})
+  void aLeapOfOver16RoundsMakesItWaitThoughTheRoundHasJustMoved(long round, long firstSeal)
+      throws SignerException {
+    agree(prevote(5, 1));
+    bothReach(at(6, 97), 98);
+
+    bothReach(at(round, 99), 100);
+
+    assertFirstSealIsIn(firstSeal);
+  }
+
+  @Test
+  void anOrdinaryChangeOfSetHoldsNoVoteBack() throws SignerException {
+    bothReach(at(6, 98), 99);
+
+    bothReach(IN_NEXT_SET, 100);
+    agree(firstPrevoteOfNextSet());
+
+    assertThat(votes()).contains(BLOCK);
+  }
+
   private static Wish firstPrevoteOfNextSet() {
     Ballot ballot = new Ballot(IN_NEXT_SET.position(), VoteKind.PREVOTE, BLOCK);
     return new Wish.ToVote(ballot, List.of(KEY));
