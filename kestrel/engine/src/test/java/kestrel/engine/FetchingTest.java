@@ -147,6 +147,19 @@ class FetchingTest {
     assertThat(carried).isBetween(wanted.size(), 2 * wanted.size());
   }
 
+  @Test
+  void aHalfBuiltBodyIsNotKeptOnceItsRequestIsGivenUp() {
+    story.hear(
+        peer,
+        new Announce(first.header(), List.of(whole(first).getFirst(), new Announce.ShortId(1, 1))));
+    long id = story.sentTo(peer, GetMissing.class).getLast().id();
+    passHearingPeer(30);
+
+    story.hear(peer, new Missing(id, first.body().transactions().subList(1, 2)));
+
+    assertThat(node.statusOf(first.hash())).isEqualTo(BlockStatus.HEADER);
+  }
+
   private void passHearingPeer(int seconds) {
     for (int passed = 0; passed < seconds; passed++) {
       story.hear(peer, story.atGenesis);

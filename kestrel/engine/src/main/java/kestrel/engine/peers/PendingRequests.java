@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import kestrel.protocol.wire.Answer;
 import kestrel.protocol.wire.BoundedMap;
+import kestrel.protocol.wire.GetMissing;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Request;
 
@@ -28,10 +29,14 @@ public final class PendingRequests {
     final long serial;
     final Consumer<Answer> whenAnswered;
 
+    /** Whoever awaits missing transactions holds a half-built body, which is too much to keep. */
+    final boolean isKeptOverdue;
+
     /** When it was sent, or the peer last answered an earlier one, behind which it had to queue. */
     long sinceMillis;
 
-    Pending(long serial, Consumer<Answer> whenAnswered, long sinceMillis) {
+    Pending(long serial, Consumer<Answer> whenAnswered, boolean isKeptOverdue, long sinceMillis) {
+      this.isKeptOverdue = isKeptOverdue;
       this.serial = serial;
       this.whenAnswered = whenAnswered;
       this.sinceMillis = sinceMillis;
@@ -59,7 +64,9 @@ public final class PendingRequests {
     SequencedMap<Long, Pending> open = pendingAt(peer);
     if (!open.isEmpty() && ageOfOldest(open) >= GIVE_UP_MILLIS) {
       Map.Entry<Long, Pending> oldest = open.pollFirstEntry();
-      overdueAt(peer).put(oldest.getKey(), oldest.getValue());
+      if (oldest.getValue().isKeptOverdue) {
+        overdueAt(peer).put(oldest.getKey(), oldest.getValue());
+      }
     }
     return MAX_PER_PEER - open.size();
   }
@@ -73,7 +80,8 @@ public final class PendingRequests {
         answer ->
             whenAnswered.accept(
                 type.cast(type.isInstance(answer) ? answer : request.emptyAnswer()));
-    pendingAt(peer).put(id, new Pending(lastSerial, typed, context.now()));
+    boolean isKeptOverdue = !(request instanceof GetMissing);
+    pendingAt(peer).put(id, new Pending(lastSerial, typed, isKeptOverdue, context.now()));
     context.send(peer, request);
   }
 
