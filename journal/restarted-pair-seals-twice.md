@@ -32,6 +32,20 @@ On real processes, a pair whose nodes and signer had all restarted came back in 
 **A later tester** brought a restarted pair back in round 1 of a new set six times on real processes. Five runs sealed nothing twice. One, on a starved machine, sealed three slots twice before both nodes had reached that set, and its cause is not known.
 A pair that held every key finalized again after each of eight restarts at a change of set. No node was made to lie.
 
+## Back through a full node
+
+**Found by** a tester of the fix above, in three of three runs on real processes. The pair's link to a full node came back three slots before its link to the validators.
+A justification made F recent while the round stayed old. So nobody was left behind then, and when the round leapt, F was no longer old.
+
+**Fix.** The signer also judges when the round moves: by 2 rounds if F was old at its last move, and otherwise by 16. The same case then gave no second seal, with both nodes restarted or with the signer (one run each).
+
+**Cost.** A pair whose round leaps so far leaves its slots to backups for 20 more, even if its F kept up. So do keys that are not yet members, after a `history skip` that ends a stall of under 16 slots.
+
+**Tests.** `PairSignerTest.aKeyWaitsTooIfAJustificationMadeFRecentBeforeTheRoundMoved` and the two after it.
+
 ## Limits
+
+The signer goes by the node that is further behind, so that neither can bar a key beside its partner. If that node consents to a draft before it has caught up, the key does not yet wait.
+That may be why one run on a starved host sealed three slots twice, before the last fix. It kept no logs, and four like runs were clean.
 
 The rule rests on the signer's wall clock, and a node that lies about the round can end the wait, as it can G8.2's. A single node that restarts is safe only if the standby has a seal on the chain, as [`failover`](failover.md#what-is-left) says.

@@ -178,6 +178,20 @@ class PairSignerTest {
   }
 
   @Test
+  @KnownBug("false-alarm-after-heal")
+  void aNodeThatGetsTheVotesLateAndThenAgreesIsNotSaidToHaveABug() throws SignerException {
+    Wish wish = prevote(5, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.VOTES));
+    pass(2 * 6000, A, B);
+
+    say(B, new Answer(wish.id(), Reply.CONSENT));
+
+    assertThat(votes()).hasSize(1);
+    assertThat(last(A, Pair.class).dispute()).isEmpty();
+  }
+
+  @Test
   void aNodeThatLacksABlockIsWaitedForUntilItHasBeenShownIt() throws SignerException {
     Block block = ((Wish.ToSeal) draft(11, 1)).draft();
     Wish wish = prevote(5, 1);
