@@ -13,3 +13,5 @@ An author's best of the slots after the next counts apart: without it, a node wh
 **Cost.** When the budget is checked, one draw of authors for each block that is better than the head.
 
 **Tests.** `LongStallTest.aBareHeaderOnEachDoesNotKeepAMembersFilledBlocksThatLost` and the one after it. In one run of the first case, a real Kestrel then held 81 of the 400.
+
+**A later tester** ran the case again on a real Kestrel, once. Of the 400 blocks it held the states of 73 to 109 at each count. That no needed block is dropped was only read.

@@ -11,3 +11,5 @@
 **Cost.** None. The key is still listed as voting, since it votes again as soon as the write ends.
 
 **Test.** `HealthTest.aNeededValidatorWhoseDiskHangsDoesNotBlameTheNetwork`.
+
+**A later tester** froze a real validator's mirror again, and got `not_signing` and 503 until it thawed. In a stall that others caused, with three pauses and a restart, over 700 polls never got it.

@@ -13,3 +13,5 @@
 **Cost.** A sound checkpoint is refused if for a minute every peer is behind it, or lies. Nothing has been fetched by then, so run the command again. Slow peers can make each tenth try take minutes.
 
 **Tests.** `ValidatorSetProofTest.aCheckpointWhoseSetIsOffByOneIsRefusedInTheEnd`, and the next two.
+
+**A later tester** saw real joins give up after about 70 s with the set one too high, and one too low. With the second fix, the sound join that had been refused took 27 s, in 2 of 2 runs.

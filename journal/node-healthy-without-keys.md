@@ -11,3 +11,5 @@
 **Cost.** A node whose key was taken away without `history export` is `not_voting` too, until `validator.keys` and `validator.seed_file` are unset. A node that still finds some of its keys says nothing of the others, which may have left on purpose.
 
 **Test.** `HealthTest.aNodeWhoseSeatedKeyHasGoneMissingSaysThatItIsNotVoting`.
+
+**A later tester** got `not_voting` and 503 from a real node with its folder of keys missing, and empty, and `healthy` once it was back. One whose key had been exported and then removed was `healthy`.

@@ -11,3 +11,6 @@
 **Cost.** A user who cannot write there must set `XDG_STATE_HOME`, and until then nothing is sent. The file of a command that was cut short stays until it is deleted. Submitting it again never pays twice.
 
 **Test.** `SubmissionTest.aPaymentIsSavedWhereARebootKeepsItBeforeItIsSent`. It checks the place and the order, and cuts no power.
+
+**A later tester** killed real commands on two networks, and finished one from its file: it paid once, though submitted twice, and neither another user nor the other network could use it. With no home that it could write to, a command sent nothing.
+For a user in the password file, the `~` is the home that is named there, and `HOME` is ignored. No power was cut.

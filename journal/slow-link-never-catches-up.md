@@ -18,6 +18,8 @@ In one run of the same case a Kestrel then went on importing, but was 9 blocks b
 **A tester of that fix** had 11 silent strangers pin 200 MB of heap, since each request for a block's missing transactions kept a half-built body. Those are now forgotten after 20 s, as before, and the body is fetched whole.
 The test is `FetchingTest.aHalfBuiltBodyIsNotKeptOnceItsRequestIsGivenUp`.
 
+**A later tester** ran the first case again, once: a Kestrel at 10 Mbit/s went on importing, but was 8 behind after 200 s, and one at 25 caught up in 41 s. With the half-built bodies forgotten, the 11 strangers left the heap level at under 60 MB, in one run of 90 s.
+
 ## What is left
 
 Both clients still ask for the same bodies again, and so stay behind on such a link. `FetchingTest.aSlowLinkCarriesEachBodyAtMostTwice` is expected to fail. So is "bodies that are still on a slow link are not asked of that peer again" in `ordo/test/sync.test.ts`, which shows only the first kind of repeat below.
