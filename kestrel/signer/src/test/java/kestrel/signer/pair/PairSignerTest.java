@@ -178,6 +178,20 @@ class PairSignerTest {
   }
 
   @Test
+  @KnownBug("false-alarm-after-heal")
+  void aNodeThatGetsTheVotesLateAndThenAgreesIsNotSaidToHaveABug() throws SignerException {
+    Wish wish = prevote(5, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.VOTES));
+    pass(2 * 6000, A, B);
+
+    say(B, new Answer(wish.id(), Reply.CONSENT));
+
+    assertThat(votes()).hasSize(1);
+    assertThat(last(A, Pair.class).dispute()).isEmpty();
+  }
+
+  @Test
   void aNodeThatLacksABlockIsWaitedForUntilItHasBeenShownIt() throws SignerException {
     Block block = ((Wish.ToSeal) draft(11, 1)).draft();
     Wish wish = prevote(5, 1);
@@ -1143,6 +1157,48 @@ class PairSignerTest {
 
     assertThat(votes()).contains(BLOCK);
     assertFirstSealIsIn(122);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aKeyWaitsTooIfAJustificationMadeFRecentBeforeTheRoundMoved(
+      boolean restarts, boolean hasSetEnded) throws SignerException {
+    bothReach(at(6, 11), 12);
+    agree(prevote(6, 1));
+    bothReach(at(6, 97), 98);
+    if (restarts) {
+      restart();
+    }
+
+    bothReach(hasSetEnded ? IN_NEXT_SET : at(90, 99), 100);
+    if (hasSetEnded) {
+      showEndInRound(A, 90);
+      showEndInRound(B, 90);
+    }
+
+    assertFirstSealIsIn(121);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"22, 100", "23, 121"})
+  void aLeapOfOver16RoundsMakesItWaitThoughTheRoundHasJustMoved(long round, long firstSeal)
+      throws SignerException {
+    agree(prevote(5, 1));
+    bothReach(at(6, 97), 98);
+
+    bothReach(at(round, 99), 100);
+
+    assertFirstSealIsIn(firstSeal);
+  }
+
+  @Test
+  void anOrdinaryChangeOfSetHoldsNoVoteBack() throws SignerException {
+    bothReach(at(6, 98), 99);
+
+    bothReach(IN_NEXT_SET, 100);
+    agree(firstPrevoteOfNextSet());
+
+    assertThat(votes()).contains(BLOCK);
   }
 
   private static Wish firstPrevoteOfNextSet() {
