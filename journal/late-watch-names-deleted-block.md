@@ -12,3 +12,5 @@ But that null [ends a dedot wallet's process](dedot-dies-in-reorg.md).
 **Cost.** Such a watch may say `ready` twice running. A wallet that has been told of a block, and is slow to ask for it, can still [get the error](dedot-dies-in-reorg.md).
 
 **Test.** `NetworkedNodesTest.aWatchWhoseAnswerWaitedDoesNotNameABlockThatLostMeanwhile` fails without the fix.
+
+With the fix, the tester's case gave no null for any of 1,486 notices.
