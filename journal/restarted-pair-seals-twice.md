@@ -43,9 +43,17 @@ A justification made F recent while the round stayed old. So nobody was left beh
 
 **Tests.** `PairSignerTest.aKeyWaitsTooIfAJustificationMadeFRecentBeforeTheRoundMoved` and the two after it.
 
+## In fail-over
+
+**Found by** a tester of that fix, in two of two runs. Two Kestrels shared a signer with `signer.fail_over`, and only one got its links back. The signer went by the other's old F, and so judged nothing, but signed the first one's drafts.
+
+**Fix.** In fail-over it goes by the higher claims. That costs nothing more, since either node's word is trusted there.
+
+**Test.** `PairSignerTest.failingOverAKeyWaitsThoughOnlyOneNodeIsBack`.
+
 ## Limits
 
-The signer goes by the node that is further behind, so that neither can bar a key beside its partner. If that node consents to a draft before it has caught up, the key does not yet wait.
+In a pair the signer goes by the node that is further behind, so that neither can bar a key beside its partner. If that node consents to a draft before it has caught up, the key does not yet wait.
 That may be why one run on a starved host sealed three slots twice, before the last fix. It kept no logs, and four like runs were clean.
 
 The rule rests on the signer's wall clock, and a node that lies about the round can end the wait, as it can G8.2's. A single node that restarts is safe only if the standby has a seal on the chain, as [`failover`](failover.md#what-is-left) says.

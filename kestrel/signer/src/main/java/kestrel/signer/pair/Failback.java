@@ -46,6 +46,7 @@ final class Failback {
   }
 
   private final ChainParams params;
+  private final boolean failsOver;
   private final LongSupplier wallSlot;
   private final Map<Key, Doubt> doubts = new LinkedHashMap<>();
 
@@ -65,18 +66,31 @@ final class Failback {
 
   private long askMillis;
 
-  Failback(ChainParams params, LongSupplier wallSlot) {
+  Failback(ChainParams params, boolean failsOver, LongSupplier wallSlot) {
     this.params = params;
+    this.failsOver = failsOver;
     this.wallSlot = wallSlot;
   }
 
-  /** It goes by the lower of two claims, so that neither node can bar a key beside its partner. */
+  /**
+   * It goes by the lower of two claims, so that neither node can bar a key beside its partner. But
+   * failing over it goes by the higher, since either node's word is then signed.
+   */
   List<SigningRequest> takeDue(List<Seat> present, List<SigningLog> logs, long nowMillis) {
     Position position = null;
-    long finalizedSlot = Long.MAX_VALUE;
+    long finalizedSlot = 0;
     for (Seat seat : present) {
-      if (seat.progress instanceof Progress told) {
-        position = position == null ? told.position() : earlier(position, told.position());
+      if (!(seat.progress instanceof Progress told)) {
+        continue;
+      }
+      if (position == null) {
+        position = told.position();
+        finalizedSlot = told.finalizedSlot();
+      } else if (failsOver) {
+        position = later(position, told.position());
+        finalizedSlot = Math.max(finalizedSlot, told.finalizedSlot());
+      } else {
+        position = earlier(position, told.position());
         finalizedSlot = Math.min(finalizedSlot, told.finalizedSlot());
       }
     }

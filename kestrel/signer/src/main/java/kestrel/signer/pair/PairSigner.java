@@ -52,6 +52,7 @@ public final class PairSigner {
   private static final long MAX_SETS = 1L << 32;
 
   private final Signer signer;
+  private final boolean failsOver;
   private final RandomGenerator random;
   private final LongSupplier wallSlot;
   private final Attendance attendance;
@@ -84,6 +85,7 @@ public final class PairSigner {
     long firstSetId = Position.first(signer.genesisHash()).setId();
     ValidatorSet firstSet = requireNonNull(genesis.announcement());
     this.signer = signer;
+    this.failsOver = failsOver;
     this.wallSlot = () -> params.slotAt(wallMillis.getAsLong());
     this.random = random;
     this.attendance = new Attendance(params, nodes.size());
@@ -104,7 +106,7 @@ public final class PairSigner {
             frontiers,
             wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
     this.rejoining = new Rejoining(params, failsOver, wallMillis, scheduler::maySetFloors);
-    this.failback = new Failback(params, wallSlot);
+    this.failback = new Failback(params, failsOver, wallSlot);
     this.run = Challenge.draw(random);
   }
 
@@ -177,7 +179,7 @@ public final class PairSigner {
     signer.carryOut(distrusted);
     distrusted.clear();
     rejoin();
-    signer.carryOut(failback.takeDue(present().toList(), signer.logs(), scheduler.nowMillis()));
+    signer.carryOut(failback.takeDue(heeded(), signer.logs(), scheduler.nowMillis()));
     savedFrontiers.forEach(each -> each.saveIfChanged(scheduler.nowMillis()));
     Scheduler.Decisions decisions = scheduler.finish();
 
@@ -187,7 +189,7 @@ public final class PairSigner {
         deliveries.add(new Delivery(seat.index, keys()));
       }
     }
-    deliveries.addAll(failback.takeAsks(present().toList(), scheduler.nowMillis()));
+    deliveries.addAll(failback.takeAsks(heeded(), scheduler.nowMillis()));
     deliveries.addAll(decisions.deliveries());
     for (Seat seat : attendance.seats()) {
       List<Wish> late = decisions.late().getOrDefault(seat, List.of());
@@ -335,6 +337,14 @@ public final class PairSigner {
     List<Keys.Trust> keys =
         signer.logs().stream().map(log -> new Keys.Trust(log.key(), log.trusted())).toList();
     return new Keys(signer.genesisHash(), run, keys);
+  }
+
+  /** Whose claims G8.3 goes by. Failing over, even an absent node's wishes are signed. */
+  private List<Seat> heeded() {
+    return attendance.seats().stream()
+        .filter(seat ->
+            seat.isPresent() || (failsOver && seat.isRunning() && !attendance.isSetAside(seat)))
+        .toList();
   }
 
   private Stream<Seat> present() {

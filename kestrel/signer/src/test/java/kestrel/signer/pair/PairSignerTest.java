@@ -1201,6 +1201,27 @@ class PairSignerTest {
     assertThat(votes()).contains(BLOCK);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, false", "99, false", "10, true"})
+  void failingOverAKeyWaitsThoughOnlyOneNodeIsBack(long othersFinalizedSlot, boolean reconnects)
+      throws SignerException {
+    failsOver = true;
+    restart();
+    say(A, prevote(5, 1));
+    timerMillis = PARAMS.slotStartMillis(100);
+    say(A, at(5, othersFinalizedSlot));
+    if (reconnects) {
+      signer.disconnected(B);
+      signer.connected(B);
+    }
+
+    say(B, at(90, 99));
+    say(B, draft(120, 1));
+    say(B, draft(121, 2));
+
+    assertThat(heard(B, Sealed.class)).map(sealed -> sealed.header().slot()).containsExactly(121L);
+  }
+
   private static Wish firstPrevoteOfNextSet() {
     Ballot ballot = new Ballot(IN_NEXT_SET.position(), VoteKind.PREVOTE, BLOCK);
     return new Wish.ToVote(ballot, List.of(KEY));
