@@ -12,6 +12,23 @@
 
 ## What is left
 
-A wallet that goes by P37 alone still pays twice. Ending the second watch with `usurped` would help only where one node has seen both, and would change R2, both clients and the checkers. It was not built.
+A wallet that goes by P37 alone still pays twice.
+
+**What we tried,** in Kestrel alone. When a block held a rival that the node had pooled, kept or replaced, the watch ended with `usurped`, naming that rival, in place of `invalid`. The test below then passed, with the pool's others.
+
+| Wallets that paid twice | Kestrel | Ordo, unchanged |
+|---|---|---|
+| The tester's case, before the change | 4 of 100 | 3 of 100 |
+| The tester's case: both sent to one node, 0.3 s apart | 0 of 200 | 6 of 200 |
+| The first sent to the author, and the second to the node at most 6 ms later | 4 of 500 | 3 of 500 |
+
+**Why we did not keep it.**
+
+- It cures only the case where the node has taken both. In the last row the watches still ended with `usurped` and `invalid`. By reading, a node that has the second already refuses the first when gossip brings it, and so never learns whose it is.
+- It does not say that the payment ran. Six wallets of the second row heard `usurped` twice, and the second cannot be told from a replacement that may never run. They paid once only because the tester's wallet does nothing on `usurped`.
+- It changes what `usurped` means in R2, and in Ordo. And the history checker refuses a usurper that could not outrank what it usurped.
+
+**A whole fix** needs both clients to learn the sender and nonce of every transaction in a finalized block, which only the program can read. It needs a new last notice in R2 that names the one that ran, which stock libraries do not know, and checkers to match.
+Even then the wallet must remember what it has signed, since only it can tell whether that rival is the same payment. A wallet that remembers is safe already, by the guide.
 
 **Test.** `WatchTest.aReplacementIsNotCalledInvalidIfWhatItReplacedHasRun` is expected to fail.
