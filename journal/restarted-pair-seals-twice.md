@@ -51,9 +51,18 @@ A justification made F recent while the round stayed old. So nobody was left beh
 
 **Test.** `PairSignerTest.failingOverAKeyWaitsThoughOnlyOneNodeIsBack`.
 
+## A node that lags and consents
+
+**Found by** a tester of these fixes, in four of four runs. A pair came back at a handover in a stall. One node reached the new set. The other had the blocks but not their finality, hid the leap by its lower claims, and consented to drafts until it was absent.
+
+**Fix.** The signer ignores the drafts of a node that has leapt past where the pair has been judged. That sets no floor, so a liar stops only its own drafts.
+
+**Cost.** Such a node's drafts are lost until its partner has followed, or is absent.
+
+**Test.** `PairSignerTest.aNodeThatIsBackGetsNoSealByTheConsentOfOneThatIsStillBehind`.
+
 ## Limits
 
-In a pair the signer goes by the node that is further behind, so that neither can bar a key beside its partner. If that node consents to a draft before it has caught up, the key does not yet wait.
-That may be why one run on a starved host sealed three slots twice, before the last fix. It kept no logs, and four like runs were clean.
+The signer does not stop the drafts of the node that is behind, or a liar could stop its partner's. Only that node's own rules do (S4). No run has shown a second seal that way.
 
 The rule rests on the signer's wall clock, and a node that lies about the round can end the wait, as it can G8.2's. A single node that restarts is safe only if the standby has a seal on the chain, as [`failover`](failover.md#what-is-left) says.

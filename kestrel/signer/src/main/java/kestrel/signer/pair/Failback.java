@@ -128,6 +128,14 @@ final class Failback {
     };
   }
 
+  /** Whether a node has leapt to where its partner has yet to follow, so that it may not draft. */
+  boolean isUnjudged(Position told, SigningLog log) {
+    Position then = later(highest, lastVoted(log));
+    return followed != null
+        && (isPast(told, then, OPEN_ROUNDS)
+            || (told.setId() > then.setId() && isOld(lastFinalizedSlot)));
+  }
+
   private boolean isInDoubt(Key key) {
     return doubts.containsKey(key);
   }

@@ -144,6 +144,8 @@ public final class PairSigner {
     scheduler.receive(seat(node), withHeldKeysOnly(message));
     switch (message) {
       case Voted(Vote vote) -> compareWithLog(vote);
+      case Wish.ToSeal draft when isUnjudged(seat(node), draft.key()) ->
+          seat(node).arrived.remove(draft.kind());
       case Progress _ -> rejoining.progressed(seat(node));
       case Rejoined(Challenge itsRun, Key key) when itsRun.equals(run) && isUntrusted(key) ->
           rejoining.rejoined(seat(node), key);
@@ -327,6 +329,12 @@ public final class PairSigner {
   private void forgetConnection(int node) {
     rejoining.forget(seat(node));
     replies.removeIf(delivery -> delivery.node() == node);
+  }
+
+  private boolean isUnjudged(Seat seat, Key key) {
+    return seat.progress instanceof Progress told
+        && signer.logOf(key) instanceof SigningLog log
+        && failback.isUnjudged(told.position(), log);
   }
 
   private boolean isUntrusted(Key key) {

@@ -1088,9 +1088,22 @@ class PairSignerTest {
     agree(prevote(5, 1));
     timerMillis = PARAMS.slotStartMillis(100);
 
-    say(A, at(90, 99));
+    say(B, at(90, 99));
 
     assertFirstSealIsIn(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatIsBackGetsNoSealByTheConsentOfOneThatIsStillBehind(boolean hasSetEnded)
+      throws SignerException {
+    agree(prevote(5, 1));
+    timerMillis = PARAMS.slotStartMillis(100);
+    say(A, hasSetEnded ? IN_NEXT_SET : at(90, 99));
+
+    agree(draft(100, 1));
+
+    assertThat(heard(A, Sealed.class)).isEmpty();
   }
 
   @ParameterizedTest
