@@ -17,3 +17,5 @@ We did not make such a node absent after a wait. A liar could then send Rejoined
 **A second reader** broke the first form of this fix. A node that was still finalizing old blocks, as a lying partner could feed them to it, bore out floors in rounds that the key had already voted in.
 Now only rises past the slot in which the run began count, by the signer's wall clock (`PairSignerTest.aNodeThatFollowsBlocksFromBeforeTheRunBearsNoFloorOut`).
 A clock that is fast delays the key by as much, and one that is slow weakens the rule by as much. The simulator's excuse for G8.6 counted rises from before the run too, and no longer does.
+
+**A later tester** found a case that is left, in three of three runs on real processes. A restarted pair's log became untrusted in a stall that needed its key, while one node had none of the votes from its peers but still reached the signer. The key stayed silent, and the chain stalled, for the 40 slots that each run lasted: no F rises in a stall, so G8.6 cannot apply. Stopping that node, or choosing the other, was not tried.

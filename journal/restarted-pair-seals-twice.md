@@ -29,7 +29,7 @@ A key that is new in the set waits those 20 too, if the old set took over two ro
 **Tests.** `PairSignerTest.aKeyThatComesBackJustAsASetTakesOverWaitsToo` and the three after it.
 On real processes, a pair whose nodes and signer had all restarted came back in round 4 of the next set, and sealed none of its standby's slots (one run; we made no run without the fix).
 
-**A later tester** brought a restarted pair back in round 1 of a new set six times on real processes. Five runs sealed nothing twice. One, on a starved machine, sealed three slots twice before both nodes had reached that set, and its cause is not known.
+**A later tester** brought a restarted pair back in round 1 of a new set six times on real processes. Five runs sealed nothing twice. One, on a starved machine, sealed three slots twice before both nodes had reached that set, which is most likely [the case below](#a-node-that-lags-and-consents).
 A pair that held every key finalized again after each of eight restarts at a change of set. No node was made to lie.
 
 ## Back through a full node
@@ -43,6 +43,8 @@ A justification made F recent while the round stayed old. So nobody was left beh
 
 **Tests.** `PairSignerTest.aKeyWaitsTooIfAJustificationMadeFRecentBeforeTheRoundMoved` and the two after it.
 
+**A later tester** ran that case again on real processes, with both nodes restarted and with the signer, and saw no second seal (one run each). The same tester found the next two.
+
 ## In fail-over
 
 **Found by** a tester of that fix, in two of two runs. Two Kestrels shared a signer with `signer.fail_over`, and only one got its links back. The signer went by the other's old F, and so judged nothing, but signed the first one's drafts.
@@ -50,6 +52,8 @@ A justification made F recent while the round stayed old. So nobody was left beh
 **Fix.** In fail-over it goes by the higher claims. That costs nothing more, since either node's word is trusted there.
 
 **Test.** `PairSignerTest.failingOverAKeyWaitsThoughOnlyOneNodeIsBack`.
+
+**A later tester** saw no second seal in three runs on real processes after the fix: with both nodes restarted, with one, and with the signer.
 
 ## A node that lags and consents
 
@@ -60,6 +64,8 @@ A justification made F recent while the round stayed old. So nobody was left beh
 **Cost.** Such a node's drafts are lost until its partner has followed, or is absent.
 
 **Test.** `PairSignerTest.aNodeThatIsBackGetsNoSealByTheConsentOfOneThatIsStillBehind`.
+
+**A later tester** saw a second seal in seven of seven runs on real processes before the fix, and in none of three after it, with either client behind. Slots were 500 ms, and a peer with no key withheld the finality. That tester also proposed the fix.
 
 ## Limits
 
