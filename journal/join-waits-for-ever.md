@@ -8,10 +8,10 @@
 
 **Fix.** It gives up after 30 tries, two seconds apart, and says what to check. A try needs a peer, so a join with none still waits for one.
 
-**Second fix.** A tester had a sound join refused, with one boot node that was behind and one that had itself joined. A try's two requests went to them in turn, so the one that had the header was never asked for it. Every tenth try now asks each peer alone.
+That could refuse a sound join, which is mended too: see [`join-asks-the-wrong-peer`](join-asks-the-wrong-peer.md).
 
-**Cost.** A sound checkpoint is refused if for a minute every peer is behind it, or lies. Nothing has been fetched by then, so run the command again. Slow peers can make each tenth try take minutes.
+**Cost.** A sound checkpoint is refused if for a minute every peer is behind it, or lies. Nothing has been fetched by then, so run the command again.
 
-**Tests.** `ValidatorSetProofTest.aCheckpointWhoseSetIsOffByOneIsRefusedInTheEnd`, and the next two.
+**Tests.** `ValidatorSetProofTest.aCheckpointWhoseSetIsOffByOneIsRefusedInTheEnd`, and the next.
 
-**A later tester** saw real joins give up after about 70 s with the set one too high, and one too low. With the second fix, the sound join that had been refused took 27 s, in 2 of 2 runs.
+**A later tester** saw real joins give up after about 70 s with the set one too high, and one too low.

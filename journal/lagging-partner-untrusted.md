@@ -18,4 +18,4 @@ We did not make such a node absent after a wait. A liar could then send Rejoined
 Now only rises past the slot in which the run began count, by the signer's wall clock (`PairSignerTest.aNodeThatFollowsBlocksFromBeforeTheRunBearsNoFloorOut`).
 A clock that is fast delays the key by as much, and one that is slow weakens the rule by as much. The simulator's excuse for G8.6 counted rises from before the run too, and no longer does.
 
-**A later tester** found a case that is left, in three of three runs on real processes. A restarted pair's log became untrusted in a stall that needed its key, while one node had none of the votes from its peers but still reached the signer. The key stayed silent, and the chain stalled, for the 40 slots that each run lasted: no F rises in a stall, so G8.6 cannot apply. Stopping that node, or choosing the other, was not tried.
+**A later tester** saw a log stay untrusted beside a deaf node, in a stall that needed its key. That also happens with no deaf node: see [`untrusted-pair-stalls`](untrusted-pair-stalls.md), which is open.

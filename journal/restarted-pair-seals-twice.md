@@ -29,46 +29,19 @@ A key that is new in the set waits those 20 too, if the old set took over two ro
 **Tests.** `PairSignerTest.aKeyThatComesBackJustAsASetTakesOverWaitsToo` and the three after it.
 On real processes, a pair whose nodes and signer had all restarted came back in round 4 of the next set, and sealed none of its standby's slots (one run; we made no run without the fix).
 
-**A later tester** brought a restarted pair back in round 1 of a new set six times on real processes. Five runs sealed nothing twice. One, on a starved machine, sealed three slots twice before both nodes had reached that set, which is most likely [the case below](#a-node-that-lags-and-consents).
+**A later tester** brought a restarted pair back in round 1 of a new set six times on real processes. Five runs sealed nothing twice. One, on a starved machine, sealed three slots twice before both nodes had reached that set, which is most likely [`lagging-node-consents`](lagging-node-consents.md).
 A pair that held every key finalized again after each of eight restarts at a change of set. No node was made to lie.
 
-## Back through a full node
+## Later forms
 
-**Found by** a tester of the fix above, in three of three runs on real processes. The pair's link to a full node came back three slots before its link to the validators.
-A justification made F recent while the round stayed old. So nobody was left behind then, and when the round leapt, F was no longer old.
+Testers found three more ways past this fix, and each is mended:
 
-**Fix.** The signer also judges when the round moves: by 2 rounds if F was old at its last move, and otherwise by 16. The same case then gave no second seal, with both nodes restarted or with the signer (one run each).
-
-**Cost.** A pair whose round leaps so far leaves its slots to backups for 20 more, even if its F kept up. So do keys that are not yet members, after a `history skip` that ends a stall of under 16 slots.
-
-**Tests.** `PairSignerTest.aKeyWaitsTooIfAJustificationMadeFRecentBeforeTheRoundMoved` and the two after it.
-
-**A later tester** ran that case again on real processes, with both nodes restarted and with the signer, and saw no second seal (one run each). The same tester found the next two.
-
-## In fail-over
-
-**Found by** a tester of that fix, in two of two runs. Two Kestrels shared a signer with `signer.fail_over`, and only one got its links back. The signer went by the other's old F, and so judged nothing, but signed the first one's drafts.
-
-**Fix.** In fail-over it goes by the higher claims. That costs nothing more, since either node's word is trusted there.
-
-**Test.** `PairSignerTest.failingOverAKeyWaitsThoughOnlyOneNodeIsBack`.
-
-**A later tester** saw no second seal in three runs on real processes after the fix: with both nodes restarted, with one, and with the signer.
-
-## A node that lags and consents
-
-**Found by** a tester of these fixes, in four of four runs. A pair came back at a handover in a stall. One node reached the new set. The other had the blocks but not their finality, hid the leap by its lower claims, and consented to drafts until it was absent.
-
-**Fix.** The signer ignores the drafts of a node that has leapt past where the pair has been judged. That sets no floor, so a liar stops only its own drafts.
-
-**Cost.** Such a node's drafts are lost until its partner has followed, or is absent.
-
-**Test.** `PairSignerTest.aNodeThatIsBackGetsNoSealByTheConsentOfOneThatIsStillBehind`.
-
-**A later tester** saw a second seal in seven of seven runs on real processes before the fix, and in none of three after it, with either client behind. Slots were 500 ms, and a peer with no key withheld the finality. That tester also proposed the fix.
+- [`pair-back-through-a-full-node`](pair-back-through-a-full-node.md): a justification made F recent before the round moved.
+- [`fail-over-signer-never-waits`](fail-over-signer-never-waits.md): in fail-over, only one node came back.
+- [`lagging-node-consents`](lagging-node-consents.md): a node that was still behind consented to its partner's drafts.
 
 ## Limits
 
-The signer does not stop the drafts of the node that is behind, or a liar could stop its partner's. Only that node's own rules do (S4). No run has shown a second seal that way.
+The signer does not stop the drafts of a node that is behind its partner, or a liar could stop its partner's. Only that node's own rules do (S4). No run has shown a second seal that way.
 
 The rule rests on the signer's wall clock, and a node that lies about the round can end the wait, as it can G8.2's. A single node that restarts is safe only if the standby has a seal on the chain, as [`failover`](failover.md#what-is-left) says.

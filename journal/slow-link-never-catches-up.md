@@ -15,10 +15,9 @@ In one run of the same case a Kestrel then went on importing, but was 9 blocks b
 
 **Tests.** `FetchingTest.aBodyThatComesLongAfterItsRequestWasGivenUpIsStillTaken` and the one after it.
 
-**A tester of that fix** had 11 silent strangers pin 200 MB of heap, since each request for a block's missing transactions kept a half-built body. Those are now forgotten after 20 s, as before, and the body is fetched whole.
-The test is `FetchingTest.aHalfBuiltBodyIsNotKeptOnceItsRequestIsGivenUp`.
+That fix let silent strangers pin heap, which is mended: see [`overdue-requests-keep-drafts`](overdue-requests-keep-drafts.md).
 
-**A later tester** ran the first case again, once: a Kestrel at 10 Mbit/s went on importing, but was 8 behind after 200 s, and one at 25 caught up in 41 s. With the half-built bodies forgotten, the 11 strangers left the heap level at under 60 MB, in one run of 90 s.
+**A later tester** ran the first case again, once: a Kestrel at 10 Mbit/s went on importing, but was 8 behind after 200 s, and one at 25 caught up in 41 s.
 
 ## What is left
 

@@ -1468,6 +1468,20 @@ class PairSignerTest {
     assertThat(votes()).containsExactly(prevote(29, 2).base());
   }
 
+  /** Neither node sends Rejoined, since no untrusted key votes until F has moved (S5, S8). */
+  @Test
+  @KnownBug("untrusted-pair-stalls")
+  void aLogThatMissedAStandbysVoteComesBackInAStall() throws SignerException {
+    progress[A] = at(9, 10);
+    progress[B] = at(9, 10);
+    pass(6000, A, B);
+    showVoteOfRound(8);
+
+    pass(60 * 6000, A, B);
+
+    assertThat(signer.status().untrustedKeys()).isZero();
+  }
+
   enum Rejoiner {
     NOBODY,
     ONE_IN_A_STALL,
