@@ -15,7 +15,7 @@ In those runs one node heard no votes but still reached the signer, and we first
 | Stopped the deaf node | Still stalled after 80 slots |
 | Chose its partner, with `signer --choose` | Still stalled after 30 slots |
 | Gave the deaf node its links back later | Still stalled after 30 slots |
-| Stopped the standby, and started the other validator | Back in 4 slots, and the pair's key voted 7 later |
+| Stopped the standby, and started the other validator | Back in 4 slots, and the pair's key was voting 7 later |
 | Stopped the standby and the signer, ran `history trust` on the signer, and started it | Back in 11 slots |
 
 **What to do.** Bring back enough other validators to finalize a block. `history trust` is a last resort: the log may lack more of the standby's votes, so the key can then sign twice.
