@@ -14,3 +14,5 @@ But that null [ends a dedot wallet's process](dedot-dies-in-reorg.md).
 **Test.** `NetworkedNodesTest.aWatchWhoseAnswerWaitedDoesNotNameABlockThatLostMeanwhile` fails without the fix.
 
 With the fix, the tester's case gave no null for any of 1,486 notices.
+
+**A later tester** reran that case on real nodes, with and without batches, and also cut off one Kestrel at a time. None of 4,768 `inBlock` notices gave null, and each of Kestrel's 1,761 watches kept the order of R2. 39 of them repeated a `ready` or a `future`, which both checkers allow, by a reading of their code.
