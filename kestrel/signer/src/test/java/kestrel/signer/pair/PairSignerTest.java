@@ -1235,6 +1235,21 @@ class PairSignerTest {
     assertThat(heard(B, Sealed.class)).map(sealed -> sealed.header().slot()).containsExactly(121L);
   }
 
+  @Test
+  void failingOverAKeyWaitsThoughTheNodeThatIsBackIsAbsent() throws SignerException {
+    failsOver = true;
+    restart();
+    say(A, prevote(5, 1));
+    timerMillis = PARAMS.slotStartMillis(100);
+    pass(4000, A);
+
+    say(B, at(90, 99));
+    say(B, draft(120, 1));
+    say(B, draft(121, 2));
+
+    assertThat(heard(B, Sealed.class)).map(sealed -> sealed.header().slot()).containsExactly(121L);
+  }
+
   private static Wish firstPrevoteOfNextSet() {
     Ballot ballot = new Ballot(IN_NEXT_SET.position(), VoteKind.PREVOTE, BLOCK);
     return new Wish.ToVote(ballot, List.of(KEY));
