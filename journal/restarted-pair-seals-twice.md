@@ -57,9 +57,11 @@ A justification made F recent while the round stayed old. So nobody was left beh
 
 **Fix.** The signer ignores the drafts of a node that has leapt past where the pair has been judged. That sets no floor, so a liar stops only its own drafts.
 
+At first the draft was just dropped. A tester halted a chain with that, where the pair was the only author: the lagging node got no wish, and so never became absent. It now gets one with no keys.
+
 **Cost.** Such a node's drafts are lost until its partner has followed, or is absent.
 
-**Test.** `PairSignerTest.aNodeThatIsBackGetsNoSealByTheConsentOfOneThatIsStillBehind`.
+**Test.** `PairSignerTest.aNodeThatIsBackGetsNoSealByTheConsentOfOneThatIsStillBehind` and the one after it.
 
 ## Limits
 

@@ -36,6 +36,7 @@ import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
 import kestrel.signer.FollowedSetFile;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
@@ -145,7 +146,7 @@ public final class PairSigner {
     switch (message) {
       case Voted(Vote vote) -> compareWithLog(vote);
       case Wish.ToSeal draft when isUnjudged(seat(node), draft.key()) ->
-          seat(node).arrived.remove(draft.kind());
+          withhold(seat(node), draft);
       case Progress _ -> rejoining.progressed(seat(node));
       case Rejoined(Challenge itsRun, Key key) when itsRun.equals(run) && isUntrusted(key) ->
           rejoining.rejoined(seat(node), key);
@@ -329,6 +330,15 @@ public final class PairSigner {
   private void forgetConnection(int node) {
     rejoining.forget(seat(node));
     replies.removeIf(delivery -> delivery.node() == node);
+  }
+
+  /** Only a wish makes the partner catch up or fall absent (G2), so it gets one with no keys. */
+  private static void withhold(Seat seat, Wish.ToSeal draft) {
+    if (seat.arrived.remove(draft.kind()) != null && seat.progress instanceof Progress told) {
+      Wish head =
+          new Wish.ToVote(new Ballot(told.position(), VoteKind.PROPOSAL, draft.base()), List.of());
+      seat.arrived.putIfAbsent(head.kind(), head);
+    }
   }
 
   private boolean isUnjudged(Seat seat, Key key) {

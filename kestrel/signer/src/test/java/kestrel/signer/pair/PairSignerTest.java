@@ -1106,6 +1106,22 @@ class PairSignerTest {
     assertThat(heard(A, Sealed.class)).isEmpty();
   }
 
+  @Test
+  void butTheOneThatIsBehindIsGivenWorkAndSoFallsAbsent() throws SignerException {
+    agree(prevote(5, 1));
+    timerMillis = PARAMS.slotStartMillis(100);
+    progress[A] = IN_NEXT_SET;
+    say(A, progress[A]);
+
+    say(A, draft(100, 1));
+    Wish passedOn = last(B, Wish.class);
+    assertThat(passedOn.isKeyless()).isTrue();
+    say(B, new Answer(passedOn.id(), Reply.Wait.WORK));
+    pass(6000, A, B);
+
+    assertThat(isPresent(B)).isFalse();
+  }
+
   @ParameterizedTest
   @EnumSource
   void aKeyThatComesBackJustAsASetTakesOverWaitsToo(Restart restart) throws SignerException {
