@@ -13,3 +13,5 @@
 **Test.** `PairSignerTest.failingOverAKeyWaitsThoughOnlyOneNodeIsBack`.
 
 **A later tester** saw no second seal in three runs on real processes after the fix: with both nodes restarted, with one, and with the signer.
+
+Another tester reran the case on real processes, restarting both nodes and then the signer. No slot was sealed twice, and the key sealed again within 30 slots. No node was made to lie. By reading, one false position far ahead would blind this rule until the signer restarts; fail-over trusts each node.

@@ -13,3 +13,4 @@
 **Test.** `PairSignerTest.aNodeThatIsBackGetsNoSealByTheConsentOfOneThatIsStillBehind`.
 
 **A later tester** saw a second seal in seven of seven runs on real processes before the fix, and in none of three after it, with either client behind. Slots were 500 ms, and a peer with no key withheld the finality. That tester also proposed the fix.
+Another saw no second seal in three runs, and no slot lost in 101, over twelve changes of set with a partner that had no peers and the signer's clock 30 s wrong. But they found [`unjudged-drafts-halt`](unjudged-drafts-halt.md).

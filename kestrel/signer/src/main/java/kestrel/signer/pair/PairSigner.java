@@ -68,6 +68,7 @@ public final class PairSigner {
   /** Approved, but not yet signed. A doubt lasts two slots at most, so G11's shares bound it. */
   private final List<Wish> heldBack = new ArrayList<>();
 
+  private List<Seat> lastPresent = List.of();
   private Challenge run;
   private boolean haveKeysChanged;
   private long lackedVotes;
@@ -220,6 +221,11 @@ public final class PairSigner {
   // Signing.
 
   private List<Wish> takeUnheld(List<Wish> approved) {
+    // A node that has come back had no say in what waits.
+    if (!present().allMatch(lastPresent::contains)) {
+      heldBack.clear();
+    }
+    lastPresent = present().toList();
     heldBack.addAll(approved);
     List<Wish> due = heldBack.stream().filter(wish -> !failback.holdsBack(wish)).toList();
     heldBack.removeIf(wish -> !failback.holdsBack(wish));

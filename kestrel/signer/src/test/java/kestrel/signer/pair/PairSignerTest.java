@@ -1176,6 +1176,31 @@ class PairSignerTest {
     assertThat(heard(A, Sealed.class)).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatWaitsForThatIsNotSignedWithoutANodeThatHasComeBack(boolean refuses)
+      throws SignerException {
+    agree(prevote(5, 1));
+    bothReach(IN_NEXT_SET, 100);
+    Wish wish = firstPrevoteOfNextSet();
+    say(A, wish);
+    signer.disconnected(B);
+    step();
+
+    connect(B);
+    if (refuses) {
+      say(B, new Answer(wish.id(), new Reply.Refusal(wish.base().hash(), "B3")));
+    }
+    assertThat(isPresent(B)).isTrue();
+    showEndInRound(A, 6);
+
+    assertThat(votes()).doesNotContain(BLOCK);
+    if (!refuses) {
+      agree(wish);
+      assertThat(votes()).contains(BLOCK);
+    }
+  }
+
   @Test
   void ifNoNodeShowsItTheKeyVotesAfterTwoSlotsAndWaitsToSeal() throws SignerException {
     agree(prevote(5, 1));
