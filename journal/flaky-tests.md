@@ -52,3 +52,8 @@ That signer would hide a node that wishes too much, so `ordo/test/wishes.test.ts
 But the other node may prevote for a rival block just before it is killed. The ghost is then F, and the last vote is a precommit for F (F9).
 The test now takes the last prevote, once the node has no peer. That block must still be above F and below the head, and what is asked of it after the loss is unchanged.
 Votes that the node already holds could still move F after it has lost its peer. We never saw that, but the test now reads F only once the node has made five more blocks.
+
+## A pause that had not begun
+
+`TransportTest.aPausedPeerIsNotHeardUntilThePauseIsLifted` failed once, on a crowded machine. A pause is only queued for the transport's thread, and the test sent at once, so by reading the message could be taken first.
+It now sends only after a message that was queued behind the pause has arrived. Its limits are the same.

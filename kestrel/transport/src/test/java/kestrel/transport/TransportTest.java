@@ -266,6 +266,9 @@ class TransportTest {
   void aPausedPeerIsNotHeardUntilThePauseIsLifted() throws InterruptedException {
     PeerId peer = aliceDialsBob();
     bob.transport.pause(new PeerId(1), 3_600_000);
+    // The pause is only queued. Once a later send has arrived, it has begun.
+    bob.transport.send(new PeerId(1), HELLO);
+    alice.read();
     alice.transport.send(peer, STATUS);
 
     assertThat(bob.events.poll(300, TimeUnit.MILLISECONDS)).isNull();
