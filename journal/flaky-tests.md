@@ -57,3 +57,4 @@ Votes that the node already holds could still move F after it has lost its peer.
 
 `TransportTest.aPausedPeerIsNotHeardUntilThePauseIsLifted` failed once, on a crowded machine. A pause is only queued for the transport's thread, and the test sent at once, so by reading the message could be taken first.
 It now sends only after a message that was queued behind the pause has arrived. Its limits are the same.
+A second reader ran both forms 200 times on one crowded core: the old failed 79 times, and the new never. With the pause left out, the new failed 15 times of 15.

@@ -11,3 +11,6 @@
 **Cost.** Such a vote is wished again in the next slot, and such a draft leaves its slot to a backup.
 
 **Test.** `PairSignerTest.whatWaitsForThatIsNotSignedWithoutANodeThatHasComeBack`.
+
+**A later tester** read the change, and found no halt. A record with the pair's faults held, but nothing showed that it dropped a wish.
+By reading, a node that refuses and disconnects within one step of the signer is never seen as present, so the wish would still be signed, as it would have been with no doubt. That was not reproduced.

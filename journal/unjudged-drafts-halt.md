@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `PairSignerTest.butTheOneThatIsBehindIsGivenWorkAndSoFallsAbsent`.
+
+**A later tester** ran the case again on real processes, once with each client behind. Finality was back within 8 slots.
