@@ -6,13 +6,14 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import kestrel.protocol.wire.Feature;
 
 /** Kestrel's version, which the build fills in from the root {@code pom.xml}. */
 public final class Version {
   public static final String NUMBER = read();
 
-  /** What a node calls itself to its peers (N3). */
-  public static final String CLIENT = "kestrel/" + NUMBER;
+  /** What a node tells its peers that it is, and understands (N3.1). */
+  public static final String CLIENT = Feature.append("kestrel/" + NUMBER, Feature.OURS);
 
   private Version() {}
 

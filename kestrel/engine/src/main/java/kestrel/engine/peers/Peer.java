@@ -13,6 +13,7 @@ import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.BoundedMap;
+import kestrel.protocol.wire.Feature;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
@@ -52,6 +53,7 @@ public final class Peer {
 
   Standing standing = Standing.GREETING;
   public @Nullable Hello hello;
+  Set<Feature> features = Set.of();
   List<Key> provedKeys = List.of();
   public WorkLedger.Account account;
 
@@ -90,6 +92,11 @@ public final class Peer {
     this.connectedMillis = nowMillis;
 
     this.account = account;
+  }
+
+  /** What belongs to a feature may be sent only to a peer whose greeting lists it (N3.1). */
+  public boolean understands(Feature feature) {
+    return features.contains(feature);
   }
 
   public boolean hasStatus() {

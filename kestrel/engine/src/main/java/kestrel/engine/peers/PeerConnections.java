@@ -16,6 +16,7 @@ import kestrel.engine.api.NetworkSettings;
 import kestrel.engine.api.SignatureCheck;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.BoundedMap;
+import kestrel.protocol.wire.Feature;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Peers;
 import kestrel.protocol.wire.Status;
@@ -103,6 +104,7 @@ public final class PeerConnections {
       throw new Misbehaviour("its genesis is " + hello.genesisHash());
     }
     peer.hello = hello;
+    peer.features = Feature.listedIn(hello.client());
     List<Hello.Proof> proofs = worthChecking(peer, hello.proofs());
     context.charge(peer, proofs.size() * Prices.SIGNATURE);
     if (proofs.isEmpty()) {
