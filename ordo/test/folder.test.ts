@@ -1,13 +1,21 @@
 /** When a log on disk is trusted (S10), what moving it keeps (S11), and the rounds beside it. */
 
 import assert from "node:assert/strict";
-import { cpSync, mkdtempSync, readFileSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
+import {
+  cpSync,
+  mkdtempSync,
+  readdirSync,
+  readFileSync,
+  rmSync,
+  symlinkSync,
+  writeFileSync,
+} from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { ZERO_HASH } from "../src/codec/block.js";
 import { toHex } from "../src/codec/scale.js";
-import { PASSED_PREVOTE, PRECOMMIT, PREVOTE } from "../src/codec/votes.js";
+import { PASSED_PREVOTE, PRECOMMIT, PREVOTE, PROPOSAL } from "../src/codec/votes.js";
 import type { ChainStore } from "../src/chain/store.js";
 import type { Consensus } from "../src/consensus/consensus.js";
 import { RoundsStore } from "../src/signing/rounds.js";
@@ -55,6 +63,52 @@ test("a log stays trusted, unless its mirror is gone or auto_resume is off", asy
   await first.run(undefined, { autoResume: false });
   rmSync(second.mirror, { recursive: true });
   assert.deepEqual([(await first.run()).trusted, (await second.run()).trusted], [false, false]);
+});
+
+/** As eb5758e0 wrote them after a prevote of round 7, and after one more signature. */
+const FORMAT_1_MIRRORS = {
+  prevote: ["fababd9bfb7cea31", "05000000000000000700000000000000010000000000000000"],
+  precommit: ["e96b8a9e0c3cc018", "05000000000000000700000000000000020000000000000000"],
+  proposal: ["02d87cc970c8bcea", "05000000000000000800000000000000000000000000000000"],
+  seal: ["c788ed31ebd61f53", "05000000000000000700000000000000010900000000000000"],
+};
+const LAST_SIGNATURES: [string[], (log: SigningLog) => void][] = [
+  [FORMAT_1_MIRRORS.precommit, (log) => log.record(ballot(PRECOMMIT, 7))],
+  [FORMAT_1_MIRRORS.proposal, (log) => log.record(ballot(PROPOSAL, 8))],
+  [FORMAT_1_MIRRORS.seal, (log) => log.recordSlots([9])],
+];
+
+function plantMirror(folder: string, [checksum, reach]: string[]): void {
+  const [name] = readdirSync(folder);
+  writeFileSync(join(folder, name), checksum + ZERO_HASH.slice(2) + reach, "hex");
+}
+
+test("a mirror of format 1 keeps its log trusted, and is then a whole copy of it", async (context) => {
+  for (const [bytes, sign] of [[FORMAT_1_MIRRORS.prevote, () => {}] as const, ...LAST_SIGNATURES]) {
+    const { run, change, restore, mirror } = await machine(context);
+    const latest = { ...(await change(sign)).toJSON(), trusted: true };
+    plantMirror(mirror, bytes);
+    assert.deepEqual((await run()).toJSON(), latest);
+    restore();
+    assert.deepEqual((await run()).toJSON(), latest);
+  }
+});
+
+test("a mirror of format 1 that is ahead of its log untrusts it, and bars what it lacks", async (context) => {
+  for (const [bytes, sign] of LAST_SIGNATURES) {
+    const { run, change, restore, mirror } = await machine(context);
+    const latest = await change(sign);
+    plantMirror(mirror, bytes);
+    restore();
+    const log = await run();
+    assert.deepEqual([log.trusted, log.accountsFor(latest)], [false, true]);
+  }
+});
+
+test("a mirror of format 1 vouches for nothing once damaged", async (context) => {
+  const { run, mirror } = await machine(context);
+  plantMirror(mirror, [FORMAT_1_MIRRORS.seal[0], FORMAT_1_MIRRORS.prevote[1]]);
+  assert.equal((await run()).trusted, false);
 });
 
 test("a backup that lacks any one signature takes it from its mirror, however often it is restored", async (context) => {

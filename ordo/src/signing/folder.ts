@@ -7,6 +7,7 @@ import { openLevel } from "../chain/database.js";
 import type { Hash, Key } from "../codec/block.js";
 import { ensurePlainFile, ifIntact, makeFolder, readIfPresent } from "../disk.js";
 import { replaceFile, withChecksum } from "../disk.js";
+import { migrateMirror } from "../migrate.js";
 import { report } from "../report.js";
 import { SigningLog, type LogJson } from "./log.js";
 import { Mirrors } from "./mirrors.js";
@@ -86,6 +87,7 @@ export class SigningFolder {
     for (const key of keys) {
       const wasMissing = !this.logs.has(key);
       const log = this.log(key);
+      await migrateMirror(this.mirrors, log);
       const mirror = this.mirrors.read(key);
       const doubt = doubtOf(log, mirror);
       if (doubt && log.trusted) {

@@ -2,7 +2,8 @@
 
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
-import type { Key } from "../codec/block.js";
+import type { Hash, Key } from "../codec/block.js";
+import { EMPTY } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
 import { ifIntact, replaceFile, withChecksum } from "../disk.js";
 import type { FolderOptions } from "./folder.js";
@@ -18,14 +19,23 @@ export class Mirrors {
     return join(this.options.mirror, `${this.options.genesis.slice(2, 18)}-${key.slice(2)}`);
   }
 
-  /** Nothing if it is missing or unreadable. */
-  read(key: Key): SigningLog | undefined {
+  get genesis(): Hash {
+    return this.options.genesis;
+  }
+
+  /** Empty if the file is missing or unreadable. */
+  bytes(key: Key): Buffer {
     try {
-      const contents = ifIntact(this.options.genesis + key, readFileSync(this.file(key)));
-      return contents && SigningLog.fromJSON(JSON.parse(contents.toString()));
+      return readFileSync(this.file(key));
     } catch {
-      return undefined;
+      return EMPTY;
     }
+  }
+
+  /** Nothing if it is missing, unreadable or damaged. */
+  read(key: Key): SigningLog | undefined {
+    const contents = ifIntact(this.genesis + key, this.bytes(key));
+    return contents && SigningLog.fromJSON(JSON.parse(contents.toString()));
   }
 
   /** Another data folder of this machine may have the same key, and share its mirror. */
