@@ -18,12 +18,13 @@ const BACKLOG_BYTES = 4_000_000;
  */
 const LAST_BATCH = "the-last-batch-written/";
 
+/** Hashes are random keys, so each full buffer ends up rewriting most of the database. */
+const BUFFER_BYTES = 50_000_000;
+
 const TUNING = {
   keyEncoding: "buffer",
   valueEncoding: "buffer",
   compression: false,
-  // Hashes are random keys, so each full buffer ends up rewriting most of the database.
-  writeBufferSize: 50_000_000,
   cacheSize: 4 << 20,
 };
 
@@ -59,8 +60,13 @@ export class Database {
   ) {}
 
   /** `advice` tells the operator what to do if it is corrupt. */
-  static async open(directory: string, durable: boolean, advice: string): Promise<Database> {
-    const level = new ClassicLevel<Buffer, Buffer>(directory, TUNING);
+  static async open(
+    directory: string,
+    durable: boolean,
+    advice: string,
+    writeBufferSize = BUFFER_BYTES,
+  ): Promise<Database> {
+    const level = new ClassicLevel<Buffer, Buffer>(directory, { ...TUNING, writeBufferSize });
     const database = new Database(level, durable, advice);
     try {
       await openLevel(level);

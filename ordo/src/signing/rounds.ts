@@ -23,6 +23,9 @@ const LastSave = struct({
 /** They change only with F, so they have a record of their own too. */
 const Justifications = vec(Justification);
 
+/** LevelDB keeps what is overwritten or deleted until about five buffers have filled. */
+const BUFFER_BYTES = 2_000_000;
+
 const ADVICE =
   "Delete that folder. If finality is stalled, its round may then need other nodes to end";
 
@@ -52,7 +55,7 @@ export class RoundsStore {
 
   static async open(folder: string, chain: ChainStore): Promise<RoundsStore> {
     await makeFolder(folder);
-    const store = new RoundsStore(await Database.open(folder, true, ADVICE), chain);
+    const store = new RoundsStore(await Database.open(folder, true, ADVICE, BUFFER_BYTES), chain);
     store.loaded = await store.load();
     return store;
   }
