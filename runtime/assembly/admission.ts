@@ -66,6 +66,14 @@ export function admit(context: Context, input: Reader, purpose: Purpose): Span {
   return answer.u8(u32(bid.isCurrent())).u32(length).written();
 }
 
+/** It leaves the call unread, so that a transaction keeps its name across an upgrade (spec X7). */
+export function identify(input: Reader): Span {
+  const transaction = new Transaction(input, readVersion(input));
+  if (input.failed) return refuse("malformed");
+  const answer = new Writer(MAX_ANSWER_SIZE).u8(ACCEPTED).accountId(transaction.sender);
+  return answer.u64(transaction.nonce).u64(transaction.tip).written();
+}
+
 function admitReport(input: Reader, context: Context, length: u32, purpose: Purpose): Span {
   const report = new Report(input);
   if (input.failed) return refuse("malformed");

@@ -1,8 +1,8 @@
-// The six entries of spec X1, then the queries of clients. Each runs on a fresh instance, so memory is
+// The entries of spec X1, then the queries of clients. Each runs on a fresh instance, so memory is
 // never freed, and whatever the host allocates starts out as zeros.
 
 import { Account } from "./accounts";
-import { admit, Purpose } from "./admission";
+import { admit, identify, Purpose } from "./admission";
 import { beginBlock, endBlock } from "./block";
 import { span } from "./bytes";
 import { dispatch } from "./calls";
@@ -55,6 +55,10 @@ export function Tessera_validate(address: usize, length: u32): Span {
 export function Tessera_nonce(address: usize, length: u32): Span {
   const account = new Account(new Reader(span(address, length)).accountId());
   return new Writer(sizeof<u64>()).u64(account.nextNonce()).written();
+}
+
+export function Tessera_identify(address: usize, length: u32): Span {
+  return identify(new Reader(span(address, length)));
 }
 
 export function AccountNonceApi_account_nonce(address: usize, length: u32): Span {

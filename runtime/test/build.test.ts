@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "92f13d44080b2ec23873dafd643a116eaa3146eda81e28095b2cd28f2ccf289b",
-  "f4356bff63f0a25585495bd7eb8ac74112a0822a7061abe701f94783d2b10e96",
+  "09b3b0bede2e05c2669c537e1257db49b876c902646cec16e544ba2294069261",
+  "6ea79bb51c3dcdf254a3b728695781b754ed85dd1024de9c9297effff612e906",
 ];
 
 test("the build gives the same bytes on every machine", () => {

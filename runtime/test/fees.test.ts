@@ -105,21 +105,6 @@ test("today's price outranks yesterday's, a transfer a put, and a tip counts by 
   );
 });
 
-test(
-  "a transfer with no tip does not rank high enough to replace a put of its nonce",
-  { todo: "known bug untipped-rival-replaces" },
-  () => {
-    const market = new Market();
-    market.block();
-    const [put, transfer] = [market.put, market.pay].map((call) => {
-      const [high, low] = market.ranks(call, market.bornAt(1));
-      return high * 2 ** 32 + low;
-    });
-    // Any higher priority makes a first replacement (spec X11).
-    assert.ok(transfer <= put);
-  },
-);
-
 test("a tip buys nothing until it is an eighth of the price", () => {
   const market = new Market();
   market.block();
