@@ -1,7 +1,7 @@
 /** Real processes, sockets and disks. */
 
 import assert from "node:assert/strict";
-import { cpSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { availableParallelism } from "node:os";
 import { join } from "node:path";
@@ -289,6 +289,22 @@ describe("a network of four", { concurrency }, () => {
     await odd.stop();
     await odd.start().votes();
     await assertAgreement(net.nodes);
+  });
+
+  it("does not forget a divergence whose record is damaged", async (context) => {
+    const net = await fourNodes(context, "wrong-root@3");
+    const odd = net.nodes[3];
+    await odd.reaches("it diverges", (now) => now.divergence);
+    await odd.stop();
+    const chain = join(odd.folder, "data/chain");
+    const log = join(
+      chain,
+      readdirSync(chain).find((name) => name.endsWith(".log"))!,
+    );
+    const bytes = readFileSync(log);
+    bytes[bytes.indexOf("record/divergence")] ^= 1;
+    writeFileSync(log, bytes);
+    for (const _ of [1, 2]) assert.match(odd.command("init").stderr, /part of its log is lost/);
   });
 
   it("ends a stall once the half that ran a bug is patched", async (context) => {

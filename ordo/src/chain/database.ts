@@ -6,7 +6,14 @@
 import { ClassicLevel } from "classic-level";
 import { join } from "node:path";
 import { decode, encode, type Codec } from "../codec/scale.js";
-import { DiskFault, ifIntact, readIfPresent, removeFile, withChecksum } from "../disk.js";
+import {
+  DiskFault,
+  ifIntact,
+  readIfPresent,
+  removeFile,
+  replaceFile,
+  withChecksum,
+} from "../disk.js";
 import { fromBinary, HASH_BYTES, type Binary } from "../trie/node.js";
 
 const FLUSH_DELAY_MILLIS = 50;
@@ -17,6 +24,9 @@ const BACKLOG_BYTES = 4_000_000;
  * numbered key of the one before, and a batch lost from the middle leaves two such keys.
  */
 const LAST_BATCH = "the-last-batch-written/";
+
+/** A lost end of the log leaves no such sign. So this file names a batch that must be there. */
+const VITAL_BATCH = "vital-batch";
 
 const TUNING = {
   keyEncoding: "buffer",
@@ -77,6 +87,8 @@ export class Database {
     if (keys.length > 1) throw this.damage("a part of its log is lost");
     this.batches = parseInt(keys.at(0)?.slice(LAST_BATCH.length) ?? "0");
     const { location } = this.level;
+    const vital = (await readIfPresent(join(location, VITAL_BATCH))) ?? 0;
+    if (!(this.batches >= Number(vital))) throw this.damage("a part of its log is lost");
     if ((await readIfPresent(join(location, "LOG")))?.includes("Corruption")) {
       console.error(`${location}: its last writes were damaged or cut short, and are dropped`);
     }
@@ -139,6 +151,12 @@ export class Database {
     this.timer = undefined;
     this.flushed = this.flushed.then(() => this.writeBatch());
     return this.flushed;
+  }
+
+  /** For what no peer can give back. If damage ever undoes it, the database does not open. */
+  async flushVital(): Promise<void> {
+    const file = join(this.level.location, VITAL_BATCH);
+    await (this.flushed = this.flush().then(() => replaceFile(file, `${this.batches}\n`)));
   }
 
   /** Resolves once the last write of that key is on disk, and starts no batch in vain. */

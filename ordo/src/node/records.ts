@@ -112,7 +112,7 @@ export class Records {
   async saveDivergence(divergence: Divergence, justification: Justification): Promise<void> {
     this.store.write(Justification, "record/divergence/justification", justification);
     this.store.write(SavedDivergence, "record/divergence", divergence);
-    await this.store.database.flush();
+    await this.store.database.flushVital();
   }
 
   /** D3.1: kept apart from the blocks, since it does not decode and is served to nobody. */
@@ -131,7 +131,7 @@ export class Records {
 
   saveConflict(justification: Justification): Promise<void> {
     this.store.write(Justification, "record/conflict", justification);
-    return this.store.database.flush();
+    return this.store.database.flushVital();
   }
 
   clearDivergence(): void {
