@@ -267,13 +267,15 @@ export function struct<T extends object>(fields: { [K in keyof T]: Codec<T[K]> }
 
 export type Tagged<F, T extends keyof F = keyof F> = { [K in T]: { type: K } & Decoded<F[K]> }[T];
 
-/** A byte for the type's place in `fields`, and then its fields. */
-export function tagged<F extends Record<string, Codec<any>>>(fields: F): Codec<Tagged<F>> {
-  const types = Object.keys(fields);
+/** A byte for the type's place in `types`, and then its fields. */
+export function tagged<F extends Record<string, Codec<any>>>(
+  fields: F,
+  types = Object.keys(fields),
+): Codec<Tagged<F>> {
   return {
     read(reader) {
       const tag = reader.byte();
-      ensure(tag < types.length, `unknown tag ${tag}`);
+      ensure(tag in types, `unknown tag ${tag}`);
       return { type: types[tag], ...fields[types[tag]].read(reader) };
     },
     write(value) {

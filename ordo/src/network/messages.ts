@@ -153,7 +153,12 @@ const FIELDS = {
 export type MessageType = keyof typeof FIELDS;
 export type Message<T extends MessageType = MessageType> = Tagged<typeof FIELDS, T>;
 
-const TYPES = Object.keys(FIELDS) as MessageType[];
+/** Each tag follows the one before, except where a feature's begin (N3.1). */
+const FIRST_TAGS: Partial<Record<MessageType, number>> = {};
+const TYPES: MessageType[] = [];
+for (const type of Object.keys(FIELDS) as MessageType[])
+  TYPES[FIRST_TAGS[type] ?? TYPES.length] = type;
+
 const ANSWER_TAGS = new Set([11, 13, 15, 17, 19]);
 const LANE_1_TAGS = new Set([5, 6, 7, 9, ...ANSWER_TAGS, 25, 26]);
 
@@ -162,7 +167,7 @@ export function laneOf(tag: number): number | undefined {
   return TYPES[tag] === "announce" ? undefined : Number(LANE_1_TAGS.has(tag));
 }
 
-const AnySize = tagged(FIELDS);
+const AnySize = tagged(FIELDS, TYPES);
 
 export const Message: Codec<Message> = {
   read(reader) {

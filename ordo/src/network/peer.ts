@@ -7,6 +7,7 @@ import { byteLength } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
 import { attentiveMillis } from "../steps.js";
 import { isPrivate, originOf } from "./addresses.js";
+import type { Feature } from "./features.js";
 import { Link } from "./link.js";
 import {
   answerId,
@@ -61,7 +62,7 @@ export class Peer extends Link {
   /** Where it really is, whatever its Hello says. */
   readonly remote: { host: string; port?: number; isPrivate: boolean; isHere: boolean };
   /** From its Hello. A proof is checked once its key matters, and then moves to `keys`. */
-  greeting?: { address: string; keys: Key[]; unchecked: Map<Key, Buffer> };
+  greeting?: { address: string; features: Feature[]; keys: Key[]; unchecked: Map<Key, Buffer> };
   /** It has proved a key of the current set. */
   isMember = false;
   /** Its last Status, which every peer past the handshake has. */
@@ -128,6 +129,11 @@ export class Peer extends Link {
   get name(): string {
     const address = this.dialled || this.greeting?.address || "";
     return /^[\w.:[\]-]+$/.test(address) ? address : this.identity.slice(0, 10);
+  }
+
+  /** N3.1: what belongs to a feature goes only to a peer that has it. */
+  knows(feature: Feature): boolean {
+    return !!this.greeting?.features.includes(feature);
   }
 
   get allowance(): Ledger["allowance"] {

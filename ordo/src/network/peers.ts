@@ -16,6 +16,7 @@ import { report } from "../report.js";
 import { attentiveMillis, SHARES } from "../steps.js";
 import { AddressBook, formatAddress, GROUPINGS, isPrivate, originOf } from "./addresses.js";
 import { fairSample, parseAddress, sample, type Contact } from "./addresses.js";
+import { featuresIn, withFeatures } from "./features.js";
 import { remoteIdentity, type Identity } from "./identity.js";
 import { MAX_ADDRESSES, REQUESTS, VERSION, type Message, type MessageType } from "./messages.js";
 import { Ledger, Peer } from "./peer.js";
@@ -366,7 +367,7 @@ export class Peers extends EventEmitter<Events> {
       type: "hello",
       version: VERSION,
       genesisHash: store.genesis.hash,
-      client: Buffer.from(`${CLIENT.name}/${CLIENT.version}`),
+      client: withFeatures(`${CLIENT.name}/${CLIENT.version}`),
       address: Buffer.from(address),
       proofs: [...this.proofs].map(([key, signature]) => ({ key, signature })),
     });
@@ -426,10 +427,16 @@ export class Peers extends EventEmitter<Events> {
     }
   }
 
-  private takeHello(peer: Peer, { genesisHash, address, proofs }: Message<"hello">): void {
+  private takeHello(peer: Peer, hello: Message<"hello">): void {
+    const { genesisHash, client, address, proofs } = hello;
     ensure(genesisHash === this.node.store.genesis.hash, "it follows another genesis");
     const unchecked = new Map(proofs.map(({ key, signature }) => [key, signature]));
-    peer.greeting = { address: address.toString(), keys: [], unchecked };
+    peer.greeting = {
+      address: address.toString(),
+      features: featuresIn(client),
+      keys: [],
+      unchecked,
+    };
     this.checkProofs(peer);
     const hint = peer.greeting.keys.at(0) ?? proofs.at(0)?.key;
     this.book.hear(peer.greeting.address, hint, peer.remote);
