@@ -71,6 +71,16 @@ test("an id of 64 bits comes back as it was sent", async () => {
   assert.deepEqual(answers.match(/(?<="id":)[-\d]+/g), ids);
 });
 
+test("a request that has a field twice does not parse", async () => {
+  const code = async (fields: string) =>
+    JSON.parse(await postText(`{"jsonrpc":"2.0","id":1,"method":"system_name",${fields}}`)).error
+      ?.code;
+  assert.equal(await code(`"method":"system_chain"`), -32700);
+  assert.equal(await code(`"m\\u0065thod":"system_chain"`), -32700);
+  assert.equal(await code(`"params":[{"a":1,"a":1}]`), -32700);
+  assert.equal(await code(`"params":[{"id":"\\":\\\\"},{"id":":"}]`), undefined);
+});
+
 test("an offer to upgrade to HTTP/2 is ignored", async () => {
   const call = JSON.stringify({ jsonrpc: "2.0", id: 1, method: "system_name" });
   const offer = { connection: "Upgrade, HTTP2-Settings", upgrade: "h2c", "http2-settings": "" };
@@ -266,6 +276,11 @@ test("web pages and foreign names are refused, unless the operator allows them",
     await ask(node.rpcAddress, { origin: "http://localhost" }, "tessera_signingHistory"),
     -32601,
   );
+  const asOperator = (headers = {}) => ask(open.operatorAddress, headers, "tessera_signingHistory");
+  assert.equal(await asOperator(), "served");
+  assert.equal(await ask(open.operatorAddress, {}), "served");
+  assert.equal(await asOperator({ origin: "http://localhost" }), 403);
+  assert.equal(await asOperator({ origin: "https://wallet.example" }), 403);
   const page = new WebSocket(`ws://${node.rpcAddress}`, { origin: "https://evil.example" });
   await assert.rejects(once(page, "open"), /403/);
 });

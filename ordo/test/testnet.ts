@@ -94,9 +94,14 @@ export class TestNode {
     return spawnSync(process.execPath, args, { encoding: "utf8" });
   }
 
+  get operatorAddress(): string {
+    return fs.readFileSync(join(this.folder, "data", "operator-address"), "utf8").trim();
+  }
+
   async answer(method: string, ...params: unknown[]): Promise<Json> {
+    const address = method === "tessera_signingHistory" ? this.operatorAddress : this.rpcAddress;
     const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
-    return (await fetch(`http://${this.rpcAddress}`, { method: "POST", body })).json();
+    return (await fetch(`http://${address}`, { method: "POST", body })).json();
   }
 
   async call(method: string, ...params: unknown[]) {

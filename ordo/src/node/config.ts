@@ -91,6 +91,7 @@ export function readConfig(file: string) {
     validatorPeers: count("network.validator_peers", 10),
     discovery: setting("network.discovery", true),
     rpc: address("rpc.listen", "127.0.0.1:9944"),
+    operatorRpc: address("rpc.operator_listen", "127.0.0.1:0"),
     // These two let web pages call the node, and clients call it by a name. They gain no speed. Off,
     // since any page that the operator opens could then make it work (R4): list only the pages and
     // names that must reach it. See the row for R4 in journal/spec-amendments.md.

@@ -1,5 +1,7 @@
 /** A request's id, which its answer must repeat (R1). A double cannot hold every 64-bit one. */
 
+import { parseStrictly } from "./json.js";
+
 const LONG_ID = /"id"\s*:\s*(-?\d{16,})(?=\s*[,}])/g;
 const INTEGER = /^-?[1-9]\d*$/;
 
@@ -9,7 +11,7 @@ export function isId(id: unknown): boolean {
 
 /** Beside each long id it puts its digits. No method takes an object that has an id. */
 export function parseKeepingIds(text: string): unknown {
-  return JSON.parse(text.replace(LONG_ID, '"id":$1,"idDigits":"$1"'));
+  return parseStrictly(text.replace(LONG_ID, '"id":$1,"idDigits":"$1"'));
 }
 
 export function answerTo(request: unknown, field: "result" | "error", value: unknown): string {

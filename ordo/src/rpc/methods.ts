@@ -229,12 +229,16 @@ export function methods(node: Node): Methods {
       return justification && toHex(encode(Justification, justification));
     },
     tessera_status: () => status(node),
-    tessera_signingHistory: () => history(store.genesis.hash, node.signing?.own ?? []),
     tessera_blockTimes(hash) {
       find(asHash(hash));
       return blocks.times.get(asHash(hash));
     },
   };
+}
+
+/** R4: only on the operator's listener. */
+export function operatorMethods({ store, signing }: Node): Methods {
+  return { tessera_signingHistory: () => history(store.genesis.hash, signing?.own ?? []) };
 }
 
 function status({ consensus, tree, signing, pairing, peers, divergence, records, store }: Node) {

@@ -1,18 +1,19 @@
-/** JSON-RPC 2.0 over WebSocket and HTTP POST, on one port (R1). */
+/** JSON-RPC 2.0 over WebSocket and HTTP POST (R1), on a port for all and one for the operator (R4). */
 
 import { once } from "node:events";
 import { createServer, IncomingMessage, type ServerResponse } from "node:http";
-import { isIP } from "node:net";
+import { isIP, type AddressInfo } from "node:net";
+import { join } from "node:path";
 import { WebSocketServer } from "ws";
 import { byteLength } from "../codec/scale.js";
-import { DiskFault } from "../disk.js";
-import { isLoopback } from "../network/addresses.js";
+import { DiskFault, replaceFile } from "../disk.js";
+import { formatAddress, isLoopback } from "../network/addresses.js";
 import type { Config } from "../node/config.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
 import { Clients, type Client, type Work } from "./clients.js";
 import { answerTo, isId, parseKeepingIds } from "./ids.js";
-import { MAX_ANSWER_BYTES, methods, submit, type Methods } from "./methods.js";
+import { MAX_ANSWER_BYTES, methods, operatorMethods, submit, type Methods } from "./methods.js";
 import { RpcError } from "./params.js";
 import { Reply } from "./reply.js";
 import { resultOf, Session } from "./session.js";
@@ -81,6 +82,57 @@ class Request extends IncomingMessage {
 }
 
 export class RpcServer {
+  private readonly clients = new Clients();
+  private readonly open: Listener;
+  private readonly operators: Listener;
+
+  constructor(private readonly node: Node) {
+    const common = handlersOf(node);
+    const reserved = Object.entries(operatorMethods(node)).map(asHandler);
+    this.open = new Listener(this.clients, [...common, ...reserved], (it) =>
+      isAllowed(it, node.config),
+    );
+    this.operators = new Listener(
+      this.clients,
+      [...common, ...reserved],
+      (it) => it.headers.origin === undefined && isAllowed(it, node.config),
+    );
+  }
+
+  async start(): Promise<void> {
+    const { rpc, operatorRpc, data } = this.node.config;
+    const { address, port } = await this.operators.listen(operatorRpc);
+    await replaceFile(join(data, "operator-address"), `${formatAddress(address, port)}\n`);
+    await this.open.listen(rpc);
+  }
+
+  stop(): void {
+    this.open.close();
+    this.operators.close();
+    this.clients.stop();
+  }
+}
+
+function asHandler([name, method]: [string, Methods[string]]): [string, Handler] {
+  return [name, (params) => method(...params)];
+}
+
+function handlersOf(node: Node): Map<string, Handler> {
+  const handlers = new Map(Object.entries(methods(node)).map(asHandler));
+  handlers.set("author_submitExtrinsic", ([it], { client }) => submit(node, client, it).confirmed);
+  for (const [name, topic] of Object.entries(topics(node))) {
+    const unsubscribe = topic.unsubscribe ?? name.replace("subscribe", "unsubscribe");
+    handlers.set(name, (params, { session }, reply) =>
+      needs(session).subscribe(topic, params, reply),
+    );
+    handlers.set(unsubscribe, ([id], { session }) =>
+      needs(session).unsubscribe(isId(id) ? String(id) : ""),
+    );
+  }
+  return handlers;
+}
+
+class Listener {
   private readonly http = createServer({ IncomingMessage: Request }, (request, response) =>
     this.post(request, response),
   );
@@ -89,34 +141,21 @@ export class RpcServer {
     maxPayload: MAX_REQUEST_BYTES,
     maxFragments: MAX_FRAGMENTS,
   });
-  private readonly clients = new Clients();
-  private readonly handlers = new Map<string, Handler>();
+  private readonly handlers: Map<string, Handler>;
 
-  constructor(private readonly node: Node) {
-    const names = () => ({ methods: [...this.handlers.keys()].sort() });
-    const table: Methods = { ...methods(node), rpc_methods: names };
-    for (const [name, method] of Object.entries(table)) {
-      this.handlers.set(name, (params) => method(...params));
-    }
-    this.handlers.set(
-      "author_submitExtrinsic",
-      ([it], { client }) => submit(node, client, it).confirmed,
-    );
-    for (const [name, topic] of Object.entries(topics(node))) {
-      const unsubscribe = topic.unsubscribe ?? name.replace("subscribe", "unsubscribe");
-      this.handlers.set(name, (params, { session }, reply) =>
-        needs(session).subscribe(topic, params, reply),
-      );
-      this.handlers.set(unsubscribe, ([id], { session }) =>
-        needs(session).unsubscribe(isId(id) ? String(id) : ""),
-      );
-    }
+  constructor(
+    private readonly clients: Clients,
+    handlers: Iterable<[string, Handler]>,
+    private readonly allows: (request: IncomingMessage) => boolean,
+  ) {
+    this.handlers = new Map(handlers);
+    this.handlers.set("rpc_methods", () => ({ methods: [...this.handlers.keys()].sort() }));
     // The server reads each connection through its intake, and not as fast as the bytes come.
     const [serve] = this.http.listeners("connection");
     this.http.removeAllListeners("connection");
     this.http.on("connection", (socket) => serve.call(this.http, this.clients.add(socket).intake));
     this.http.on("upgrade", (request, stream, head) => {
-      if (!isAllowed(request, node.config)) {
+      if (!allows(request)) {
         stream.on("error", () => stream.destroy());
         return void stream.end("HTTP/1.1 403 Forbidden\r\n\r\n", () => stream.destroy());
       }
@@ -135,18 +174,18 @@ export class RpcServer {
     });
   }
 
-  async start(): Promise<void> {
-    await once(this.http.listen(this.node.config.rpc), "listening");
+  async listen(address: Config["rpc"]): Promise<AddressInfo> {
+    await once(this.http.listen(address), "listening");
     this.http.on("error", (error) => report(`cannot accept a client: ${error.message}`));
+    return this.http.address() as AddressInfo;
   }
 
-  stop(): void {
+  close(): void {
     this.http.close();
-    this.clients.stop();
   }
 
   private post(request: IncomingMessage, response: ServerResponse): void {
-    if (!isAllowed(request, this.node.config)) {
+    if (!this.allows(request)) {
       return void response.writeHead(403).end("Refused: see rpc.origins and rpc.hosts\n");
     }
     if (request.method !== "POST") return void response.writeHead(405, { allow: "POST" }).end();

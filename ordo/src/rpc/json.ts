@@ -1,0 +1,32 @@
+/** R1: `JSON.parse` keeps the last of two fields of one name, and a proxy might read the first. */
+
+const [QUOTE, BACKSLASH, COLON] = Buffer.from('"\\:');
+
+export function parseStrictly(text: string): unknown {
+  const value = JSON.parse(text);
+  if (fieldsKept(value) < fieldsWritten(text)) throw new SyntaxError("a field is repeated");
+  return value;
+}
+
+function fieldsWritten(text: string): number {
+  let count = 0;
+  for (let at = 0, isInString = false; at < text.length; at++) {
+    const letter = text.charCodeAt(at);
+    if (letter === BACKSLASH) at++;
+    else if (letter === QUOTE) isInString = !isInString;
+    else if (letter === COLON && !isInString) count++;
+  }
+  return count;
+}
+
+function fieldsKept(root: unknown): number {
+  let count = 0;
+  const values = [root];
+  for (const value of values) {
+    if (typeof value !== "object" || value === null) continue;
+    const parts = Object.values(value);
+    if (!Array.isArray(value)) count += parts.length;
+    for (const part of parts) values.push(part);
+  }
+  return count;
+}
