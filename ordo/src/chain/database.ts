@@ -28,12 +28,13 @@ const LAST_BATCH = "the-last-batch-written/";
 /** A lost end of the log leaves no such sign. So this file names a batch that must be there. */
 const VITAL_BATCH = "vital-batch";
 
+/** Hashes are random keys, so each full buffer ends up rewriting most of the database. */
+const BUFFER_BYTES = 50_000_000;
+
 const TUNING = {
   keyEncoding: "buffer",
   valueEncoding: "buffer",
   compression: false,
-  // Hashes are random keys, so each full buffer ends up rewriting most of the database.
-  writeBufferSize: 50_000_000,
   cacheSize: 4 << 20,
 };
 
@@ -69,8 +70,13 @@ export class Database {
   ) {}
 
   /** `advice` tells the operator what to do if it is corrupt. */
-  static async open(directory: string, durable: boolean, advice: string): Promise<Database> {
-    const level = new ClassicLevel<Buffer, Buffer>(directory, TUNING);
+  static async open(
+    directory: string,
+    durable: boolean,
+    advice: string,
+    writeBufferSize = BUFFER_BYTES,
+  ): Promise<Database> {
+    const level = new ClassicLevel<Buffer, Buffer>(directory, { ...TUNING, writeBufferSize });
     const database = new Database(level, durable, advice);
     try {
       await openLevel(level);
