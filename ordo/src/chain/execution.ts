@@ -152,7 +152,8 @@ export class Execution {
       return rejected("set_change", "the header does not announce what end returned");
     }
     if (ending.seed !== header.seed?.value) return rejected("set_change", "it has the wrong seed");
-    if (this.upgrades !== header.upgrades) {
+    // Chains whose programs return no inherent began before there was a mark (X2).
+    if (header.upgrades ? !this.upgrades : this.upgrades && this.inherent) {
       return rejected("set_change", "the header is wrong about whether it upgrades");
     }
     if (this.inherent?.join() !== header.inherent?.join()) {

@@ -24,21 +24,32 @@ function witnessed(name: string, witness: Buffer, expect: object): Vector {
 }
 
 export function* upgradeMarks(): Iterable<Vector> {
-  const model = new ModelChain();
-  const [upgrade, back] = [upgradingTo(2), upgradingTo(1)];
-  const cases: [string, isUpgrade: boolean, Orders[]][] = [
-    ["an upgrade", true, [upgrade]],
-    ["an upgrade and a change of set", true, [upgrade, electing(KEYS[0])]],
-    ["no upgrade", false, [{}]],
-    ["the same code written again", false, [back]],
-    ["new code and then the old", false, [upgrade, back]],
-    ["new code that is undone", false, [{ ...upgrade, returns: join(1) }]],
-  ];
-  yield model.init("a chain for upgrade marks");
-  for (const [name, isMarked, orders] of cases) {
-    const forged = model.child(model.genesis, orders, { isMarked: !isMarked, root: filled(32) });
-    yield builds(`X2 ${name}`, model.child(model.genesis, orders, { isMarked }), orders);
-    yield imports(`X3 the wrong mark for ${name}`, forged, rejectedBy("set_change"));
+  const dated = puppetOf({ letters: "bev", begun: join("TSRT", bytes("time")) });
+  const upgrade = upgradingTo(2);
+  for (const hasInherent of [false, true]) {
+    const model = new ModelChain({}, hasInherent ? [[CODE, dated]] : []);
+    const back = hasInherent ? installing(dated) : upgradingTo(1);
+    const cases: [string, isUpgrade: boolean, Orders[]][] = [
+      ["an upgrade", true, [upgrade]],
+      ["an upgrade and a change of set", true, [upgrade, electing(KEYS[0])]],
+      ["no upgrade", false, [{}]],
+      ["the same code written again", false, [back]],
+      ["new code and then the old", false, [upgrade, back]],
+      ["new code that is undone", false, [{ ...upgrade, returns: join(1) }]],
+    ];
+    const kind = hasInherent ? ", with an inherent" : "";
+    yield model.init(`a chain for upgrade marks${kind}`);
+    for (const [what, isMarked, orders] of cases) {
+      const name = what + kind;
+      const child = (choices: object) => model.child(model.genesis, orders, choices);
+      yield builds(`X2 ${name}`, child({ isMarked }), orders);
+      if (isMarked && !hasInherent) {
+        yield imports(`X2 no mark for ${name}`, child({ isMarked: false }));
+        continue;
+      }
+      const forged = child({ isMarked: !isMarked, root: filled(32) });
+      yield imports(`X3 the wrong mark for ${name}`, forged, rejectedBy("set_change"));
+    }
   }
 }
 
