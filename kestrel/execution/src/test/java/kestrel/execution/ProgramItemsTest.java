@@ -42,7 +42,7 @@ class ProgramItemsTest {
 
   @Test
   void aBlockIsMarkedJustIfItChangesTheCode() {
-    BlockContext upgrading = on(upgradingTo(working().toBytes()));
+    BlockContext upgrading = on(upgradingTo(working().toBytes(), withInherent()));
     BlockContext steady = on(working().toBytes());
     UnsealedHeader marked = build(upgrading).header();
     UnsealedHeader plain = build(steady).header();
@@ -52,6 +52,16 @@ class ProgramItemsTest {
     assertThat(outcome(upgrading, marked)).isInstanceOf(Verdict.Valid.class);
     assertThat(outcome(upgrading, marked.upgrading(false))).isEqualTo(Rule.SET_CHANGE);
     assertThat(outcome(steady, plain.upgrading(true))).isEqualTo(Rule.SET_CHANGE);
+  }
+
+  @Test
+  void aProgramWithNoInherentMayUpgradeWithoutTheMark() {
+    BlockContext context = on(upgradingTo(working().toBytes()));
+    BuildResult.Draft draft = build(context);
+
+    assertThat(draft.header().upgrades()).isTrue();
+    assertThat(outcome(context, draft.header())).isEqualTo(draft.verdict());
+    assertThat(outcome(context, draft.header().upgrading(false))).isEqualTo(draft.verdict());
   }
 
   @ParameterizedTest
@@ -102,8 +112,19 @@ class ProgramItemsTest {
     return new ModuleSource().entry("Tessera_end", code().i64(ZERO));
   }
 
-  /** Its end sets the code, unless it is told that the probation failed. */
+  private static ModuleSource withInherent() {
+    byte[] output = new ScaleWriter().ascii("TSRT").compact(1).u8(0).toBytes();
+    return new ModuleSource()
+        .data(64, output)
+        .entry("Tessera_begin", code().i64(Instance.span(64, output.length)));
+  }
+
   private static byte[] upgradingTo(byte[] next) {
+    return upgradingTo(next, new ModuleSource());
+  }
+
+  /** Its end sets the code, unless it is told that the probation failed. */
+  private static byte[] upgradingTo(byte[] next, ModuleSource program) {
     Code end =
         code()
             .returnIfInputOver(EMPTY_END_INPUT_BYTES, code().i64(ZERO))
@@ -111,7 +132,7 @@ class ProgramItemsTest {
             .i64(Instance.span(32_000, next.length))
             .call(SET)
             .i64(ZERO);
-    return new ModuleSource()
+    return program
         .data(8, ProgramCache.CODE)
         .data(32_000, next)
         .entry("Tessera_end", end)
