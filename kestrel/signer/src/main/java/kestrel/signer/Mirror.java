@@ -46,6 +46,7 @@ final class Mirror {
   private final Hash genesisHash;
   private final RecordFile file;
   private final Map<Key, SigningHistory.Entry> copies = new TreeMap<>();
+  private final List<RecordFile> unreadableFiles = new ArrayList<>();
   private long generation;
   private boolean isTorn;
 
@@ -62,8 +63,11 @@ final class Mirror {
     List<Change> changes = new ArrayList<>();
     for (String other : disk.names()) {
       if (other.startsWith(chain) && other.endsWith(SUFFIX)) {
-        boolean readable = load(new RecordFile(disk, other), changes);
-        isDamaged |= !readable && other.equals(name);
+        RecordFile source = new RecordFile(disk, other);
+        if (!load(source, changes)) {
+          unreadableFiles.add(source);
+          isDamaged |= other.equals(name);
+        }
       }
     }
     changes.sort(Comparator.comparingLong(Change::generation));
@@ -78,6 +82,15 @@ final class Mirror {
   /** All that could be read of the key's copy when the mirror was opened, or null. */
   SigningHistory.@Nullable Entry find(Key key) {
     return copies.get(key);
+  }
+
+  RecordFile file() {
+    return file;
+  }
+
+  /** This chain's files that are damaged, or of an earlier format. */
+  List<RecordFile> unreadableFiles() {
+    return unreadableFiles;
   }
 
   boolean isDamaged() {

@@ -63,7 +63,13 @@ final class RecordFile {
 
   /** Must come before the first {@link #append}, which may not follow a torn record. */
   void rewrite(byte[] snapshot) throws IOException {
-    disk.write(name + UNFINISHED, frame(snapshot));
+    rewrite(List.of(snapshot));
+  }
+
+  void rewrite(List<byte[]> records) throws IOException {
+    ScaleWriter whole = new ScaleWriter();
+    records.forEach(record -> whole.raw(frame(record)));
+    disk.write(name + UNFINISHED, whole.toBytes());
     disk.sync(name + UNFINISHED);
     disk.rename(name + UNFINISHED, name);
     disk.syncFolder();

@@ -15,7 +15,6 @@ import java.util.function.Function;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
@@ -39,7 +38,7 @@ public final class RoundsLog {
 
   /** A header, with its body if that was held. */
   public record SavedBlock(Header header, @Nullable Body body) implements Encodable {
-    private static SavedBlock read(ScaleReader in) {
+    static SavedBlock read(ScaleReader in) {
       return new SavedBlock(Header.read(in), in.bool() ? Body.read(in) : null);
     }
 
@@ -49,6 +48,18 @@ public final class RoundsLog {
       if (body != null) {
         out.put(body);
       }
+    }
+  }
+
+  /** One record of a file. Only the last of a save has the rounds. */
+  record Save(@Nullable SavedRounds rounds, List<SavedBlock> blocks) implements Encodable {
+    static Save read(ScaleReader in) {
+      return new Save(in.option(SavedRounds::read), in.list(SavedBlock::read));
+    }
+
+    @Override
+    public void write(ScaleWriter out) {
+      out.option(rounds, ScaleWriter::put).list(blocks, ScaleWriter::put);
     }
   }
 
@@ -89,6 +100,7 @@ public final class RoundsLog {
     for (long index : log.files) {
       // A killed process may have left its last record unsynced, and this one will rely on it.
       disk.sync(PREFIX + index);
+      Migrations.upgradeRounds(log.fileAt(index));
       log.load(index).forEach(block -> parents.put(block.header.id(), block.header.parentId()));
     }
     Set<BlockId> needed = log.neededOf(parents);
@@ -159,16 +171,13 @@ public final class RoundsLog {
     if (contents.ending() == RecordFile.Ending.DAMAGED) {
       warnings.add(file + " is damaged. The node goes on, but check the disk");
     }
-    return contents.records().stream().flatMap(record -> decode(record).stream()).toList();
-  }
-
-  /** The files name no version, and earlier ones saved no proof. A checksum rules out damage. */
-  private List<SavedBlock> decode(byte[] record) {
-    try {
-      return ScaleReader.decode(record, in -> readRecord(in, SavedRounds::read));
-    } catch (DecodeException _) {
-      return ScaleReader.decode(record, in -> readRecord(in, SavedRounds::readWithoutProof));
+    List<SavedBlock> saved = new ArrayList<>();
+    for (byte[] record : contents.records()) {
+      Save save = ScaleReader.decode(record, Save::read);
+      rounds = save.rounds == null ? rounds : save.rounds;
+      saved.addAll(save.blocks);
     }
+    return saved;
   }
 
   private Set<BlockId> neededOf(Map<BlockId, BlockId> parents) {
@@ -182,17 +191,8 @@ public final class RoundsLog {
     return needed;
   }
 
-  private List<SavedBlock> readRecord(ScaleReader in, Function<ScaleReader, SavedRounds> reader) {
-    if (in.bool()) {
-      rounds = reader.apply(in);
-    }
-    return in.list(SavedBlock::read);
-  }
-
   private void write(@Nullable SavedRounds latest, List<SavedBlock> batch) throws IOException {
-    ScaleWriter out = new ScaleWriter().bool(latest != null);
-    byte[] record =
-        (latest == null ? out : out.put(latest)).list(batch, ScaleWriter::put).toBytes();
+    byte[] record = new Save(latest, batch).encode();
     if (current == null || currentBytes >= FILE_BYTES) {
       files.add(files.isEmpty() ? 1 : files.last() + 1);
       current = fileAt(files.last());

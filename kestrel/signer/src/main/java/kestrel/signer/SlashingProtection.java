@@ -42,12 +42,24 @@ public final class SlashingProtection implements AutoCloseable {
   private final Map<Key, SigningHistory.Entry> movedOn = new TreeMap<>();
 
   private SlashingProtection(Hash genesisHash, Set<Key> keys, Disk disk, Disk mirrorDisk)
-      throws IOException {
+      throws IOException, SignerException {
     this.genesisHash = genesisHash;
     this.keys = keys;
     this.disk = disk;
     this.file = new RecordFile(disk, FILE);
-    this.mirror = new Mirror(mirrorDisk, genesisHash, keys);
+    RecordFile.Contents contents = file.read();
+    if (contents != null) {
+      load(contents);
+    }
+    Mirror found = new Mirror(mirrorDisk, genesisHash, keys);
+    boolean isUpgraded = Migrations.upgradeMirror(found, keys, entries);
+    this.mirror = isUpgraded ? new Mirror(mirrorDisk, genesisHash, keys) : found;
+    if (contents != null && (contents.ending() == RecordFile.Ending.TORN || mirror.isTorn())) {
+      warnings.add(
+          "the last change to "
+              + file
+              + " or its mirror was half written or damaged, and is dropped");
+    }
   }
 
   /** Locks the logs, creates those that are missing, and applies S10. */
@@ -62,7 +74,6 @@ public final class SlashingProtection implements AutoCloseable {
       try {
         SlashingProtection logs =
             new SlashingProtection(genesisHash, new TreeSet<>(keys), disk, mirrorDisk);
-        logs.load();
         logs.keys.forEach(key -> logs.checkAtStart(key, autoResume));
         logs.rewrite();
         return logs;
@@ -179,17 +190,7 @@ public final class SlashingProtection implements AutoCloseable {
     }
   }
 
-  private void load() throws IOException, SignerException {
-    RecordFile.Contents contents = file.read();
-    if (contents == null) {
-      return;
-    }
-    if (contents.ending() == RecordFile.Ending.TORN || mirror.isTorn()) {
-      warnings.add(
-          "the last change to "
-              + file
-              + " or its mirror was half written or damaged, and is dropped");
-    }
+  private void load(RecordFile.Contents contents) throws SignerException {
     try {
       if (contents.ending() == RecordFile.Ending.DAMAGED) {
         throw new DecodeException("a checksum is wrong");

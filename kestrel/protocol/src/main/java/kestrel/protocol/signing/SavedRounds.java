@@ -21,11 +21,6 @@ public record SavedRounds(
         in.u64(), Position.read(in), in.list(Vote::read), FinalityProof.read(in));
   }
 
-  /** The form of earlier versions. */
-  public static SavedRounds readWithoutProof(ScaleReader in) {
-    return new SavedRounds(in.u64(), Position.read(in), in.list(Vote::read), FinalityProof.GENESIS);
-  }
-
   @Override
   public void write(ScaleWriter out) {
     out.u64(finalizedNumber).put(position).list(votes, ScaleWriter::put).put(proof);
