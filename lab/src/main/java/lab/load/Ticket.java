@@ -1,5 +1,6 @@
 package lab.load;
 
+import tools.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -46,6 +47,12 @@ public final class Ticket {
 
   public boolean hasEnded() {
     return notice != null || invalid != null;
+  }
+
+  /** Whether the last that a node said is that its best chain holds the transaction. */
+  public boolean isInBlock() {
+    List<JsonNode> updates = watches.isEmpty() ? List.of() : watches.getLast().updates();
+    return !updates.isEmpty() && updates.getLast().has("inBlock");
   }
 
   void calledInvalid(String node, long atMillis) {

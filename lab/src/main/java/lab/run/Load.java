@@ -81,11 +81,12 @@ public final class Load implements AutoCloseable {
   /**
    * Sends a transaction of a step, whose wait is not scored. It is resent: the step must happen.
    */
-  public void send(
+  public Ticket send(
       Transaction transaction, String step, List<LiveNode> through, boolean mustFinalize) {
     Ticket ticket =
         wallet(through, Resending.UNTIL_FINAL).send(transaction, 0, System.currentTimeMillis());
     open.add(new Open(ticket, step, through.getFirst().name(), false, mustFinalize));
+    return ticket;
   }
 
   void send(

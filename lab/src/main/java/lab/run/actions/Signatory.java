@@ -1,5 +1,6 @@
 package lab.run.actions;
 
+import lab.load.Ticket;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -23,10 +24,10 @@ record Signatory(Action.Turn turn, SigningKey key, List<LiveNode> through) {
   private static final int ATTEMPTS = 60;
   private static final long RETRY_MILLIS = 500;
 
-  void send(Call call, boolean mustFinalize) throws InterruptedException {
+  Ticket send(Call call, boolean mustFinalize) throws InterruptedException {
     long nonce = ask(() -> through, "system_accountNextIndex", key.key().toString()).asLong();
     Transaction transaction = new Draft(turn.host().genesis().hash(), nonce, call).sign(key);
-    turn.host().load().send(transaction, turn.step().name(), through, mustFinalize);
+    return turn.host().load().send(transaction, turn.step().name(), through, mustFinalize);
   }
 
   Optional<byte[]> read(byte[] storageKey) throws InterruptedException {

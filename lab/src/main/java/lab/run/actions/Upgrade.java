@@ -1,5 +1,6 @@
 package lab.run.actions;
 
+import lab.load.Ticket;
 import java.util.Locale;
 import kestrel.crypto.Hash;
 import kestrel.wallet.Call;
@@ -12,6 +13,9 @@ import lab.scenario.Step;
 
 /** Schedules a program, through the target's nodes on the host of its first. */
 final class Upgrade implements Action {
+  private static final long POLL_MILLIS = 25;
+  private static final int SETTLING_SLOTS = 2;
+
   private final Program program;
   private final int block;
   private final int ahead;
@@ -29,10 +33,25 @@ final class Upgrade implements Action {
     if (turn.members().getFirst().host() == site.host()) {
       Accounts council = Accounts.council(site.plan().seed());
       byte[] code = program.code();
-      new Signatory(turn, council.signer(1), turn.nodes())
-          .send(new Call.Approve(Hash.of(code)), true);
+      Signatory approver = new Signatory(turn, council.signer(1), turn.nodes());
+      awaitOnChain(approver.send(new Call.Approve(Hash.of(code)), true), site.slotMillis());
       long at = block > 0 ? block : turn.host().progress().head() + ahead;
       new Signatory(turn, council.signer(0), turn.nodes()).send(new Call.Upgrade(code, at), true);
+    }
+  }
+
+  /**
+   * Nothing orders two accounts' calls, and a schedule that runs before its approval fails. In a
+   * partition nothing is finalized, so a block that has lasted for a while must do.
+   */
+  private static void awaitOnChain(Ticket approval, long slotMillis) throws InterruptedException {
+    long sinceMillis = System.currentTimeMillis();
+    while (!approval.hasEnded()
+        && System.currentTimeMillis() < sinceMillis + SETTLING_SLOTS * slotMillis) {
+      Thread.sleep(POLL_MILLIS);
+      if (!approval.isInBlock()) {
+        sinceMillis = System.currentTimeMillis();
+      }
     }
   }
 }
