@@ -1,12 +1,12 @@
 package lab.load;
 
-import tools.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Transaction;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** One transaction on its way to finality. */
 public final class Ticket {

@@ -1,6 +1,5 @@
 package lab.run.actions;
 
-import lab.load.Ticket;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -12,6 +11,7 @@ import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Transaction;
 import kestrel.wallet.Call;
 import kestrel.wallet.Draft;
+import lab.load.Ticket;
 import lab.run.Action;
 import lab.run.LiveNode;
 import tools.jackson.databind.JsonNode;

@@ -1,11 +1,11 @@
 package lab.run.actions;
 
-import lab.load.Ticket;
 import java.util.Locale;
 import kestrel.crypto.Hash;
 import kestrel.wallet.Call;
 import lab.ledger.Accounts;
 import lab.ledger.Program;
+import lab.load.Ticket;
 import lab.run.Action;
 import lab.run.Site;
 import lab.scenario.Section;
