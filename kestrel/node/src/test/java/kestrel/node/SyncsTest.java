@@ -1,7 +1,9 @@
 package kestrel.node;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -54,6 +56,24 @@ class SyncsTest {
     assertThat(syncedBy(new FileDisk(top.resolve("a/listed"))::names)).containsExactly("a");
   }
 
+  /** Another descriptor may never be told that a write failed. */
+  @Test
+  void theDescriptorThatWroteALogStaysOpenUntilItIsSynced() throws IOException {
+    try (FileDisk disk = new FileDisk(top)) {
+      disk.write("log.new", new byte[] {1});
+      disk.rename("log.new", "log");
+      disk.append("log", new byte[] {2});
+      assertThat(descriptorsOf("log")).isEqualTo(1);
+      disk.sync("log");
+      assertThat(descriptorsOf("log")).isZero();
+
+      disk.append("log", new byte[] {3});
+      assertThat(descriptorsOf("log")).isEqualTo(1);
+      assertThat(disk.read("log")).containsExactly(1, 2, 3);
+    }
+    assertThat(descriptorsOf("log")).isZero();
+  }
+
   @Test
   void aNewStoreSyncsItsMarkAndEveryFolderOnTheWayToIt() throws IOException {
     assertThat(syncedBy(new StoreFolder(top.resolve("a/store"))::claim))
@@ -75,6 +95,15 @@ class SyncsTest {
     launch.declare();
 
     assertThat(syncedBy(() -> launch.claim(List.of(), top))).containsExactly("genesis.launch");
+  }
+
+  private long descriptorsOf(String name) throws IOException {
+    File file = top.resolve(name).toFile().getCanonicalFile();
+    long count = 0;
+    for (File descriptor : requireNonNull(new File("/proc/self/fd").listFiles())) {
+      count += descriptor.getCanonicalFile().equals(file) ? 1 : 0;
+    }
+    return count;
   }
 
   private List<String> syncedBy(Work work) throws IOException {

@@ -3,16 +3,21 @@ package kestrel.signer;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -27,6 +32,13 @@ public final class FileDisk implements Disk {
   private static final Set<Path> LOCKED = ConcurrentHashMap.newKeySet();
 
   private final Path folder;
+
+  /**
+   * Linux is sure to report a failed write only to descriptors that were open when it failed. So
+   * the one that wrote stays open until it has been synced.
+   */
+  private final Map<String, FileChannel> unsynced = new ConcurrentHashMap<>();
+
   private @Nullable FileChannel lock;
 
   public FileDisk(Path folder) {
@@ -74,29 +86,37 @@ public final class FileDisk implements Disk {
   @Override
   public void write(String name, byte[] bytes) throws IOException {
     createDurably(folder);
-    Files.write(folder.resolve(name), bytes);
+    forget(name);
+    writeAll(channelOf(name, CREATE, TRUNCATE_EXISTING, WRITE), bytes);
   }
 
-  /** Opens the file by name each time, so that one deleted under the node is a failed write. */
+  /** Opens the file by name after each sync, so that one deleted under the node fails a write. */
   @Override
   public void append(String name, byte[] bytes) throws IOException {
-    Files.write(folder.resolve(name), bytes, APPEND);
+    writeAll(channelOf(name, APPEND), bytes);
   }
 
   @Override
   public void sync(String name) throws IOException {
-    try (FileChannel file = FileChannel.open(folder.resolve(name), WRITE)) {
-      file.force(false);
+    try {
+      channelOf(name, APPEND).force(false);
+    } finally {
+      forget(name);
     }
   }
 
   @Override
   public void rename(String from, String to) throws IOException {
     Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    forget(to);
+    if (unsynced.remove(from) instanceof FileChannel moved) {
+      unsynced.put(to, moved);
+    }
   }
 
   @Override
   public void delete(String name) throws IOException {
+    forget(name);
     Files.deleteIfExists(folder.resolve(name));
   }
 
@@ -107,6 +127,9 @@ public final class FileDisk implements Disk {
 
   @Override
   public void close() throws IOException {
+    for (String name : unsynced.keySet()) {
+      forget(name);
+    }
     FileChannel held = lock;
     if (held != null) {
       lock = null;
@@ -117,6 +140,26 @@ public final class FileDisk implements Disk {
   @Override
   public String toString() {
     return folder.toString();
+  }
+
+  private FileChannel channelOf(String name, OpenOption... options) throws IOException {
+    FileChannel channel = unsynced.get(name);
+    if (channel == null) {
+      channel = FileChannel.open(folder.resolve(name), options);
+      unsynced.put(name, channel);
+    }
+    return channel;
+  }
+
+  private void forget(String name) throws IOException {
+    if (unsynced.remove(name) instanceof FileChannel channel) {
+      channel.close();
+    }
+  }
+
+  private static void writeAll(FileChannel channel, byte[] bytes) throws IOException {
+    // In pieces, since the JDK copies what it writes into native memory, and keeps that.
+    new ByteArrayInputStream(bytes).transferTo(Channels.newOutputStream(channel));
   }
 
   private void release(@Nullable FileChannel channel) throws IOException {

@@ -1,18 +1,22 @@
 package kestrel.store.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Objects;
+import java.util.Set;
 
 /** Writes a file whole or not at all, and so that a power cut cannot take it back. */
 public final class DurableFiles {
@@ -39,7 +43,9 @@ public final class DurableFiles {
     } else if (Files.isRegularFile(file)) {
       replace(file.toRealPath(), contents, Access.USUAL);
     } else {
-      fill(file, contents);
+      try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file))) {
+        contents.writeTo(out);
+      }
     }
   }
 
@@ -57,9 +63,7 @@ public final class DurableFiles {
   public static void createPrivate(Path file, String text) throws IOException {
     Path folder = folderOf(file);
     createFolder(folder, Access.PRIVATE);
-    Files.createFile(file, asFileAttribute(fromString(Access.PRIVATE.file())));
-    fill(file, out -> out.write(text.getBytes(UTF_8)));
-    sync(file);
+    create(file, out -> out.write(text.getBytes(UTF_8)), Access.PRIVATE);
     sync(folder);
   }
 
@@ -76,8 +80,7 @@ public final class DurableFiles {
     Path unfinished = folder.resolve(file.getFileName() + ".new");
     Files.deleteIfExists(unfinished);
     try {
-      fill(Files.createFile(unfinished, asFileAttribute(fromString(access.file()))), contents);
-      sync(unfinished);
+      create(unfinished, contents, access);
       Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(unfinished);
@@ -85,9 +88,17 @@ public final class DurableFiles {
     sync(folder);
   }
 
-  private static void fill(Path file, Contents contents) throws IOException {
-    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file))) {
+  /**
+   * A descriptor that is opened after a write has failed may never hear of it, so one does both.
+   */
+  private static void create(Path file, Contents contents, Access access) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(
+            file, Set.of(CREATE_NEW, WRITE), asFileAttribute(fromString(access.file())))) {
+      OutputStream out = new BufferedOutputStream(Channels.newOutputStream(channel));
       contents.writeTo(out);
+      out.flush();
+      channel.force(true);
     }
   }
 
