@@ -26,7 +26,7 @@ final class RocksFiles {
   private static final int TYPE_AT = 6;
   private static final int HEADER_BYTES = 7;
 
-  /** The types up to {@link #LAST_PART} are all that our settings make it write. */
+  /** The types up to {@link #LAST_PART} are those of data. */
   private static final int WHOLE = 1;
 
   private static final int LAST_PART = 4;
@@ -111,8 +111,8 @@ final class RocksFiles {
   }
 
   /**
-   * RocksDB spins for ever on some types that we never write. With a usual one it goes on to the
-   * checksum, which covers the type, and so either reads the record or reports it as damaged.
+   * RocksDB spins for ever on some types that only damage brings. With a usual one it goes on to
+   * the checksum, which covers the type, and so either reads the record or reports it as damaged.
    */
   private static void resetType(Path file, long recordAt) throws IOException {
     try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {

@@ -1,7 +1,10 @@
 package kestrel.store.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import kestrel.store.api.StoreOptions;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -21,7 +24,7 @@ final class RocksOptions implements AutoCloseable {
   RocksOptions(StoreOptions options) {
     long bufferBytes = options.bufferBytes();
     database =
-        own(new DBOptions())
+        own(trackingLogs())
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
             .setUseDirectReads(options.directReads())
@@ -39,6 +42,18 @@ final class RocksOptions implements AutoCloseable {
             .setKeepLogFileNum(3);
     records = table(bufferBytes / 4);
     bulk = table(bufferBytes).setMaxBytesForLevelBase(8 * bufferBytes);
+  }
+
+  /**
+   * A power cut can keep a new log and lose the end of the one before. With the first setting each
+   * log says where the last one ended, so recovery stops at the gap. With the second, a log that
+   * has lost what was synced is still refused. The Java binding has no setter for either.
+   */
+  private static DBOptions trackingLogs() {
+    Properties settings = new Properties();
+    settings.setProperty("track_and_verify_wals", "true");
+    settings.setProperty("track_and_verify_wals_in_manifest", "true");
+    return requireNonNull(DBOptions.getDBOptionsFromProps(settings));
   }
 
   /** Rows are cached on the heap, so a block cache would only hold them twice. */

@@ -3,7 +3,6 @@ package kestrel.store.disk;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -15,7 +14,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import kestrel.crypto.KnownBug;
 import kestrel.protocol.LocalFault;
 import kestrel.store.TestChain;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,7 +90,6 @@ class RocksDatabaseTest {
   }
 
   @Test
-  @KnownBug("log-gap")
   void aPowerCutThatKeepsANewLogButNotTheEndOfTheOldOneCostsOnlyUnsyncedWrites(@TempDir Path disk)
       throws IOException {
     Path cut = disk.resolve("cut");
@@ -106,8 +103,10 @@ class RocksDatabaseTest {
     }
     Files.copy(file(".log"), cut.resolve(file(".log").getFileName()));
 
-    assertThatCode(() -> new RocksDatabase(cut, TestChain.SMALL).close())
-        .doesNotThrowAnyException();
+    try (RocksDatabase database = new RocksDatabase(cut, TestChain.SMALL)) {
+      assertThat(database.number('s', 0)).isEqualTo(1);
+      assertThat(numbersIn(database)).hasSize(WRITES);
+    }
   }
 
   private RocksDatabase open() {
