@@ -4,6 +4,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.EngineLimits;
+import kestrel.protocol.block.BlockId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,9 @@ public final class ExecutionOrder {
   private final SlotClock clock;
   private final Predicate<LiveBlock> isBacked;
   private final boolean isLimited;
-  private @Nullable LiveBlock lastDoubtful;
+
+  /** Not the block itself, which through its children would keep every later one in memory. */
+  private @Nullable BlockId lastDoubtful;
 
   public ExecutionOrder(
       BlockTree tree, SlotClock clock, EngineLimits limits, Predicate<LiveBlock> isBacked) {
@@ -39,9 +42,10 @@ public final class ExecutionOrder {
     if (executable.isEmpty() || isExecutingDoubtful()) {
       return null;
     }
-    lastDoubtful = LiveBlock.mostBuiltOn(executable, clock.slot() + 1);
-    executable.remove(lastDoubtful);
-    return lastDoubtful;
+    LiveBlock doubtful = LiveBlock.mostBuiltOn(executable, clock.slot() + 1);
+    executable.remove(doubtful);
+    lastDoubtful = doubtful.header.id();
+    return doubtful;
   }
 
   private boolean isUrgent(LiveBlock block) {
@@ -50,7 +54,7 @@ public final class ExecutionOrder {
 
   private boolean isExecutingDoubtful() {
     return lastDoubtful != null
-        && lastDoubtful.status == BlockStatus.WHOLE
-        && tree.live(lastDoubtful.header.id()) != null;
+        && tree.live(lastDoubtful) instanceof LiveBlock block
+        && block.status == BlockStatus.WHOLE;
   }
 }

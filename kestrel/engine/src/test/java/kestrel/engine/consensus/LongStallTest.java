@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
+import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.protocol.block.Header;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,19 @@ class LongStallTest {
     assertThat(held).doesNotContain(dropped);
     story.finalizeBy(story.valid(dropped), 0, 1, 2);
     assertThat(story.finalized()).isEqualTo(dropped);
+  }
+
+  @Test
+  void aBlockThatWasExecutedLateIsNotKeptOnceFinalityHasPassedIt() {
+    Story story = new Story(new EngineLimits(BUDGET_BYTES, 4, 4), 4);
+    story.atSlot(100);
+    Header late = story.valid(story.block(story.genesis, 1));
+    Header next = story.valid(story.block(late, 100));
+    story.finalizeBy(next, 0, 1, 2);
+
+    assertThat(Reachable.from(story.node, LiveBlock.class))
+        .extracting(block -> block.header)
+        .containsExactly(next);
   }
 
   @Test
