@@ -10,6 +10,7 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Signature;
 import kestrel.engine.api.Effect;
 import kestrel.node.monitor.Condition;
+import kestrel.node.service.Divergence;
 import kestrel.node.service.DivergenceService;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
@@ -90,6 +91,28 @@ class TrustTest {
       var divergence = node.rpc().call("tessera_status").get("divergence");
       assertThat(divergence.get("rule").asString()).isEqualTo("header");
       assertThat(Path.of(divergence.get("report").asString())).content().contains("parent");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"header", "root"})
+  void aDivergenceOutlastsTheLossOfItsBlocks(String rule) throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 1)) {
+      TestNode validator = network.start(0);
+      network.runUntil(() -> validator.durable().number() == 2);
+      Header lost = validator.durable();
+      Justification proof = new Justification(1, lost.id(), List.of(), List.of());
+      TestNode node = network.add(Map.of());
+      node.start();
+      node.chain()
+          .store()
+          .saveDivergence(new Divergence(lost, rule, null, proof, 0, null).encode());
+      node.kill();
+      node.start();
+      network.runSlots(2);
+
+      assertThat(node.overview().condition()).isEqualTo(Condition.DIVERGED);
+      assertThat(node.rpc().call("tessera_status").at("/divergence/number").asLong()).isEqualTo(2);
     }
   }
 

@@ -1,7 +1,6 @@
 package kestrel.store;
 
 import static java.util.Objects.requireNonNull;
-import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,7 +27,7 @@ import kestrel.store.api.TransactionSearch;
 import kestrel.store.api.UnknownState;
 import kestrel.store.blocks.BlockStore;
 import kestrel.store.blocks.BlockUpkeep;
-import kestrel.store.disk.DatabaseKeys;
+import kestrel.store.disk.DivergenceFile;
 import kestrel.store.disk.RocksDatabase;
 import kestrel.store.disk.StoreFolder;
 import kestrel.store.rows.RowStore;
@@ -43,7 +42,6 @@ import org.jspecify.annotations.Nullable;
  * {@link kestrel.protocol.LocalFault} anywhere.
  */
 public final class Store implements AutoCloseable {
-  private static final char DIVERGENCE = 'D';
   private static final int REMEMBERED_AUTHOR_SETS = 4096;
 
   private final RocksDatabase chain;
@@ -53,6 +51,7 @@ public final class Store implements AutoCloseable {
   private final StateStore states;
   private final BlockUpkeep upkeep;
   private final Header genesis;
+  private final DivergenceFile divergence;
 
   /** Held while F moves. Imports and reads do not wait for it. */
   private final Object finalizing = new Object();
@@ -74,6 +73,8 @@ public final class Store implements AutoCloseable {
     try {
       chain = new RocksDatabase(folder.chain(), options.withDirectReads(false));
       closers.add(chain::close);
+      divergence = new DivergenceFile(folder.divergence());
+      divergence.migrateFrom(chain);
       blocks = new BlockStore(chain, options.historyBlocks());
       if (!blocks.isCreated()) {
         StoreFolder.deleteTree(folder.state());
@@ -328,17 +329,18 @@ public final class Store implements AutoCloseable {
     return set;
   }
 
-  /** D3: durably saves the evidence of a divergence. */
+  /** D3: durably saves the evidence of a divergence, after the blocks that it names. */
   public void saveDivergence(byte[] evidence) {
-    chain.writeDurably(batch -> batch.put(RECORDS, DatabaseKeys.of(DIVERGENCE), evidence));
+    chain.sync();
+    divergence.save(evidence);
   }
 
   public byte @Nullable [] divergence() {
-    return chain.get(RECORDS, DatabaseKeys.of(DIVERGENCE));
+    return divergence.read();
   }
 
   public void clearDivergence() {
-    chain.writeDurably(batch -> batch.delete(RECORDS, DatabaseKeys.of(DIVERGENCE)));
+    divergence.delete();
   }
 
   public StoreStats stats() {

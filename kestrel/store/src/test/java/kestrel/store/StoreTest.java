@@ -1,6 +1,7 @@
 package kestrel.store;
 
 import static java.util.Objects.requireNonNull;
+import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -128,11 +129,13 @@ class StoreTest {
   }
 
   @Test
-  void writesThatALogHasLostAreReported() throws IOException {
-    chain.store.saveDivergence(new byte[] {7});
+  void writesThatALogHasLostAreReportedAndADivergenceIsNotAmongThem() throws IOException {
+    Block first = chain.child(chain.genesis, Hash.ZERO, null);
+    chain.store.blocks().put(first);
     chain.reopen();
     assertThat(chain.store.warnings()).isEmpty();
 
+    chain.store.blocks().put(chain.child(first.header(), Hash.ZERO, null));
     chain.store.saveDivergence(new byte[] {8});
     try (DirectoryStream<Path> logs =
         Files.newDirectoryStream(new StoreFolder(chain.folder).chain(), "*.log")) {
@@ -144,7 +147,23 @@ class StoreTest {
     }
     chain.reopen();
     assertThat(chain.store.warnings()).singleElement().asString().contains("damaged");
+    assertThat(chain.store.unfinalized())
+        .containsExactly(new StoredBlock(first.header(), true, false));
+    assertThat(chain.store.divergence()).containsExactly(8);
+  }
+
+  @Test
+  void aDivergenceInTheDatabaseOfAnEarlierFormatIsMovedOutOnce() {
+    chain.store.close();
+    try (var old = new RocksDatabase(new StoreFolder(chain.folder).chain(), TestChain.SMALL)) {
+      old.write(batch -> batch.put(RECORDS, DatabaseKeys.of('D'), new byte[] {7}));
+    }
+    chain.reopen();
     assertThat(chain.store.divergence()).containsExactly(7);
+
+    chain.store.clearDivergence();
+    chain.reopen();
+    assertThat(chain.store.divergence()).isNull();
   }
 
   @Test

@@ -145,6 +145,10 @@ public final class DivergenceService {
       return false;
     }
     Divergence earlier = Divergence.decode(saved);
+    if (!canTryAgain(earlier)) {
+      reportLost(earlier);
+      return true;
+    }
     boolean isOfHeader = earlier.rule().equals(Divergence.HEADER);
     if (isOfHeader && faultOf(earlier.rejected()) != null) {
       reportHeader(earlier);
@@ -161,6 +165,27 @@ public final class DivergenceService {
     log.warn("{}, on which this node diverged, is valid now. Resuming.", earlier.rejected());
     chain.store().clearDivergence();
     return false;
+  }
+
+  /** The database may since have lost writes, and with them the blocks that lead to it. */
+  private boolean canTryAgain(Divergence earlier) {
+    Header header = earlier.rejected();
+    return switch (earlier.rule()) {
+      case Divergence.BODY -> true;
+      case Divergence.HEADER -> chain.store().blocks().header(header.parentHash()) != null;
+      default -> unexecutedUpTo(header) != null;
+    };
+  }
+
+  private void reportLost(Divergence earlier) {
+    Path file = reportFile(earlier.rejected()).toAbsolutePath();
+    summary = earlier.summary(Files.exists(file) ? file : null);
+    log.error(
+        "DIVERGED: a quorum finalized {}, which this node rejected by rule {}. The database has"
+            + " since lost that block, so it cannot be tried again. Once the cause is mended, stop"
+            + " the node, delete the file `divergence` in its chain folder, and start it.",
+        earlier.rejected(),
+        earlier.rule());
   }
 
   /** One file for each offender, so that a validator cannot fill the disk by offending again. */
@@ -225,15 +250,23 @@ public final class DivergenceService {
         .formatted(field, Hex.encode(first.encode()), Hex.encode(second.encode()));
   }
 
-  /** Executes the block, after any ancestors whose state a crash has lost. */
-  private Verdict.@Nullable Rejected rejectionOf(Header header) {
+  /** The block, after any ancestors whose state a crash has lost. Null if one of them is lost. */
+  private @Nullable Deque<Block> unexecutedUpTo(Header header) {
     Deque<Block> blocks = new ArrayDeque<>();
     for (Hash hash = header.hash(); !chain.store().hasState(hash); ) {
-      blocks.addFirst(
-          requireNonNull(chain.blocks().block(hash), "a block of the divergence is lost"));
-      hash = blocks.getFirst().header().parentHash();
+      Block block = chain.blocks().block(hash);
+      if (block == null) {
+        return null;
+      }
+      blocks.addFirst(block);
+      hash = block.header().parentHash();
     }
-    for (Block block : blocks) {
+    return blocks;
+  }
+
+  private Verdict.@Nullable Rejected rejectionOf(Header header) {
+    for (Block block :
+        requireNonNull(unexecutedUpTo(header), "a block of the divergence is lost")) {
       ImportResult result = chain.importer().importBlock(block);
       if (!(result instanceof ImportResult.Executed(Verdict verdict, _))) {
         throw new LocalFault(block.header() + " cannot be executed again: " + result);

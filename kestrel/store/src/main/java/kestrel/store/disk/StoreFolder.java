@@ -1,6 +1,11 @@
 package kestrel.store.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +32,10 @@ public record StoreFolder(Path path) {
     return path.resolve("rows");
   }
 
+  public Path divergence() {
+    return path.resolve("divergence");
+  }
+
   private Path marker() {
     return path.resolve("FORMAT");
   }
@@ -39,8 +48,10 @@ public record StoreFolder(Path path) {
         checkFormat();
       } else {
         checkEmpty();
-        Files.writeString(marker(), FORMAT + "\n");
-        sync(marker());
+        try (FileChannel channel = FileChannel.open(marker(), CREATE, WRITE)) {
+          Channels.newOutputStream(channel).write((FORMAT + "\n").getBytes(UTF_8));
+          channel.force(true);
+        }
       }
       Files.createDirectories(chain());
       Files.createDirectories(state());
@@ -79,6 +90,7 @@ public record StoreFolder(Path path) {
     deleteTree(chain());
     deleteTree(state());
     deleteTree(rows());
+    deleteTree(divergence());
     deleteTree(marker());
   }
 
