@@ -1,11 +1,12 @@
 package kestrel.cli;
 
+import java.util.Iterator;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import kestrel.node.config.Config;
 import kestrel.node.service.JournalFile;
@@ -38,24 +39,24 @@ final class AcceptedCommand {
 
   static int exportTo(Path file, Config config) throws IOException {
     try (JournalFile journal = journalOf(config)) {
-      List<String> transactions = journal.lines();
+      Iterator<String> lines = journal.lines().iterator();
+      AtomicInteger count = new AtomicInteger();
       DurableFiles.write(
           file,
           out -> {
-            for (String transaction : transactions) {
-              out.write((transaction + "\n").getBytes(US_ASCII));
+            while (lines.hasNext()) {
+              out.write((lines.next() + "\n").getBytes(US_ASCII));
+              count.incrementAndGet();
             }
           });
-      return transactions.size();
+      return count.get();
     }
   }
 
   static int importFrom(Path file, Config config) throws IOException {
     try (JournalFile journal = journalOf(config);
         Stream<String> lines = Files.lines(file)) {
-      List<String> transactions = lines.filter(line -> !line.isBlank()).toList();
-      journal.takeOver(transactions, file.toString());
-      return transactions.size();
+      return journal.takeOver(lines.filter(line -> !line.isBlank()), file.toString());
     }
   }
 

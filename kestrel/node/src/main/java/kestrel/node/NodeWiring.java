@@ -167,9 +167,11 @@ final class NodeWiring {
             view,
             chain.importer(),
             pool,
+            transactions.nonces(),
             transactions.journal(),
             copies,
             transactions::wallSlot,
+            transactions.afterWinner(),
             Version.NUMBER,
             operator::peers,
             config.rpc().limits());

@@ -1,9 +1,11 @@
 package kestrel.rpc;
 
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import kestrel.chain.BlockImporter;
+import kestrel.chain.NonceIndex;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcLimits;
 import kestrel.txpool.TransactionPool;
@@ -17,9 +19,11 @@ public final class ChainApi {
       ChainView view,
       BlockImporter importer,
       TransactionPool pool,
+      NonceIndex nonces,
       Journal journal,
       Copies copies,
       LongSupplier wallSlot,
+      Executor afterWinner,
       String version,
       IntSupplier peers,
       RpcLimits limits) {
@@ -28,7 +32,9 @@ public final class ChainApi {
     subscriptions = new Subscriptions(view, state);
     subscriptions.addTo(methods);
     state.addTo(methods);
-    PoolMethods poolMethods = new PoolMethods(view, importer, pool, journal, copies, wallSlot);
+    PoolMethods poolMethods =
+        new PoolMethods(view, importer, pool, journal, copies, wallSlot, afterWinner);
+    new NonceFates(view, importer, nonces).addTo(methods);
     new ProgramMethods(view, importer, poolMethods).addTo(methods);
     new BlockMethods(view, results).addTo(methods);
     poolMethods.addTo(methods);

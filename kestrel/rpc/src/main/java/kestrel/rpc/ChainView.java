@@ -105,7 +105,13 @@ public final class ChainView {
       throw Errors.pruned();
     }
     // Finality may have leapt so far that the state is gone before clients have heard of the block.
-    return header != null && (store.hasState(at) || isFinal(header)) ? header : null;
+    if (header != null && (store.hasState(at) || isFinal(header))) {
+      return header;
+    }
+    if (recent.mayHaveBeenNamed(at)) {
+      throw Errors.lostFork();
+    }
+    return null;
   }
 
   private boolean isFinal(Header block) {

@@ -12,12 +12,19 @@ final class Errors {
     return new RpcError(1010, "Invalid Transaction", reason);
   }
 
-  static RpcError outbid(BigInteger neededPriority) {
+  static RpcError acceptedAlready() {
+    return new RpcError(
+        1013,
+        "Transaction Already Imported",
+        "this connection has sent these bytes before, and they run once; to pay again, sign with the next nonce");
+  }
+
+  static RpcError outbid(BigInteger neededTip) {
     return new RpcError(
         1014,
         "Priority is too low",
-        "that nonce is pooled; to replace it, sign again with a higher tip, for a priority of "
-            + neededPriority);
+        "another transaction has that nonce; to replace it, sign again with a tip of at least "
+            + neededTip);
   }
 
   static RpcError poolFull(String reason) {
@@ -36,6 +43,20 @@ final class Errors {
         4005,
         "behind",
         "a payment of this account waits on a block that may yet win or lose; ask again once more is final");
+  }
+
+  static RpcError indexBehind() {
+    return new RpcError(
+        4005, "behind", "that nonce is used, in a block that this node has yet to read; ask again");
+  }
+
+  static RpcError useForgotten() {
+    return new RpcError(
+        4002, "pruned", "that nonce is used, but this node cannot tell by what; do not pay again");
+  }
+
+  static RpcError lostFork() {
+    return new RpcError(4002, "pruned", "that block has lost to the finalized chain");
   }
 
   static RpcError pruned() {

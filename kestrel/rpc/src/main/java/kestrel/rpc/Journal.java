@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Makes clients' transactions outlast the process, before they are told that it has them. */
 public interface Journal {
-  /** Takes all that the pool has accepted or let go so far. */
+  /** Takes all that the pool has accepted so far. */
   void save();
 
   /** Completes once all that has been taken so far would survive a power cut. */

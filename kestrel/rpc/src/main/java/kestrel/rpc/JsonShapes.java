@@ -76,7 +76,7 @@ final class JsonShapes {
       case TransactionStatus.InBlock(var block) -> Map.of("inBlock", block.toString());
       case TransactionStatus.Retracted(var block) -> Map.of("retracted", block.toString());
       case TransactionStatus.Finalized(var block) -> Map.of("finalized", block.toString());
-      case TransactionStatus.Usurped(var replacement) -> Map.of("usurped", replacement.toString());
+      case TransactionStatus.Usurped(var winner) -> Map.of("usurped", winner.toString());
       case TransactionStatus.Dropped _ -> "dropped";
       case TransactionStatus.Invalid _ -> "invalid";
     };

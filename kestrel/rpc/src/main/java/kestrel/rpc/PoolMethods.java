@@ -3,7 +3,7 @@ package kestrel.rpc;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import kestrel.chain.BlockImporter;
 import kestrel.crypto.Hash;
@@ -19,7 +19,6 @@ import kestrel.store.api.TransactionSearch;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionStatus;
-import org.jspecify.annotations.Nullable;
 
 /** Submitting and watching transactions (R1, R2). */
 record PoolMethods(
@@ -28,7 +27,8 @@ record PoolMethods(
     TransactionPool pool,
     Journal journal,
     Copies copies,
-    LongSupplier wallSlot) {
+    LongSupplier wallSlot,
+    Executor afterWinner) {
   private static final int SLOTS_BEHIND = 8;
 
   /** The program's reasons that no block could cure, short of an upgrade (R3.1). */
@@ -47,36 +47,9 @@ record PoolMethods(
         "system_accountNextIndex", arguments -> nextNonce(arguments.parsed(0, Ss58::account)));
   }
 
-  /** Hears a submission's fate, for its client's watch if there is one. */
-  private record Watcher(@Nullable Subscription subscription, CompletableFuture<Boolean> settled)
-      implements Consumer<TransactionStatus> {
-    @Override
-    public void accept(TransactionStatus fate) {
-      if (subscription != null) {
-        tell(subscription, fate);
-      }
-      // What was dropped may still need to be finalized, and so needs its copy.
-      if (fate.isLast() && !(fate instanceof TransactionStatus.Dropped)) {
-        settled.complete(true);
-      }
-    }
-
-    private static void tell(Subscription subscription, TransactionStatus fate) {
-      // A block that has lost while the answer waited (R5.3) may be deleted, so it goes unnamed.
-      if (fate instanceof TransactionStatus.Retracted(Hash block)
-          && subscription.takeBack(JsonShapes.fate(new TransactionStatus.InBlock(block)))) {
-        return;
-      }
-      subscription.send(JsonShapes.fate(fate));
-      if (fate.isLast()) {
-        subscription.finish();
-      }
-    }
-  }
-
   private String submit(Arguments arguments) {
     Transaction transaction = transactionIn(arguments);
-    Watcher watcher = new Watcher(null, new CompletableFuture<>());
+    Watcher watcher = new Watcher(null, afterWinner);
     submit(arguments, transaction, watcher)
         .thenRun(() -> pool.unwatch(transaction.hash(), watcher));
     return transaction.hash().toString();
@@ -84,9 +57,12 @@ record PoolMethods(
 
   private Runnable submitAndWatch(Arguments arguments, Subscription subscription) {
     Transaction transaction = transactionIn(arguments);
-    Watcher watcher = new Watcher(subscription, new CompletableFuture<>());
+    Watcher watcher = new Watcher(subscription, afterWinner);
     submit(arguments, transaction, watcher);
-    return () -> pool.unwatch(transaction.hash(), watcher);
+    return () -> {
+      watcher.stop();
+      pool.unwatch(transaction.hash(), watcher);
+    };
   }
 
   private static Transaction transactionIn(Arguments arguments) {
@@ -98,14 +74,24 @@ record PoolMethods(
       Arguments arguments, Transaction transaction, Watcher watcher) {
     Copies.Standing standing = copies.standing();
     keep(transaction, arguments.address(), watcher, standing);
+    Set<Hash> told = arguments.acceptedOnConnection();
+    if (!told.add(transaction.hash())) {
+      pool.unwatch(transaction.hash(), watcher);
+      throw Errors.acceptedAlready();
+    }
     journal.save();
     CompletableFuture<Boolean> isAccepted =
         standing == Copies.Standing.SUFFICIENT
             ? journal.whenSafe().thenApply(_ -> true)
-            : copies.confirm(
-                transaction, arguments.address(), journal.whenSafe(), watcher.settled());
+            : copies.confirm(transaction, arguments.address(), journal.whenSafe(), watcher.settled);
     arguments.holdReply(
-        isAccepted.thenApply(is -> is ? Optional.empty() : Optional.of(Errors.unconfirmed())));
+        isAccepted.thenApply(is -> {
+          if (is) {
+            return Optional.empty();
+          }
+          told.remove(transaction.hash());
+          return Optional.of(Errors.unconfirmed());
+        }));
     return isAccepted;
   }
 

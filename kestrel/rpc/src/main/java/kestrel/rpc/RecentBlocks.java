@@ -1,14 +1,18 @@
 package kestrel.rpc;
 
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Map;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.PriorityQueue;
+import java.util.SequencedMap;
+import java.util.Set;
 import kestrel.chain.BlockImporter;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.execution.RuntimeVersion;
 import kestrel.protocol.Setback;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.store.Store;
 import kestrel.store.api.StateGone;
@@ -20,17 +24,32 @@ import org.jspecify.annotations.Nullable;
  * may call.
  */
 public final class RecentBlocks {
-  private static final int BLOCKS = 16;
+  /** Dozens of full blocks, and a fork of any likely length if they are not full. */
+  private static final long MAX_BYTES = 32 << 20;
+
+  private static final int MAX_BLOCKS = 4_096;
 
   /** Where Polkadot's libraries look for a block's events, whatever the program. */
   private static final byte[] EVENTS_KEY =
       Hex.decode("0x26aa394eea5630e07c48ae0c9558cef780d41e5e16056765bc8461851072c9d7");
 
-  record Kept(Block block, byte @Nullable [] events, @Nullable RuntimeVersion version) {}
+  record Kept(Block block, byte @Nullable [] events, @Nullable RuntimeVersion version) {
+    long bytes() {
+      return block.body().encodedLength() + (events == null ? 0L : events.length);
+    }
+  }
 
   private final Store store;
   private final BlockImporter importer;
-  private final Map<Hash, Kept> byHash = Collections.synchronizedMap(new BoundedMap<>(BLOCKS));
+
+  // Guarded by this. The store is never asked under the lock.
+  private final SequencedMap<Hash, Kept> byHash = new LinkedHashMap<>();
+  private final Set<Hash> pushedOut = BoundedMap.newSet(MAX_BLOCKS);
+  private long bytes;
+
+  /** Those that no F has yet decided, by number. Only the caller of {@link #keep} uses it. */
+  private final PriorityQueue<Header> undecided =
+      new PriorityQueue<>(Comparator.comparingLong(Header::number));
 
   public RecentBlocks(Store store, BlockImporter importer) {
     this.store = store;
@@ -39,27 +58,62 @@ public final class RecentBlocks {
 
   /** Call before any watcher hears of the block. */
   public void keep(Block block) {
-    if (block.header().number() <= store.finalized().number()) {
+    long finalized = store.finalized().number();
+    // So that a chain that has won does not push out the fork that it beat.
+    while (undecided.peek() instanceof Header next && next.number() <= finalized) {
+      if (isFinalized(undecided.remove())) {
+        remove(next.hash());
+      }
+    }
+    if (isFinalized(block.header())) {
       return;
     }
-    // So that a chain that has won does not push out the fork that it beat.
-    byHash.values().removeIf(this::isFinalized);
+    undecided.add(block.header());
     try {
       byte[] events = store.state(block.hash()).get(EVENTS_KEY);
-      byHash.put(block.hash(), new Kept(block, events, importer.version(block.header())));
+      add(new Kept(block, events, importer.version(block.header())));
     } catch (StateGone gone) {
       Setback.STATE_GONE.note(gone);
+      pushOut(block.hash());
     }
   }
 
   /** Null for a finalized block, for which the store answers. */
   @Nullable Kept find(@Nullable Hash at) {
-    Kept kept = byHash.get(at);
-    return kept == null || isFinalized(kept) ? null : kept;
+    Kept kept;
+    synchronized (this) {
+      kept = byHash.get(at);
+    }
+    return kept == null || isFinalized(kept.block.header()) ? null : kept;
   }
 
-  private boolean isFinalized(Kept kept) {
-    return store.blocks().isFinalized(kept.block.header().id());
+  /** Whether a watch may have named it, so that null would be no true answer (R2.1). */
+  synchronized boolean mayHaveBeenNamed(Hash block) {
+    return byHash.containsKey(block) || pushedOut.contains(block);
+  }
+
+  private synchronized void add(Kept kept) {
+    remove(kept.block.hash());
+    byHash.put(kept.block.hash(), kept);
+    bytes += kept.bytes();
+    while (bytes > MAX_BYTES || byHash.size() > MAX_BLOCKS) {
+      pushOut(byHash.firstEntry().getKey());
+    }
+  }
+
+  private synchronized void pushOut(Hash block) {
+    remove(block);
+    pushedOut.add(block);
+  }
+
+  private synchronized void remove(Hash block) {
+    if (byHash.remove(block) instanceof Kept kept) {
+      bytes -= kept.bytes();
+    }
+  }
+
+  private boolean isFinalized(Header block) {
+    return store.blocks().isFinalized(block.id());
   }
 
   static boolean isEventsKey(byte[] key) {

@@ -2,6 +2,7 @@ package kestrel.signer;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ public interface Disk extends Closeable {
 
   /** Null if there is no such file. */
   byte @Nullable [] read(String name) throws IOException;
+
+  /** For a file that may outgrow an array. One that is absent reads as empty. */
+  InputStream open(String name) throws IOException;
 
   /** Creates the file, or empties it, and writes these bytes. */
   void write(String name, byte[] bytes) throws IOException;

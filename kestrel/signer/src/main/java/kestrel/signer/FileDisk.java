@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -80,6 +81,15 @@ public final class FileDisk implements Disk {
       return Files.readAllBytes(folder.resolve(name));
     } catch (NoSuchFileException absent) {
       return null;
+    }
+  }
+
+  @Override
+  public InputStream open(String name) throws IOException {
+    try {
+      return Files.newInputStream(folder.resolve(name));
+    } catch (NoSuchFileException absent) {
+      return InputStream.nullInputStream();
     }
   }
 

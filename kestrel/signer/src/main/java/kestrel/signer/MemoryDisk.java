@@ -1,6 +1,8 @@
 package kestrel.signer;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
@@ -72,6 +74,11 @@ public final class MemoryDisk implements Disk {
   public byte @Nullable [] read(String name) {
     File file = files.get(name);
     return file == null ? null : file.bytes.clone();
+  }
+
+  @Override
+  public InputStream open(String name) {
+    return new ByteArrayInputStream(files.getOrDefault(name, new File()).bytes);
   }
 
   @Override

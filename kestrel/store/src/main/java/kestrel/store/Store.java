@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
@@ -204,6 +205,15 @@ public final class Store implements AutoCloseable {
   /** Looks in the recent finalized blocks. */
   public TransactionSearch findTransaction(Hash hash) {
     return upkeep.find(hash);
+  }
+
+  /** The function gives each transaction's key for {@link #findNonce}, or null if it has none. */
+  public void indexNoncesWith(Function<List<Transaction>, List<@Nullable Hash>> keysOf) {
+    upkeep.indexNoncesWith(keysOf);
+  }
+
+  public TransactionSearch findNonce(Hash key) {
+    return upkeep.findNonce(key);
   }
 
   /** Every stored block above F, parents before children. */

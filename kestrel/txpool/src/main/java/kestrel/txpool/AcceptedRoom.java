@@ -2,6 +2,7 @@ package kestrel.txpool;
 
 import java.util.Map;
 import kestrel.protocol.Shares;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.BoundedMap;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class AcceptedRoom {
   /** The depth of a transaction that may use no reserve. */
   static final long NO_RESERVE = Long.MAX_VALUE;
+
+  /** Longer than any era. One that has waited for this long gives up its place. */
+  static final int LIFETIME_BLOCKS = 8_192;
 
   /** Several pools' worth, since what a stall leaves in unfinalized blocks counts too. */
   private static final int ORDINARY_POOLS = 4;
@@ -76,6 +80,10 @@ final class AcceptedRoom {
         isVacated = true;
         shares.release(address, weight);
       }
+    }
+
+    boolean isVacated() {
+      return isVacated;
     }
 
     void release() {
@@ -140,9 +148,11 @@ final class AcceptedRoom {
     return null;
   }
 
-  /** Whether all that is kept would fill every room. */
-  boolean isOverfull() {
-    return keptWeight >= (ORDINARY_POOLS + 1) * limits.bytes();
+  /** Those that may wait for ever would otherwise grow without end, as they vacate. */
+  boolean refusesAsLasting(long lastBlock, long depth, Header head) {
+    return keptWeight >= (ORDINARY_POOLS + 1) * limits.bytes()
+        && depth != 0
+        && Long.compareUnsigned(lastBlock, head.number() + LIFETIME_BLOCKS) > 0;
   }
 
   /** For what an earlier process accepted, which cannot be refused. */

@@ -18,32 +18,28 @@ import org.jspecify.annotations.Nullable;
 final class IncludedTransactions {
   private static final int MAX_BLOCKS = 256;
 
-  /** The block that holds a transaction, and the one on whose state it was built. */
-  record Holder(Header block, Header parent) {}
-
   private final int maxTransactions;
 
   /** Each block is its transactions' hashes, since its body may be megabytes. */
   private final Deque<List<Hash>> blocks = new ArrayDeque<>();
 
-  private final Map<Hash, Holder> holders = new HashMap<>();
+  private final Map<Hash, Header> holders = new HashMap<>();
 
   IncludedTransactions(PoolLimits limits) {
     this.maxTransactions = limits.transactions() / 2;
   }
 
-  @Nullable Holder holderOf(Hash transaction) {
+  @Nullable Header holderOf(Hash transaction) {
     return holders.get(transaction);
   }
 
-  void push(Block block, Header parent) {
+  void push(Block block) {
     while (blocks.size() >= MAX_BLOCKS || holders.size() > maxTransactions) {
       forget(blocks.removeFirst());
     }
     List<Hash> hashes = block.body().transactions().stream().map(Transaction::hash).toList();
     blocks.addLast(hashes);
-    Holder holder = new Holder(block.header(), parent);
-    hashes.forEach(hash -> holders.put(hash, holder));
+    hashes.forEach(hash -> holders.put(hash, block.header()));
   }
 
   /** Takes back the newest block. */

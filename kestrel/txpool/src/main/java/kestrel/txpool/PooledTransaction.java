@@ -1,7 +1,6 @@
 package kestrel.txpool;
 
 import java.math.BigInteger;
-import java.util.List;
 import kestrel.crypto.Key;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.RankedTransaction;
@@ -19,6 +18,9 @@ final class PooledTransaction {
   /** Unsigned. */
   final long lastBlock;
 
+  /** Unsigned. */
+  final long tip;
+
   final long weight;
   final long arrival;
 
@@ -32,21 +34,28 @@ final class PooledTransaction {
   /** As it was when the transaction last became ready, or stopped being so. */
   RankedTransaction rank;
 
-  Bid bid;
-
   PooledTransaction(
-      Transaction transaction, Validity.Valid valid, long weight, long arrival, long now) {
+      Transaction transaction,
+      Validity.Valid valid,
+      long tip,
+      long weight,
+      long arrival,
+      long now) {
     this.transaction = transaction;
     this.rank = RankedTransaction.notReady(transaction);
     this.sender = valid.sender();
     this.nonce = valid.nonce();
     this.priority = valid.priority();
-    this.bid = new Bid(priority, List.of());
+    this.tip = tip;
     this.lastBlock = valid.lastBlock();
     this.weight = weight;
     this.arrival = arrival;
     this.addedAt = now;
     this.checkedAt = now;
+  }
+
+  SavedTransaction.Claim claim() {
+    return new SavedTransaction.Claim(sender, nonce);
   }
 
   static BigInteger unsigned(long priority) {

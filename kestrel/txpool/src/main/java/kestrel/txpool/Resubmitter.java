@@ -1,161 +1,170 @@
 package kestrel.txpool;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.LongSupplier;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.function.BiFunction;
+import kestrel.chain.NonceIndex;
 import kestrel.crypto.Key;
 import kestrel.execution.Validity;
-import kestrel.txpool.AcceptedTransaction.Obstacle;
+import kestrel.protocol.Setback;
+import kestrel.protocol.block.Header;
+import kestrel.store.api.StateGone;
 import kestrel.txpool.SavedTransaction.Claim;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Does for clients what they would otherwise do themselves (R5). After each head it offers the pool
- * every accepted transaction that could run and is not there, whether a flood, a reorg or a restart
- * took it out. It lets go of those that have expired, or can never run.
+ * the leaders that a flood, a reorg or a restart took out. After each F it closes the records whose
+ * nonce an unknown rival has used, or whose transactions are dead.
  *
  * <p>One thread runs it, and takes the pool's lock for all but the program's calls.
  */
 public final class Resubmitter {
-  /** In blocks, and in slots. */
-  private static final int RECENT = 64;
+  /** A full pool refuses every sender that waits. The rest go first at the next head. */
+  private static final int STOPPED_SENDERS_PER_HEAD = 8_192;
+
+  /** The program's reasons that mean that an era is over, or began off the chain. */
+  private static final Set<String> WRONG_ERA = Set.of("era", "signature");
 
   private final TransactionPool pool;
-  private final AcceptedTransactions accepted;
-  private final SenderQueues queues;
-  private final LongSupplier wallSlot;
-  private long agedAtNumber;
+  private final Records records;
+  private final BiFunction<Claim, Header, NonceIndex.Use> uses;
+  private long judgedNumber = -1;
 
-  public Resubmitter(TransactionPool pool, LongSupplier wallSlot) {
-    this.wallSlot = wallSlot;
+  /**
+   * @param uses tells what used a nonce that is used at that finalized block
+   */
+  public Resubmitter(TransactionPool pool, BiFunction<Claim, Header, NonceIndex.Use> uses) {
     this.pool = pool;
-    this.accepted = pool.accepted();
-    this.queues = pool.queues();
-    synchronized (pool) {
-      // Nothing records which blocks an earlier process had left.
-      accepted.contest(wallSlot.getAsLong());
-    }
+    this.records = pool.records;
+    this.uses = uses;
   }
 
-  /** Call only once caught up (S9): an old head might refuse for long what is valid now. */
+  /** Call only once caught up (S9): an old F might refuse what is valid now. */
   public void run() {
-    synchronized (pool) {
-      age();
-    }
     offerAll();
-  }
-
-  /** Lets go of nothing for its age, and so is safe at any head. */
-  public void offerAll() {
-    Map<Key, List<AcceptedTransaction>> bySender = new LinkedHashMap<>();
-    unclaimed().forEach(pool::examine);
-    synchronized (pool) {
-      for (AcceptedTransaction entry : accepted.entries()) {
-        if (accepted.isWaiting(entry) && !isReady(entry) && entry.claim instanceof Claim claim) {
-          bySender.computeIfAbsent(claim.sender(), _ -> new ArrayList<>()).add(entry);
-        }
-      }
-      bySender.values().forEach(run -> run.sort(Comparator.comparingLong(Resubmitter::nonceOf)));
-    }
-    bySender.forEach(this::resubmit);
-  }
-
-  private List<AcceptedTransaction> unclaimed() {
-    synchronized (pool) {
-      return accepted.entries().stream()
-          .filter(entry -> entry.claim == null && accepted.isWaiting(entry))
-          .toList();
-    }
-  }
-
-  /** Finality that leaps counts as one block, since the blocks between gave no chance to run. */
-  private void age() {
-    if (agedAtNumber == accepted.finalizedNumber()) {
+    Header finalized = pool.locked(records::finalized);
+    if (finalized.number() == judgedNumber) {
       return;
     }
-    agedAtNumber = accepted.finalizedNumber();
-    boolean counts = isFinalityRecent();
-    for (AcceptedTransaction entry : accepted.entries()) {
-      if (entry.ending == null && entry.hasExpiredAt(agedAtNumber)) {
-        accepted.giveUp(entry, new TransactionStatus.Invalid());
-      } else if (entry.ending == null && (counts || entry.isReplaced) && entry.age()) {
-        accepted.giveUp(entry, new TransactionStatus.Dropped());
+    judgedNumber = finalized.number();
+    try {
+      pool.locked(() -> List.copyOf(records.doubted())).forEach(each -> judge(each, finalized));
+    } catch (StateGone finalityLeapt) {
+      Setback.STATE_GONE.note(finalityLeapt);
+    }
+  }
+
+  /** Closes nothing, and so is safe at any head. */
+  public void offerAll() {
+    int stopped = 0;
+    for (Key sender : pool.locked(() -> List.copyOf(records.waiting.keySet()))) {
+      if (!offerRun(sender) && ++stopped == STOPPED_SENDERS_PER_HEAD) {
+        return;
       }
     }
   }
 
-  /** The blocks of a stall, or those fetched after a cut, gave it no chance to run either (R5). */
-  private boolean isFinalityRecent() {
-    return pool.head().number() - accepted.finalizedNumber() <= RECENT
-        && wallSlot.getAsLong() - accepted.finalizedSlot() <= RECENT;
-  }
-
-  /** Once the pool has no room for one of a sender's run, it has none for the later ones. */
-  private void resubmit(Key sender, List<AcceptedTransaction> run) {
-    long next = pool.atHead(at -> pool.nonceAt(at, sender), nonce -> endThoseBelow(nonce, run));
-    boolean hasRoom = true;
-    for (AcceptedTransaction entry : run) {
-      boolean isOffered;
-      long nonce;
+  /** A gap stops nothing: the other nodes' nonces meet these only if all are offered. */
+  private boolean offerRun(Key sender) {
+    long nonce = pool.atHead(at -> pool.nonceAt(at, sender), next -> begin(sender, next));
+    while (nextToOffer(sender, nonce) instanceof KeptTransaction leader) {
+      SubmitResult result = pool.admit(leader.transaction, true);
       synchronized (pool) {
-        nonce = nonceOf(entry);
-        next = queues.nextNonce(sender, next);
-        if (nonce > next) {
-          note(entry, Obstacle.GAP);
-          continue;
-        }
-        isOffered =
-            hasRoom && accepted.isWaiting(entry) && queues.get(entry.transaction.hash()) == null;
-        if (!isOffered) {
-          note(entry, Obstacle.NONE);
+        if (result instanceof SubmitResult.Added) {
+          records.doubted().remove(leader.record);
+        } else if (result instanceof SubmitResult.Refused(String reason)
+            && !TransactionPool.isLackOfFunds(reason)) {
+          records.doubted().add(leader.record);
         }
       }
-      SubmitResult result = isOffered ? offer(entry) : new SubmitResult.Known();
-      hasRoom &= !(result instanceof SubmitResult.Full);
-      if (!(result instanceof SubmitResult.Refused)) {
-        next = Math.max(next, nonce + 1);
+      if (result instanceof SubmitResult.Refused || result instanceof SubmitResult.Full) {
+        return false;
       }
+      nonce = leader.record.claim.nonce() + 1;
     }
+    return true;
   }
 
-  private long endThoseBelow(long accountNonce, List<AcceptedTransaction> run) {
-    for (AcceptedTransaction entry : run) {
-      if (nonceOf(entry) < accountNonce) {
-        accepted.overtaken(entry.transaction, pool.head());
-      } else {
-        entry.mayBeFinal = false;
-      }
+  private long begin(Key sender, long accountNonce) {
+    if (records.waiting.get(sender) instanceof NavigableMap<Long, NonceRecord> run) {
+      records.waiting.putLast(sender, run);
+      records.doubted().addAll(run.headMap(accountNonce).values());
     }
     return accountNonce;
   }
 
-  private SubmitResult offer(AcceptedTransaction entry) {
-    SubmitResult result = pool.admit(entry.transaction, true);
+  private @Nullable KeptTransaction nextToOffer(Key sender, long least) {
     synchronized (pool) {
-      if (result instanceof SubmitResult.Refused(String reason)) {
-        accepted.examined(entry, new Validity.Refused(reason));
-      } else if (!(result instanceof SubmitResult.Added)) {
-        note(entry, Obstacle.NONE);
+      NavigableMap<Long, NonceRecord> run = records.waiting.get(sender);
+      var next = run == null ? null : run.ceilingEntry(least);
+      return next == null ? null : next.getValue().leader();
+    }
+  }
+
+  private void judge(NonceRecord record, Header finalized) {
+    if (leaderToJudge(record) == null) {
+      return;
+    }
+    if (pool.nonceAt(finalized, record.claim.sender()) > record.claim.nonce()) {
+      closeUsed(record, finalized);
+      return;
+    }
+    while (leaderToJudge(record) instanceof KeptTransaction leader
+        && deathOf(leader, finalized) instanceof TransactionStatus death) {
+      synchronized (pool) {
+        if (records.isOpen(record) && record.included == null) {
+          leader.death = death;
+          pool.remove(leader.transaction);
+          records.review(record);
+        }
       }
     }
-    return result;
   }
 
-  private void note(AcceptedTransaction entry, Obstacle obstacle) {
-    if (accepted.isWaiting(entry)) {
-      entry.meet(obstacle);
+  private @Nullable KeptTransaction leaderToJudge(NonceRecord record) {
+    synchronized (pool) {
+      if (records.isOpen(record) && record.included == null) {
+        return record.leader();
+      }
+      records.doubted().remove(record);
+      return null;
     }
   }
 
-  private boolean isReady(AcceptedTransaction entry) {
-    return queues.get(entry.transaction.hash()) instanceof PooledTransaction pooled && pooled.ready;
+  /** Null while some fork may still run it. Its nonce is unused at F. */
+  private @Nullable TransactionStatus deathOf(KeptTransaction kept, Header finalized) {
+    if (pool.locked(() -> kept.hasExpiredAt(finalized.number()))) {
+      return new TransactionStatus.Invalid();
+    }
+    if (!pool.canRunAtHead(kept)
+        && finalized.number() >= kept.takenAt
+        && pool.validator.validate(finalized, kept.transaction)
+            instanceof Validity.Refused(String reason)
+        && !TransactionPool.isLackOfFunds(reason)) {
+      return WRONG_ERA.contains(reason)
+          ? new TransactionStatus.Invalid()
+          : new TransactionStatus.Dropped();
+    }
+    return null;
   }
 
-  private static long nonceOf(AcceptedTransaction entry) {
-    return requireNonNull(entry.claim).nonce();
+  /** Most of a journal is final by the next start, and nobody waits to hear by what. */
+  private void closeUsed(NonceRecord record, Header finalized) {
+    synchronized (pool) {
+      if (record.rivals.stream().noneMatch(KeptTransaction::isWatched)) {
+        records.close(record, _ -> new TransactionStatus.Dropped());
+        return;
+      }
+    }
+    NonceIndex.Use use = uses.apply(record.claim, finalized);
+    synchronized (pool) {
+      switch (use) {
+        case NonceIndex.By by -> records.closeUsed(record, by.transaction(), by.block());
+        case NonceIndex.Forgotten _ -> records.close(record, _ -> new TransactionStatus.Dropped());
+        case NonceIndex.NotYetRead _ -> {}
+      }
+    }
   }
 }

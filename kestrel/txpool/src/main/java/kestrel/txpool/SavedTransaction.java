@@ -6,27 +6,37 @@ import kestrel.crypto.Key;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleReader;
-import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.wire.CopyName;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a restart needs of an accepted transaction. The claim is saved too, because the program will
- * not name the sender of a transaction whose nonce has been used.
+ * What a restart, or another client, needs of a kept transaction. The numbers are unsigned.
  *
- * @param claim null if the program has never called the transaction valid on this node
- * @param lastBlock unsigned
+ * @param claim null if nothing has named it yet
+ * @param owners the nodes for which it is kept (N15.2)
  */
 public record SavedTransaction(
-    Transaction transaction, @Nullable Claim claim, long lastBlock, Bid bid) {
+    Transaction transaction,
+    @Nullable Claim claim,
+    long lastBlock,
+    long priority,
+    List<CopyName> owners) {
+  public static final List<CopyName> OWN = List.of(CopyName.SELF);
+
   /** In an export, a last block from here on means that there is none. */
   private static final long NEVER = 0xffff_ffffL;
 
   /** What a transaction would use up. */
-  public record Claim(Key sender, long nonce) {}
+  public record Claim(Key sender, long nonce) {
+    /** One that has no name (X7) is its own sender, and so has a record to itself. */
+    static Claim ofNameless(Transaction transaction) {
+      return new Claim(Key.fromBytes(transaction.hash().toBytes()), 0);
+    }
+  }
 
-  /** For one that another client had accepted. */
+  /** For one of which only the bytes are known. */
   public static SavedTransaction unclaimed(Transaction transaction) {
-    return new SavedTransaction(transaction, null, Validity.Valid.NO_EXPIRY, Bid.NONE);
+    return new SavedTransaction(transaction, null, Validity.Valid.NO_EXPIRY, 0, OWN);
   }
 
   /** Reads a line of an export (R5.2). */
@@ -46,10 +56,10 @@ public record SavedTransaction(
             ScaleReader.decode(Hex.decode(fields[1]), ScaleReader::key),
             Long.parseUnsignedLong(fields[2])),
         Long.compareUnsigned(lastBlock, NEVER) < 0 ? lastBlock : Validity.Valid.NO_EXPIRY,
-        new Bid(Long.parseUnsignedLong(fields[4]), List.of()));
+        Long.parseUnsignedLong(fields[4]),
+        OWN);
   }
 
-  /** The next node may find its sender short of funds, and the program then names no nonce. */
   public String toLine() {
     String hex = Hex.encode(transaction.encode());
     return claim == null
@@ -60,32 +70,6 @@ public record SavedTransaction(
             claim.sender.toString(),
             Long.toUnsignedString(claim.nonce),
             Long.toUnsignedString(lastBlock),
-            Long.toUnsignedString(bid.priority()));
-  }
-
-  public static SavedTransaction read(ScaleReader in) {
-    return new SavedTransaction(Transaction.read(in), readClaim(in), in.u64(), readBid(in));
-  }
-
-  /** As earlier versions wrote it. */
-  public static SavedTransaction readWithoutExpiry(ScaleReader in) {
-    return new SavedTransaction(
-        Transaction.read(in), readClaim(in), Validity.Valid.NO_EXPIRY, Bid.NONE);
-  }
-
-  public void writeTo(ScaleWriter out) {
-    out.put(transaction)
-        .option(claim, (to, each) -> to.key(each.sender).u64(each.nonce))
-        .u64(lastBlock)
-        .u64(bid.priority())
-        .list(bid.replaced(), ScaleWriter::hash);
-  }
-
-  private static Bid readBid(ScaleReader in) {
-    return new Bid(in.u64(), in.list(ScaleReader::hash));
-  }
-
-  private static @Nullable Claim readClaim(ScaleReader in) {
-    return in.option(claim -> new Claim(claim.key(), claim.u64()));
+            Long.toUnsignedString(priority));
   }
 }

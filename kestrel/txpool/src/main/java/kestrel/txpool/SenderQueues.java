@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -20,22 +19,20 @@ import org.jspecify.annotations.Nullable;
 /** Each sender's transactions in nonce order, within the pool's bounds (X11). Not thread-safe. */
 final class SenderQueues {
   private final PoolLimits limits;
-  private final BiConsumer<Transaction, TransactionStatus> tell;
-  private final Consumer<Transaction> overtaken;
+  private final Consumer<PooledTransaction> ranked;
+  private final Consumer<Transaction> gone;
   private final Map<Key, SenderQueue> queues = new HashMap<>();
   private final Map<Hash, PooledTransaction> byHash = new LinkedHashMap<>();
   private final EvictionOrder order = new EvictionOrder();
 
   /**
-   * @param overtaken hears of each transaction that leaves because another has used its nonce
+   * @param ranked hears of each that enters, becomes ready or stops being so
+   * @param gone hears of each that is dropped or replaced, or whose nonce another has used
    */
-  SenderQueues(
-      PoolLimits limits,
-      BiConsumer<Transaction, TransactionStatus> tell,
-      Consumer<Transaction> overtaken) {
+  SenderQueues(PoolLimits limits, Consumer<PooledTransaction> ranked, Consumer<Transaction> gone) {
     this.limits = limits;
-    this.tell = tell;
-    this.overtaken = overtaken;
+    this.ranked = ranked;
+    this.gone = gone;
   }
 
   @Nullable PooledTransaction get(Hash hash) {
@@ -55,10 +52,23 @@ final class SenderQueues {
     return queueOf(entry.sender).entries.firstKey() == entry.nonce;
   }
 
+  boolean has(Key sender, long nonce) {
+    return queues.get(sender) instanceof SenderQueue queue && queue.entries.containsKey(nonce);
+  }
+
+  List<PooledTransaction> expiredAt(long number) {
+    return entries().stream()
+        .filter(entry -> Long.compareUnsigned(number, entry.lastBlock) >= 0)
+        .toList();
+  }
+
   /** The nonce that would follow on from the account's and from those pooled. */
   long nextNonce(Key sender, long accountNonce) {
     SenderQueue queue = queues.get(sender);
-    long next = accountNonce;
+    long next =
+        queue != null && queue.accountNonce <= accountNonce
+            ? Math.max(accountNonce, queue.firstGap)
+            : accountNonce;
     while (queue != null && queue.entries.containsKey(next)) {
       next++;
     }
@@ -74,16 +84,15 @@ final class SenderQueues {
     SenderQueue known = queues.get(entry.sender);
     SenderQueue queue = known != null ? known : new SenderQueue(accountNonce, entry.arrival);
     PooledTransaction rival = queue.entries.get(entry.nonce);
-    if (rival != null && !rival.bid.yieldsTo(entry)) {
-      return new SubmitResult.Outbid(rival.bid.priorityToReplace());
+    if (rival != null && Tips.refusal(entry.tip, rival.tip) instanceof SubmitResult outbid) {
+      return outbid;
     }
     order.remove(queue);
     String noRoom = makeRoom(queue, entry, rival);
     if (noRoom == null) {
       if (rival != null) {
-        entry.bid = entry.bid.afterReplacing(rival.transaction.hash(), rival.bid);
         unlink(queue, rival);
-        tell.accept(rival.transaction, new TransactionStatus.Usurped(entry.transaction.hash()));
+        gone.accept(rival.transaction);
       }
       link(queue, entry);
     }
@@ -245,7 +254,7 @@ final class SenderQueues {
   private void dropLast(SenderQueue queue) {
     PooledTransaction last = queue.last();
     cut(queue, last);
-    tell.accept(last.transaction, new TransactionStatus.Dropped());
+    gone.accept(last.transaction);
   }
 
   private void cut(SenderQueue queue, PooledTransaction entry) {
@@ -261,7 +270,7 @@ final class SenderQueues {
     if (entry.nonce < queue.firstGap) {
       setReady(queue, entry, true);
     } else if (entry.nonce > queue.firstGap) {
-      tell.accept(entry.transaction, new TransactionStatus.Future());
+      ranked.accept(entry);
     } else {
       promote(queue);
     }
@@ -275,7 +284,7 @@ final class SenderQueues {
   private void moveTo(SenderQueue queue, long accountNonce) {
     for (PooledTransaction stale : List.copyOf(queue.entries.headMap(accountNonce).values())) {
       unlink(queue, stale);
-      overtaken.accept(stale.transaction);
+      gone.accept(stale.transaction);
     }
     if (accountNonce < queue.accountNonce) {
       demote(queue, accountNonce);
@@ -313,8 +322,7 @@ final class SenderQueues {
             ? new RankedTransaction(
                 entry.transaction, queue.worth(), entry.nonce - queue.accountNonce)
             : RankedTransaction.notReady(entry.transaction);
-    tell.accept(
-        entry.transaction, ready ? new TransactionStatus.Ready() : new TransactionStatus.Future());
+    ranked.accept(entry);
   }
 
   private SenderQueue queueOf(Key sender) {

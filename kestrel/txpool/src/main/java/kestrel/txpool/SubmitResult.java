@@ -16,8 +16,8 @@ public sealed interface SubmitResult {
   /** The program refused it, for the reason given. */
   record Refused(String reason) implements SubmitResult {}
 
-  /** A pooled transaction has the same sender and nonce, and only this priority replaces it. */
-  record Outbid(BigInteger neededPriority) implements SubmitResult {}
+  /** A rival is pooled or kept, and no tip below this one replaces it. */
+  record Outbid(BigInteger neededTip) implements SubmitResult {}
 
   /** There is no room. The reason names the bound, and the priority that would do. */
   record Full(String reason) implements SubmitResult {}

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -15,20 +14,22 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.execution.TransactionName;
 import kestrel.execution.Validity;
 import kestrel.execution.speculation.Candidates;
-import kestrel.protocol.Setback;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.CopyName;
 import kestrel.store.api.StateGone;
+import kestrel.txpool.Acceptance.Request;
 import kestrel.txpool.SavedTransaction.Claim;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The transaction pool. It follows the head one block at a time, through {@link #enact} and {@link
- * #retract}. Beside it are the transactions accepted from clients, which outlast their place in it.
+ * #retract}. Beside it are the records of what was accepted, which outlasts its place in the pool.
  *
  * <p>Any thread may call. The program never runs under the lock; instead, an answer is used only if
  * the head has not moved since the question. Listeners run under the lock and must not block.
@@ -46,32 +47,41 @@ public final class TransactionPool {
 
     /** Called outside the lock when finality has left the head behind: move the head on. */
     void headLost();
+
+    /** It is now kept for this node's own sake, and so needs a copy elsewhere (N15.1). */
+    default void owned(Transaction transaction) {}
+
+    /** The record of one that was owned has closed. */
+    default void disowned(Transaction transaction) {}
   }
 
-  private enum Origin {
-    CLIENT,
-    CLIENT_OF_A_LONE_NODE,
-    PEER
+  /** What the program says of a transaction at one block (X7). */
+  record Answer(Validity validity, @Nullable TransactionName name) {
+    long tip() {
+      return name == null ? 0 : name.tip();
+    }
   }
 
   public static final String TOO_LONG = "longer than " + Transaction.MAX_BYTES + " bytes";
 
+  private static final int RESTORED_AT_ONCE = 256;
   private static final int CHECKS_PER_HEAD = 8_192;
   private static final int HEADS_BETWEEN_CHECKS = 3;
   private static final int HEADS_BEHIND_A_GAP = 256;
   private static final int HEADS_READY = 1_024;
 
-  private final TransactionValidator validator;
+  final TransactionValidator validator;
+  final SenderQueues queues;
+  final Records records;
+  final IncludedTransactions recent;
+  boolean areWatchersDismissed;
+
   private final PoolLimits limits;
   private final Listener listener;
-  private final SenderQueues queues;
-  private final AcceptedTransactions accepted;
-  private final IncludedTransactions recent;
+  private final Acceptance acceptance;
   private final Doubts doubts;
-  private final NextNonce nextNonce;
 
   private Header head;
-  private boolean areWatchersDismissed;
   private long arrivals;
 
   // These count steps: a block enacted or retracted, or an upgrade.
@@ -84,11 +94,11 @@ public final class TransactionPool {
     this.limits = limits;
     this.listener = listener;
     this.head = finalized;
-    this.queues = new SenderQueues(limits, this::tell, this::overtaken);
+    this.queues = new SenderQueues(limits, this::ranked, this::gone);
     this.recent = new IncludedTransactions(limits);
     this.doubts = new Doubts(limits);
-    this.accepted = new AcceptedTransactions(limits, finalized);
-    this.nextNonce = new NextNonce(this, accepted, queues);
+    this.records = new Records(finalized, hash -> queues.get(hash) != null, listener);
+    this.acceptance = new Acceptance(this, limits);
   }
 
   /** Takes a transaction from a peer. */
@@ -107,32 +117,27 @@ public final class TransactionPool {
    */
   public SubmitResult accept(
       Transaction transaction, String address, @Nullable Consumer<TransactionStatus> watcher) {
-    return accept(transaction, address, watcher, Origin.CLIENT);
+    return accept(new Request(transaction, address, CopyName.SELF, watcher, true));
   }
 
   /** The same on a node that has no peer for a copy, and so takes nothing that is new (R5.3). */
   public SubmitResult acceptIfKnown(
       Transaction transaction, String address, Consumer<TransactionStatus> watcher) {
-    return accept(transaction, address, watcher, Origin.CLIENT_OF_A_LONE_NODE);
+    return accept(new Request(transaction, address, CopyName.SELF, watcher, false));
   }
 
   /** The same for the client of a peer, whose address counts as two apart from a client's (N15). */
-  public SubmitResult acceptCopy(Transaction transaction, String peerAddress) {
+  public SubmitResult acceptCopy(Transaction transaction, String peerAddress, CopyName owner) {
     String address = (transaction.isSmall() ? "small from " : "large from ") + peerAddress;
-    return accept(transaction, address, null, Origin.PEER);
+    return accept(new Request(transaction, address, owner, null, true));
   }
 
-  private SubmitResult accept(
-      Transaction transaction,
-      String address,
-      @Nullable Consumer<TransactionStatus> watcher,
-      Origin origin) {
-    SubmitResult result =
-        admit(transaction, validity -> accept(transaction, validity, address, watcher, origin));
-    if (result instanceof SubmitResult.Known) {
-      identifyBeforeItsBlock(transaction);
-    }
-    return reported(result);
+  private SubmitResult accept(Request request) {
+    return reported(
+        decide(
+            request.transaction(),
+            () -> acceptance.takeIfKnown(request),
+            answer -> acceptance.take(request, answer)));
   }
 
   /** The pool follows from behind, and must not judge for a client by a state older than this. */
@@ -143,35 +148,50 @@ public final class TransactionPool {
   }
 
   public synchronized void unwatch(Hash transaction, Consumer<TransactionStatus> watcher) {
-    if (accepted.get(transaction) instanceof AcceptedTransaction entry) {
-      entry.unwatch(watcher);
+    if (records.get(transaction) instanceof KeptTransaction kept) {
+      kept.unwatch(watcher);
     }
   }
 
-  /** Takes back what an earlier process had accepted. Call it before the head has moved. */
-  public synchronized void restore(SavedTransaction saved) {
-    accepted.restore(saved);
+  /** Keeps what was accepted before, by an earlier process or another client (R5.2). */
+  public void restore(List<SavedTransaction> all) {
+    for (int start = 0; start < all.size(); start += RESTORED_AT_ONCE) {
+      List<SavedTransaction> some =
+          all.subList(start, Math.min(all.size(), start + RESTORED_AT_ONCE));
+      atHead(
+          at -> validator.names(at, some.stream().map(SavedTransaction::transaction).toList()),
+          names -> {
+            for (int i = 0; i < some.size(); i++) {
+              acceptance.restore(some.get(i), names.get(i));
+            }
+            return some;
+          });
+    }
   }
 
-  /** All the accepted transactions that a restart must not lose. */
+  /** All that a restart must not lose, oldest first. */
   public synchronized List<SavedTransaction> toSave() {
-    return accepted.entries().stream()
-        .filter(entry -> !entry.isReplaced)
-        .map(AcceptedTransaction::saved)
+    return records.all().stream().map(KeptTransaction::saved).toList();
+  }
+
+  public synchronized List<SavedTransaction> keptFor(CopyName owner) {
+    return records.all().stream()
+        .filter(kept -> kept.owners.contains(owner))
+        .map(KeptTransaction::saved)
         .toList();
   }
 
   public synchronized boolean hasUnsaved() {
-    return accepted.hasUnsaved();
+    return records.hasUnsaved();
   }
 
-  /** What has changed in {@link #toSave} since the last call, other than by a used nonce. */
-  public synchronized UnsavedChanges takeUnsaved() {
-    return accepted.takeUnsaved();
+  /** Those of {@link #toSave} that are new since the last call, or have a new owner. */
+  public synchronized List<SavedTransaction> takeUnsaved() {
+    return records.takeUnsaved();
   }
 
   public synchronized long acceptedBytes() {
-    return accepted.bytes();
+    return records.bytes();
   }
 
   /**
@@ -218,17 +238,70 @@ public final class TransactionPool {
    * knows that those below {@code least} are used. It is empty while only finality can tell (R1.1).
    */
   public OptionalLong nextNonce(Key account, long least) {
-    return nextNonce.of(account, least);
+    for (long passed = least; ; ) {
+      Header at = head();
+      long from = passed;
+      Stop stop = atHead(each -> nonceAt(each, account), own -> walk(account, Math.max(from, own)));
+      if (stop.doubted == null) {
+        return OptionalLong.of(stop.nonce);
+      }
+      // A refusal counts only at the head of the walk, since a new block may have used the nonce.
+      if (canRunAtHead(stop.doubted)) {
+        passed = stop.nonce + 1;
+      } else if (at.equals(head())) {
+        return OptionalLong.empty();
+      }
+    }
+  }
+
+  /** A free nonce, or one whose leader the program must be asked about. */
+  private record Stop(long nonce, @Nullable KeptTransaction doubted) {}
+
+  private Stop walk(Key account, long from) {
+    for (long nonce = from; ; nonce++) {
+      NonceRecord record = records.of(new Claim(account, nonce));
+      if (record == null && !queues.has(account, nonce)) {
+        return new Stop(nonce, null);
+      }
+      if (record != null
+          && record.leader() instanceof KeptTransaction leader
+          && (leader.hasExpiredAt(head.number()) || records.doubted().contains(record))) {
+        return new Stop(nonce, leader);
+      }
+    }
+  }
+
+  /** Whether it could run on the head's chain, given funds. If so, it is no longer in doubt. */
+  boolean canRunAtHead(KeptTransaction kept) {
+    return atHead(
+        at -> validator.validate(at, kept.transaction),
+        validity -> {
+          boolean canRun =
+              !kept.hasExpiredAt(head.number())
+                  && !(validity instanceof Validity.Refused(String reason)
+                      && !isLackOfFunds(reason));
+          if (canRun) {
+            records.doubted().remove(kept.record);
+          }
+          return canRun;
+        });
+  }
+
+  /** Whether a transfer to the sender would cure the program's refusal. */
+  static boolean isLackOfFunds(String reason) {
+    return reason.equals("account") || reason.equals("fee");
   }
 
   /** Moves the head to its child. */
   public synchronized void enact(Block block) {
     require(block.header().parentHash().equals(head.hash()), block, "a child of the head");
-    recent.push(block, head);
+    recent.push(block);
     head = block.header();
     now++;
-    accepted.enact(block);
     for (Transaction transaction : block.body().transactions()) {
+      if (records.get(transaction.hash()) instanceof KeptTransaction kept) {
+        records.included(kept, head);
+      }
       doubts.remove(transaction);
       PooledTransaction entry = queues.get(transaction.hash());
       if (entry != null) {
@@ -241,13 +314,13 @@ public final class TransactionPool {
 
   /** What no child of the head can hold must not hold its nonce (R1.1). */
   private void removeExpired() {
-    List<PooledTransaction> expired =
-        queues.entries().stream()
-            .filter(entry -> Long.compareUnsigned(head.number(), entry.lastBlock) >= 0)
-            .toList();
-    for (PooledTransaction entry : expired) {
+    queues.expiredAt(head.number()).forEach(entry -> remove(entry.transaction));
+  }
+
+  void remove(Transaction transaction) {
+    if (queues.get(transaction.hash()) instanceof PooledTransaction entry) {
       queues.remove(entry);
-      listener.gone(entry.transaction);
+      gone(transaction);
     }
   }
 
@@ -256,28 +329,28 @@ public final class TransactionPool {
     require(block.header().equals(head), block, "the head");
     head = parent;
     doubts.blockRetracted(now + HEADS_BETWEEN_CHECKS);
-    suspectAll();
+    suspectBefore = ++now;
     recent.pop();
-    accepted.retract(block.header());
+    records.retract(block.header());
     // Blocks are retracted newest first, and must return oldest first, or nonces would leave gaps.
     block.body().transactions().reversed().forEach(each -> doubts.add(each, true));
   }
 
   /** Call for each finalized block in order, once it has been enacted. */
   public synchronized void finalized(Header block) {
-    accepted.finalized(block);
+    records.finalized(block);
   }
 
   /** For a node that will finalize nothing more (D3), so that its clients turn to another. */
   public synchronized void dismissWatchers() {
     areWatchersDismissed = true;
-    accepted.entries().forEach(AcceptedTransaction::dismissWatchers);
+    records.all().forEach(KeptTransaction::dismissWatchers);
   }
 
   /** Has every transaction checked again, as after an upgrade. */
   public synchronized void suspectAll() {
     suspectBefore = ++now;
-    accepted.suspectAll();
+    records.doubtFrom(0);
   }
 
   /** Asks again about the transactions most likely to have changed. Call it after each new head. */
@@ -298,44 +371,8 @@ public final class TransactionPool {
         : new Finding(false, nonceAt(at, entry.sender));
   }
 
-  AcceptedTransactions accepted() {
-    return accepted;
-  }
-
-  SenderQueues queues() {
-    return queues;
-  }
-
-  /** Asks the program about a kept transaction, and says whether it holds its nonce (R1.1). */
-  boolean examine(AcceptedTransaction entry) {
-    return atHead(
-        at -> validator.validate(at, entry.transaction),
-        validity -> {
-          accepted.examined(entry, validity);
-          return !entry.isDead;
-        });
-  }
-
-  /** Should its block lose, only its nonce and expiry can tell how its watch must end (R2). */
-  private void identifyBeforeItsBlock(Transaction transaction) {
-    AcceptedTransaction entry;
-    IncludedTransactions.Holder holder;
-    synchronized (this) {
-      entry = accepted.get(transaction.hash());
-      holder = recent.holderOf(transaction.hash());
-      if (entry == null || entry.claim != null || holder == null) {
-        return;
-      }
-    }
-    try {
-      if (validator.validate(holder.parent(), transaction) instanceof Validity.Valid valid) {
-        synchronized (this) {
-          accepted.identified(entry, valid);
-        }
-      }
-    } catch (StateGone gone) {
-      Setback.STATE_GONE.note(gone);
-    }
+  synchronized <R> R locked(Supplier<R> read) {
+    return read.get();
   }
 
   long nonceAt(Header at, Key account) {
@@ -374,190 +411,69 @@ public final class TransactionPool {
   }
 
   SubmitResult admit(Transaction transaction, boolean local) {
-    return admit(
+    return decide(
         transaction,
-        validity ->
-            validity == null ? new SubmitResult.Known() : add(transaction, validity, local));
+        () -> knows(transaction.hash()) ? new SubmitResult.Known() : null,
+        answer ->
+            knows(transaction.hash()) ? new SubmitResult.Known() : add(transaction, answer, local));
   }
 
-  /** Gives {@code take} the program's answer under the lock, or null for what is known already. */
-  private SubmitResult admit(
-      Transaction transaction, Function<@Nullable Validity, SubmitResult> take) {
+  /** Both steps run under the lock. The program is asked only if the first gives null. */
+  private SubmitResult decide(
+      Transaction transaction,
+      Supplier<@Nullable SubmitResult> ifKnown,
+      Function<Answer, SubmitResult> take) {
     if (transaction.encodedLength() > Transaction.MAX_BYTES) {
       return new SubmitResult.Refused(TOO_LONG);
     }
     synchronized (this) {
-      if (knows(transaction.hash())) {
-        return take.apply(null);
+      if (ifKnown.get() instanceof SubmitResult result) {
+        return result;
       }
     }
-    Supplier<SubmitResult> attempt =
-        () ->
-            atHead(
-                at -> validator.validate(at, transaction),
-                validity -> take.apply(knows(transaction.hash()) ? null : validity));
-    SubmitResult result = attempt.get();
-    return result instanceof SubmitResult.Outbid && findsKeptRivalDead(transaction)
-        ? attempt.get()
-        : result;
-  }
-
-  /** Nothing else asks the program about a kept transaction that waits behind a gap. */
-  private boolean findsKeptRivalDead(Transaction transaction) {
-    return atHead(at -> validator.validate(at, transaction), this::suspectRival)
-        .filter(rival -> !examine(rival))
-        .isPresent();
-  }
-
-  private Optional<AcceptedTransaction> suspectRival(Validity validity) {
-    return validity instanceof Validity.Valid valid
-        ? Optional.ofNullable(accepted.claimant(new Claim(valid.sender(), valid.nonce()), head))
-            .filter(
-                rival -> accepted.isSuspect(rival) && queues.get(rival.transaction.hash()) == null)
-        : Optional.empty();
-  }
-
-  private SubmitResult accept(
-      Transaction transaction,
-      @Nullable Validity validity,
-      String address,
-      @Nullable Consumer<TransactionStatus> watcher,
-      Origin origin) {
-    if (validity != null && accepted.get(transaction.hash()) instanceof AcceptedTransaction kept) {
-      accepted.examined(kept, validity);
-    }
-    SubmitResult result = takeFromClient(transaction, validity, address, origin);
-    if (!result.isTaken() && !accepted.isPromised(transaction.hash())) {
-      return result;
-    }
-    watch(requireNonNull(accepted.get(transaction.hash())), watcher);
-    return result.isTaken() ? result : new SubmitResult.Known();
-  }
-
-  private SubmitResult takeFromClient(
-      Transaction transaction, @Nullable Validity validity, String address, Origin origin) {
-    if (validity instanceof Validity.Refused(String reason)) {
-      return new SubmitResult.Refused(reason);
-    }
-    Validity.Valid valid = (Validity.Valid) validity;
-    if (valid != null && origin == Origin.CLIENT_OF_A_LONE_NODE) {
-      return new SubmitResult.Full("this node has no vetted peer to keep a second copy");
-    }
-    boolean isBehindGap =
-        valid != null
-            ? valid.nonce() > queues.nextNonce(valid.sender(), valid.accountNonce())
-            : queues.get(transaction.hash()) instanceof PooledTransaction known && !known.ready;
-    long depth = depthOf(transaction, valid, origin);
-    if (accepted.refusesAsLasting(transaction, lastBlockOf(transaction, valid), depth, head)) {
-      return new SubmitResult.Full(
-          "this node keeps too many that never expire; sign with an era, or send one at a time");
-    }
-    AcceptedRoom.Place place = accepted.placeFor(transaction, depth, address, isBehindGap);
-    if (place == null) {
-      return new SubmitResult.Full(
-          isBehindGap
-              ? "your address has too much behind nonce gaps; send the missing nonces first"
-              : "this node keeps no more for your address until some are final; no priority would do");
-    }
-    SubmitResult result = valid == null ? new SubmitResult.Known() : add(transaction, valid, true);
-    if (result.isTaken()) {
-      AcceptedTransaction entry = accepted.keep(transaction, place);
-      entry.earnsCredit |= result instanceof SubmitResult.Added;
-    }
-    return result;
-  }
-
-  /** One that is known and not pooled is in a block already, and so waits for nothing. */
-  private long lastBlockOf(Transaction transaction, Validity.@Nullable Valid valid) {
-    if (valid != null) {
-      return valid.lastBlock();
-    }
-    return queues.get(transaction.hash()) instanceof PooledTransaction pooled
-        ? pooled.lastBlock
-        : 0;
-  }
-
-  /** Anyone can send again what is pooled, but gossip often brings a copy before its Keep does. */
-  private long depthOf(Transaction transaction, Validity.@Nullable Valid valid, Origin origin) {
-    if (valid != null) {
-      return accepted.depthOf(new Claim(valid.sender(), valid.nonce()), valid.accountNonce());
-    }
-    return origin == Origin.PEER
-            && queues.get(transaction.hash()) instanceof PooledTransaction pooled
-        ? accepted.depthOf(new Claim(pooled.sender, pooled.nonce), queues.accountNonceOf(pooled))
-        : AcceptedRoom.NO_RESERVE;
-  }
-
-  /** Adds the watcher, and says where the transaction is, if in the pool or in a block. */
-  private void watch(AcceptedTransaction entry, @Nullable Consumer<TransactionStatus> watcher) {
-    Hash hash = entry.transaction.hash();
-    if (watcher != null && areWatchersDismissed) {
-      watcher.accept(new TransactionStatus.Dropped());
-    } else if (watcher != null) {
-      entry.watch(watcher);
-    }
-    if (queues.get(hash) instanceof PooledTransaction pooled) {
-      accepted.pooled(pooled);
-    } else if (entry.holder() == null
-        && recent.holderOf(hash) instanceof IncludedTransactions.Holder holder) {
-      accepted.included(entry, holder.block());
-    }
+    return atHead(
+        at ->
+            new Answer(
+                validator.validate(at, transaction),
+                validator.names(at, List.of(transaction)).getFirst()),
+        take);
   }
 
   private boolean knows(Hash transaction) {
-    return queues.get(transaction) != null
-        || recent.holderOf(transaction) != null
-        || (accepted.get(transaction) instanceof AcceptedTransaction entry
-            && entry.holder() != null);
+    return queues.get(transaction) != null || recent.holderOf(transaction) != null;
   }
 
-  private SubmitResult add(Transaction transaction, Validity validity, boolean local) {
-    return switch (validity) {
-      case Validity.Refused(String reason) -> new SubmitResult.Refused(reason);
-      case Validity.Valid valid -> {
-        if (valid.nonce() < valid.accountNonce() || valid.accountNonce() < 0) {
-          yield new SubmitResult.Refused("the nonce is out of range");
-        }
-        PooledTransaction entry =
-            new PooledTransaction(
-                transaction, valid, limits.weightOf(transaction), arrivals++, now);
-        entry.isLocal = local;
-        if (accepted.get(transaction.hash()) instanceof AcceptedTransaction kept) {
-          entry.isLocal = true;
-          entry.bid = new Bid(entry.priority, kept.bid.replaced());
-        }
-        SubmitResult result = addAgainstKept(entry, valid.accountNonce());
-        if (result instanceof SubmitResult.Added) {
-          doubts.pooled(transaction);
-        }
-        yield result;
-      }
-    };
-  }
-
-  /**
-   * A kept rival that a flood, a reorg or a restart has taken out of the pool holds its nonce as a
-   * pooled one does (X11). Otherwise the one that entered last would win, since it may rank higher.
-   */
-  private SubmitResult addAgainstKept(PooledTransaction entry, long accountNonce) {
-    AcceptedTransaction rival = accepted.claimant(new Claim(entry.sender, entry.nonce), head);
-    if (rival == null
-        || rival.transaction.equals(entry.transaction)
-        || queues.get(rival.transaction.hash()) != null) {
-      return queues.add(entry, accountNonce);
+  SubmitResult add(Transaction transaction, Answer answer, boolean local) {
+    if (!(answer.validity instanceof Validity.Valid valid)) {
+      return new SubmitResult.Refused(((Validity.Refused) answer.validity).reason());
     }
-    if (!rival.bid.yieldsTo(entry)) {
-      // The nonce of one that is dead is given out again (R1.1).
-      return rival.isDead && !rival.bid.hasReplaced(entry)
-          ? queues.add(entry, accountNonce)
-          : new SubmitResult.Outbid(rival.bid.priorityToReplace());
+    if (valid.nonce() < valid.accountNonce() || valid.accountNonce() < 0) {
+      return new SubmitResult.Refused("the nonce is out of range");
     }
-    entry.bid = entry.bid.afterReplacing(rival.transaction.hash(), rival.bid);
-    SubmitResult result = queues.add(entry, accountNonce);
+    if (Long.compareUnsigned(head.number(), valid.lastBlock()) >= 0) {
+      return new SubmitResult.Refused("era");
+    }
+    PooledTransaction entry =
+        new PooledTransaction(
+            transaction, valid, answer.tip(), limits.weightOf(transaction), arrivals++, now);
+    if (leaderRefuses(entry.claim(), transaction, entry.tip) instanceof SubmitResult outbid) {
+      return outbid;
+    }
+    entry.isLocal = local || records.get(transaction.hash()) != null;
+    SubmitResult result = queues.add(entry, valid.accountNonce());
     if (result instanceof SubmitResult.Added) {
-      accepted.replaced(rival.transaction, new TransactionStatus.Usurped(entry.transaction.hash()));
+      doubts.pooled(transaction);
     }
     return result;
+  }
+
+  /** A leader holds its nonce even while it is out of the pool (X11). Null if it gives way. */
+  SubmitResult.@Nullable Outbid leaderRefuses(Claim claim, Transaction transaction, long tip) {
+    return records.of(claim) instanceof NonceRecord record
+            && record.leader() instanceof KeptTransaction leader
+            && !leader.transaction.equals(transaction)
+        ? Tips.refusal(tip, leader.tip)
+        : null;
   }
 
   /** Lets go of what has waited too long, and returns the doubtful transactions to try again. */
@@ -619,8 +535,7 @@ public final class TransactionPool {
       return true;
     }
     if (doubts.isPatient(now)) {
-      queues.remove(entry);
-      listener.gone(entry.transaction);
+      remove(entry.transaction);
       doubts.add(entry.transaction, false);
     } else {
       queues.dropFrom(entry);
@@ -632,21 +547,16 @@ public final class TransactionPool {
     return queues.get(entry.transaction.hash()) == entry;
   }
 
-  private void overtaken(Transaction transaction) {
-    listener.gone(transaction);
-    accepted.overtaken(transaction, head);
+  private void ranked(PooledTransaction entry) {
+    listener.ranked(entry.rank, entry.isLocal);
+    records.pooled(entry);
   }
 
   /** That the pool has dropped a transaction is no news for its client, since it is still kept. */
-  private void tell(Transaction transaction, TransactionStatus fate) {
-    if (fate.isLast()) {
-      listener.gone(transaction);
-    } else if (queues.get(transaction.hash()) instanceof PooledTransaction entry) {
-      listener.ranked(entry.rank, entry.isLocal);
-      accepted.pooled(entry);
-    }
-    if (fate instanceof TransactionStatus.Usurped usurped) {
-      accepted.replaced(transaction, usurped);
+  private void gone(Transaction transaction) {
+    listener.gone(transaction);
+    if (records.get(transaction.hash()) instanceof KeptTransaction kept) {
+      records.review(kept.record);
     }
   }
 

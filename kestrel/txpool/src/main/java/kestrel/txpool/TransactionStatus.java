@@ -14,13 +14,13 @@ public sealed interface TransactionStatus {
 
   record Finalized(Hash block) implements TransactionStatus {}
 
-  /** Replaced by another of the same sender and nonce, with a higher priority. */
-  record Usurped(Hash replacement) implements TransactionStatus {}
+  /** This rival has used its nonce, in a finalized block. */
+  record Usurped(Hash winner) implements TransactionStatus {}
 
-  /** This node has let it go, but another may yet have it finalized. */
+  /** This node cannot tell what has become of it, or what will. */
   record Dropped() implements TransactionStatus {}
 
-  /** Another transaction has used its nonce in a finalized block, or it has expired. */
+  /** It can never run, and its nonce is unused. */
   record Invalid() implements TransactionStatus {}
 
   /** Whether this is the last that a watcher hears. */

@@ -1,14 +1,19 @@
 package kestrel.txpool;
 
+import java.util.List;
 import java.util.OptionalLong;
 import kestrel.crypto.Key;
+import kestrel.execution.TransactionName;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import org.jspecify.annotations.Nullable;
 
-/** The two questions that the pool puts to the program, on a block's state (X7). */
+/** The questions that the pool puts to the program, on a block's state (X7). */
 public interface TransactionValidator {
   Validity validate(Header at, Transaction transaction);
+
+  List<@Nullable TransactionName> names(Header at, List<Transaction> transactions);
 
   OptionalLong nonce(Header at, Key account);
 }

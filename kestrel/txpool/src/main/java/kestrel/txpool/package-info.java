@@ -10,7 +10,8 @@
  * {@link kestrel.txpool.EvictionOrder}.
  *
  * <p>The pool is a cache, and may drop anything. What a client was promised (R5) is held beside it,
- * in {@link kestrel.txpool.AcceptedTransactions}, and offered to it again until it is final.
+ * in one {@link kestrel.txpool.NonceRecord} for each sender and nonce, and offered to it again. A
+ * reorg can undo whatever the head says of a payment, so only finality closes a record.
  *
  * <p>Nothing here can cause a fork. A block is judged by executing it, whatever the pool believed.
  */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.CopyName;
 import org.junit.jupiter.api.Test;
 
 /** R5.1: transactions that never pay cannot take all the room. */
@@ -52,7 +53,8 @@ class AcceptedRoomTest extends PoolFixture {
     Transaction payment = sentBy(WALLET, 0, 0);
     offer(payment);
     assertThat(pool.accept(payment, "client", null)).isInstanceOf(SubmitResult.Full.class);
-    assertThat(pool.acceptCopy(payment, "node")).isEqualTo(new SubmitResult.Known());
+    assertThat(pool.acceptCopy(payment, "node", CopyName.NOBODY))
+        .isEqualTo(new SubmitResult.Known());
   }
 
   @Test

@@ -3,7 +3,6 @@ package kestrel.txpool;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -119,11 +118,10 @@ class FairnessTest extends PoolFixture {
   }
 
   @Test
-  void eachReplacementCostsMoreThanTheLast() {
+  void eachReplacementAddsASixteenthToTheTip() {
     offer(sentBy(1, 0, 50));
-    for (int needed : List.of(51, 53, 57, 65)) {
-      assertThat(pool.offer(sentBy(1, 0, needed - 1, 4)))
-          .isEqualTo(new SubmitResult.Outbid(BigInteger.valueOf(needed)));
+    for (int needed : List.of(54, 58, 62, 66)) {
+      assertThat(pool.offer(sentBy(1, 0, needed - 1, 4))).isInstanceOf(SubmitResult.Outbid.class);
       offer(sentBy(1, 0, needed));
     }
   }

@@ -3,12 +3,14 @@ package kestrel.txpool;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.CopyName;
 import kestrel.txpool.SavedTransaction.Claim;
 import org.junit.jupiter.api.Test;
 
@@ -26,8 +28,8 @@ class KeptTest extends PoolFixture {
 
   @Test
   void theNextNonceCountsWhatWasImportedBeforeItIsOffered() {
-    pool.restore(SavedTransaction.unclaimed(second));
-    pool.restore(SavedTransaction.unclaimed(first));
+    restore(second);
+    restore(first);
     assertThat(nextNonce()).isEqualTo(2);
   }
 
@@ -45,8 +47,8 @@ class KeptTest extends PoolFixture {
   void theNextNonceCountsARefusedTransactionAsSoonAsItCanRun() {
     watch(first);
     chain.orphaned.add(first);
-    finalizeEmptyBlocks(4);
-    assertThat(nextNonce()).isZero();
+    IntStream.range(0, 4).forEach(_ -> extend());
+    assertThat(pool.nextNonce(ToyChain.account(1), 0)).isEmpty();
     chain.orphaned.clear();
     assertThat(nextNonce()).isOne();
   }
@@ -79,30 +81,77 @@ class KeptTest extends PoolFixture {
   }
 
   @Test
-  void norIsItAfterARestartUntilFinalityHasPassedTheStart() {
-    pool.restore(new SavedTransaction(first, claimOf(0), Validity.Valid.NO_EXPIRY, Bid.NONE));
+  void norIsItAfterARestartUntilTheNodeIsCaughtUp() {
+    restore(first);
     chain.orphaned.add(first);
-    new Resubmitter(pool, () -> 2).offerAll();
-    finalizeEmptyBlocks(1);
+    resubmitter.offerAll();
     assertThat(pool.nextNonce(ToyChain.account(1), 0)).isEmpty();
     finalizeEmptyBlocks(1);
     assertThat(nextNonce()).isZero();
   }
 
   @Test
-  void aSenderThatIsLearnedAfterAnImportIsSaved() {
-    pool.restore(SavedTransaction.unclaimed(first));
+  void whatWasSignedAboveFIsNotJudgedThere() {
+    Block before = extend();
+    Block birth = extend();
+    List<TransactionStatus> fates = watch(first);
+    pool.retract(birth, before.header());
+    chain.orphaned.add(first);
+    Block rival = extend();
+    finalize(before);
+    assertThat(fates).containsExactly(new TransactionStatus.Ready());
+    finalize(rival);
+    assertThat(fates).endsWith(new TransactionStatus.Invalid());
+  }
+
+  @Test
+  void whatIsRestoredIsOfferedBehindAGapSinceOtherNodesMayHoldTheRest() {
+    restore(second, sentBy(1, 3, 0));
     extend();
-    assertThat(pool.takeUnsaved().kept())
-        .extracting(SavedTransaction::claim)
-        .containsExactly(claimOf(0));
+    assertThat(gossiped).containsExactly(second, sentBy(1, 3, 0));
+    offer(first, sentBy(1, 2, 0));
+    assertThat(candidates()).hasSize(4);
+  }
+
+  @Test
+  void whatOverflowedItsSendersPlacesIsOfferedBehindAGapToo() {
+    Transaction last = sentBy(1, 5, 0);
+    watch(last);
+    Transaction[] earlier =
+        IntStream.range(0, 4).mapToObj(nonce -> sentBy(1, nonce, 0)).toArray(Transaction[]::new);
+    offer(earlier);
+    assertThat(gossiped).doesNotContain(last);
+    extend(earlier);
+    assertThat(gossiped).containsExactly(last);
+  }
+
+  @Test
+  void aCopyIsTakenThoughItsSenderCannotPayAndIsKeptUnderEachName() {
+    chain.broke.add(1);
+    assertThat(pool.accept(first, "client", null)).isEqualTo(new SubmitResult.Refused("fee"));
+    assertThat(
+            IntStream.range(0, 10)
+                .filter(node -> pool.acceptCopy(first, "peer", new CopyName(7, node)).isTaken()))
+        .hasSize(8);
+    assertThat(pool.keptFor(new CopyName(7, 3)))
+        .extracting(SavedTransaction::transaction)
+        .containsExactly(first);
+    assertThat(pool.keptFor(CopyName.SELF)).isEmpty();
+    assertThat(nextNonce()).isOne();
+  }
+
+  @Test
+  void aSenderThatIsLearnedAfterAnImportIsSaved() {
+    restore(first);
+    extend();
+    assertThat(pool.takeUnsaved()).extracting(SavedTransaction::claim).containsExactly(claimOf(0));
   }
 
   @Test
   void whatIsImportedHoldsItsNonceThoughItsSenderCannotPay() {
     chain.broke.add(1);
-    String line = new SavedTransaction(first, claimOf(0), 99, Bid.NONE).toLine();
-    pool.restore(SavedTransaction.parse(line));
+    String line = new SavedTransaction(first, claimOf(0), 99, 0, SavedTransaction.OWN).toLine();
+    pool.restore(List.of(SavedTransaction.parse(line)));
     assertThat(nextNonce()).isOne();
   }
 
@@ -117,8 +166,8 @@ class KeptTest extends PoolFixture {
   @Test
   void theNextNonceCountsTheLiveOneOfTwoRestoredRivals() {
     chain.orphaned.add(first);
-    pool.restore(new SavedTransaction(first, claimOf(0), Validity.Valid.NO_EXPIRY, Bid.NONE));
-    pool.restore(new SavedTransaction(replacement, claimOf(0), Validity.Valid.NO_EXPIRY, Bid.NONE));
+    restore(first);
+    restore(replacement);
     assertThat(nextNonce()).isOne();
   }
 
@@ -130,20 +179,18 @@ class KeptTest extends PoolFixture {
 
   @Test
   void theNextNonceCountsAKeptTransactionWhoseRivalHasExpired() {
-    pool.restore(new SavedTransaction(first, claimOf(0), Validity.Valid.NO_EXPIRY, Bid.NONE));
-    pool.restore(new SavedTransaction(sentBy(1, 0, 5), claimOf(0), 1, Bid.NONE));
+    restore(first);
+    pool.restore(
+        List.of(new SavedTransaction(sentBy(1, 0, 5), claimOf(0), 1, 0, SavedTransaction.OWN)));
     fillThePool();
     finalizeEmptyBlocks(1);
     assertThat(nextNonce()).isOne();
   }
 
   @Test
-  void theNextNonceCountsARefusedImportAsSoonAsABlockFundsIt() {
-    pool.restore(SavedTransaction.unclaimed(first));
+  void theNextNonceCountsAnImportWithNoFieldsThoughItsSenderCannotPay() {
+    restore(first);
     chain.broke.add(1);
-    assertThat(nextNonce()).isZero();
-    chain.broke.clear();
-    pool.enact(chain.child(pool.head()));
     assertThat(nextNonce()).isOne();
   }
 
@@ -171,6 +218,8 @@ class KeptTest extends PoolFixture {
     chain.date = 99;
     extend();
     assertThat(candidates()).contains(replacement);
+    assertThat(fates).containsExactly(new TransactionStatus.Ready());
+    finalize(extend(replacement));
     assertThat(fates).endsWith(new TransactionStatus.Usurped(replacement.hash()));
   }
 
@@ -192,8 +241,8 @@ class KeptTest extends PoolFixture {
   @Test
   void anImportIsLetGoIfItIsDeadButNotIfItsSenderCannotPay() {
     Transaction dead = sentBy(2, 0, 0);
-    pool.restore(SavedTransaction.unclaimed(first));
-    pool.restore(SavedTransaction.unclaimed(dead));
+    restore(first);
+    restore(dead);
     chain.broke.add(1);
     chain.orphaned.add(dead);
     finalizeEmptyBlocks(80);
@@ -214,7 +263,6 @@ class KeptTest extends PoolFixture {
   @Test
   void neitherDoOldBlocksThatAreFetchedAfterACut() {
     List<TransactionStatus> fates = watch(first);
-    wallSlot = 8_400;
     finalizeEmptyBlocks(8_400);
     assertThat(fates).containsExactly(new TransactionStatus.Ready());
   }
@@ -243,18 +291,20 @@ class KeptTest extends PoolFixture {
     assertThat(pool.nextNonce(ToyChain.account(1), 0)).isEmpty();
     assertThat(nextNonceOf(2)).isZero();
 
-    pool.finalized(last.header());
+    finalize(last);
     assertThat(nextNonce()).isZero();
   }
 
   @Test
-  void itsSenderMayStillSignARivalWhichThenCounts() {
+  void itsSenderMayStillSignARivalWithATipWhichThenCounts() {
     chain.lastBlock = 1;
     watch(first);
     extend();
 
     chain.lastBlock = 9;
-    assertThat(watch(sentBy(1, 0, 0, 4))).containsExactly(new TransactionStatus.Ready());
+    assertThat(pool.accept(sentBy(1, 0, 0, 4), "client", null))
+        .isInstanceOf(SubmitResult.Outbid.class);
+    assertThat(watch(replacement)).containsExactly(new TransactionStatus.Ready());
     assertThat(nextNonce()).isOne();
   }
 
@@ -276,13 +326,19 @@ class KeptTest extends PoolFixture {
   }
 
   @Test
-  void whatMayHaveBeenFinalizedBeforeARestartIsNeverCalledInvalid() {
-    // The pool has not seen which transaction used the nonce.
-    pool.finalized(extend(sentBy(1, 0, 0, 4)).header());
-    pool.restore(new SavedTransaction(first, claimOf(0), Validity.Valid.NO_EXPIRY, Bid.NONE));
-    List<TransactionStatus> fates = watch(first);
-    finalizeEmptyBlocks(1);
-    assertThat(fates).isEmpty();
+  void whatWasFinalizedBeforeARestartIsCalledSo() {
+    Block block = extend(first);
+    pool.finalized(block.header());
+    TransactionPool restarted =
+        new TransactionPool(chain, PoolLimits.DEFAULT, block.header(), this);
+    restarted.restore(List.of(SavedTransaction.unclaimed(first)));
+    List<TransactionStatus> fates = new ArrayList<>();
+    restarted.accept(first, "client", fates::add);
+    new Resubmitter(restarted, chain::use).run();
+    assertThat(fates)
+        .containsExactly(
+            new TransactionStatus.InBlock(block.hash()),
+            new TransactionStatus.Finalized(block.hash()));
   }
 
   @Test
@@ -316,7 +372,7 @@ class KeptTest extends PoolFixture {
   @Test
   void whatWaitsForEverGivesUpItsPlaceAndCannotGrowWithoutEnd() {
     for (int i = 0; i < 5 * PLACES; i++) {
-      pool.restore(SavedTransaction.unclaimed(sentBy(2 + i / 4, 1 + i % 4, 0)));
+      restore(sentBy(2 + i / 4, 1 + i % 4, 0));
     }
     finalizeEmptyBlocks(8_193);
     assertThat(pool.toSave().size()).isEqualTo(5 * PLACES);
@@ -341,14 +397,16 @@ class KeptTest extends PoolFixture {
 
   @Test
   void aClientCannotHaveOneTransactionSavedOverAndOver() {
+    watch(first);
+    assertThat(pool.takeUnsaved()).hasSize(1);
     for (int round = 1; round <= 2; round++) {
-      assertThat(pool.accept(first, "client", null)).isEqualTo(new SubmitResult.Added());
       chain.lastBlock = round;
       offer(sentBy(1, 0, round));
       chain.lastBlock = Validity.Valid.NO_EXPIRY;
       extend();
+      assertThat(pool.accept(first, "client", null)).isEqualTo(new SubmitResult.Known());
     }
-    assertThat(pool.accept(first, "client", null)).isInstanceOf(SubmitResult.Full.class);
+    assertThat(pool.takeUnsaved()).isEmpty();
   }
 
   private void fillThePool() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
@@ -17,11 +18,10 @@ abstract class PoolFixture implements TransactionPool.Listener {
   final List<SubmitResult> refusals = new ArrayList<>();
   final TransactionPool pool;
   final Resubmitter resubmitter;
-  long wallSlot;
 
   PoolFixture(PoolLimits limits) {
     pool = new TransactionPool(chain, limits, chain.genesis, this);
-    resubmitter = new Resubmitter(pool, () -> wallSlot);
+    resubmitter = new Resubmitter(pool, chain::use);
   }
 
   @Override
@@ -70,10 +70,18 @@ abstract class PoolFixture implements TransactionPool.Listener {
     return block;
   }
 
+  void finalize(Block block) {
+    pool.finalized(block.header());
+    resubmitter.run();
+  }
+
+  void restore(Transaction... transactions) {
+    pool.restore(Stream.of(transactions).map(SavedTransaction::unclaimed).toList());
+  }
+
   void finalizeEmptyBlocks(int count) {
     for (int i = 0; i < count; i++) {
-      pool.finalized(extend().header());
+      finalize(extend());
     }
-    resubmitter.run();
   }
 }

@@ -8,9 +8,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import kestrel.chain.NonceIndex;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
+import kestrel.execution.TransactionName;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
@@ -19,6 +21,8 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.txpool.SavedTransaction.Claim;
+import org.jspecify.annotations.Nullable;
 
 /** A chain whose state is only nonces, and whose transactions are a sender, a nonce and a tip. */
 final class ToyChain implements TransactionValidator {
@@ -29,12 +33,19 @@ final class ToyChain implements TransactionValidator {
   /** These were signed for a block that has lost. */
   final Set<Transaction> orphaned = new HashSet<>();
 
+  /** An upgrade has made these unreadable. */
+  final Set<Transaction> malformed = new HashSet<>();
+
+  /** Whether the program can name transactions. */
+  boolean hasNames = true;
+
   /** Added to each tip, as the shipped program does once the price has changed. */
   long date;
 
   long lastBlock = Validity.Valid.NO_EXPIRY;
 
   private final Map<Hash, long[]> noncesAt = new HashMap<>(Map.of(genesis.hash(), new long[128]));
+  private final Map<Hash, Block> blocks = new HashMap<>();
   private long slot;
 
   static Key account(int sender) {
@@ -66,6 +77,7 @@ final class ToyChain implements TransactionValidator {
                 parent.hash(), parent.number() + 1, Hash.ZERO, body.root(), ++slot, 0, null)
             .seal(Signature.fromBytes(new byte[Signature.BYTES]));
     noncesAt.put(header.hash(), nonces);
+    blocks.put(header.hash(), new Block(header, body));
     return new Block(header, body);
   }
 
@@ -74,6 +86,9 @@ final class ToyChain implements TransactionValidator {
     byte[] bytes = fields(transaction);
     int sender = bytes[0];
     long accountNonce = nonces(at)[sender];
+    if (malformed.contains(transaction)) {
+      return new Validity.Refused("malformed");
+    }
     if (broke.contains(sender) || bytes[1] < accountNonce) {
       return new Validity.Refused(broke.contains(sender) ? "fee" : "stale");
     }
@@ -85,7 +100,33 @@ final class ToyChain implements TransactionValidator {
 
   @Override
   public OptionalLong nonce(Header at, Key account) {
-    return OptionalLong.of(nonces(at)[account.toBytes()[0]]);
+    return OptionalLong.of(
+        account.equals(account(account.toBytes()[0])) ? nonces(at)[account.toBytes()[0]] : 0);
+  }
+
+  /** Each unit of a toy tip is enough to replace, up to 16. */
+  @Override
+  public List<@Nullable TransactionName> names(Header at, List<Transaction> transactions) {
+    return transactions.stream()
+        .map(ToyChain::fields)
+        .<@Nullable TransactionName>map(bytes ->
+            hasNames
+                ? new TransactionName(account(bytes[0]), bytes[1], bytes[2] * Tips.MIN_RAISE)
+                : null)
+        .toList();
+  }
+
+  NonceIndex.Use use(Claim claim, Header finalized) {
+    for (Block block = blocks.get(finalized.hash());
+        hasNames && block != null;
+        block = blocks.get(block.header().parentHash())) {
+      for (Transaction each : block.body().transactions()) {
+        if (claim.equals(new Claim(account(fields(each)[0]), fields(each)[1]))) {
+          return new NonceIndex.By(each.hash(), block.header(), 0);
+        }
+      }
+    }
+    return new NonceIndex.Forgotten();
   }
 
   private static byte[] fields(Transaction transaction) {

@@ -59,9 +59,13 @@ class TransactionPoolTest extends PoolFixture {
   void onlyAHigherTipReplacesATransaction() {
     List<TransactionStatus> fates = watch(sentBy(1, 0, 5));
     assertThat(pool.offer(sentBy(1, 0, 4)))
-        .isEqualTo(new SubmitResult.Outbid(BigInteger.valueOf(6)));
+        .isEqualTo(new SubmitResult.Outbid(BigInteger.valueOf(6 * Tips.MIN_RAISE)));
+    chain.date = 50;
+    assertThat(pool.accept(sentBy(1, 0, 5, 4), "client", null))
+        .isInstanceOf(SubmitResult.Outbid.class);
+    chain.date = 0;
     offer(sentBy(1, 0, 6));
-    assertThat(fates).endsWith(new TransactionStatus.Usurped(sentBy(1, 0, 6).hash()));
+    assertThat(fates).containsExactly(new TransactionStatus.Ready());
     assertThat(candidates()).containsExactly(sentBy(1, 0, 6));
     assertThat(gossiped).containsExactly(sentBy(1, 0, 6));
   }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import kestrel.crypto.KnownBug;
+import kestrel.execution.Validity;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Transaction;
@@ -45,13 +45,42 @@ class WatchTest extends PoolFixture {
   }
 
   @Test
-  @KnownBug("invalid-after-replacing-pays-twice")
-  void aReplacementIsNotCalledInvalidIfWhatItReplacedHasRun() {
+  void whatWasReplacedAndRunsAllTheSameIsCalledFinalizedAndItsReplacementNamesIt() {
+    List<TransactionStatus> first = watch(own);
+    List<TransactionStatus> second = watch(rival);
+    Block block = extend(own);
+    finalize(block);
+    assertThat(first)
+        .containsExactly(
+            new TransactionStatus.Ready(),
+            new TransactionStatus.InBlock(block.hash()),
+            new TransactionStatus.Finalized(block.hash()));
+    assertThat(second)
+        .containsExactly(new TransactionStatus.Ready(), new TransactionStatus.Usurped(own.hash()));
+  }
+
+  @Test
+  void aReplacementThatExpiresIsNotCalledInvalidWhileWhatItReplacedCanRun() {
     watch(own);
+    chain.lastBlock = 1;
     List<TransactionStatus> fates = watch(rival);
-    pool.finalized(extend(own).header());
+    chain.lastBlock = Validity.Valid.NO_EXPIRY;
+    chain.orphaned.add(rival);
+    finalizeEmptyBlocks(2);
+    assertThat(fates).containsExactly(new TransactionStatus.Ready());
+    assertThat(candidates()).containsExactly(own);
+    finalize(extend(own));
+    assertThat(fates).endsWith(new TransactionStatus.Usurped(own.hash()));
+  }
+
+  @Test
+  void whereNothingNamesTheRivalTheWatchDoesNotSayThatTheNonceIsUnused() {
+    chain.hasNames = false;
+    List<TransactionStatus> fates = watch(own);
+    finalize(extend(rival));
     finalizeEmptyBlocks(4);
-    assertThat(fates).doesNotContain(new TransactionStatus.Invalid());
+    assertThat(fates)
+        .containsExactly(new TransactionStatus.Ready(), new TransactionStatus.Dropped());
   }
 
   @Test
@@ -89,22 +118,18 @@ class WatchTest extends PoolFixture {
   }
 
   @Test
-  void aReplacedTransactionNeverReturnsButKeepsItsRoomForAWhile() {
+  void whatAPeersRivalReplacedIsKeptAndReturnsIfThatRivalLeaves() {
     watch(own);
     offer(rival);
-    chain.broke.add(1);
     finalizeEmptyBlocks(4);
-    chain.broke.clear();
+    assertThat(candidates()).containsExactly(rival);
+    chain.orphaned.add(rival);
     finalizeEmptyBlocks(4);
-    assertThat(candidates()).isEmpty();
-    assertThat(pool.toSave()).isEmpty();
-    assertThat(pool.acceptedBytes()).isPositive();
-    finalizeEmptyBlocks(4);
-    assertThat(pool.acceptedBytes()).isZero();
+    assertThat(candidates()).containsExactly(own);
   }
 
   @Test
-  void invalidWaitsUntilTheRivalIsFinalized() {
+  void usurpedWaitsUntilTheRivalIsFinalized() {
     List<TransactionStatus> fates = watch(own);
     Block before = extend();
     List<Block> since = List.of(extend(rival), extend(), extend(), extend());
@@ -112,18 +137,21 @@ class WatchTest extends PoolFixture {
     assertThat(fates).containsExactly(new TransactionStatus.Ready());
     assertThat(candidates()).isEmpty();
 
-    since.forEach(block -> pool.finalized(block.header()));
+    since.forEach(this::finalize);
     assertThat(fates)
-        .containsExactly(new TransactionStatus.Ready(), new TransactionStatus.Invalid());
+        .containsExactly(
+            new TransactionStatus.Ready(), new TransactionStatus.Usurped(rival.hash()));
   }
 
   @Test
-  void invalidComesAtOnceIfTheRivalIsNoticedOnlyWhenItIsFinal() {
+  void usurpedComesAtOnceIfTheRivalIsNoticedOnlyWhenItIsFinal() {
     List<TransactionStatus> fates = watch(own);
     pool.finalized(extend(rival).header());
     pool.offer(sentBy(1, 1, 0));
+    resubmitter.run();
     assertThat(fates)
-        .containsExactly(new TransactionStatus.Ready(), new TransactionStatus.Invalid());
+        .containsExactly(
+            new TransactionStatus.Ready(), new TransactionStatus.Usurped(rival.hash()));
   }
 
   @Test
@@ -162,12 +190,12 @@ class WatchTest extends PoolFixture {
     IntStream.range(0, 2_000).forEach(_ -> extend());
     assertThat(fates).last().isInstanceOf(TransactionStatus.Retracted.class);
 
-    pool.finalized(winner.header());
-    assertThat(fates).endsWith(new TransactionStatus.Invalid());
+    finalize(winner);
+    assertThat(fates).endsWith(new TransactionStatus.Usurped(rival.hash()));
   }
 
   @Test
-  void aWatchBegunInALostBlockEndsWithoutClaimingMoreThanIsKnown() {
+  void aWatchBegunInALostBlockNamesTheRivalThatWins() {
     Block lost = extend(own);
     // As when the block that holds it also funds it.
     chain.broke.add(1);
@@ -178,8 +206,8 @@ class WatchTest extends PoolFixture {
     IntStream.range(0, 9).forEach(_ -> extend());
     assertThat(fates).last().isInstanceOf(TransactionStatus.Retracted.class);
 
-    finalizeEmptyBlocks(66);
-    assertThat(fates).endsWith(new TransactionStatus.Dropped());
+    finalizeEmptyBlocks(1);
+    assertThat(fates).endsWith(new TransactionStatus.Usurped(rival.hash()));
   }
 
   @Test
@@ -202,16 +230,18 @@ class WatchTest extends PoolFixture {
   }
 
   @Test
-  void onlyWhatCanNeverRunIsDroppedInTheEndAndItIsNotCalledInvalid() {
-    List<TransactionStatus> dead = watch(own);
+  void onlyWhatFRefusesIsLetGoAndItIsCalledInvalidOnlyIfNoUpgradeCouldMendIt() {
+    List<TransactionStatus> orphaned = watch(own);
+    List<TransactionStatus> malformed = watch(sentBy(4, 0, 0));
     List<TransactionStatus> ready = watch(sentBy(2, 0, 0));
     List<TransactionStatus> future = watch(sentBy(3, 5, 0));
     chain.orphaned.add(own);
-    finalizeEmptyBlocks(8_191);
-    assertThat(dead).containsExactly(new TransactionStatus.Ready());
-
-    finalizeEmptyBlocks(2);
-    assertThat(dead).endsWith(new TransactionStatus.Dropped());
+    chain.malformed.add(sentBy(4, 0, 0));
+    finalizeEmptyBlocks(8_193);
+    assertThat(orphaned)
+        .containsExactly(new TransactionStatus.Ready(), new TransactionStatus.Invalid());
+    assertThat(malformed)
+        .containsExactly(new TransactionStatus.Ready(), new TransactionStatus.Dropped());
     assertThat(ready).containsExactly(new TransactionStatus.Ready());
     assertThat(future).containsExactly(new TransactionStatus.Future());
     assertThat(pool.toSave()).hasSize(2);

@@ -1,17 +1,20 @@
 package kestrel.node.service;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.Arrays;
+import java.io.InputStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
 import kestrel.signer.Disk;
 import kestrel.txpool.SavedTransaction;
-import kestrel.txpool.UnsavedChanges;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -28,6 +31,15 @@ public record JournalFile(Disk disk) implements AutoCloseable {
   private static final String NEXT = ".new";
   private static final String DAMAGED = ".damaged";
 
+  /** A file can outgrow the largest array, so it is read and written in pieces. */
+  private static final int PIECE_BYTES = 1 << 20;
+
+  /**
+   * @param kept oldest first
+   * @param isWhole false if both files are damaged, so that a transaction may be lost
+   */
+  record Contents(List<SavedTransaction> kept, boolean isWhole) {}
+
   /** Keeps other processes out until it is closed. */
   public static JournalFile lock(Disk disk) throws IOException {
     if (!disk.lock()) {
@@ -37,18 +49,18 @@ public record JournalFile(Disk disk) implements AutoCloseable {
   }
 
   /** The lines of an export (R5.2), oldest first. Some may be final by now. */
-  public List<String> lines() {
-    return read().stream().map(SavedTransaction::toLine).toList();
+  public Stream<String> lines() {
+    return read().kept.stream().map(SavedTransaction::toLine);
   }
 
-  /** Adds what another client had accepted (R5.2). The file may end in a torn record. */
-  public void takeOver(List<String> lines, String source) throws IOException {
-    List<SavedTransaction> transactions = lines.stream().map(line -> parse(line, source)).toList();
+  /** Adds what another client had accepted (R5.2), and says how many lines that was. */
+  public int takeOver(Stream<String> lines, String source) throws IOException {
+    List<SavedTransaction> given = lines.map(line -> parse(line, source)).toList();
     Map<Transaction, SavedTransaction> all = new LinkedHashMap<>();
-    read().forEach(saved -> all.put(saved.transaction(), saved));
-    transactions.forEach(each ->
-        all.merge(each.transaction(), each, (own, given) -> own.claim() == null ? given : own));
+    Stream.concat(read().kept.stream(), given.stream())
+        .forEach(each -> all.merge(each.transaction(), each, JournalFormat::combine));
     replace(List.copyOf(all.values()));
+    return given.size();
   }
 
   private static SavedTransaction parse(String line, String source) {
@@ -60,65 +72,108 @@ public record JournalFile(Disk disk) implements AutoCloseable {
   }
 
   /** A file that cannot be read stops the node, which would otherwise write over it. */
-  List<SavedTransaction> read() {
+  Contents read() {
     try {
-      byte[] file = disk.read(FILE) instanceof byte[] all ? all : new byte[0];
-      // Earlier versions wrote no copy.
-      if (!(disk.read(COPY) instanceof byte[] copy) || Arrays.equals(file, copy)) {
-        return inspect(FILE, file, file.length);
+      boolean hasCopy = disk.names().contains(COPY);
+      if (!hasCopy && isFirstFormat()) {
+        return readFirstFormat();
       }
-      inspect(FILE, file, copy.length);
-      inspect(COPY, copy, file.length);
-      return JournalFormat.merge(file, copy);
+      try (var file = new JournalFormat.Reader(disk.open(FILE));
+          var copy = new JournalFormat.Reader(disk.open(COPY))) {
+        List<SavedTransaction> kept = JournalFormat.merge(file, copy);
+        boolean isFileWhole = inspect(FILE, file, copy.length);
+        boolean isCopyWhole = hasCopy && inspect(COPY, copy, file.length);
+        return new Contents(kept, isFileWhole || isCopyWhole);
+      }
     } catch (IOException e) {
       throw new LocalFault("cannot read clients' transactions in " + disk + ": " + e, e);
     }
   }
 
-  /** Gives what one file holds, and reports it if it is damaged, or shorter than the other. */
-  private List<SavedTransaction> inspect(String name, byte[] bytes, int otherLength)
-      throws IOException {
-    JournalFormat.Contents contents = JournalFormat.decode(bytes);
-    if (contents.damage() != JournalFormat.Damage.NONE || bytes.length < otherLength) {
-      disk.write(name + DAMAGED, bytes);
-      boolean isWithin = contents.damage() == JournalFormat.Damage.WITHIN;
-      log.atLevel(isWithin ? Level.ERROR : Level.WARN)
-          .log(
-              "The file {} of clients' transactions in {} {}, and is copied to {}. All that are"
-                  + " intact in either of {} are kept. If one that was accepted is missing, its"
-                  + " sender must submit the same bytes again.",
-              name,
-              disk,
-              isWithin ? "is damaged: check the disk" : "is cut short, as after a power cut",
-              name + DAMAGED,
-              BOTH);
+  private boolean isFirstFormat() throws IOException {
+    try (InputStream in = disk.open(FILE)) {
+      return JournalFormat.isFirstFormat(in.readNBytes(4));
     }
-    return contents.kept();
   }
 
-  void append(UnsavedChanges changes) throws IOException {
-    if (changes.kept().isEmpty() && changes.letGo().isEmpty()) {
-      return;
+  /** That format had no copy, and its writer held it in one array. The next save replaces it. */
+  private Contents readFirstFormat() throws IOException {
+    AtomicBoolean isTorn = new AtomicBoolean();
+    List<SavedTransaction> kept;
+    try (InputStream in = disk.open(FILE)) {
+      kept =
+          JournalFormat.decodeFirstFormat(
+              new ScaleReader(in.readAllBytes()), () -> isTorn.set(true));
     }
-    byte[] records = JournalFormat.encode(changes.kept(), changes.letGo());
-    for (String name : BOTH) {
-      disk.append(name, records);
+    if (isTorn.get()) {
+      report(FILE, false);
     }
-    for (String name : BOTH) {
-      disk.sync(name);
+    return new Contents(kept, !isTorn.get());
+  }
+
+  /** Says whether a file is whole, and reports it if it is damaged, or shorter than the other. */
+  private boolean inspect(String name, JournalFormat.Reader read, long otherLength)
+      throws IOException {
+    boolean isWhole = read.damage == JournalFormat.Damage.NONE && read.length >= otherLength;
+    if (!isWhole) {
+      report(name, read.damage == JournalFormat.Damage.WITHIN);
+    }
+    return isWhole;
+  }
+
+  private void report(String name, boolean isWithin) throws IOException {
+    disk.write(name + DAMAGED, new byte[0]);
+    try (InputStream in = disk.open(name)) {
+      for (byte[] piece = in.readNBytes(PIECE_BYTES);
+          piece.length > 0;
+          piece = in.readNBytes(PIECE_BYTES)) {
+        disk.append(name + DAMAGED, piece);
+      }
+    }
+    disk.sync(name + DAMAGED);
+    log.atLevel(isWithin ? Level.ERROR : Level.WARN)
+        .log(
+            "The file {} of clients' transactions in {} {}, and is copied to {}. All that are"
+                + " intact in either of {} are kept. If one that was accepted is missing, its"
+                + " sender must submit the same bytes again.",
+            name,
+            disk,
+            isWithin ? "is damaged: check the disk" : "is cut short, as after a power cut",
+            name + DAMAGED,
+            BOTH);
+  }
+
+  void append(List<SavedTransaction> transactions) throws IOException {
+    if (!transactions.isEmpty()) {
+      appendDurably(transactions, "");
     }
   }
 
   void replace(List<SavedTransaction> transactions) throws IOException {
-    byte[] records = JournalFormat.encode(transactions, List.of());
     for (String name : BOTH) {
-      disk.write(name + NEXT, records);
-      disk.sync(name + NEXT);
+      disk.write(name + NEXT, new byte[0]);
     }
+    appendDurably(transactions, NEXT);
     for (String name : BOTH) {
       disk.rename(name + NEXT, name);
     }
     disk.syncFolder();
+  }
+
+  private void appendDurably(List<SavedTransaction> transactions, String suffix)
+      throws IOException {
+    for (var rest = transactions.iterator(); rest.hasNext(); ) {
+      ByteArrayOutputStream piece = new ByteArrayOutputStream();
+      while (rest.hasNext() && piece.size() < PIECE_BYTES) {
+        JournalFormat.encode(rest.next(), piece);
+      }
+      for (String name : BOTH) {
+        disk.append(name + suffix, piece.toByteArray());
+      }
+    }
+    for (String name : BOTH) {
+      disk.sync(name + suffix);
+    }
   }
 
   @Override

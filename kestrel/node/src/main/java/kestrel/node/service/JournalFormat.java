@@ -1,162 +1,203 @@
 package kestrel.node.service;
 
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import kestrel.crypto.Hash;
+import kestrel.execution.Validity;
+import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.wire.CopyName;
 import kestrel.txpool.SavedTransaction;
+import kestrel.txpool.SavedTransaction.Claim;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records of the journal of accepted transactions. Each says that one is kept or let go, and is
- * a line of Base64, with a checksum, between two newlines of its own. So damage spoils only the
- * records that it touches, and no client can hide a record inside a transaction.
+ * The entries of the journal of accepted transactions. Each is a line of Base64, with a checksum,
+ * between two newlines of its own. So damage spoils only the entries that it touches, and no client
+ * can hide an entry inside a transaction.
  */
 final class JournalFormat {
   enum Damage {
     NONE,
-    /** No intact record follows, so it may be a write that was never confirmed. */
+    /** No intact entry follows, so it may be a write that was never confirmed. */
     AT_THE_END,
     WITHIN
   }
 
-  /** What is kept, oldest first. */
-  record Contents(List<SavedTransaction> kept, Damage damage) {}
+  /** Reads one file's intact entries in turn, holding one at a time. */
+  static final class Reader implements Closeable {
+    private static final int MAX_LINE_BYTES = 2 * Transaction.MAX_BYTES;
 
-  private static final class Line {
-    private final byte[] file;
-    private final int start;
-    private final int end;
+    Damage damage = Damage.NONE;
+    long length;
 
-    Line(byte[] file, int start, int end) {
-      this.file = file;
-      this.start = start;
-      this.end = end;
+    private final InputStream in;
+    private final ByteBuffer buffer = ByteBuffer.allocate(1 << 16).limit(0);
+    private @Nullable ScaleReader entry;
+    private long entryStart;
+
+    Reader(InputStream in) {
+      this.in = in;
     }
 
-    byte[] bytes() {
-      return Arrays.copyOfRange(file, start, end);
+    private void advance() throws IOException {
+      entry = null;
+      while (entry == null && hasMore()) {
+        entryStart = length;
+        byte[] line = readLine();
+        entry = entryIn(line);
+        if (entry != null && damage != Damage.NONE) {
+          damage = Damage.WITHIN;
+        } else if (entry == null && line.length > 0 && damage == Damage.NONE) {
+          damage = Damage.AT_THE_END;
+        }
+      }
+    }
+
+    private byte[] readLine() throws IOException {
+      ByteArrayOutputStream line = new ByteArrayOutputStream();
+      while (hasMore()) {
+        length++;
+        byte next = buffer.get();
+        if (next == NEWLINE) {
+          break;
+        } else if (line.size() < MAX_LINE_BYTES) {
+          line.write(next);
+        }
+      }
+      return line.toByteArray();
+    }
+
+    private boolean hasMore() throws IOException {
+      if (!buffer.hasRemaining()) {
+        buffer.position(0).limit(in.readNBytes(buffer.array(), 0, buffer.capacity()));
+      }
+      return buffer.hasRemaining();
+    }
+
+    @Override
+    public void close() throws IOException {
+      in.close();
     }
   }
 
   private static final int KEPT = 0;
-  private static final int LET_GO = 1;
   private static final byte NEWLINE = '\n';
-
-  /** So that one damaged record does not bring back a payment that its sender has cancelled. */
-  private static final int LET_GO_COPIES = 2;
 
   private JournalFormat() {}
 
-  /** A replacement goes first, so that a torn write cannot lose both it and what it replaced. */
-  static byte[] encode(List<SavedTransaction> kept, List<Hash> letGo) {
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
-    for (SavedTransaction saved : kept) {
-      ScaleWriter record = new ScaleWriter().u8(KEPT);
-      saved.writeTo(record);
-      writeLine(record.toBytes(), out);
-    }
-    for (int copy = 0; copy < LET_GO_COPIES; copy++) {
-      letGo.forEach(hash -> writeLine(new ScaleWriter().u8(LET_GO).hash(hash).toBytes(), out));
-    }
-    return out.toByteArray();
-  }
-
-  /**
-   * Lines never pass for the first format, since a newline would begin a length that is too long.
-   */
-  static Contents decode(byte[] file) {
-    Contents lines = decode(linesOf(file));
-    if (lines.damage == Damage.NONE) {
-      return lines;
-    }
-    Contents first = decodeFirstFormat(file);
-    return first.damage == Damage.NONE || lines.kept.isEmpty() ? first : lines;
-  }
-
-  /**
-   * What is kept by the intact records of two files that were written alike. A record has the same
-   * place in both, which orders them. If a power cut left one not yet written anew, that one still
-   * holds all that was confirmed.
-   */
-  static List<SavedTransaction> merge(byte[] file, byte[] copy) {
-    List<Line> lines = linesOf(file);
-    lines.addAll(linesOf(copy));
-    lines.sort(Comparator.comparingInt(line -> line.start));
-    return decode(lines).kept;
-  }
-
-  private static Contents decode(List<Line> lines) {
-    Map<Hash, SavedTransaction> kept = new LinkedHashMap<>();
-    Damage damage = Damage.NONE;
-    for (Line line : lines) {
-      if (recordIn(line.bytes()) instanceof ScaleReader record) {
-        apply(record, kept);
-        damage = damage == Damage.NONE ? Damage.NONE : Damage.WITHIN;
-      } else if (damage == Damage.NONE) {
-        damage = Damage.AT_THE_END;
-      }
-    }
-    return new Contents(List.copyOf(kept.values()), damage);
-  }
-
-  private static List<Line> linesOf(byte[] file) {
-    List<Line> lines = new ArrayList<>();
-    for (int start = 0, end; start < file.length; start = end + 1) {
-      end = endOfLine(file, start);
-      if (end > start) {
-        lines.add(new Line(file, start, end));
-      }
-    }
-    return lines;
-  }
-
-  /** Earlier versions wrote the kept transactions end to end, with no checksum. */
-  private static Contents decodeFirstFormat(byte[] file) {
-    Map<Hash, SavedTransaction> kept = new LinkedHashMap<>();
-    try {
-      for (ScaleReader in = new ScaleReader(file); in.remaining() > 0; ) {
-        SavedTransaction saved = SavedTransaction.readWithoutExpiry(in);
-        if (saved.transaction().encodedLength() == 1) {
-          throw new DecodeException("zeros are no transaction");
-        }
-        kept.put(saved.transaction().hash(), saved);
-      }
-      return new Contents(List.copyOf(kept.values()), Damage.NONE);
-    } catch (DecodeException torn) {
-      return new Contents(List.copyOf(kept.values()), Damage.AT_THE_END);
-    }
-  }
-
-  private static void apply(ScaleReader record, Map<Hash, SavedTransaction> kept) {
-    if (record.u8() == KEPT) {
-      SavedTransaction saved = SavedTransaction.read(record);
-      kept.put(saved.transaction().hash(), saved);
-    } else {
-      kept.remove(record.hash());
-    }
-  }
-
-  private static void writeLine(byte[] record, ByteArrayOutputStream out) {
-    ByteBuffer checked = ByteBuffer.allocate(record.length + Integer.BYTES);
-    checked.put(record).putInt(checksum(record));
+  static void encode(SavedTransaction saved, ByteArrayOutputStream out) {
+    byte[] entry =
+        new ScaleWriter()
+            .u8(KEPT)
+            .put(saved.transaction())
+            .option(saved.claim(), (to, claim) -> to.key(claim.sender()).u64(claim.nonce()))
+            .u64(saved.lastBlock())
+            .u64(saved.priority())
+            // Format 2 listed here those that it had replaced.
+            .compact(0)
+            .list(saved.owners(), ScaleWriter::put)
+            .toBytes();
+    ByteBuffer checked = ByteBuffer.allocate(entry.length + Integer.BYTES);
+    checked.put(entry).putInt(checksum(entry));
     out.write(NEWLINE);
     out.writeBytes(Base64.getEncoder().encode(checked.array()));
     out.write(NEWLINE);
   }
 
+  /**
+   * What is kept by the intact entries of two files that were written alike, oldest first. An entry
+   * has the same place in both, which orders them. If a power cut left one not yet written anew,
+   * that one still holds all that was confirmed.
+   */
+  static List<SavedTransaction> merge(Reader file, Reader copy) throws IOException {
+    Map<Hash, SavedTransaction> kept = new LinkedHashMap<>();
+    file.advance();
+    copy.advance();
+    while (true) {
+      boolean isCopyNext =
+          file.entry == null || (copy.entry != null && copy.entryStart < file.entryStart);
+      Reader next = isCopyNext ? copy : file;
+      if (next.entry == null) {
+        return List.copyOf(kept.values());
+      }
+      apply(next.entry, kept);
+      next.advance();
+    }
+  }
+
+  /** A newline and three letters of Base64 would be a length that no transaction has. */
+  static boolean isFirstFormat(byte[] firstFour) {
+    return firstFour.length == 4 && (firstFour[0] != NEWLINE || firstFour[3] == 0);
+  }
+
+  /** Format 1 has the transactions end to end, with no checksum. Its last may be torn. */
+  static List<SavedTransaction> decodeFirstFormat(ScaleReader in, Runnable ifTorn) {
+    List<SavedTransaction> kept = new ArrayList<>();
+    try {
+      while (in.remaining() > 0) {
+        Transaction transaction = Transaction.read(in);
+        if (transaction.encodedLength() == 1) {
+          throw new DecodeException("zeros are no transaction");
+        }
+        kept.add(
+            new SavedTransaction(
+                transaction, readClaim(in), Validity.Valid.NO_EXPIRY, 0, SavedTransaction.OWN));
+      }
+    } catch (DecodeException torn) {
+      ifTorn.run();
+    }
+    return kept;
+  }
+
+  /** Format 2 has no owners, and a second kind of entry, for one that was let go. */
+  private static void apply(ScaleReader in, Map<Hash, SavedTransaction> kept) {
+    if (in.u8() != KEPT) {
+      kept.remove(in.hash());
+      return;
+    }
+    Transaction transaction = Transaction.read(in);
+    Claim claim = readClaim(in);
+    long lastBlock = in.u64();
+    long priority = in.u64();
+    in.list(ScaleReader::hash);
+    List<CopyName> owners = in.remaining() == 0 ? SavedTransaction.OWN : in.list(CopyName::read);
+    kept.merge(
+        transaction.hash(),
+        new SavedTransaction(transaction, claim, lastBlock, priority, owners),
+        JournalFormat::combine);
+  }
+
+  /** Of two entries for one transaction, neither may take away what the other says. */
+  static SavedTransaction combine(SavedTransaction first, SavedTransaction second) {
+    SavedTransaction named = second.claim() == null ? first : second;
+    return new SavedTransaction(
+        named.transaction(),
+        named.claim(),
+        named.lastBlock(),
+        named.priority(),
+        Stream.concat(first.owners().stream(), second.owners().stream()).distinct().toList());
+  }
+
+  private static @Nullable Claim readClaim(ScaleReader in) {
+    return in.option(claim -> new Claim(claim.key(), claim.u64()));
+  }
+
   /** Null if the line is damaged. */
-  private static @Nullable ScaleReader recordIn(byte[] line) {
+  private static @Nullable ScaleReader entryIn(byte[] line) {
     byte[] checked;
     try {
       checked = Base64.getDecoder().decode(line);
@@ -167,23 +208,15 @@ final class JournalFormat {
     if (length < 1) {
       return null;
     }
-    byte[] record = Arrays.copyOf(checked, length);
-    return checksum(record) == ByteBuffer.wrap(checked).getInt(length)
-        ? new ScaleReader(record)
+    byte[] entry = Arrays.copyOf(checked, length);
+    return checksum(entry) == ByteBuffer.wrap(checked).getInt(length)
+        ? new ScaleReader(entry)
         : null;
   }
 
-  private static int endOfLine(byte[] file, int start) {
-    int end = start;
-    while (end < file.length && file[end] != NEWLINE) {
-      end++;
-    }
-    return end;
-  }
-
-  private static int checksum(byte[] record) {
+  private static int checksum(byte[] entry) {
     CRC32C crc = new CRC32C();
-    crc.update(record);
+    crc.update(entry);
     return (int) crc.getValue();
   }
 }

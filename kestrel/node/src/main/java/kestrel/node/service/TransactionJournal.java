@@ -3,7 +3,6 @@ package kestrel.node.service;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import kestrel.crypto.Hash;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
@@ -12,7 +11,6 @@ import kestrel.rpc.Journal;
 import kestrel.signer.Disk;
 import kestrel.txpool.SavedTransaction;
 import kestrel.txpool.TransactionPool;
-import kestrel.txpool.UnsavedChanges;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +33,7 @@ public final class TransactionJournal implements Journal {
   private final TransactionPool pool;
   private final Threads threads;
   private final Clock clock;
+  private final boolean wasWhole;
 
   // Guarded by this. All who ask while one sync runs share the next.
   private @Nullable CompletableFuture<Boolean> nextSynced;
@@ -42,8 +41,8 @@ public final class TransactionJournal implements Journal {
   private boolean isBusy;
 
   /**
-   * Of the file's transactions and hashes, for the journal's thread. At first it is too long, since
-   * the file may be damaged, or of an older format.
+   * Of the file's transactions, for the journal's thread. At first it is too long, since the file
+   * may be damaged, or of an older format.
    */
   private long writtenBytes = Long.MAX_VALUE / 2;
 
@@ -53,11 +52,18 @@ public final class TransactionJournal implements Journal {
     this.pool = pool;
     this.threads = threads;
     this.clock = clock;
-    file.read().forEach(pool::restore);
+    JournalFile.Contents contents = file.read();
+    this.wasWhole = contents.isWhole();
+    pool.restore(contents.kept());
     if (pool.acceptedBytes() > 0) {
       // Some may have only one intact record left.
       save();
     }
+  }
+
+  /** False if damage that was found at the start may have cost a transaction. */
+  public boolean wasWhole() {
+    return wasWhole;
   }
 
   @Override
@@ -100,14 +106,14 @@ public final class TransactionJournal implements Journal {
     return synced;
   }
 
-  private void write(UnsavedChanges changes) throws IOException {
+  private void write(List<SavedTransaction> changes) throws IOException {
     if (writtenBytes > 2 * pool.acceptedBytes() + SLACK_BYTES) {
       List<SavedTransaction> all = pool.toSave();
       file.replace(all);
       writtenBytes = bytesOf(all);
     } else {
       file.append(changes);
-      writtenBytes += bytesOf(changes.kept()) + (long) Hash.BYTES * changes.letGo().size();
+      writtenBytes += bytesOf(changes);
     }
   }
 

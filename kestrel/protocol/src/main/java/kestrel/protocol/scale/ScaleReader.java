@@ -119,6 +119,20 @@ public final class ScaleReader {
     return value;
   }
 
+  /** Unsigned. It need not take its shortest form. */
+  public long compactU64() {
+    int first = u8();
+    if ((first & 3) != 3) {
+      position--;
+      return looseCompact();
+    }
+    int length = (first >>> 2) + Integer.BYTES;
+    if (length > Long.BYTES) {
+      throw new DecodeException("a compact integer is not below 2^64");
+    }
+    return littleEndian(length);
+  }
+
   /** D3.1: it need not take its shortest form. */
   public long looseCompact() {
     int first = u8();

@@ -3,6 +3,7 @@ package kestrel.rpc.json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import kestrel.crypto.Hash;
@@ -15,9 +16,11 @@ import tools.jackson.databind.JsonNode;
 public final class Arguments {
   private final JsonNode values;
   private final String address;
+  private final Set<Hash> accepted;
   private @Nullable CompletableFuture<Optional<RpcError>> hold;
 
-  Arguments(JsonNode values, String address) {
+  Arguments(JsonNode values, String address, Set<Hash> accepted) {
+    this.accepted = accepted;
     this.values = values;
     this.address = address;
   }
@@ -25,6 +28,11 @@ public final class Arguments {
   /** Of the client, whose share pays for whatever the call leaves behind (R4). */
   public String address() {
     return address;
+  }
+
+  /** The last transactions that this WebSocket, or this HTTP request, had accepted (R2.2). */
+  public Set<Hash> acceptedOnConnection() {
+    return accepted;
   }
 
   /**

@@ -1,7 +1,9 @@
 package kestrel.rpc.json;
 
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import kestrel.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -16,6 +18,8 @@ final class Exchange {
   private static final int VALUE_BYTES = 96;
 
   static final int MAX_VALUES = 131_072;
+
+  final Set<Hash> accepted;
 
   private final Session session;
   private final RpcLimits limits;
@@ -34,6 +38,7 @@ final class Exchange {
 
   Exchange(Session session, RpcLimits limits, byte[] message, boolean isFromOperator) {
     this.session = session;
+    this.accepted = session.acceptedForRequest();
     this.limits = limits;
     this.message = message;
     this.isFromOperator = isFromOperator;

@@ -3,13 +3,17 @@ package kestrel.rpc.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.SecureRandom;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import kestrel.crypto.Hash;
 import kestrel.protocol.Shares;
+import kestrel.protocol.wire.BoundedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +26,7 @@ final class Session {
   static final JsonMapper JSON = JsonMapper.shared();
 
   private static final Logger log = LoggerFactory.getLogger(Session.class);
+  private static final int ACCEPTED_REMEMBERED = 4_096;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Service service;
@@ -34,6 +39,7 @@ final class Session {
   /** R2: stock libraries keep ids across a reconnection, so none may come twice. */
   private final String idPrefix = HexFormat.of().toHexDigits(RANDOM.nextLong());
 
+  private final Set<Hash> accepted = newMemory();
   private final AtomicLong ids = new AtomicLong();
   private volatile boolean closed;
 
@@ -56,6 +62,15 @@ final class Session {
 
   Exchange begin(byte[] message, boolean fromOperator) {
     return new Exchange(this, service.limits(), message, fromOperator);
+  }
+
+  /** Proxies share an HTTP connection among clients, so there each request stands alone (R2.2). */
+  Set<Hash> acceptedForRequest() {
+    return socket == null ? newMemory() : accepted;
+  }
+
+  private static Set<Hash> newMemory() {
+    return Collections.synchronizedSet(BoundedMap.newSet(ACCEPTED_REMEMBERED));
   }
 
   boolean hasSubscriptions() {
@@ -121,7 +136,7 @@ final class Session {
     if (!params.isArray() && !params.isMissingNode() && !params.isNull()) {
       throw RpcError.invalidParams("parameters are positional");
     }
-    Arguments arguments = new Arguments(params, address);
+    Arguments arguments = new Arguments(params, address, exchange.accepted);
     Object result = call(name, method, arguments, exchange);
     exchange.holdUntil(arguments.hold());
     return result;

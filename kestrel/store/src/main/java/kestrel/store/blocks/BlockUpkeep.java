@@ -1,16 +1,22 @@
 package kestrel.store.blocks;
 
+import static java.util.Objects.requireNonNull;
 import static kestrel.store.blocks.BlockStore.JUSTIFIED_SPAN;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import kestrel.crypto.Hash;
+import kestrel.protocol.block.Transaction;
 import kestrel.protocol.stake.StakeRules;
 import kestrel.store.api.StoreOptions;
 import kestrel.store.api.TransactionSearch;
+import kestrel.store.blocks.TransactionIndex.Letters;
 import kestrel.store.disk.RocksDatabase;
 import kestrel.store.disk.WriteBehind;
+import org.jspecify.annotations.Nullable;
 
 /** The thread that follows F: it indexes new blocks' transactions, and forgets old blocks. */
 public final class BlockUpkeep implements AutoCloseable {
@@ -29,11 +35,11 @@ public final class BlockUpkeep implements AutoCloseable {
   /** Bounds one write, when an archive stops being one. */
   private static final int MAX_FORGOTTEN_AT_ONCE = 128 * JUSTIFIED_SPAN;
 
-  /** A search waits for an index that is no further behind F than this. */
-  private static final int MAX_AWAITED_BLOCKS = 16;
-
   private final BlockStore blocks;
+  private final RocksDatabase database;
+  private final Object indexing = new Object();
   private final TransactionIndex index;
+  private volatile @Nullable TransactionIndex nonces;
   private final States states;
   private final long keptBodies;
   private final HistoryRoom room;
@@ -49,7 +55,15 @@ public final class BlockUpkeep implements AutoCloseable {
       StoreOptions options,
       LongSupplier freeBytes) {
     this.blocks = blocks;
-    this.index = new TransactionIndex(database, blocks, options.keptBodies());
+    this.index =
+        new TransactionIndex(
+            database,
+            blocks,
+            options.keptBodies(),
+            indexing,
+            Letters.BY_HASH,
+            all -> all.stream().<@Nullable Hash>map(Transaction::hash).toList());
+    this.database = database;
     this.states = states;
     this.keptBodies = options.keptBodies();
     this.room = new HistoryRoom(options.historyBytes(), freeBytes);
@@ -67,13 +81,18 @@ public final class BlockUpkeep implements AutoCloseable {
     }
   }
 
-  /** So a client that has just heard of a finalized block finds its transactions. */
+  /** Only the program can name a transaction, so this index waits for someone who runs it. */
+  public void indexNoncesWith(Function<List<Transaction>, List<@Nullable Hash>> keysOf) {
+    nonces = new TransactionIndex(database, blocks, keptBodies, indexing, Letters.BY_NONCE, keysOf);
+    follow();
+  }
+
   public TransactionSearch find(Hash transaction) {
-    long behind = blocks.finalized().number() - index.last();
-    for (int i = 0; i < behind && behind <= MAX_AWAITED_BLOCKS; i++) {
-      index.advance();
-    }
     return index.find(transaction);
+  }
+
+  public TransactionSearch findNonce(Hash key) {
+    return requireNonNull(nonces).find(key);
   }
 
   private void work() {
@@ -82,6 +101,7 @@ public final class BlockUpkeep implements AutoCloseable {
     while (hasMore && !closing) {
       hasMore = forgetSome();
       hasMore |= index.advance();
+      hasMore |= nonces instanceof TransactionIndex byNonce && byNonce.advance();
     }
   }
 
@@ -98,7 +118,7 @@ public final class BlockUpkeep implements AutoCloseable {
       return false;
     }
     // Or a search could begin to index a block just as it goes.
-    synchronized (index) {
+    synchronized (indexing) {
       blocks.forgetBelow(Math.min(number, blocks.forgottenBelow() + MAX_FORGOTTEN_AT_ONCE));
     }
     states.stakeRules().ifPresent(blocks::forgetUnlockedSets);

@@ -4,6 +4,7 @@ import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Function;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
@@ -12,20 +13,27 @@ import kestrel.store.api.TransactionSearch;
 import kestrel.store.api.TransactionSearch.Place;
 import kestrel.store.disk.DatabaseKeys;
 import kestrel.store.disk.RocksDatabase;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Where the transactions of the recent finalized blocks are. A key begins with its block's span, so
- * a search reads one key in each span, and an old span goes without its bodies being read.
+ * Where the transactions of the recent finalized blocks are, by a hash of each or of its name. A
+ * key begins with its block's span, so a search reads one key in each span, and an old span goes
+ * without its bodies being read.
  */
 final class TransactionIndex {
   private static final int SPAN_BLOCKS = 1024;
 
+  /** A search waits for an index that is no further behind F than this. */
+  private static final int MAX_AWAITED_BLOCKS = 16;
+
   /** Nobody can make two transactions agree in this much of their hashes. */
   private static final int HASH_PREFIX_BYTES = 20;
 
-  private static final char FIRST = 'I';
-  private static final char LAST = 'i';
-  private static final char PLACE = 't';
+  /** The first bytes of one index's keys in the database. */
+  record Letters(char first, char last, char place) {
+    static final Letters BY_HASH = new Letters('I', 'i', 't');
+    static final Letters BY_NONCE = new Letters('P', 'p', 'q');
+  }
 
   /** The blocks that are indexed: none, if the first is above the last. */
   private record Range(long first, long last) {}
@@ -33,21 +41,38 @@ final class TransactionIndex {
   private final RocksDatabase database;
   private final BlockStore blocks;
   private final long keptBodies;
+
+  /** Held while a block is indexed, so that it is not forgotten just then. */
+  private final Object lock;
+
+  private final Letters letters;
+  private final Function<List<Transaction>, List<@Nullable Hash>> hashesOf;
   private volatile Range indexed;
 
-  TransactionIndex(RocksDatabase database, BlockStore blocks, long keptBodies) {
+  TransactionIndex(
+      RocksDatabase database,
+      BlockStore blocks,
+      long keptBodies,
+      Object lock,
+      Letters letters,
+      Function<List<Transaction>, List<@Nullable Hash>> hashesOf) {
+    this.lock = lock;
+    this.letters = letters;
+    this.hashesOf = hashesOf;
     this.database = database;
     this.blocks = blocks;
     this.keptBodies = keptBodies;
-    this.indexed = new Range(database.number(FIRST, 1), database.number(LAST, 0));
-  }
-
-  long last() {
-    return indexed.last;
+    this.indexed = new Range(database.number(letters.first, 1), database.number(letters.last, 0));
   }
 
   /** Takes in one more finalized block, and says whether there was one. */
-  synchronized boolean advance() {
+  boolean advance() {
+    synchronized (lock) {
+      return advanceOnce();
+    }
+  }
+
+  private boolean advanceOnce() {
     long finalized = blocks.finalized().number();
     long wanted = Math.max(finalized - keptBodies, blocks.oldest());
     long number = Math.max(indexed.last + 1, wanted);
@@ -59,29 +84,38 @@ final class TransactionIndex {
     if (block == null) {
       throw database.corrupt("finalized block " + number + " is missing");
     }
+    List<@Nullable Hash> hashes = hashesOf.apply(block.body().transactions());
     long oldSpan = indexed.first / SPAN_BLOCKS;
     long first = Math.max(indexed.first, wanted);
     indexed = new Range(first, number - 1);
     database.write(batch -> {
       if (oldSpan < first / SPAN_BLOCKS) {
         batch.deleteRange(
-            RECORDS, DatabaseKeys.of(PLACE, oldSpan), DatabaseKeys.of(PLACE, first / SPAN_BLOCKS));
-      }
-      List<Transaction> transactions = block.body().transactions();
-      for (int index = 0; index < transactions.size(); index++) {
-        batch.put(
             RECORDS,
-            key(number / SPAN_BLOCKS, transactions.get(index).hash()),
-            new ScaleWriter(8).u32(number).u32(index).toBytes());
+            DatabaseKeys.of(letters.place, oldSpan),
+            DatabaseKeys.of(letters.place, first / SPAN_BLOCKS));
       }
-      batch.putNumber(FIRST, first);
-      batch.putNumber(LAST, number);
+      for (int index = 0; index < hashes.size(); index++) {
+        if (hashes.get(index) instanceof Hash each) {
+          batch.put(
+              RECORDS,
+              key(number / SPAN_BLOCKS, each),
+              new ScaleWriter(8).u32(number).u32(index).toBytes());
+        }
+      }
+      batch.putNumber(letters.first, first);
+      batch.putNumber(letters.last, number);
     });
     indexed = new Range(first, number);
     return true;
   }
 
+  /** It catches up first, so that a client that has just heard of a block finds what is in it. */
   TransactionSearch find(Hash transaction) {
+    long behind = blocks.finalized().number() - indexed.last;
+    for (int i = 0; i < behind && behind <= MAX_AWAITED_BLOCKS; i++) {
+      advance();
+    }
     Range range = indexed;
     for (long span = range.last / SPAN_BLOCKS; span >= range.first / SPAN_BLOCKS; span--) {
       Place place =
@@ -94,8 +128,8 @@ final class TransactionIndex {
     return new TransactionSearch(indexed.first, range.last, null);
   }
 
-  private static byte[] key(long span, Hash transaction) {
-    byte[] start = DatabaseKeys.of(PLACE, span);
+  private byte[] key(long span, Hash transaction) {
+    byte[] start = DatabaseKeys.of(letters.place, span);
     return ByteBuffer.allocate(start.length + HASH_PREFIX_BYTES)
         .put(start)
         .put(transaction.toBytes(), 0, HASH_PREFIX_BYTES)

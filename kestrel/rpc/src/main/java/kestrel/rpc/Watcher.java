@@ -1,0 +1,59 @@
+package kestrel.rpc;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import kestrel.crypto.Hash;
+import kestrel.rpc.json.Subscription;
+import kestrel.txpool.TransactionStatus;
+import org.jspecify.annotations.Nullable;
+
+/** Hears a submission's fate, for its client's watch if there is one (R2.1). */
+final class Watcher implements Consumer<TransactionStatus> {
+  /** Completes if finality decides the transaction, which then needs no copy (R5.3). */
+  final CompletableFuture<Boolean> settled = new CompletableFuture<>();
+
+  private final Executor afterWinner;
+  private volatile @Nullable Subscription subscription;
+
+  /**
+   * @param afterWinner runs a task once a wallet has had time to hear that a rival was finalized
+   */
+  Watcher(@Nullable Subscription subscription, Executor afterWinner) {
+    this.subscription = subscription;
+    this.afterWinner = afterWinner;
+  }
+
+  @Override
+  public void accept(TransactionStatus fate) {
+    // Libraries fetch the block before they report `finalized`, but report a failure at once.
+    if (fate instanceof TransactionStatus.Usurped && subscription != null) {
+      afterWinner.execute(() -> tell(fate));
+    } else {
+      tell(fate);
+    }
+    // What was dropped may still need to be finalized, and so needs its copy.
+    if (fate.isLast() && !(fate instanceof TransactionStatus.Dropped)) {
+      settled.complete(true);
+    }
+  }
+
+  void stop() {
+    subscription = null;
+  }
+
+  private void tell(TransactionStatus fate) {
+    if (!(subscription instanceof Subscription open)) {
+      return;
+    }
+    // A block that has lost while the answer waited (R5.3) may be deleted, so it goes unnamed.
+    if (fate instanceof TransactionStatus.Retracted(Hash block)
+        && open.takeBack(JsonShapes.fate(new TransactionStatus.InBlock(block)))) {
+      return;
+    }
+    open.send(JsonShapes.fate(fate));
+    if (fate.isLast()) {
+      open.finish();
+    }
+  }
+}

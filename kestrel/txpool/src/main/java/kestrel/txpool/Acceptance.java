@@ -1,0 +1,190 @@
+package kestrel.txpool;
+
+import java.util.List;
+import java.util.function.Consumer;
+import kestrel.crypto.Hash;
+import kestrel.execution.TransactionName;
+import kestrel.execution.Validity;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.CopyName;
+import kestrel.txpool.SavedTransaction.Claim;
+import kestrel.txpool.TransactionPool.Answer;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what enters a record (R5), under the pool's lock. */
+final class Acceptance {
+  /**
+   * @param takesNew false on a node that has no peer for a copy (R5.3)
+   */
+  record Request(
+      Transaction transaction,
+      String address,
+      CopyName owner,
+      @Nullable Consumer<TransactionStatus> watcher,
+      boolean takesNew) {
+    boolean isCopy() {
+      return !owner.equals(CopyName.SELF);
+    }
+  }
+
+  private static final int MAX_OTHER_OWNERS = 8;
+
+  private final TransactionPool pool;
+  private final AcceptedRoom room;
+
+  Acceptance(TransactionPool pool, PoolLimits limits) {
+    this.pool = pool;
+    this.room = new AcceptedRoom(limits);
+  }
+
+  /** Null if the program must be asked first. */
+  @Nullable SubmitResult takeIfKnown(Request request) {
+    Hash hash = request.transaction.hash();
+    if (pool.records.get(hash) instanceof KeptTransaction kept) {
+      return join(kept, request, new SubmitResult.Known());
+    }
+    if (pool.recent.holderOf(hash) instanceof Header block
+        && block.number() <= pool.records.finalized().number()) {
+      if (request.watcher != null) {
+        request.watcher.accept(new TransactionStatus.InBlock(block.hash()));
+        request.watcher.accept(new TransactionStatus.Finalized(block.hash()));
+      }
+      return new SubmitResult.Known();
+    }
+    if (pool.queues.get(hash) instanceof PooledTransaction pooled) {
+      // Anyone can send again what is pooled, but gossip often brings a copy before its Keep does.
+      long depth =
+          request.isCopy()
+              ? pooled.nonce - pool.queues.accountNonceOf(pooled)
+              : AcceptedRoom.NO_RESERVE;
+      SavedTransaction saved = savedAs(request, pooled.claim(), pooled.lastBlock, pooled.priority);
+      return take(request, saved, pooled.tip, depth, !pooled.ready, null);
+    }
+    return null;
+  }
+
+  SubmitResult take(Request request, Answer answer) {
+    if (takeIfKnown(request) instanceof SubmitResult result) {
+      return result;
+    }
+    if (answer.validity() instanceof Validity.Valid valid) {
+      if (!request.takesNew) {
+        return new SubmitResult.Full("this node has no vetted peer to keep a second copy");
+      }
+      Claim claim = new Claim(valid.sender(), valid.nonce());
+      SavedTransaction saved = savedAs(request, claim, valid.lastBlock(), valid.priority());
+      boolean isBehindGap =
+          valid.nonce() > pool.queues.nextNonce(valid.sender(), valid.accountNonce());
+      return take(
+          request, saved, answer.tip(), valid.nonce() - valid.accountNonce(), isBehindGap, answer);
+    }
+    String reason = ((Validity.Refused) answer.validity()).reason();
+    Claim claim = claimOf(request.transaction, answer.name());
+    if (pool.recent.holderOf(request.transaction.hash()) != null) {
+      SavedTransaction saved = savedAs(request, claim, Validity.Valid.NO_EXPIRY, 0);
+      return take(request, saved, answer.tip(), AcceptedRoom.NO_RESERVE, false, null);
+    }
+    // A payment that waits for funds could otherwise never be copied again (N15.2). It has cost
+    // nothing, and so counts as behind a gap.
+    if (request.isCopy() && answer.name() != null && TransactionPool.isLackOfFunds(reason)) {
+      SavedTransaction saved = savedAs(request, claim, Validity.Valid.NO_EXPIRY, 0);
+      return pool.leaderRefuses(claim, request.transaction, answer.tip())
+              instanceof SubmitResult outbid
+          ? outbid
+          : take(request, saved, answer.tip(), AcceptedRoom.NO_RESERVE, true, null);
+    }
+    return new SubmitResult.Refused(reason);
+  }
+
+  /** What was accepted once cannot be refused. */
+  void restore(SavedTransaction saved, @Nullable TransactionName name) {
+    Transaction transaction = saved.transaction();
+    KeptTransaction kept = pool.records.get(transaction.hash());
+    if (kept == null) {
+      Claim claim = saved.claim() != null ? saved.claim() : claimOf(transaction, name);
+      kept =
+          keep(
+              new SavedTransaction(
+                  transaction, claim, saved.lastBlock(), saved.priority(), saved.owners()),
+              name == null ? 0 : name.tip(),
+              room.forRestored(transaction));
+      pool.records.doubted().add(kept.record);
+    }
+    for (CopyName owner : saved.owners()) {
+      pool.records.addOwner(kept, owner);
+    }
+  }
+
+  /**
+   * @param toPool the program's answer, if the transaction must enter the pool first
+   */
+  private SubmitResult take(
+      Request request,
+      SavedTransaction saved,
+      long tip,
+      long depth,
+      boolean isBehindGap,
+      @Nullable Answer toPool) {
+    Transaction transaction = request.transaction;
+    if (saved.claim() instanceof Claim claim && pool.records.of(claim) != null) {
+      // One fee buys many replacements.
+      depth = AcceptedRoom.NO_RESERVE;
+    }
+    boolean isInBlock = pool.recent.holderOf(transaction.hash()) != null;
+    if (!isInBlock && room.refusesAsLasting(saved.lastBlock(), depth, pool.head())) {
+      return new SubmitResult.Full(
+          "this node keeps too many that never expire; sign with an era, or send one at a time");
+    }
+    AcceptedRoom.Place place = room.find(transaction, request.address, depth, isBehindGap);
+    if (place == null) {
+      return new SubmitResult.Full(
+          isBehindGap
+              ? "your address has too much behind nonce gaps; send the missing nonces first"
+              : "this node keeps no more for your address until some are final; no priority would do");
+    }
+    SubmitResult result =
+        toPool == null ? new SubmitResult.Known() : pool.add(transaction, toPool, true);
+    if (!result.isTaken()) {
+      return result;
+    }
+    KeptTransaction kept = keep(saved, tip, place);
+    kept.earnsCredit = toPool != null;
+    return join(kept, request, result);
+  }
+
+  private KeptTransaction keep(SavedTransaction saved, long tip, AcceptedRoom.Place place) {
+    KeptTransaction kept = pool.records.keep(saved, tip, place, pool.head());
+    Hash hash = kept.transaction.hash();
+    if (pool.queues.get(hash) instanceof PooledTransaction pooled) {
+      pool.records.pooled(pooled);
+    } else if (pool.recent.holderOf(hash) instanceof Header block
+        && block.number() > pool.records.finalized().number()) {
+      pool.records.included(kept, block);
+    }
+    return kept;
+  }
+
+  private SubmitResult join(KeptTransaction kept, Request request, SubmitResult result) {
+    int others = kept.owners.size() - (kept.owners.contains(CopyName.SELF) ? 1 : 0);
+    if (request.isCopy() && others >= MAX_OTHER_OWNERS && !kept.owners.contains(request.owner)) {
+      return new SubmitResult.Full("it is kept for too many other nodes");
+    }
+    pool.records.addOwner(kept, request.owner);
+    if (request.watcher != null && pool.areWatchersDismissed) {
+      request.watcher.accept(new TransactionStatus.Dropped());
+    } else if (request.watcher != null) {
+      kept.watch(request.watcher);
+    }
+    return result;
+  }
+
+  private static SavedTransaction savedAs(
+      Request request, Claim claim, long lastBlock, long priority) {
+    return new SavedTransaction(request.transaction, claim, lastBlock, priority, List.of());
+  }
+
+  private static Claim claimOf(Transaction transaction, @Nullable TransactionName name) {
+    return name == null ? Claim.ofNameless(transaction) : new Claim(name.sender(), name.nonce());
+  }
+}

@@ -1,0 +1,98 @@
+package kestrel.txpool;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import kestrel.crypto.Hash;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.CopyName;
+import org.jspecify.annotations.Nullable;
+
+/** One of a record's transactions (R5), and those who watch it. */
+final class KeptTransaction {
+  final Transaction transaction;
+  final NonceRecord record;
+  final AcceptedRoom.Place place;
+  final long tip;
+
+  /** The head's number when it was taken. Its era began no later, unless it was restored. */
+  final long takenAt;
+
+  /** As last learned from {@code validate}. Both are unsigned. */
+  long lastBlock;
+
+  long priority;
+
+  List<CopyName> owners = List.of();
+
+  /** Whether it was new to this node. Anyone can send again what others have paid for. */
+  boolean earnsCredit;
+
+  /** Once it is dead: how its watches end, unless a rival uses the nonce. */
+  @Nullable TransactionStatus death;
+
+  private final List<Consumer<TransactionStatus>> watchers = new ArrayList<>(1);
+  private @Nullable TransactionStatus told;
+
+  KeptTransaction(
+      SavedTransaction saved,
+      long tip,
+      NonceRecord record,
+      AcceptedRoom.Place place,
+      long takenAt) {
+    this.transaction = saved.transaction();
+    this.lastBlock = saved.lastBlock();
+    this.priority = saved.priority();
+    this.tip = tip;
+    this.record = record;
+    this.place = place;
+    this.takenAt = takenAt;
+  }
+
+  /** Whether no block above this one can hold it. */
+  boolean hasExpiredAt(long number) {
+    return Long.compareUnsigned(number, lastBlock) >= 0;
+  }
+
+  boolean isWatched() {
+    return !watchers.isEmpty();
+  }
+
+  /** The watcher hears at once what the others were last told, if that still stands. */
+  void watch(Consumer<TransactionStatus> watcher) {
+    watchers.add(watcher);
+    if (told != null && !(told instanceof TransactionStatus.Retracted)) {
+      watcher.accept(told);
+    }
+  }
+
+  void unwatch(Consumer<TransactionStatus> watcher) {
+    watchers.remove(watcher);
+  }
+
+  /** Leaving the pool and coming back is no news. */
+  void tell(TransactionStatus status) {
+    if (!status.equals(told)) {
+      told = status;
+      List<Consumer<TransactionStatus>> present = List.copyOf(watchers);
+      if (status.isLast()) {
+        watchers.clear();
+      }
+      present.forEach(watcher -> watcher.accept(status));
+    }
+  }
+
+  /** Ends its watches, which may not end while they say that a block holds it (R2.1). */
+  void dismissWatchers() {
+    if (told instanceof TransactionStatus.InBlock(Hash block)) {
+      tell(new TransactionStatus.Retracted(block));
+    }
+    tell(new TransactionStatus.Dropped());
+  }
+
+  SavedTransaction saved() {
+    boolean isNamed = !record.claim.equals(SavedTransaction.Claim.ofNameless(transaction));
+    return new SavedTransaction(
+        transaction, isNamed ? record.claim : null, lastBlock, priority, owners);
+  }
+}

@@ -1,0 +1,33 @@
+package kestrel.txpool;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.txpool.SavedTransaction.Claim;
+import org.jspecify.annotations.Nullable;
+
+/** All that this node has taken for one sender and nonce. Only finality closes it (R5). */
+final class NonceRecord {
+  final Claim claim;
+
+  /** Oldest first. */
+  final List<KeptTransaction> rivals = new ArrayList<>(1);
+
+  /** The one that an unfinalized block of the head's chain holds. */
+  @Nullable KeptTransaction included;
+
+  NonceRecord(Claim claim) {
+    this.claim = claim;
+  }
+
+  /** The one to offer. Null once all are dead, which closes the record. */
+  @Nullable KeptTransaction leader() {
+    KeptTransaction leader = null;
+    for (KeptTransaction rival : rivals) {
+      if (rival.death == null
+          && (leader == null || Long.compareUnsigned(rival.tip, leader.tip) > 0)) {
+        leader = rival;
+      }
+    }
+    return leader;
+  }
+}
