@@ -1,6 +1,9 @@
-import { u8aToHex } from "@polkadot/util";
+import { u8aConcat, u8aToHex } from "@polkadot/util";
 import assembler from "wabt";
 import type { Hex } from "./repository.js";
+
+/** Above those of the shipped programs, so that they take it as an upgrade. */
+const SPEC_VERSION = 100;
 
 /** A valid program whose `end` returns no set, and whose `begin` is given. The rest abort. */
 export async function programWith(begin: string): Promise<Hex> {
@@ -13,5 +16,14 @@ export async function programWith(begin: string): Promise<Hex> {
     (import "env" "memory" (memory 1))
     (global (export "__heap_base") i32 (i32.const 8192))
     ${entries.join(" ")})`;
-  return u8aToHex((await assembler()).parseWat("aborting.wat", text).toBinary({}).buffer);
+  const { buffer } = (await assembler()).parseWat("aborting.wat", text).toBinary({});
+  const version = u8aConcat([0, 0, 1, 0, 0, 0, SPEC_VERSION], new Uint8Array(13));
+  return u8aToHex(
+    u8aConcat(buffer, section("runtime_version", version), section("tessera_metadata", "meta!")),
+  );
+}
+
+function section(name: string, contents: Uint8Array | string): Uint8Array {
+  const body = u8aConcat([name.length], name, contents);
+  return u8aConcat([0, body.length], body);
 }

@@ -49,6 +49,8 @@ export const enum Result {
   NotAuthorized = 0x0700,
   TooEarly = 0x0701,
   BadCouncil = 0x0702,
+  NotNewer = 0x0703,
+  NoMetadata = 0x0704,
 }
 
 /** The most that a dispatch may return (spec X4). Sixteen transfers need under half of it. */

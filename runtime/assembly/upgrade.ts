@@ -5,6 +5,7 @@ import { Event, Events, Result } from "./events";
 import { honourQuotes } from "./fees";
 import { blake2_256, clear, set, Span } from "./host";
 import { Reader } from "./reader";
+import { hasMetadata, specVersionOf } from "./sections";
 import { get, getU32, Keys, setU32 } from "./storage";
 
 const MAX_COUNCIL: u32 = 16;
@@ -82,6 +83,9 @@ export function schedule(
   if (!Council.sitting().carries(code, sender)) return Result.NotAuthorized;
   if (at <= number || at - number < getU32(Keys.notice())) return Result.TooEarly;
   set(Keys.nextCode(), code);
+  // Clients keep metadata by this number, and would misread all later blocks.
+  if (specVersionOf(code) <= u32(PROGRAM_VERSION)) return Result.NotNewer;
+  if (!hasMetadata(code)) return Result.NoMetadata;
   setU32(Keys.upgradeAt(), at);
   events.emit(Event.Scheduled).u32(at);
   return Result.Ok;

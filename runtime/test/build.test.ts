@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "09b3b0bede2e05c2669c537e1257db49b876c902646cec16e544ba2294069261",
-  "6ea79bb51c3dcdf254a3b728695781b754ed85dd1024de9c9297effff612e906",
+  "d24eb9a8ae6c1117d58a602c80591df3bec3aa0e6349c72f067a66e58cf95376",
+  "a74f6cf3aec894bd36acb8d5b384c6984ae17c300b02e8f76ebbee8eaa70303b",
 ];
 
 test("the build gives the same bytes on every machine", () => {

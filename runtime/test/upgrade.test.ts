@@ -87,10 +87,39 @@ test("a transaction signed before an upgrade pays the new fee after it", () => {
   assert.ok(!chain.state.has(totalKey));
 });
 
-test("going back to version 1 and forward again loses no fees from the totals", () => {
+test("an upgrade needs a higher version, and metadata", () => {
+  const { chain, schedule } = story();
+  const renamed = (name: string) => {
+    const code = Buffer.from(program(2));
+    // Each section's name follows its length, and the first such is the one that counts.
+    code[code.indexOf(String.fromCharCode(name.length) + name) + 1] ^= 1;
+    return chain.send(alice, chain.tx.upgrade.schedule(u8aToHex(code), 99));
+  };
+  assert.deepEqual(chain.send(alice, schedule(1, 99)), ["NotNewer"]);
+  assert.deepEqual(renamed("runtime_version"), ["NotNewer"]);
+  assert.deepEqual(renamed("tessera_metadata"), ["NoMetadata"]);
+  assert.ok(!chain.state.has(stringToHex(":code:next")) && !chain.read("upgrade.at"));
+
+  assert.deepEqual(chain.send(alice, schedule(3, chain.number + 2)), ["Scheduled"]);
+  chain.block();
+  for (const version of [2, 3]) {
+    assert.deepEqual(chain.send(alice, schedule(version, 99)), ["NotNewer"]);
+  }
+});
+
+test("the metadata offers only the signatures that can spend", () => {
+  const { chain } = story();
+  const { type } = chain.registry.lookup.types.find(
+    ({ type }) => type.path.at(-1)?.toString() === "MultiSignature",
+  )!;
+  const schemes = type.def.asVariant.variants.map(({ name }) => name.toString());
+  assert.deepEqual(schemes, ["Ed25519", "Sr25519"]);
+});
+
+test("two upgrades lose no fees from the totals", () => {
   const { chain, schedule } = story();
   let paid = 0n;
-  for (const version of [2, 1, 2]) {
+  for (const version of [2, 3]) {
     chain.send(alice, schedule(version, chain.number + 2));
     paid += BigInt(chain.events()[1].event.data[1].toString());
     chain.block();
@@ -187,7 +216,7 @@ test("an upgrade from version 2 does not bring the old fee back", () => {
   const { chain, schedule } = story();
   chain.send(alice, schedule(2, 2));
   chain.block();
-  chain.send(alice, schedule(2, 4));
+  chain.send(alice, schedule(3, 4));
   chain.block();
 
   assert.equal(chain.read("transactionPayment.oldFeesUntil").toNumber(), 2 + 8);

@@ -150,7 +150,6 @@ function extrinsic(table: TypeTable, types: Common) {
   const signature = table.enum("sp_runtime::MultiSignature", {
     Ed25519: [0, types.signature],
     Sr25519: [1, types.signature],
-    Ecdsa: [2, table.array(u8, 65)],
   });
   const extra = table.tuple(...extensions.map(([, type]) => type));
   const params = { Address: address, Call: call, Signature: signature, Extra: extra };
@@ -463,7 +462,7 @@ function upgrade(table: TypeTable, { u32, bytes, account, hash }: Common): Palle
       Cancelled: [2],
       NewCouncil: [3],
     },
-    errors: { NotAuthorized: [0], TooEarly: [1], BadCouncil: [2] },
+    errors: { NotAuthorized: [0], TooEarly: [1], BadCouncil: [2], NotNewer: [3], NoMetadata: [4] },
   };
 }
 

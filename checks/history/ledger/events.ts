@@ -52,6 +52,8 @@ export const Failure = {
   NotAuthorized: "0x030700000000",
   TooEarly: "0x030701000000",
   BadCouncil: "0x030702000000",
+  NotNewer: "0x030703000000",
+  NoMetadata: "0x030704000000",
 } as const;
 export type Failure = (typeof Failure)[keyof typeof Failure];
 

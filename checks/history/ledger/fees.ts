@@ -6,7 +6,11 @@ import { Key, keyOf, type State } from "./state.js";
 import type { Signed } from "./transactions.js";
 
 /** By program version: the base, and the prices of a byte and of a unit of weight. */
-const FEES: Record<number, [number, number, number]> = { 1: [1e8, 1e5, 100], 2: [15e7, 2e5, 120] };
+const FEES: Record<number, [number, number, number]> = {
+  1: [1e8, 1e5, 100],
+  2: [15e7, 2e5, 120],
+  3: [15e7, 2e5, 120],
+};
 const BASE_MULTIPLIER = 8;
 const PRICES_KEPT = 4096;
 

@@ -13,6 +13,7 @@ import { endEpoch } from "./stake/elections.js";
 import { Stake } from "./stake/records.js";
 import { applyReport, readReport, type Report } from "./stake/reports.js";
 import { type Drawn, statedSeed, takeDraw } from "./stake/seed.js";
+import { versionOf } from "./sections.js";
 import { blockHashKey, Key, keyOf, MIN_BALANCE, State } from "./state.js";
 import { FLAT_WEIGHT, isSignedFor, limitOf, readSigned, type Signed } from "./transactions.js";
 import type { Trie } from "./trie.js";
@@ -44,27 +45,8 @@ export type Modelled =
 /** No weight, the mandatory class, and no fee. */
 const INHERENT_INFO = "0x00000201";
 
-const versions = new WeakMap<Buffer, number>();
-
 export function programVersion(trie: Trie): number {
   return versionOf(trie.get(Key.Code)!);
-}
-
-/** A program's `spec_version` (spec P12), or 0 if it states none. */
-function versionOf(code: Buffer): number {
-  if (!versions.has(code)) {
-    const module = new WebAssembly.Module(new Uint8Array(code));
-    const [section] = WebAssembly.Module.customSections(module, "runtime_version");
-    versions.set(code, section ? readVersion(new Cursor(Buffer.from(section))) : 0);
-  }
-  return versions.get(code)!;
-}
-
-function readVersion(cursor: Cursor): number {
-  cursor.bytes();
-  cursor.bytes();
-  cursor.take(4);
-  return cursor.number(4);
 }
 
 export function model(block: Block, parent: Trie, genesisHash: Hex): Modelled {
@@ -112,7 +94,7 @@ class BlockRun {
     state.set(blockHashKey(block.number - 1), unhex(block.parentHash));
     if (block.number > HASHES_KEPT)
       state.set(blockHashKey(block.number - 1 - HASHES_KEPT), undefined);
-    if (this.version === 2 && state.trie.get(Key.Total)) {
+    if (this.version >= 2 && state.trie.get(Key.Total)) {
       state.set(Key.Totals, uint(32, state.uint(Key.Totals) + state.uint(Key.Total)));
       state.set(Key.Total, undefined);
     }

@@ -98,7 +98,7 @@ async function extend(
 /** Both are indexed by number, from 1. */
 export const main = await extend([], LAST, 0, transactionsOf);
 export const fork = await extend(main.slice(0, FORK_POINT + 1), FORK_END, 1, (number) =>
-  number === FORK_POINT + 1 ? [wallet.sign(authority, tx.upgrade.schedule(program(1), 20))] : [],
+  number === FORK_POINT + 1 ? [wallet.sign(authority, tx.upgrade.schedule(program(3), 20))] : [],
 );
 
 /** A child of the last block, which slashes the fourth validator for votes that no listener heard. */

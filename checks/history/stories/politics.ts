@@ -228,7 +228,7 @@ export class Politics {
 
   private councilCall(number: number): Call {
     const { random } = this;
-    const code = program(random.pick([1, 2]));
+    const code = program(random.pick([1, 2, 3]));
     const threshold = random.pick([2, 2, 4]);
     const members = council.map(({ id }) => id);
     const proposal = blake2AsHex(concat(uint(4, threshold), vec(members.map(unhex))));

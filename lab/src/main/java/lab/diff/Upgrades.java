@@ -19,6 +19,9 @@ record Upgrades(Stage stage) {
   private static final int PUPPET_BLOCKS = 12;
   private static final int MAX_PUPPETS = 100;
 
+  /** A program compares an upgrade's version with its own as built, which is below this. */
+  private static final int NEWER = 1_000;
+
   private static final List<Boundaries.Case> INVALID =
       Boundaries.ALL.stream()
           .filter(program -> program.fate() == Boundaries.Fate.INVALID)
@@ -29,7 +32,7 @@ record Upgrades(Stage stage) {
   Branch plain(Branch branch) {
     Program next = otherThanRunning(branch);
     long soonest = branch.head().number() + 1 + Cast.NOTICE_BLOCKS;
-    Call.Upgrade sound = new Call.Upgrade(next.code(), soonest);
+    Call.Upgrade sound = new Call.Upgrade(Assembly.stamped(next.code(), NEWER), soonest);
     Offer offer =
         stage
             .lightOffer(branch)
@@ -40,6 +43,7 @@ record Upgrades(Stage stage) {
         "upgrade to invalid code",
         new Call.Upgrade(stage.dice.oneOf(INVALID).code(), soonest));
     propose(offer, "upgrade too early", new Call.Upgrade(next.code(), soonest - 1));
+    propose(offer, "upgrade to no higher version", new Call.Upgrade(Program.V1.code(), soonest));
     propose(offer, "upgrade to be cancelled", sound);
     stage.extend(offer.add("cancelling", member(2), new Call.CancelUpgrade()));
     stage.grow(branch, schedule(branch, codeOf(next)) + 2);
@@ -140,7 +144,8 @@ record Upgrades(Stage stage) {
   /** Adds the block that schedules it, and returns how many more run the old code. */
   private int schedule(Branch branch, byte[] code) {
     int wait = Cast.NOTICE_BLOCKS + stage.dice.nextInt(3);
-    Call.Upgrade upgrade = new Call.Upgrade(code, branch.head().number() + 1 + wait);
+    Call.Upgrade upgrade =
+        new Call.Upgrade(Assembly.stamped(code, NEWER), branch.head().number() + 1 + wait);
     stage.extend(propose(stage.lightOffer(branch), "upgrade", upgrade));
     return wait;
   }

@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import lab.Repository;
 
-/** The two versions of the on-chain program, either of which may replace the other. */
+/** The two versions of the on-chain program. */
 public enum Program {
   V1("tessera-v1.wasm", 100_000_000, 100_000, 100),
   V2("tessera-v2.wasm", 150_000_000, 200_000, 120);

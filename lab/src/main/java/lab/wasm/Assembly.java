@@ -1,15 +1,20 @@
 package lab.wasm;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import kestrel.protocol.scale.ScaleWriter;
 
 /** A module being put together. It checks nothing, so that it can hold an invalid one. */
 public final class Assembly {
+  private static final int HEADER_BYTES = 8;
   public static final List<String> ENTRIES =
       List.of(
           "Tessera_begin",
@@ -55,6 +60,20 @@ public final class Assembly {
   /** The same program under another hash: a custom section is added, of at least four bytes. */
   public static byte[] relabelled(byte[] program, byte[] label) {
     return new Code().raw(program).op(0).sized(Code.of(0).raw(label).toBytes()).toBytes();
+  }
+
+  /** The program with sections that the shipped one asks of an upgrade, before any of its own. */
+  public static byte[] stamped(byte[] program, long specVersion) {
+    byte[] version =
+        new ScaleWriter().u8(0).u8(0).u32(1).u32(specVersion).u32(0).u8(0).u32(1).u8(1).toBytes();
+    return new Code()
+        .raw(Arrays.copyOf(program, HEADER_BYTES))
+        .op(0)
+        .sized(new Code().name("runtime_version").raw(version).toBytes())
+        .op(0)
+        .sized(new Code().name("tessera_metadata").raw("meta!".getBytes(US_ASCII)).toBytes())
+        .raw(Arrays.copyOfRange(program, HEADER_BYTES, program.length))
+        .toBytes();
   }
 
   static Code importOf(String name) {

@@ -17,6 +17,7 @@ import lab.ledger.Accounts;
 import lab.ledger.Genesis;
 import lab.ledger.Terms;
 import lab.network.Client;
+import lab.wasm.Assembly;
 import lab.wasm.Boundaries;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,9 +62,20 @@ class StakingTest {
       assertThat(node.run("rehearse", "--against", ORDO)).contains("Passed");
       assertThat(node.refusalOf("rehearse", "--against", ORDO + " --plant wrong-root@1"))
           .contains("Tessera_", "FAILED");
-      Path useless = Files.write(root.resolve("useless.wasm"), Boundaries.smallest().encode());
+      Path useless =
+          Files.write(
+              root.resolve("useless.wasm"), Assembly.stamped(Boundaries.smallest().encode(), 9));
       assertThat(node.refusalOf("rehearse", "--against", ORDO, "--code", useless.toString()))
           .contains("allows no first block");
+
+      Path same = Repository.path("runtime", "build", "tessera-v1.wasm");
+      Path bare = Files.write(root.resolve("bare.wasm"), Boundaries.smallest().encode());
+      assertThat(node.refusalOf("rehearse", "--against", ORDO, "--code", same.toString()))
+          .contains("spec_version is 1");
+      assertThat(node.refusalOf(words("council approve " + same + member(1))))
+          .contains("spec_version is 1");
+      assertThat(node.refusalOf(words("council schedule " + bare + " --at 100000" + member(0))))
+          .contains("no section tessera_metadata");
 
       node.run(words("council cancel" + member(2)));
       String two =

@@ -1,7 +1,6 @@
 package kestrel.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -51,7 +50,7 @@ public final class CouncilCommand {
   @Command(name = "approve", description = "Approves a program, in place of any earlier approval.")
   void approve(@Parameters(paramLabel = "WASM") Path code, @Mixin SendOptions sender)
       throws IOException, InterruptedException {
-    sender.send(new Call.Approve(Hash.of(Files.readAllBytes(code))));
+    sender.send(new Call.Approve(Hash.of(checked(code, sender))));
   }
 
   @Command(name = "schedule", description = "Schedules a program that enough others have approved.")
@@ -68,7 +67,16 @@ public final class CouncilCommand {
     if (at >>> Integer.SIZE != 0) {
       throw new OperatorError("--at must be a block's number");
     }
-    sender.send(new Call.Upgrade(Files.readAllBytes(code), at));
+    sender.send(new Call.Upgrade(checked(code, sender), at));
+  }
+
+  private static byte[] checked(Path file, SendOptions sender)
+      throws IOException, InterruptedException {
+    ProposedProgram program = ProposedProgram.read(file);
+    if (sender.nodeUnlessOffline() instanceof RunningNode node) {
+      program.requireNewerThanRunning(node);
+    }
+    return program.code();
   }
 
   @Command(name = "cancel", description = "Cancels the scheduled upgrade. One member is enough.")

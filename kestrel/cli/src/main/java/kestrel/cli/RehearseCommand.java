@@ -27,7 +27,7 @@ import tools.jackson.databind.JsonNode;
     description = {
       "Runs the scheduled program on recent blocks, in a running Kestrel on this machine and in"
           + " another client. It changes nothing.",
-      "Exits with 1 if the program aborts, or the clients differ."
+      "Exits with 1 if the program aborts, is not of a higher version, or the clients differ."
     })
 public final class RehearseCommand implements Callable<Integer> {
   @Mixin private RunningNode node;
@@ -53,6 +53,7 @@ public final class RehearseCommand implements Callable<Integer> {
       throw new OperatorError("there is no finalized block to rehearse");
     }
     byte[] code = codeAt(last);
+    ProposedProgram.of(code).requireNewerThanRunning(node);
     System.out.printf(
         "Rehearsing the program %s on blocks %d to %d.%n", Hash.of(code), first, last.number());
     int failed = 0;

@@ -48,6 +48,10 @@ final class SendOptions {
       description = "Signs although an earlier transaction of the account is not finalized yet.")
   private boolean isAfterPending;
 
+  @Nullable RunningNode nodeUnlessOffline() {
+    return offline == null ? node : null;
+  }
+
   void send(Call call) throws InterruptedException {
     if (tip.bitLength() > 62) {
       throw new OperatorError("no tip may be that large");

@@ -75,6 +75,11 @@ public final class WasmModule {
     }
   }
 
+  /** The content of the first custom section of this name. */
+  public byte @Nullable [] customSection(String name) {
+    return customSections.get(name) instanceof byte[] content ? content.clone() : null;
+  }
+
   List<FunctionType> types() {
     return declared.types;
   }

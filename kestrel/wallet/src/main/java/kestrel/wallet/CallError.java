@@ -17,6 +17,8 @@ public enum CallError {
   NOT_AUTHORIZED(0x0700, "the sender is not on the council, or too few members have approved"),
   TOO_EARLY(0x0701, "that block gives less than the notice"),
   BAD_COUNCIL(0x0702, "the members must differ, and the threshold be from 2 to their number"),
+  NOT_NEWER(0x0703, "the program's spec_version is not above the running one's"),
+  NO_METADATA(0x0704, "the program has no metadata, which clients need"),
   UNKNOWN(-1, "the program gave an error that this version does not know");
 
   private final int index;

@@ -1,0 +1,59 @@
+package kestrel.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import kestrel.execution.RuntimeVersion;
+import kestrel.protocol.OperatorError;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.sandbox.InvalidProgramException;
+import kestrel.sandbox.WasmModule;
+
+/**
+ * A program that clients could use once it is enacted. They keep metadata by {@code spec_version},
+ * so under a number that they have seen they would misread every later block. The shipped program
+ * refuses such an upgrade too, but a chain may still run one that does not.
+ */
+record ProposedProgram(byte[] code, long specVersion) {
+  static ProposedProgram read(Path file) throws IOException {
+    return of(Files.readAllBytes(file));
+  }
+
+  static ProposedProgram of(byte[] code) {
+    WasmModule module;
+    try {
+      module = WasmModule.parse(code);
+    } catch (InvalidProgramException e) {
+      throw new OperatorError("that is not a valid program: " + e.getMessage(), e);
+    }
+    if (!new String(section(module, "tessera_metadata"), ISO_8859_1).matches("(?s)meta.+")) {
+      throw new OperatorError("the program's section tessera_metadata holds no metadata");
+    }
+    try {
+      ScaleReader version = new ScaleReader(section(module, "runtime_version"));
+      return new ProposedProgram(code, RuntimeVersion.read(version).specVersion());
+    } catch (DecodeException e) {
+      throw new OperatorError("the program's section runtime_version does not decode", e);
+    }
+  }
+
+  void requireNewerThanRunning(RunningNode node) throws InterruptedException {
+    long running = node.ask("state_getRuntimeVersion").path("specVersion").asLong(0);
+    if (specVersion <= running) {
+      throw new OperatorError(
+          "the program's spec_version is %d, and the chain's is already %d. Build it with a higher one"
+              .formatted(specVersion, running));
+    }
+  }
+
+  private static byte[] section(WasmModule module, String name) {
+    byte[] contents = module.customSection(name);
+    if (contents == null) {
+      throw new OperatorError("the program has no section " + name + ", which clients need");
+    }
+    return contents;
+  }
+}
