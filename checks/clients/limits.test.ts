@@ -57,8 +57,8 @@ for (const client of CLIENTS) {
       const receipts = await block([
         run(999, 9, 9, 0, used),
         run(999, 9, 9, 0, used - 1),
-        run(0, 376, 32, 0, 1e7),
-        run(0, 355, 52, 0, 1e7),
+        run(0, 389, 20, 0, 1e7),
+        run(0, 368, 40, 0, 1e7),
         run(0, 0, 0, 2 ** 24, 1e7),
         run(0, 0, 0, 2 ** 24 + 1, 1e7),
       ]);

@@ -56,6 +56,12 @@ function isResting({ id }: Staker["key"], number: number): boolean {
   return kind % 3 === 0 && (number + phase) % 60 < 8 + (length % 24);
 }
 
+/** The section that has the name `tessera_metadata` is given another. */
+const WITHOUT_METADATA = program(3).replace(
+  Buffer.from("\x10tessera_metadata").toString("hex"),
+  Buffer.from("\x10tessera_nonsense").toString("hex"),
+) as Hex;
+
 export class Politics {
   private readonly wallet: Wallet;
   private readonly traffic: Traffic;
@@ -228,7 +234,7 @@ export class Politics {
 
   private councilCall(number: number): Call {
     const { random } = this;
-    const code = program(random.pick([1, 2, 3]));
+    const code = random.pick([program(1), program(2), program(3), WITHOUT_METADATA]);
     const threshold = random.pick([2, 2, 4]);
     const members = council.map(({ id }) => id);
     const proposal = blake2AsHex(concat(uint(4, threshold), vec(members.map(unhex))));
