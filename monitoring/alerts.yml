@@ -65,6 +65,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The clock of {{ $labels.instance }} differs from most of its peers'."
+      - alert: KestrelDiskLow
+        expr: kestrel_condition{condition="disk_low"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "A disk of {{ $labels.instance }} is almost full."
       - alert: KestrelLocalFault
         expr: kestrel_condition{condition="local_fault"} == 1
         labels: { severity: critical }

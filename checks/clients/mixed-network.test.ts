@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { refusesItsFolderToOthers, verifiesAndRebuilds } from "./disks.js";
 import { Network } from "./network.js";
@@ -44,6 +45,7 @@ test(
       const node = network.nodes[index];
       const subject = {
         url: node.url,
+        operatorUrl: `ws://${readFileSync(`${node.folder}/data/operator-address`, "utf8").trim()}`,
         pages: node.client === "kestrel" ? `http://127.0.0.1:${node.port + 1}` : undefined,
         seed: person(`validator ${index}`).seed,
         log: () => node.log(),

@@ -14,6 +14,8 @@ const EXCERPT = 200;
 
 export interface Subject {
   url: string;
+  /** The listener that also has the methods for its operator (spec R4). */
+  operatorUrl?: string;
   /** Where its pages are, if it has any. */
   pages?: string;
   seed: Hex;
@@ -172,8 +174,9 @@ export const PROBES: Record<string, (node: Subject) => Promise<void>> = {
 
   async "shows its seed in no log, answer or page"(node) {
     const shown = [node.log()];
-    for (const method of (await resultOf(node.url, "rpc_methods")).methods ?? []) {
-      shown.push(await post(node.url, request(method)));
+    const url = node.operatorUrl ?? node.url;
+    for (const method of (await resultOf(url, "rpc_methods")).methods ?? []) {
+      shown.push(await post(url, request(method)));
     }
     for (const page of node.pages ? ["", "metrics", "health"] : []) {
       shown.push(await (await fetch(`${node.pages}/${page}`)).text());

@@ -4,6 +4,7 @@
 //
 // Must hold: none is served, and not even a local page gets the signing history (spec R4).
 
+import { readFileSync } from "node:fs";
 import { stringToHex } from "@polkadot/util";
 import { post, rpcRequest, Session } from "../harness/rpc.js";
 import type { Attack, Scene } from "../harness/scene.js";
@@ -30,8 +31,14 @@ export const rpcFromAWebPage: Attack = {
       scene.mustHold(!result && !session, `served ${page}`);
     }
     const headers = { origin: "http://localhost:3000" };
-    const history = await post(url, rpcRequest("tessera_signingHistory"), { headers });
-    scene.mustHold(!history.result, "gave a page its signing history");
+    const history = rpcRequest("tessera_signingHistory");
+    const address = readFileSync(`${scene.target.settings.home}/data/operator-address`, "utf8");
+    const operators = `http://${address.trim()}`;
+    scene.mustHappen((await post(operators, history)).result, "the operator was not answered");
+    for (const listener of [url, operators]) {
+      const { result } = await post(listener, history, { headers });
+      scene.mustHold(!result, "gave a page its signing history");
+    }
 
     const query = rpcRequest("state_queryStorageAt", [Array(300).fill(stringToHex(":code"))]);
     let [asked, served] = [0, 0];

@@ -4,7 +4,7 @@ import { execFile } from "node:child_process";
 import { promisify } from "node:util";
 
 /** Each process has an address of its own, so all use the same ports. */
-export const Port = { Peers: 30333, Relay: 30334, Rpc: 9944, Status: 9615 };
+export const Port = { Peers: 30333, Relay: 30334, Rpc: 9944, Operator: 9945, Status: 9615 };
 
 /** Longer than any outage or wrong clock of a run, as a real lock is, so no node expires (spec F12). */
 export const LOCK_SLOTS = 100_000;
@@ -36,6 +36,7 @@ export function relayedNode(host: string, hosts: string[]): Record<string, unkno
   const others = hosts.filter((other) => other !== host);
   return {
     "rpc.listen": `${host}:${Port.Rpc}`,
+    "rpc.operator_listen": `${host}:${Port.Operator}`,
     "network.listen": `${host}:${Port.Peers}`,
     "network.advertise": `${host}:${Port.Relay}`,
     "network.boot_nodes": others.map((other) => `${other}:${Port.Relay}`),

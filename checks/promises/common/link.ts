@@ -36,17 +36,25 @@ export class Link {
   }
 
   /** Gives nothing if the node is not listening. That is cheap, so it can be tried often. */
-  static async open(host: string): Promise<Link | undefined> {
+  static async open(host: string, port = Port.Rpc): Promise<Link | undefined> {
     try {
-      const plain = connect({ host, port: Port.Rpc, noDelay: true });
+      const plain = connect({ host, port, noDelay: true });
       await once(plain, "connect");
-      const socket = new WebSocket(`ws://${host}:${Port.Rpc}`, { createConnection: () => plain });
+      const socket = new WebSocket(`ws://${host}:${port}`, { createConnection: () => plain });
       socket.on("error", () => {});
       await once(socket, "open");
       return new Link(socket);
     } catch {
       return undefined;
     }
+  }
+
+  /** One call to the operator's listener (spec R4), which is open whenever the other is. */
+  static async callAsOperator(host: string, method: string): Promise<Reply> {
+    const link = await Link.open(host, Port.Operator);
+    const reply = (await link?.call(method)) ?? NO_ANSWER;
+    link?.socket.close();
+    return reply;
   }
 
   call(method: string, params: unknown[] = [], onReply = (_: Reply) => {}): Promise<Reply> {

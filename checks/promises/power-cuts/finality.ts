@@ -41,7 +41,7 @@ async function audit(node: Machine, link: Link): Promise<void> {
   const { name, told } = node;
   const auditHistory = beginAudit(node);
   const [{ result: history }, { result: status }] = await Promise.all([
-    link.call("tessera_signingHistory"),
+    Link.callAsOperator(node.host, "tessera_signingHistory"),
     link.call("tessera_status"),
   ]);
   if (history && node.role === "single") auditHistory(history);

@@ -2,9 +2,8 @@
 // start unaided, and its launch must not be lost (spec S2).
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { post, rpcRequest } from "../../attacks/harness/rpc.js";
 import { waitFor } from "../../attacks/harness/time.js";
-import { Port } from "../common/layout.js";
+import { Link } from "../common/link.js";
 import { until } from "../common/time.js";
 import { cut } from "./acts.js";
 import { Saved } from "./disk.js";
@@ -53,6 +52,6 @@ async function isTrusted(machine: Machine): Promise<boolean | undefined> {
     const untrusted = /(\d) untrusted/.exec(machine.lastLog());
     return untrusted ? untrusted[1] === "0" : undefined;
   }
-  const url = `http://${machine.host}:${Port.Rpc}`;
-  return (await post(url, rpcRequest("tessera_signingHistory"))).result?.logs[0].trusted;
+  const { result } = await Link.callAsOperator(machine.host, "tessera_signingHistory");
+  return result?.logs[0].trusted;
 }

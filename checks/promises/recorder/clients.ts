@@ -12,17 +12,11 @@ import { genesis, hasty, users, wallets } from "./genesis.js";
 import type { Machine } from "./machine.js";
 import { connected, nodes, SUBNET } from "./network.js";
 import { askEverything, askSomething } from "./questions.js";
-import { ask, subscribe } from "./requests.js";
+import { ask, askHistory, subscribe } from "./requests.js";
 import { luck, notStaged, record, stage } from "./run.js";
 import { busyUser, payment, submit } from "./traffic.js";
 
-const FIRST_METHODS = [
-  "chain_getFinalizedHead",
-  "tessera_status",
-  "tessera_signingHistory",
-  "system_health",
-  "rpc_methods",
-];
+const FIRST_METHODS = ["chain_getFinalizedHead", "tessera_status", "system_health", "rpc_methods"];
 const FEEDS = [
   "chain_subscribeFinalizedHeads",
   "chain_subscribeNewHeads",
@@ -59,6 +53,7 @@ async function use(node: Machine, link: Link): Promise<void> {
 /** A node is likeliest to be wrong in its first milliseconds. */
 function askAllAtOnce(node: Machine): void {
   for (const method of FIRST_METHODS) ask(node, method);
+  askHistory(node);
   askEverything(node);
   for (const method of FEEDS) subscribe(node, method);
   const keys = [accountKey(users[0].id), accountKey(users[9].id), itemKey(users[0].id, uint(1, 0))];
@@ -82,13 +77,15 @@ function keepAsking(node: Machine, link: Link): void {
   };
   const askNonce = () =>
     ask(node, "system_accountNextIndex", (luck.chance(0.7) ? wallet : busyUser()).id);
-  const askHistory = () => ask(node, "tessera_signingHistory");
 
   every(pace(100), () => ask(node, "chain_getFinalizedHead"));
   every(pace(100), askNonce);
   every(pace(400), () => ask(node, "system_accountNextIndex", hasty.id));
   every(pace(400), () => ask(node, "tessera_status"));
-  every(() => 5000, askHistory);
+  every(
+    () => 5000,
+    () => askHistory(node),
+  );
   every(pace(60), () => askSomething(node));
   every(() => luck.between(0, 1500), pay);
   every(pace(800), reuseNonce);

@@ -2,7 +2,7 @@
 
 import { EVENTS_KEY, hashOf, readTransaction } from "../common/program.js";
 import { transactionsOf } from "../common/headers.js";
-import type { Reply } from "../common/link.js";
+import { Link, type Reply } from "../common/link.js";
 import { now } from "../common/time.js";
 import { view } from "./chain-view.js";
 import type { Connection, Machine } from "./machine.js";
@@ -40,6 +40,16 @@ export function ask(node: Machine, method: string, ...params: unknown[]): Promis
       view.seeJson(result.block.header).body ??= transactionsOf(result.block).map(readTransaction);
     }
   });
+}
+
+/** It is recorded only if the process that was connected still is, and so gave the answer. */
+export async function askHistory(node: Machine): Promise<void> {
+  const { connection } = node;
+  if (!connection) return;
+  const method = "tessera_signingHistory";
+  const asked = { node: node.name, run: connection.run, sent: now(), method };
+  const { result, error } = await Link.callAsOperator(node.host, method);
+  if (!connection.link.isClosed) record("ask", { ...asked, params: [], error, result });
 }
 
 /** Long answers that are only compared with each other are recorded by their hash. */

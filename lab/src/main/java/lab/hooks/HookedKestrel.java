@@ -59,7 +59,7 @@ public final class HookedKestrel {
   }
 
   private static void addSkipping(ShiftedClock clock, Methods methods, Consumer<Event> events) {
-    methods.addForOperator(
+    methods.add(
         "test_skipClock",
         arguments -> {
           clock.skip(arguments.number(0, Integer.MAX_VALUE));

@@ -3,10 +3,12 @@ package lab.network;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
@@ -35,6 +37,18 @@ public record NodePlan(
     List<byte[]> seeds,
     List<Address> bootNodes,
     Map<String, Object> settings) {
+
+  /** R4: the operator's listener of the running node that has this data folder. */
+  public URI operatorUri(Path data) {
+    try {
+      return URI.create("ws://" + Files.readString(data.resolve("operator-address")).strip());
+    } catch (NoSuchFileException _) {
+      // A node of an earlier release has only the one listener.
+      return rpcUri();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   public URI rpcUri() {
     return URI.create("ws://" + rpc);

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -82,6 +83,10 @@ public final class Home {
   /** Where a client keeps its data, mirror and keys for this node. */
   public Path sideOf(Client side) {
     return side == member.client() ? folder() : folder().resolve("as-" + side);
+  }
+
+  URI operatorUri() {
+    return plan().operatorUri(sideOf(client).resolve("data"));
   }
 
   public Path part(String name) {

@@ -33,8 +33,7 @@ public final class LiveNode {
     this.endpoint = Endpoint.of(home.plan());
     this.record = record;
     this.mayExit = home.isMutant();
-    this.watcher =
-        new Watcher(site, member.name(), home.plan().rpcUri(), record, activities, chain);
+    this.watcher = new Watcher(site, member.name(), home, record, activities, chain);
   }
 
   public Member member() {

@@ -48,6 +48,7 @@ public final class Watcher {
   private final Site site;
   private final String node;
   private final URI uri;
+  private final Home home;
   private final Recorder record;
   private final Activities activities;
   private final ChainRecord chain;
@@ -61,10 +62,16 @@ public final class Watcher {
   private volatile boolean stopped;
 
   Watcher(
-      Site site, String node, URI uri, Recorder record, Activities activities, ChainRecord chain) {
+      Site site,
+      String node,
+      Home home,
+      Recorder record,
+      Activities activities,
+      ChainRecord chain) {
     this.site = site;
     this.node = node;
-    this.uri = uri;
+    this.uri = home.plan().rpcUri();
+    this.home = home;
     this.record = record;
     this.activities = activities;
     this.chain = chain;
@@ -208,13 +215,15 @@ public final class Watcher {
       return;
     }
     Questions ask = new Questions(node, rpc, record);
-    CompletableFuture.allOf(
-            ask.signingHistory(),
-            ask.blockHash(before.number()),
-            ask.read(before.hash(), StorageItem.LAST_BLOCK.key()),
-            ask.read(before.hash(), StorageItem.FEE_TOTAL.key()),
-            ask.read(before.hash(), StorageItem.FEE_TOTALS.key()))
-        .join();
+    try (RpcClient operators = new RpcClient(home.operatorUri())) {
+      CompletableFuture.allOf(
+              new Questions(node, operators, record).signingHistory(),
+              ask.blockHash(before.number()),
+              ask.read(before.hash(), StorageItem.LAST_BLOCK.key()),
+              ask.read(before.hash(), StorageItem.FEE_TOTAL.key()),
+              ask.read(before.hash(), StorageItem.FEE_TOTALS.key()))
+          .join();
+    }
   }
 
   private void onHead(RpcClient rpc, JsonNode notice, long sent) {

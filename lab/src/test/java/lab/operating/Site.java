@@ -138,6 +138,12 @@ final class Site implements AutoCloseable {
     throw new AssertionError(plan.name() + " kept answering " + method + " with " + answer);
   }
 
+  JsonNode signingHistory() {
+    try (RpcClient rpc = new RpcClient(plan.operatorUri(folder.resolve("data")))) {
+      return rpc.call("tessera_signingHistory").join();
+    }
+  }
+
   /** Waits until the log has all of these. */
   void awaitLog(String... phrases) throws IOException, InterruptedException {
     long end = System.nanoTime() + PATIENCE.toNanos();

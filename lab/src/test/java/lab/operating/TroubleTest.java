@@ -89,7 +89,10 @@ class TroubleTest {
 
       assertThat(archive.refusalOf("join", "--from-genesis")).contains("--discard-history");
       assertThat(archive.run("db", "verify")).doesNotContain("Not executed");
+      String old = root.resolve("old-blocks").toString();
+      archive.run("db", "export", "--file", old);
       assertThat(archive.run("join", "--from-genesis", "--discard-history")).contains("Ready");
+      assertThat(archive.refusalOf("db", "import", "--file", old)).contains("were left out");
     }
   }
 
@@ -231,7 +234,7 @@ class TroubleTest {
     try (Site site = validator("validator", Map.of())) {
       site.start();
       site.awaitFinality();
-      JsonNode log = site.await("tessera_signingHistory", _ -> true);
+      JsonNode log = site.signingHistory();
       site.stop();
       Folders.delete(site.folder.resolve("data/signing"));
       Folders.delete(site.folder.resolve("mirror"));

@@ -88,7 +88,7 @@ public final class RehearseCommand implements Callable<Integer> {
 
   private boolean passes(RemoteBlock block, byte[] code, TargetProcess other)
       throws InterruptedException {
-    JsonNode rehearsal = node.ask("tessera_rehearse", block.hash(), Hex.encode(code));
+    JsonNode rehearsal = node.askAsOperator("tessera_rehearse", block.hash(), Hex.encode(code));
     List<String> faults = new ArrayList<>();
     rehearsal.required("faults").forEach(fault -> faults.add(fault.asString()));
     for (JsonNode witness : rehearsal.required("witnesses")) {

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -20,6 +21,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** The options that name a running node, and the way to ask it over RPC. */
 final class RunningNode {
   private static final Duration PATIENCE = Duration.ofSeconds(20);
+  private static final int METHOD_NOT_FOUND = -32601;
 
   @Option(names = "--config", paramLabel = "FILE", description = "Ask the node of this TOML file.")
   private @Nullable Path config;
@@ -38,9 +40,32 @@ final class RunningNode {
   }
 
   JsonNode ask(String method, Object... parameters) throws InterruptedException {
-    JsonNode reply = reply(method, parameters);
+    return resultOf(method, address(), reply(method, parameters));
+  }
+
+  /** R4: for a method that only the operator's own listener serves. */
+  JsonNode askAsOperator(String method, Object... parameters) throws InterruptedException {
+    String address = config == null ? rpc : operatorAddress(Config.read(config, Map.of()));
+    JsonNode reply = post(address, method, parameters);
+    if (reply.at("/error/code").asInt(0) == METHOD_NOT_FOUND) {
+      throw new OperatorError(
+          address + " is not a Kestrel's listener for its operator. Name the node with --config");
+    }
+    return resultOf(method, address, reply);
+  }
+
+  private static String operatorAddress(Config node) {
+    try {
+      return Files.readString(node.operatorAddressFile()).strip();
+    } catch (IOException e) {
+      throw new OperatorError(
+          "cannot read " + node.operatorAddressFile() + ". Run this as the node's user", e);
+    }
+  }
+
+  private static JsonNode resultOf(String method, String address, JsonNode reply) {
     if (!reply.has("result")) {
-      throw new OperatorError(address() + " did not answer " + method + ": " + reply.path("error"));
+      throw new OperatorError(address + " did not answer " + method + ": " + reply.path("error"));
     }
     return reply.get("result");
   }
@@ -50,7 +75,11 @@ final class RunningNode {
     if (signer().isPresent()) {
       throw new OperatorError(config + " is a signer's file. Give that of one of its nodes");
     }
-    String address = address();
+    return post(address(), method, parameters);
+  }
+
+  private static JsonNode post(String address, String method, Object... parameters)
+      throws InterruptedException {
     String body =
         JsonMapper.shared()
             .writeValueAsString(

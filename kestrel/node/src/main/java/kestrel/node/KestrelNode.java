@@ -1,6 +1,7 @@
 package kestrel.node;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.SplittableRandom;
@@ -16,6 +17,7 @@ import kestrel.node.monitor.StatusCollector;
 import kestrel.node.service.JournalFile;
 import kestrel.protocol.Version;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.Address;
 import kestrel.rpc.json.RpcServer;
 import kestrel.rpc.json.Service;
 import kestrel.signer.FileDisk;
@@ -118,11 +120,20 @@ public final class KestrelNode {
     listeners.push(
         new MonitorServer(
             config.http(), rpc.access(), status::take, status.activity(), transport.traffic()));
+    serveOperator(node.operatorsRpc(), threads);
     listeners.push(
         new RpcServer(
             config.rpc().listen(), rpc, threads.executor(NodeThread.RPC), config.threads()));
     node.run(transport);
     logStart(finalized, signer);
+  }
+
+  private void serveOperator(Service service, SystemThreads threads) throws IOException {
+    Address asked = config.rpc().operatorListen();
+    RpcServer server = new RpcServer(asked, service, threads.executor(NodeThread.RPC), 1);
+    listeners.push(server);
+    Files.writeString(
+        config.operatorAddressFile(), new Address(asked.host(), server.port()) + "\n");
   }
 
   private Signer openSigner() throws SignerException {

@@ -13,6 +13,7 @@ import kestrel.node.loop.Clock;
 import kestrel.node.loop.EventLoop;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
+import kestrel.node.monitor.DiskRoom;
 import kestrel.node.monitor.OperatorMethods;
 import kestrel.node.monitor.Participation;
 import kestrel.node.monitor.StatusCollector;
@@ -40,6 +41,8 @@ import kestrel.protocol.stake.StatementSigner;
 import kestrel.rpc.ChainApi;
 import kestrel.rpc.ChainView;
 import kestrel.rpc.RecentBlocks;
+import kestrel.rpc.json.Methods;
+import kestrel.rpc.json.RpcAccess;
 import kestrel.rpc.json.Service;
 import kestrel.signer.HighSlotFile;
 import kestrel.signer.RoundsLog;
@@ -69,6 +72,7 @@ final class NodeWiring {
   private final EventLoop loop;
   private final Activity activity = new Activity();
   private final DivergenceService divergences;
+  private final OperatorMethods operator;
 
   private final ShadowRecord shadow;
   private final SavedAddresses addresses;
@@ -159,9 +163,11 @@ final class NodeWiring {
             new Warnings(clock),
             new Participation(),
             disk.waiting(),
+            new DiskRoom(
+                List.of(config.data(), config.chainFolder(), config.validator().mirror()),
+                threads.executor(NodeThread.FILES)),
             silentKeys());
-    OperatorMethods operator =
-        new OperatorMethods(loop, disk, divergences, chain, collector, shadow);
+    operator = new OperatorMethods(loop, disk, divergences, chain, collector, shadow);
     api =
         new ChainApi(
             view,
@@ -241,6 +247,17 @@ final class NodeWiring {
     Config.Rpc rpc = config.rpc();
     return new Service(
         api.methods(), rpc.access(), rpc.limits(), activity::refused, activity::readFailed);
+  }
+
+  Service operatorsRpc() {
+    Methods methods = api.methods().copy();
+    operator.addPrivateTo(methods);
+    return new Service(
+        methods,
+        RpcAccess.NO_PAGES,
+        config.rpc().limits(),
+        activity::refused,
+        activity::readFailed);
   }
 
   /** The keys that an operator would expect this node to sign with, though it cannot. */

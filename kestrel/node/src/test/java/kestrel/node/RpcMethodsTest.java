@@ -111,6 +111,15 @@ class RpcMethodsTest {
   }
 
   @Test
+  void theOperatorsMethodsDoNotExistWhereAProxyMayBePointed() {
+    for (String method : List.of("tessera_signingHistory", "tessera_rehearse")) {
+      assertThat(rpc.errorOf(method)).isEqualTo(-32601);
+      assertThat(rpc.call("rpc_methods").toString()).doesNotContain(method);
+      assertThat(node.operatorsRpc().call("rpc_methods").toString()).contains(method);
+    }
+  }
+
+  @Test
   void aQueryRunsOnAChildsContextAndItsWritesAreDiscarded() {
     String parent = node.durable().parentHash().toString();
     String genesis = rpc.call("chain_getBlockHash", 0).asString();
@@ -219,7 +228,7 @@ class RpcMethodsTest {
     assertThat(status.at("/keys/0/voting").asBoolean()).isTrue();
     assertThat(status.get("checkpoint").asString()).endsWith(network.genesis.hash() + ":never");
     assertThat(rpc.call("tessera_finality").at("/finalized/number").asLong()).isEqualTo(2);
-    assertThat(rpc.call("tessera_signingHistory").toString()).contains(key);
+    assertThat(node.operatorsRpc().call("tessera_signingHistory").toString()).contains(key);
     JsonNode times = rpc.call("tessera_blockTimes", node.durable().hash().toString());
     assertThat(times.get("finalized").asLong()).isEqualTo(network.nowMillis());
   }

@@ -33,7 +33,6 @@ public final class ChainApi {
     new BlockMethods(view, results).addTo(methods);
     poolMethods.addTo(methods);
 
-    methods.add("rpc_methods", _ -> Map.of("methods", methods.names()));
     methods.add("system_chain", _ -> "Tessera");
     methods.add("system_chainType", _ -> "Live");
     methods.add("system_name", _ -> "kestrel");

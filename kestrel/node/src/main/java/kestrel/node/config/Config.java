@@ -66,11 +66,12 @@ public record Config(
     }
   }
 
-  public record Rpc(Address listen, RpcAccess access, RpcLimits limits) {
+  public record Rpc(Address listen, Address operatorListen, RpcAccess access, RpcLimits limits) {
     static Rpc from(TomlTable table) {
       RpcLimits fallback = RpcLimits.DEFAULT;
       return new Rpc(
           table.address("listen", "127.0.0.1:9944"),
+          table.address("operator_listen", "127.0.0.1:0"),
           new RpcAccess(table.texts("origins"), table.texts("hosts")),
           new RpcLimits(
               table.number("connections", fallback.connections(), 1, 1 << 16),
@@ -279,6 +280,11 @@ public record Config(
 
   public Path transactionsFolder() {
     return data.resolve("transactions");
+  }
+
+  /** R4: where a running node says at which {@code host:port} it serves its operator. */
+  public Path operatorAddressFile() {
+    return data.resolve("operator-address");
   }
 
   public Path signingFolder() {

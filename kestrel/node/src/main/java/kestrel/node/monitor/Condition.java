@@ -55,6 +55,9 @@ public enum Condition {
   NOT_VOTING(
       false,
       "Blocks are finalized without a vote from one of this node's keys. Check its signer, its disk, that the key is there and has not been exported, and that some of its peers follow votes."),
+  DISK_LOW(
+      true,
+      "A disk that this node writes to is almost full, and the node stops when a write fails. Free some space, or lower storage.history_gib."),
   ONE_CLIENT(
       true,
       "One client signs unchecked: a node of this pair is absent, or both run the same client. Bring the other client back, or find why it is slow."),

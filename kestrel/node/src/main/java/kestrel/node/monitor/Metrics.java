@@ -92,6 +92,8 @@ final class Metrics {
             "disputes",
             "Disagreements with the partner, counted once a slot at most.",
             now.pair() == null ? 0 : now.pair().disputes()),
+        gauge(
+            "disk_free_bytes", "Left on the fullest disk that the node uses.", now.freeDiskBytes()),
         gauge("round", "The voting round.", finality.round()),
         gauge("validators", "Members of the current set.", finality.members()),
         gauge("threshold_votes", "Votes that make a quorum.", finality.threshold()),

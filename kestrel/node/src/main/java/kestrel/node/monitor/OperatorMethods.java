@@ -87,13 +87,17 @@ public record OperatorMethods(
     methods.add("tessera_status", _ -> status());
     methods.add("tessera_finality", _ -> collector.finality());
     methods.add("tessera_shadow", _ -> shadow.summary());
-    methods.addForOperator(
-        "tessera_signingHistory", _ -> JsonMapper.shared().readTree(disk.history().toJson()));
-    methods.addForOperator(
-        "tessera_rehearse",
-        arguments -> rehearse(arguments.parsed(0, Hash::fromHex), arguments.bytes(1)));
     methods.add(
         "tessera_blockTimes", arguments -> chain.times().of(arguments.parsed(0, Hash::fromHex)));
+  }
+
+  /** R4: these are for the operator's own listener, at which no proxy is pointed. */
+  public void addPrivateTo(Methods methods) {
+    methods.add(
+        "tessera_signingHistory", _ -> JsonMapper.shared().readTree(disk.history().toJson()));
+    methods.add(
+        "tessera_rehearse",
+        arguments -> rehearse(arguments.parsed(0, Hash::fromHex), arguments.bytes(1)));
   }
 
   public int peers() {

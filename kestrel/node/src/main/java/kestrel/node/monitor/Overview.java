@@ -26,6 +26,7 @@ public record Overview(
     int pooled,
     int throttle,
     StoreStats storage,
+    long freeDiskBytes,
     List<Activity.Timing> recent,
     @Nullable String conflict,
     @Nullable Object divergence,

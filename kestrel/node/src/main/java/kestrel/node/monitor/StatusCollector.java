@@ -47,6 +47,7 @@ public record StatusCollector(
     Warnings warnings,
     Participation participation,
     DiskWait diskWait,
+    DiskRoom diskRoom,
     List<Key> silentKeys) {
 
   private static final int SLOTS_LOOKED_AHEAD = 1_000;
@@ -84,6 +85,7 @@ public record StatusCollector(
 
   /** Call on the consensus thread, after the engine has handled the event. */
   public void warn(Event event, Engine engine) {
+    diskRoom.look(clock.timerMillis());
     warnings.look(event, engine, status -> condition(status, engine.peers()));
   }
 
@@ -123,6 +125,7 @@ public record StatusCollector(
         pool.size(),
         now.throttle(),
         chain.store().stats(),
+        diskRoom.freeBytes(),
         activity.recent(),
         divergences.conflict(),
         divergences.summary(),
@@ -173,6 +176,7 @@ public record StatusCollector(
     if (conditionOf(status.expiry()) instanceof Condition expired) {
       holding.add(expired);
     }
+    note(holding, Condition.DISK_LOW, diskRoom.isLow());
     note(holding, Condition.MUST_JOIN, warnings.mustJoin());
     note(holding, Condition.CATCHING_UP, !chain.isCaughtUp(status));
   }

@@ -7,6 +7,7 @@ const CONDITIONS = {
   healthy: (now) => ["Healthy.", `${now.advice} ${turnout(now)}`],
   no_margin: (now) => ["No margin.", `${now.advice} ${turnout(now)}`],
   not_voting: (now) => ["Not voting.", `${now.advice} ${turnout(now)}`],
+  disk_low: (now) => ["Disk almost full.", now.advice],
   expired: (now) => ["Needs a checkpoint.", now.advice],
   wrong_checkpoint: (now) => ["Wrong checkpoint.", now.advice],
   seeking_checkpoint: (now) => ["Seeking the checkpoint.", now.advice],

@@ -58,7 +58,6 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   private final Service service;
   private final SharedResources resources;
   private final HttpTurns httpTurns = new HttpTurns();
-  private final Gate gate;
   private final Session overHttp;
   private final Session overWebSocket;
   private final RequestQueue requests;
@@ -89,7 +88,6 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
     this.service = resources.service();
     this.address = machineOf(((InetSocketAddress) channel.remoteAddress()).getAddress());
     String name = address.getHostAddress();
-    this.gate = new Gate(service);
     this.overHttp = new Session(service, name, null, channel::close, resources.subscriptions());
     this.overWebSocket =
         new Session(
@@ -129,10 +127,6 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
 
   HttpTurns httpTurns() {
     return httpTurns;
-  }
-
-  Gate gate() {
-    return gate;
   }
 
   Outflow outflow() {
@@ -212,8 +206,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   }
 
   private void dispatch(Session session, byte[] message, Consumer<Outgoing> send) {
-    boolean fromOperator = address.isLoopbackAddress() && !gate.isRelayed();
-    requests.add(new RequestQueue.Request(session, message, fromOperator, send));
+    requests.add(new RequestQueue.Request(session, message, send));
   }
 
   private void sendFrame(Outgoing message, boolean isAnswer) {

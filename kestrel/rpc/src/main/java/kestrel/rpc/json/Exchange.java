@@ -20,7 +20,6 @@ final class Exchange {
   private final Session session;
   private final RpcLimits limits;
   private final byte[] message;
-  private final boolean isFromOperator;
   private Response reply = new Response(false);
 
   // These are of the call that is being answered.
@@ -32,11 +31,10 @@ final class Exchange {
   private int answered;
   private long values;
 
-  Exchange(Session session, RpcLimits limits, byte[] message, boolean isFromOperator) {
+  Exchange(Session session, RpcLimits limits, byte[] message) {
     this.session = session;
     this.limits = limits;
     this.message = message;
-    this.isFromOperator = isFromOperator;
   }
 
   /** Does the next piece of work, and says whether any is left. */
@@ -52,10 +50,6 @@ final class Exchange {
   /** What a half-answered batch holds besides its text. */
   long heldBytes() {
     return message.length + values * VALUE_BYTES + reply.heldBytes();
-  }
-
-  boolean isFromOperator() {
-    return isFromOperator;
   }
 
   void started(Subscription subscription) {

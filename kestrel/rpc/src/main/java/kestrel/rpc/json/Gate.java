@@ -20,15 +20,9 @@ import io.netty.util.ReferenceCountUtil;
 final class Gate extends ChannelInboundHandlerAdapter {
   private final Service service;
   private boolean shut;
-  private boolean relayed;
 
   Gate(Service service) {
     this.service = service;
-  }
-
-  /** Whether any request so far has come by way of a web page, or of a proxy that says so. */
-  boolean isRelayed() {
-    return relayed;
   }
 
   @Override
@@ -44,10 +38,6 @@ final class Gate extends ChannelInboundHandlerAdapter {
   }
 
   private void judge(ChannelHandlerContext context, HttpHeaders headers) {
-    relayed |=
-        headers.contains(HttpHeaderNames.ORIGIN)
-            || headers.contains("Forwarded")
-            || headers.contains("X-Forwarded-For");
     if (!service.access().allowsOrigin(headers.get(HttpHeaderNames.ORIGIN))) {
       refuse(context, Refusal.ORIGIN, "this Origin is not in rpc.origins");
     } else if (!service.access().allowsHost(headers.get(HttpHeaderNames.HOST))) {

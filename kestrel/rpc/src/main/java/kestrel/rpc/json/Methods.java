@@ -1,6 +1,7 @@
 package kestrel.rpc.json;
 
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -21,30 +22,35 @@ public final class Methods {
 
   record Plain(Call call) implements Method {}
 
-  record ForOperator(Call call) implements Method {}
-
   record Subscribe(String notification, Feed feed) implements Method {}
 
   record Unsubscribe() implements Method {}
 
   private final SortedMap<String, Method> byName = new TreeMap<>();
 
-  public void add(String name, Call call) {
-    byName.put(name, new Plain(call));
+  public Methods() {
+    listThemselves();
   }
 
-  /** Only a program on this machine may call it, and not for a web page (R4). */
-  public void addForOperator(String name, Call call) {
-    byName.put(name, new ForOperator(call));
+  /** The same methods, to which more can be added for another server. */
+  public Methods copy() {
+    Methods copy = new Methods();
+    copy.byName.putAll(byName);
+    copy.listThemselves();
+    return copy;
+  }
+
+  private void listThemselves() {
+    add("rpc_methods", _ -> Map.of("methods", List.copyOf(byName.keySet())));
+  }
+
+  public void add(String name, Call call) {
+    byName.put(name, new Plain(call));
   }
 
   public void addFeed(String subscribe, String unsubscribe, String notification, Feed feed) {
     byName.put(subscribe, new Subscribe(notification, feed));
     byName.put(unsubscribe, new Unsubscribe());
-  }
-
-  public List<String> names() {
-    return List.copyOf(byName.keySet());
   }
 
   Method find(String name) {

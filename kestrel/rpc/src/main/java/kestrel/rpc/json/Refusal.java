@@ -4,7 +4,6 @@ package kestrel.rpc.json;
 public enum Refusal {
   ORIGIN,
   HOST,
-  OPERATOR_ONLY,
   CONNECTIONS,
   DISPLACED,
   SUBSCRIPTIONS,

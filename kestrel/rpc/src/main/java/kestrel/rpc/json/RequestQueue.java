@@ -29,7 +29,7 @@ final class RequestQueue {
   /** About what a waiting request costs beyond its bytes. */
   private static final int OVERHEAD_BYTES = 128;
 
-  record Request(Session session, byte[] message, boolean fromOperator, Consumer<Outgoing> send) {
+  record Request(Session session, byte[] message, Consumer<Outgoing> send) {
     long heldBytes() {
       return (long) message.length + OVERHEAD_BYTES;
     }
@@ -139,7 +139,7 @@ final class RequestQueue {
     /** Says whether there was anything to do. */
     private boolean step() {
       if (begun == null && mayWork() && waiting.poll() instanceof Request next) {
-        begun = new Begun(next, next.session.begin(next.message, next.fromOperator));
+        begun = new Begun(next, next.session.begin(next.message));
       }
       if (!(begun instanceof Begun(Request request, Exchange exchange)) || !channel.isActive()) {
         return false;

@@ -12,12 +12,22 @@ import org.jspecify.annotations.Nullable;
  * @param origins allowed besides those of loopback addresses; "*" allows all
  * @param hosts allowed besides localhost and IP addresses; "*" allows all
  */
-public record RpcAccess(List<String> origins, List<String> hosts) {
+public record RpcAccess(List<String> origins, List<String> hosts, boolean servesPages) {
   public static final RpcAccess DEFAULT = new RpcAccess(List.of(), List.of());
+
+  /** For the operator's listener, which not even a page of this machine may call. */
+  public static final RpcAccess NO_PAGES = new RpcAccess(List.of(), List.of(), false);
+
+  public RpcAccess(List<String> origins, List<String> hosts) {
+    this(origins, hosts, true);
+  }
 
   public boolean allowsOrigin(@Nullable String origin) {
     if (origin == null || isListed(origin, origins)) {
       return true;
+    }
+    if (!servesPages) {
+      return false;
     }
     int scheme = origin.indexOf("://");
     String name = scheme < 0 ? "" : withoutPort(origin.substring(scheme + 3));

@@ -136,7 +136,7 @@ public final class RpcServer implements AutoCloseable {
         .addLast(connection.intake())
         .addLast(connection.meter())
         .addLast(connection.httpTurns(), connection.httpTurns().encoder())
-        .addLast(connection.gate())
+        .addLast(new Gate(service))
         .addLast(new Aggregator())
         .addLast(new Upgrade())
         .addLast(connection);

@@ -13,13 +13,16 @@ import kestrel.protocol.Shares;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.NullNode;
 
 /** One connection's requests and subscriptions. Several threads may handle its requests at once. */
 final class Session {
-  static final JsonMapper JSON = JsonMapper.shared();
+  /** R1: of two fields with one name, a proxy that filters requests might read the other. */
+  static final JsonMapper JSON =
+      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
   private static final Logger log = LoggerFactory.getLogger(Session.class);
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -54,8 +57,8 @@ final class Session {
     this.places = places;
   }
 
-  Exchange begin(byte[] message, boolean fromOperator) {
-    return new Exchange(this, service.limits(), message, fromOperator);
+  Exchange begin(byte[] message) {
+    return new Exchange(this, service.limits(), message);
   }
 
   boolean hasSubscriptions() {
@@ -122,21 +125,14 @@ final class Session {
       throw RpcError.invalidParams("parameters are positional");
     }
     Arguments arguments = new Arguments(params, address);
-    Object result = call(name, method, arguments, exchange);
+    Object result = call(method, arguments, exchange);
     exchange.holdUntil(arguments.hold());
     return result;
   }
 
-  private @Nullable Object call(
-      String name, Methods.Method method, Arguments arguments, Exchange exchange) {
+  private @Nullable Object call(Methods.Method method, Arguments arguments, Exchange exchange) {
     return switch (method) {
       case Methods.Plain(Methods.Call call) -> call.answer(arguments);
-      case Methods.ForOperator(Methods.Call call) when exchange.isFromOperator() ->
-          call.answer(arguments);
-      case Methods.ForOperator _ -> {
-        service.count(Refusal.OPERATOR_ONLY);
-        throw RpcError.methodNotFound(name + " is only for a loopback client that sends no Origin");
-      }
       case Methods.Subscribe subscribe -> subscribe(subscribe, arguments, exchange);
       case Methods.Unsubscribe _ -> unsubscribe(arguments.parsed(0, id -> id));
     };

@@ -12,9 +12,7 @@ import java.util.function.Supplier;
 import kestrel.protocol.Shares;
 import tools.jackson.databind.JsonNode;
 
-/**
- * An operator's WebSocket client with no socket: each request is answered on the calling thread.
- */
+/** A WebSocket client with no socket: each request is answered on the calling thread. */
 public final class DirectClient {
   private final List<JsonNode> notifications = new ArrayList<>();
   private final Session session;
@@ -62,7 +60,7 @@ public final class DirectClient {
   }
 
   static CompletableFuture<?> handle(Session session, byte[] message, Consumer<Outgoing> reply) {
-    Exchange exchange = session.begin(message, true);
+    Exchange exchange = session.begin(message);
     boolean hasMore;
     do {
       hasMore = exchange.step();

@@ -29,7 +29,6 @@ class RefusalsTest {
         _ -> {
           throw new IllegalStateException("a bad row");
         });
-    methods.addForOperator("private", _ -> "served");
     RpcAccess access = new RpcAccess(List.of("https://wallet.example"), List.of("node.example"));
     RpcLimits limits = new RpcLimits(8, 8, 1, 1, 500, 1_000, 2);
     Service service = new Service(methods, access, limits, refusals::add, failures::add);
@@ -82,11 +81,16 @@ class RefusalsTest {
   }
 
   @Test
-  void anOperatorsMethodIsNotServedToAPageOrThroughAProxy() throws IOException {
-    assertThat(post(call("private"))).contains("served");
-    assertThat(post(call("private"), "Origin: http://localhost")).contains("-32601");
-    assertThat(post(call("private"), "X-Forwarded-For: 10.0.0.1")).contains("-32601");
-    assertThat(refusals).containsExactly(Refusal.OPERATOR_ONLY, Refusal.OPERATOR_ONLY);
+  void theOperatorsListenerServesNoPageAtAll() {
+    assertThat(RpcAccess.NO_PAGES.allowsOrigin("http://localhost")).isFalse();
+    assertThat(RpcAccess.NO_PAGES.allowsOrigin(null)).isTrue();
+  }
+
+  @Test
+  void aRequestWithARepeatedFieldDoesNotParse() throws IOException {
+    assertThat(post(call("large").replace("}", ",\"method\":\"public\"}")))
+        .contains("-32700")
+        .doesNotContain("served");
   }
 
   @Test

@@ -141,7 +141,7 @@ class RpcServerTest {
   void aHalfAnsweredBatchIsChargedForItsParsedFormAndNotOnlyItsText() {
     Session session = new Session(serviceOf(new Methods()), "a", null, () -> {}, new Shares(1));
     byte[] batch = ("[[" + "[[[[]]]],".repeat(10_000) + "0]]").getBytes(US_ASCII);
-    Exchange exchange = session.begin(batch, false);
+    Exchange exchange = session.begin(batch);
 
     assertThat(exchange.step()).isTrue();
     assertThat(exchange.heldBytes()).isGreaterThan(40L * batch.length);
