@@ -18,18 +18,33 @@ import kestrel.store.Store;
 
 /** Takes a file's blocks in order, by the rules for a peer's. It stops at the first that fails. */
 record BlockFileImport(Blockchain chain, LongPredicate isTrustedAt) {
+  enum Outcome {
+    ADDED,
+    HELD_ALREADY,
+    /** The node skipped or forgot it, and cannot put a block back below F. */
+    TOO_OLD
+  }
+
   /**
    * @param place how many blocks of the file came before it
    */
-  void take(BlockFile.Item item, long place) {
+  Outcome take(BlockFile.Item item, long place) {
     Store store = chain.store();
     Header header = item.block().header();
     if (header.number() <= store.finalized().number()) {
       Hash ours = store.blocks().finalizedHash(header.number());
       require(
           ours == null || ours.equals(header.hash()), header, "conflicts with a finalized block");
-      return;
+      boolean isHeld = header.number() == 0 || header.number() >= store.blocks().oldest();
+      return isHeld ? Outcome.HELD_ALREADY : Outcome.TOO_OLD;
     }
+    add(item, place);
+    return Outcome.ADDED;
+  }
+
+  private void add(BlockFile.Item item, long place) {
+    Store store = chain.store();
+    Header header = item.block().header();
     require(
         isTrustedAt.test(place),
         header,

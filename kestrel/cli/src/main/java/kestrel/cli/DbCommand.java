@@ -3,6 +3,8 @@ package kestrel.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -125,15 +127,28 @@ public final class DbCommand {
       BlockFileTrust trust = new BlockFileTrust(chain, file, config.checkpoint());
       BlockFileImport blocks =
           new BlockFileImport(chain, place -> allowExpired || trust.allows(place));
+      Map<BlockFileImport.Outcome, Long> counts = new EnumMap<>(BlockFileImport.Outcome.class);
       BlockFile.read(
           file,
           chain.store().genesis().hash(),
           item -> {
-            blocks.take(item, progress.count());
+            counts.merge(blocks.take(item, progress.count()), 1L, Long::sum);
             progress.step();
           });
+      long added = counts.getOrDefault(BlockFileImport.Outcome.ADDED, 0L);
       System.out.printf(
-          "Read %,d blocks. %s is finalized.%n", progress.count(), chain.store().finalized());
+          "Read %,d blocks, and added %,d. %s is finalized.%n",
+          progress.count(), added, chain.store().finalized());
+      if (counts.get(BlockFileImport.Outcome.TOO_OLD) instanceof Long tooOld) {
+        String leftOut =
+            ("%,d blocks were left out, since this node's history begins at block %,d and cannot be"
+                    + " extended backwards. To have them, import the file into an empty chain folder")
+                .formatted(tooOld, chain.store().blocks().oldest());
+        if (added == 0 || config.storage().archive()) {
+          throw new OperatorError(leftOut);
+        }
+        System.out.println(leftOut + ".");
+      }
     }
   }
 
