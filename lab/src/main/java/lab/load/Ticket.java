@@ -6,6 +6,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Transaction;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** One transaction on its way to finality. */
 public final class Ticket {
@@ -46,6 +47,12 @@ public final class Ticket {
 
   public boolean hasEnded() {
     return notice != null || invalid != null;
+  }
+
+  /** Whether the last that a node said is that its best chain holds the transaction. */
+  public boolean isInBlock() {
+    List<JsonNode> updates = watches.isEmpty() ? List.of() : watches.getLast().updates();
+    return !updates.isEmpty() && updates.getLast().has("inBlock");
   }
 
   void calledInvalid(String node, long atMillis) {
