@@ -27,7 +27,7 @@ import tools.jackson.databind.JsonNode;
     description = {
       "Runs the scheduled program on recent blocks, in a running Kestrel on this machine and in"
           + " another client. It changes nothing.",
-      "Exits with 1 if the program aborts, or the clients differ."
+      "Exits with 1 if the program aborts, is not of a higher version, or the clients differ."
     })
 public final class RehearseCommand implements Callable<Integer> {
   @Mixin private RunningNode node;
@@ -53,6 +53,7 @@ public final class RehearseCommand implements Callable<Integer> {
       throw new OperatorError("there is no finalized block to rehearse");
     }
     byte[] code = codeAt(last);
+    ProposedProgram.of(code).requireNewerThanRunning(node);
     System.out.printf(
         "Rehearsing the program %s on blocks %d to %d.%n", Hash.of(code), first, last.number());
     int failed = 0;
@@ -88,7 +89,7 @@ public final class RehearseCommand implements Callable<Integer> {
 
   private boolean passes(RemoteBlock block, byte[] code, TargetProcess other)
       throws InterruptedException {
-    JsonNode rehearsal = node.ask("tessera_rehearse", block.hash(), Hex.encode(code));
+    JsonNode rehearsal = node.askAsOperator("tessera_rehearse", block.hash(), Hex.encode(code));
     List<String> faults = new ArrayList<>();
     rehearsal.required("faults").forEach(fault -> faults.add(fault.asString()));
     for (JsonNode witness : rehearsal.required("witnesses")) {
