@@ -44,6 +44,7 @@
     <module>kestrel/node</module>
     <module>kestrel/cli</module>
     <module>lab</module>
+    <module>runner/junit</module>
   </modules>
 
   <properties>
@@ -54,7 +55,6 @@
     <!-- A fixed date, so that the same sources give the same jars. -->
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
-    <test.heap>2g</test.heap>
     <coverage.agent/>
   </properties>
 
@@ -315,8 +315,7 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>
-              --enable-native-access=ALL-UNNAMED -XX:-DontCompileHugeMethods
-              -Xmx${test.heap} @{coverage.agent}
+              "@${maven.multiModuleProjectDirectory}/runner/junit/jvm.options" @{coverage.agent}
             </argLine>
             <systemPropertyVariables>
               <repository.root>${maven.multiModuleProjectDirectory}</repository.root>
@@ -324,8 +323,6 @@
             <properties>
               <configurationParameters>
                 jqwik.database = ${project.build.directory}/jqwik-database
-                jqwik.reporting.onlyfailures = true
-                junit.jupiter.tempdir.cleanup.mode.default = ON_SUCCESS
               </configurationParameters>
             </properties>
           </configuration>
@@ -592,6 +589,36 @@
       </properties>
       <build>
         <directory>${project.basedir}/target/quick</directory>
+      </build>
+    </profile>
+
+    <!-- -Dquick -Ptests, for bin/test: compiles the tests too, and lists what they need to run. It
+         has its own folder, so that it can run beside the other two builds. -->
+    <profile>
+      <id>tests</id>
+      <properties>
+        <maven.test.skip>false</maven.test.skip>
+        <skipTests>true</skipTests>
+      </properties>
+      <build>
+        <directory>${project.basedir}/target/tests</directory>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>test-classpath</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/test-classpath</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
       </build>
     </profile>
   </profiles>

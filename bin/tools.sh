@@ -6,7 +6,7 @@
 # cannot be installed, these two go into the checkout's folder .tools instead.
 
 readonly BUILD_TOOLS=(jdk mvn node npm)
-readonly TEST_TOOLS=(strace patch script ip shellcheck)
+readonly TEST_TOOLS=(strace patch script ip taskset shellcheck)
 # The tests that need these are skipped without them. Only .ci/run installs them, since one is large
 # and the other starts a service.
 readonly OPTIONAL_TOOLS=(chromium prometheus)
@@ -27,6 +27,7 @@ package_of() {
     node) echo nodejs ;;
     script) echo bsdutils ;;
     ip) echo iproute2 ;;
+    taskset) echo util-linux ;;
     *) echo "$1" ;;
   esac
 }

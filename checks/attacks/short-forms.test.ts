@@ -2,26 +2,41 @@ import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
+import { chosenParts } from "../clients/parts.js";
 import { ROOT } from "../clients/repository.js";
 import { ATTACKS } from "./catalogue/index.js";
 import { NO_NAMESPACE } from "./catalogue/private-addresses.js";
+import { canShareNetwork } from "./harness/sharing.js";
 
-const NAMES = ATTACKS.map(({ name }) => name);
+/** The attacks' names, cut only where bin/attack would start another network anyway. */
+function byNetwork(): string[][] {
+  const groups: string[][] = [];
+  ATTACKS.forEach((attack, index) => {
+    if (index === 0 || !canShareNetwork(ATTACKS[index - 1], attack)) groups.push([]);
+    groups.at(-1)!.push(attack.name);
+  });
+  return groups;
+}
 
-test("both clients withstand the attacks' short forms", async (t) => {
+async function withstand(t: TestContext, names: string[]): Promise<void> {
   const folder = mkdtempSync(`${tmpdir()}/tessera-checks-`);
   t.after(() => rmSync(folder, { recursive: true }));
-  const flags = [...NAMES, "--short", "--report", `${folder}/report.json`];
+  const flags = [...names, "--short", "--report", `${folder}/report.json`];
   const run = spawnSync(`${ROOT}bin/attack`, flags, { encoding: "utf8" });
   assert.match(run.stdout, /attacks were withstood/, `${run.stdout}${run.stderr}`);
 
   const { attacks } = JSON.parse(readFileSync(`${folder}/report.json`, "utf8"));
-  assert.equal(attacks.length, NAMES.length);
+  assert.equal(attacks.length, names.length);
   for (const result of attacks) {
     const skip = result.verdict === "void" && result.not_staged[0].endsWith(NO_NAMESPACE);
     await t.test(result.name, { skip }, () => {
       assert.equal(result.verdict, "withstood", JSON.stringify(result, null, 2));
     });
   }
-});
+}
+
+for (const names of chosenParts(byNetwork(), (group) => [`from ${group[0]}`])) {
+  test(`both clients withstand the attacks' short forms, from ${names[0]}`, (t) =>
+    withstand(t, names));
+}

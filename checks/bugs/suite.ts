@@ -7,6 +7,7 @@ import { execFile } from "node:child_process";
 import { availableParallelism } from "node:os";
 import { describe, test } from "node:test";
 import { fileURLToPath } from "node:url";
+import { chosenParts } from "../clients/parts.js";
 import { CASES } from "./cases/index.js";
 import { Ending } from "./harness/case.js";
 
@@ -22,21 +23,22 @@ function play(...choice: string[]): Promise<{ ending: unknown; words: string }> 
   );
 }
 
-const named = process.argv.slice(2);
-const chosen = CASES.filter(({ bug }) => named.length === 0 || named.includes(bug));
+const plays = CASES.flatMap((each) => each.clients.map((client) => ({ ...each, client })));
+const chosen = chosenParts(plays, ({ bug, title, client }) => [
+  `${bug}: ${title} (${client})`,
+  bug,
+]);
 const concurrency = Math.ceil(availableParallelism() / CORES_FOR_A_CASE);
 
 describe("the bugs", { concurrency }, () => {
-  for (const { bug, isMended, title, clients } of chosen) {
+  for (const { bug, isMended, title, client } of chosen) {
     const todo = !isMended && `known bug ${bug}`;
-    for (const client of clients) {
-      test(`${title} (${client})`, { todo }, async (context) => {
-        const { ending, words } = await play(bug, client, title);
-        if (ending === Ending.Broken) assert.fail(words);
-        if (ending === Ending.Held) return;
-        context.diagnostic(words || "it ran out of time");
-        context.skip(`not staged ${bug}`);
-      });
-    }
+    test(`${title} (${client})`, { todo }, async (context) => {
+      const { ending, words } = await play(bug, client, title);
+      if (ending === Ending.Broken) assert.fail(words);
+      if (ending === Ending.Held) return;
+      context.diagnostic(words || "it ran out of time");
+      context.skip(`not staged ${bug}`);
+    });
   }
 });

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.contentOf;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.BindException;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.protocol.block.ChainParams;
@@ -37,10 +34,6 @@ import tools.jackson.databind.JsonNode;
 final class Site implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(4);
 
-  /** Below the ports that the system hands out, which it may give away while a node is stopped. */
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(25_000 + 50 * (int) (ProcessHandle.current().pid() % 100));
-
   final Path folder;
   final NodePlan plan;
   private @Nullable NodeProcess process;
@@ -56,7 +49,8 @@ final class Site implements AutoCloseable {
     folder = root.resolve(name);
     List<Address> bootNodes = boot.stream().map(site -> site.plan.listen()).toList();
     plan =
-        new NodePlan(name, client, freePort(), freePort(), freePort(), seeds, bootNodes, settings);
+        new NodePlan(
+            name, client, Ports.next(), Ports.next(), Ports.next(), seeds, bootNodes, settings);
     plan.writeTo(folder, root.resolve("genesis.bin"));
   }
 
@@ -203,16 +197,5 @@ final class Site implements AutoCloseable {
     assertThat(command.onExit().join().exitValue()).as("%s: %s", line, output).isEqualTo(exitCode);
     assertThat(output).doesNotContain("\tat ");
     return output;
-  }
-
-  private static Address freePort() throws IOException {
-    while (true) {
-      int port = NEXT_PORT.getAndIncrement();
-      try (ServerSocket _ = new ServerSocket(port)) {
-        return new Address("127.0.0.1", port);
-      } catch (BindException taken) {
-        // The next may be free.
-      }
-    }
   }
 }

@@ -6,26 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import lab.Folders;
 import lab.Repository;
-import org.junit.jupiter.api.DynamicTest;
-import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Runs each file of lab/scenarios/short on real processes, side by side if there are the cores. */
+/** Runs each file of lab/scenarios/short on real processes. */
 class ShortFormsTest {
-
-  /**
-   * A deadline runs from a node's launch, and one start takes a core for several seconds. So each
-   * run needs a core for each node that may start at once, and some for the lab and its checker.
-   */
-  private static final int CORES_EACH = 10;
+  private static final Path SCENARIOS = Repository.path("lab/scenarios/short");
 
   /**
    * These nodes live for a minute, and compiling them fully would take much of two cores for it.
@@ -34,27 +25,20 @@ class ShortFormsTest {
 
   private record Outcome(int exitCode, String output) {}
 
-  @TestFactory
-  List<DynamicTest> eachPasses() throws IOException {
-    Path folder = Repository.path("lab/target/short-forms");
-    Folders.delete(folder);
-    List<DynamicTest> tests = new ArrayList<>();
-    int atOnce = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_EACH);
-    try (ExecutorService runs = Executors.newFixedThreadPool(atOnce);
-        Stream<Path> files = Files.list(Repository.path("lab/scenarios/short"))) {
-      for (Path file : files.sorted().toList()) {
-        String name = file.getFileName().toString();
-        Future<Outcome> run = runs.submit(() -> run(file, folder.resolve(name)));
-        tests.add(
-            DynamicTest.dynamicTest(name, () -> expectPassed(run.get(), folder.resolve(name))));
-      }
+  static List<String> scenarios() throws IOException {
+    try (Stream<Path> files = Files.list(SCENARIOS)) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
     }
-    assertThat(tests).isNotEmpty();
-    return tests;
   }
 
   /** The folder of a run that failed stays, with its record and its nodes' logs. */
-  private static void expectPassed(Outcome outcome, Path folder) throws IOException {
+  @ParameterizedTest(name = "{0}", quoteTextArguments = false)
+  @MethodSource("scenarios")
+  void passes(String name) throws IOException, InterruptedException {
+    Path folder = Repository.path("lab/target/short-forms", name);
+    Folders.delete(folder);
+    Outcome outcome = run(SCENARIOS.resolve(name), folder);
+
     assertThat(outcome.exitCode()).as("%s", outcome.output()).isZero();
     assertThat(folder.resolve("judged/report.json"))
         .content()

@@ -31,6 +31,7 @@ public @interface KnownBug {
         ExtensionContext context)
         throws Throwable {
       String bug = call.getExecutable().getAnnotation(KnownBug.class).value();
+      context.publishReportEntry("known bug", bug);
       try {
         test.proceed();
       } catch (AssertionError shown) {

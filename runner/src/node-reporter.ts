@@ -1,0 +1,22 @@
+// Makes Node's test runner write a report (report.ts).
+
+import type { TestEvent } from "node:test/reporters";
+import { END, lineOf, type Outcome } from "./report.js";
+
+export default async function* report(events: AsyncIterable<TestEvent>): AsyncIterable<string> {
+  let unfinished = 0;
+  for await (const { type, data } of events) {
+    // Node reports a file as a test of its own, which passes if it held none.
+    if (!data || !("name" in data) || data.name === data.file) continue;
+    if (type === "test:enqueue") unfinished++;
+    if (type !== "test:pass" && type !== "test:fail") continue;
+    unfinished--;
+    if (data.details.type === "suite" && type === "test:pass") continue;
+
+    let outcome: Outcome = type === "test:pass" ? "passed" : "failed";
+    if (data.skip || (data.todo && outcome === "failed")) outcome = "skipped";
+    const note = [data.skip, data.todo].find((reason) => typeof reason === "string") ?? "";
+    yield lineOf({ outcome, millis: data.details.duration_ms, note, name: data.name });
+  }
+  if (unfinished <= 0) yield `${END}\n`;
+}
