@@ -601,7 +601,8 @@
         <skipTests>true</skipTests>
       </properties>
       <build>
-        <directory>${project.basedir}/target/tests</directory>
+        <!-- ArchUnit knows tests by a path that ends in target/test-classes. -->
+        <directory>${project.basedir}/target/tests/target</directory>
         <plugins>
           <plugin>
             <artifactId>maven-dependency-plugin</artifactId>

@@ -17,21 +17,34 @@ const ROWS: [RegExp, Partial<Needs>][] = [
   // With one core, threads would never race, and a JVM would choose another collector.
   [/^/, { cores: 2, seconds: 5, uses: [], isSplit: false }],
 
-  [/^static checks of java/, { cores: 2, seconds: 200 }],
+  [/^static checks of java/, { seconds: 200 }],
   [/^static checks of (?!java)/, { cores: 1, seconds: 10 }],
 
-  [/^ordo\//, { cores: 2, seconds: 20, uses: ["runtime"] }],
-  [/^checks\//, { cores: 2, seconds: 20, uses: ["programs"] }],
-  [/^checks\/bugs\/suite/, { seconds: 60, isSplit: true }],
-  [/^checks\/attacks\/short-forms/, { cores: 4, seconds: 150, isSplit: true }],
-  [/^checks\/attacks\/short-forms.*#from rpc-from-a-web-page/, { seconds: 500 }],
-  [/^checks\/clients\/(guides|pairs-guide|operator|commands)\./, { cores: 4, seconds: 140 }],
-  [/^checks\/clients\/(libraries|mixed-network|quotes)\./, { cores: 3, seconds: 80 }],
+  [/^runtime\//, { cores: 1 }],
 
-  [/^lab\//, { cores: 2, seconds: 20, uses: ["programs"] }],
-  [/^lab\/.*\/(operating|scripts|bench)\//, { seconds: 40, isSplit: true }],
+  [/^ordo\//, { seconds: 15, uses: ["runtime"] }],
+  [/^ordo\/test\/(clock|pairing|prices|trust)\./, { seconds: 90 }],
+  [/^ordo\/test\/network\./, { cores: 3, seconds: 300 }],
+
+  [/^kestrel\/(node|statesync|store|conformance)\//, { seconds: 10 }],
+  [/\/(PrunedHistory|RandomClients|StoreModel)Test/, { seconds: 40 }],
+  // These look for races between many threads.
+  [/^kestrel\/execution\/|\/VectorsTest/, { cores: 4, seconds: 15 }],
+
+  [/^checks\//, { seconds: 20, uses: ["programs"] }],
+  [/^checks\/history\/(doctored|model)\./, { cores: 1, seconds: 120 }],
+  [/^checks\/bugs\/suite/, { seconds: 60, isSplit: true }],
+  [/^checks\/clients\/(libraries|mixed-network|quotes)\./, { cores: 3, seconds: 110 }],
+  [/^checks\/clients\/(guides|pairs-guide|operator|commands)\./, { cores: 4, seconds: 130 }],
+  [/^checks\/attacks\/short-forms/, { cores: 4, seconds: 50, isSplit: true }],
+  [/#from (rpc-from-a-web-page|foreign-evidence)$/, { seconds: 400 }],
+
+  [/^lab\//, { seconds: 20, uses: ["programs"] }],
+  [/^lab\/.*\/(operating|scripts)\//, { seconds: 55, isSplit: true }],
+  [/^lab\/.*\/(bench|formats)\//, { cores: 4, seconds: 90, isSplit: true }],
   [/^lab\/.*\/sim\//, { cores: 1, seconds: 50, uses: [], isSplit: true }],
-  [/\/SimulatorTest.java#everyPromise/, { cores: 4 }],
+  [/\/SimulatorTest.java#everyPromise/, { cores: 4, seconds: 70 }],
+  [/\/DiffTest/, { seconds: 130 }],
   [/\/scenario\/ShortFormsTest/, { cores: 4, seconds: 100, isSplit: true }],
 ];
 

@@ -149,6 +149,6 @@ type Start = Pick<Job, "suite" | "folder" | "command">;
 
 /** As the root's pom leaves it, in the profile `tests`. */
 function classPathOf(module: string): string {
-  const built = `${module}/target/tests`;
+  const built = `${module}/target/tests/target`;
   return `${built}/test-classes:${built}/classes:${readFileSync(`${built}/test-classpath`, "utf8")}`;
 }
