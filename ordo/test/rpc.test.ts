@@ -271,11 +271,8 @@ test("web pages and foreign names are refused, unless the operator allows them",
     const got = [await ask(node.rpcAddress, headers), await ask(open.rpcAddress, headers)];
     assert.deepEqual(got, expected, JSON.stringify(headers));
   }
-  assert.equal(await ask(node.rpcAddress, {}, "tessera_signingHistory"), "served");
-  assert.equal(
-    await ask(node.rpcAddress, { origin: "http://localhost" }, "tessera_signingHistory"),
-    -32601,
-  );
+  assert.equal(await ask(node.rpcAddress, {}, "tessera_signingHistory"), -32601);
+  assert.ok(!(await node.call("rpc_methods")).methods.includes("tessera_signingHistory"));
   const asOperator = (headers = {}) => ask(open.operatorAddress, headers, "tessera_signingHistory");
   assert.equal(await asOperator(), "served");
   assert.equal(await ask(open.operatorAddress, {}), "served");

@@ -30,7 +30,6 @@ const ITEM_BYTES = 64;
 const EXCHANGE_BYTES = 4096;
 
 interface Caller {
-  request: IncomingMessage;
   client: Client;
   session?: Session;
 }
@@ -89,9 +88,7 @@ export class RpcServer {
   constructor(private readonly node: Node) {
     const common = handlersOf(node);
     const reserved = Object.entries(operatorMethods(node)).map(asHandler);
-    this.open = new Listener(this.clients, [...common, ...reserved], (it) =>
-      isAllowed(it, node.config),
-    );
+    this.open = new Listener(this.clients, common, (it) => isAllowed(it, node.config));
     this.operators = new Listener(
       this.clients,
       [...common, ...reserved],
@@ -165,10 +162,7 @@ class Listener {
         const session = new Session(socket, client);
         const send = (answer?: string) => answer && socket.send(answer);
         socket.on("message", (data: Buffer) => {
-          client.takeRequest(
-            data.length,
-            this.answering([data], send, { request, client, session }),
-          );
+          client.takeRequest(data.length, this.answering([data], send, { client, session }));
         });
       });
     });
@@ -203,7 +197,7 @@ class Listener {
       const { rawHeaders, url = "" } = request;
       bytes += EXCHANGE_BYTES + ITEM_BYTES * rawHeaders.length + byteLength([url, ...rawHeaders]);
       const send = (answer?: string) => respond(client, response, answer);
-      client.takeRequest(bytes, this.answering(chunks, send, { request, client }));
+      client.takeRequest(bytes, this.answering(chunks, send, { client }));
     });
   }
 
@@ -264,9 +258,6 @@ class Listener {
     try {
       const handler = this.handlers.get(method);
       if (!handler) throw new RpcError("method");
-      if (method === "tessera_signingHistory" && !isOperator(caller)) {
-        throw new RpcError("method", "it is served only on loopback, and not to web pages");
-      }
       const list = params ?? [];
       if (!Array.isArray(list)) throw new RpcError("params", "expected a list");
       const given = list.map((param) => param ?? undefined);
@@ -289,10 +280,6 @@ function countItems(text: string): number {
   let count = 0;
   while (count <= MAX_ITEMS && marks.test(text)) count++;
   return count;
-}
-
-function isOperator({ request, client }: Caller): boolean {
-  return request.headers.origin === undefined && isLoopback(client.socket.remoteAddress ?? "");
 }
 
 function needs(session?: Session): Session {
