@@ -1,11 +1,11 @@
 package kestrel.cli;
 
-import java.util.Iterator;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import kestrel.node.config.Config;
