@@ -69,6 +69,7 @@ public record StatusCollector(
       case Event.Executed(var block, boolean valid, _) ->
           activity.executed(valid, chain.times().importMillis(block));
       case Event.Signed signed -> activity.signed(signed.signatures());
+      case Event.FromSigner from -> activity.heardFromSigner(from.messages());
       case Event.Checked checked -> activity.checked(checked.good());
       case Event.Finalized _ when consensus.isCaughtUp() -> {
         Header block = consensus.checkpoint().header();

@@ -13,16 +13,19 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import kestrel.engine.api.Drop;
 import kestrel.engine.api.Reasons;
 import kestrel.engine.api.VoteCause;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.Setback;
+import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.signing.SigningResult;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.BoundedMap;
 import kestrel.rpc.json.Refusal;
 import kestrel.txpool.SubmitResult;
 import org.jspecify.annotations.Nullable;
@@ -37,16 +40,22 @@ public final class Activity implements Reasons {
   private static final Logger log = LoggerFactory.getLogger(Activity.class);
   private static final int RECENT_BLOCKS = 60;
 
+  /** More than the logs of 600 keys hold (S3). */
+  private static final int SIGNERS_VOTES = 8192;
+
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final Deque<Timing> recent = new ArrayDeque<>();
+  private final Set<Vote> signersVotes = BoundedMap.newSet(SIGNERS_VOTES);
 
   private final Histogram importSeconds =
       histogram("import", "From a block's arrival to its verified root.", 0.005);
   private final Histogram finalitySeconds =
       histogram("finality", "From the start of a block's slot to its finality here.", 0.125);
   private final Counter executed = counter("blocks_executed", "Blocks executed.", "verdict");
-  private final Counter authored = counter("blocks_authored", "Blocks sealed by this node.");
-  private final Counter votes = counter("votes_cast", "Votes signed by this node.", "kind");
+  private final Counter authored =
+      counter("blocks_authored", "Blocks sealed by this node or its signer.");
+  private final Counter votes =
+      counter("votes_cast", "Votes signed by this node or its signer.", "kind");
   private final Counter checked =
       counter("signatures_checked", "Peers' consensus signatures that were found good.");
   private final Counter poolRefusals =
@@ -152,9 +161,22 @@ public final class Activity implements Reasons {
 
   public void signed(SigningResult signatures) {
     authored.inc(signatures.sealed().size());
-    for (Vote vote : signatures.cast()) {
-      votes.labelValues(label(vote.ballot().kind())).inc();
+    signatures.cast().forEach(this::cast);
+  }
+
+  /** A signer repeats the votes in its logs, on each connection and to each late wish (G1, G11). */
+  public void heardFromSigner(List<SignerMessage> messages) {
+    for (SignerMessage message : messages) {
+      switch (message) {
+        case SignerMessage.Sealed _ -> authored.inc();
+        case SignerMessage.Voted(Vote vote) when signersVotes.add(vote) -> cast(vote);
+        default -> {}
+      }
     }
+  }
+
+  private void cast(Vote vote) {
+    votes.labelValues(label(vote.ballot().kind())).inc();
   }
 
   public void checked(int signatures) {

@@ -137,9 +137,7 @@ public final class SignerProcess {
   /** S2. It comes after the ports are bound, so that a start which fails does not use it up. */
   private void launchIfDeclared() throws SignerException {
     if (launch.appliesTo(signer, config.data(), params, System.currentTimeMillis())) {
-      if (launch.carryOut(signer, config.data())) {
-        rules.launched();
-      }
+      launch.carryOut(signer, config.data());
       status = rules.status();
     } else {
       launch.claim(signer.logs().stream().map(SigningLog::key).toList(), config.data());

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.pair.Reply;
 import org.jspecify.annotations.Nullable;
 
 /** The signer's two seats, and which of them are waited for (G10). */
@@ -112,7 +113,7 @@ final class Attendance {
       seat.absentMillis = seat.isPresent() ? 0 : seat.absentMillis + millis;
       long heldUpMillis = countHoldingUp(seat, millis, nowMillis);
       boolean isLate =
-          nowMillis - seat.heardMillis > gossipMillis
+          isSilent(seat, nowMillis)
               || (isInDispute ? heldUpMillis > hangMillis : keepsPartnerWaiting(seat, nowMillis));
       boolean hasRunOut = seat.presence.spend(millis, isLate);
       boolean hasDiverged = seat.progress != null && seat.progress.diverged();
@@ -150,9 +151,14 @@ final class Attendance {
     };
   }
 
-  /** Whether either node holds up a wish. */
+  /** Whether either node is late, so that its last answer or wish may be out of date. */
   boolean isAnyoneSlow(long nowMillis) {
-    return configured.stream().anyMatch(seat -> keepsPartnerWaiting(seat, nowMillis));
+    return configured.stream()
+        .anyMatch(seat -> isSilent(seat, nowMillis) || keepsPartnerWaiting(seat, nowMillis));
+  }
+
+  private boolean isSilent(Seat seat, long nowMillis) {
+    return nowMillis - seat.heardMillis > gossipMillis;
   }
 
   /** Gives the longest that it has held up any kind of wish that it is holding up now. */
@@ -171,8 +177,10 @@ final class Attendance {
   }
 
   private boolean keepsPartnerWaiting(Seat seat, long nowMillis) {
-    return partnerOf(seat).open.values().stream()
-        .anyMatch(open -> isHeldUpBy(seat, open, nowMillis));
+    return (seat.askedForVotesMillis < nowMillis - gossipMillis
+            && seat.open.values().stream().anyMatch(open -> open.wait == Reply.Wait.VOTES))
+        || partnerOf(seat).open.values().stream()
+            .anyMatch(open -> isHeldUpBy(seat, open, nowMillis));
   }
 
   private void enter(Seat seat) {

@@ -1,15 +1,22 @@
 package kestrel.signer.pair;
 
-import java.util.Comparator;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.pair.SignerMessage.Ask;
 import kestrel.protocol.pair.SignerMessage.AskBlock;
@@ -22,6 +29,7 @@ import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.BoundedMap;
 import kestrel.signer.FollowedSetFile.FollowedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -34,17 +42,21 @@ final class Frontier {
   private record Change(long setId, BlockId block) {}
 
   private static final int BEHIND_SLOTS = 16;
+  private static final int SETS_ASKED = 3;
 
   private final long firstSetId;
   private final ValidatorSet firstSet;
   private final long retryMillis;
   private final LongSupplier wallSlot;
-  private Position reached = Position.ZERO;
+  private Position reached;
 
-  /** Of the set {@link #setId}. Null until one is saved or shown. */
-  private @Nullable ValidatorSet members;
+  /** Of the set {@link #setId}: the latest that was saved, shown or proved, or else genesis's. */
+  private ValidatorSet members;
 
-  private long setId = -1;
+  private long setId;
+
+  /** The highest slot of a block that an honest member is known to have precommitted. */
+  private long provedSlot;
 
   /** Until it has in this process, {@link #members} may be a lie that an earlier one was told. */
   private boolean hasPartnerShown;
@@ -55,61 +67,54 @@ final class Frontier {
   private long toldSetId = -1;
 
   private @Nullable Change told;
-  private @Nullable Change proved;
+
+  /** Each block that an honest member has precommitted, and that the node is to be asked for. */
+  private final Map<Hash, Ballot> vouchedFor = new BoundedMap<>(SETS_ASKED);
+
   private long askPartnerMillis;
   private long askNodeMillis;
+  private boolean areBlocksDue;
 
   /** One Show is checked for each Ask, so that the node cannot keep the signer busy. */
-  private boolean awaitsVotes;
+  private final Set<Long> awaitedSets = new HashSet<>();
 
   Frontier(long firstSetId, ValidatorSet firstSet, long gossipMillis, LongSupplier wallSlot) {
     this.firstSetId = firstSetId;
     this.firstSet = firstSet;
     this.retryMillis = gossipMillis / 2;
     this.wallSlot = wallSlot;
+    this.setId = firstSetId;
+    this.members = firstSet;
+    this.reached = new Position(firstSetId, 1);
   }
 
-  /**
-   * Takes up the saved set. One that the keys left long ago is of no use, since a node that has
-   * joined or pruned could not prove the sets after it.
-   */
   void begin(@Nullable FollowedSet saved, Position lastVoted) {
-    if (saved != null && saved.id() + 1 >= lastVoted.setId()) {
+    if (saved != null) {
       enter(saved.id(), saved.members());
-    } else if (wallSlot.getAsLong() < 0 && lastVoted.setId() <= firstSetId) {
-      beginAtGenesis();
     }
     reach(lastVoted);
   }
 
-  void beginAtGenesis() {
-    enter(firstSetId, firstSet);
+  FollowedSet followed() {
+    return new FollowedSet(setId, members);
   }
 
-  @Nullable FollowedSet followed() {
-    return members == null ? null : new FollowedSet(setId, members);
-  }
-
-  /** With no set to check signatures against, nothing could be proved, so nothing is asked. */
   boolean allows(Position position) {
-    return members == null || !position.isAfter(reached);
+    return !position.isAfter(reached);
   }
 
   /** A lost log's floors bar all below them, as a vote does (G8). */
   boolean allowsFloors(Position position, long finalizedSlot) {
-    return allows(position) && !isAheadOfClock(finalizedSlot);
+    return allows(position) && !isUnprovedSlot(finalizedSlot);
   }
 
-  boolean isAheadOfClock(long finalizedSlot) {
-    return finalizedSlot > wallSlot.getAsLong() + BEHIND_SLOTS;
+  boolean isUnprovedSlot(long finalizedSlot) {
+    return finalizedSlot > Math.max(wallSlot.getAsLong(), provedSlot) + BEHIND_SLOTS;
   }
 
   // The partner's word.
 
-  /**
-   * A partner that is far behind binds nobody yet. A node that has joined or pruned could not prove
-   * the sets between them, and would be silent until the partner had caught up.
-   */
+  /** A partner that is far behind must not take the place of a later set that was saved. */
   void partnerTells(Progress partner, @Nullable Progress node) {
     Position position = partner.position();
     reach(position);
@@ -140,12 +145,25 @@ final class Frontier {
       return;
     }
     if (show instanceof ShowBlock(Block block)) {
-      enterBy(told, block, this::takePartners);
+      takeChange(block.header());
     } else if (show instanceof ShowVotes(List<Vote> votes)
         && (told == null || told.setId() != toldSetId)
-        && lowestPrecommit(votes, toldSetId - 1) instanceof Ballot end) {
+        && commonestPrecommit(votes, toldSetId - 1) instanceof Ballot end) {
       told = new Change(toldSetId, end.target());
       askPartnerMillis = 0;
+    }
+  }
+
+  /**
+   * A block that announces nothing was named by the votes of some round, so they are asked anew.
+   */
+  private void takeChange(Header shown) {
+    if (told != null && told.block().hash().equals(shown.hash())) {
+      if (shown.announcement() instanceof ValidatorSet set) {
+        takePartners(told.setId(), set);
+      } else {
+        told = null;
+      }
     }
   }
 
@@ -159,70 +177,98 @@ final class Frontier {
       hasPartnerShown = true;
       reached = newSetId < setId ? partnerReached : reached;
       setId = -1;
-      proved = null;
     }
     enter(newSetId, set);
   }
 
   // The node's proofs.
 
-  @Nullable Ask askOfNode(Position position, long nowMillis) {
-    if (allows(position) || nowMillis < askNodeMillis) {
-      return null;
+  /**
+   * A node that has joined or pruned lacks the ends of some sets, so the latest proofs are asked
+   * for beside the next one.
+   */
+  List<Ask> askOfNode(Progress node, boolean awaitsFloors, long nowMillis) {
+    Position position = node.position();
+    List<Ask> asks = new ArrayList<>();
+    if (areBlocksDue) {
+      areBlocksDue = false;
+      vouchedFor.keySet().forEach(block -> asks.add(new AskBlock(block)));
     }
-    askNodeMillis = nowMillis + retryMillis;
-    if (proved != null && proved.setId() > setId) {
-      return new AskBlock(proved.block().hash());
+    boolean isProved =
+        awaitsFloors ? allowsFloors(position, node.finalizedSlot()) : allows(position);
+    if (!isProved && nowMillis >= askNodeMillis) {
+      askNodeMillis = nowMillis + retryMillis;
+      awaitedSets.clear();
+      LongStream.of(position.setId(), position.setId() - 1, setId)
+          .filter(each -> each >= setId && each <= position.setId() && awaitedSets.add(each))
+          .forEach(each -> asks.add(new AskVotes(each)));
     }
-    awaitsVotes = true;
-    return new AskVotes(setId);
+    return asks;
   }
 
-  void nodeShows(Show show, Position position) {
+  void nodeShows(Show show, Progress node) {
+    Position position = node.position();
     if (show instanceof ShowBlock(Block block)) {
-      enterBy(proved, block, this::enter);
-    } else if (show instanceof ShowVotes(List<Vote> votes) && awaitsVotes && members != null) {
-      awaitsVotes = false;
-      if (position.setId() > setId) {
-        proveEndOfSet(votes, members);
-      } else if (position.setId() == setId && hasBegun(position, votes, members)) {
-        reach(position);
+      takeVouchedFor(block.header(), position);
+    } else if (show instanceof ShowVotes(List<Vote> votes) && !votes.isEmpty()) {
+      long shownSet = votes.getFirst().ballot().position().setId();
+      if (awaitedSets.remove(shownSet) && shownSet >= setId) {
+        if (shownSet == position.setId() && !allows(position) && hasBegun(position, votes)) {
+          reach(position);
+        }
+        if (shownSet < position.setId() || isUnprovedSlot(node.finalizedSlot())) {
+          findVouchedFor(votes, shownSet);
+        }
       }
     }
   }
 
   /** The last round has ended, or else an honest member votes in this one, as after a skip. */
-  private static boolean hasBegun(Position round, List<Vote> votes, ValidatorSet set) {
+  private boolean hasBegun(Position round, List<Vote> votes) {
     Position last = new Position(round.setId(), round.round() - 1);
-    Predicate<Ballot> endsLast =
-        vote -> vote.position().equals(last) && vote.kind().stage() == VoteKind.PRECOMMIT;
-    return areSigned(set.threshold(), votes, set, endsLast)
-        || areSigned(set.tolerated() + 1, votes, set, vote -> vote.position().equals(round));
+    return hasEnded(last, votes, vote -> vote.kind().stage() == VoteKind.PRECOMMIT)
+        || isVouchedFor(votes, vote -> vote.position().equals(round));
+  }
+
+  /** A later set's quorum cannot be counted, but an honest member's vote shows that it is real. */
+  private boolean hasEnded(Position round, List<Vote> votes, Predicate<Ballot> counts) {
+    int needed = round.setId() == setId ? members.threshold() : members.tolerated() + 1;
+    return areSigned(needed, votes, counts.and(vote -> vote.position().equals(round)));
+  }
+
+  private boolean isVouchedFor(List<Vote> votes, Predicate<Ballot> counts) {
+    return areSigned(members.tolerated() + 1, votes, counts);
   }
 
   /** No honest vote passes a change block, so over f of a justification's precommits name it. */
-  private void proveEndOfSet(List<Vote> votes, ValidatorSet set) {
-    if (lowestPrecommit(votes, setId) instanceof Ballot end
-        && areSigned(set.tolerated() + 1, votes, set, end::equals)
-        && areSigned(
-            set.threshold(),
-            votes,
-            set,
-            vote -> vote.position().equals(end.position()) && vote.kind() == end.kind())) {
-      proved = new Change(setId + 1, end.target());
-      askNodeMillis = 0;
+  private void findVouchedFor(List<Vote> votes, long shownSet) {
+    if (commonestPrecommit(votes, shownSet) instanceof Ballot named
+        && isVouchedFor(votes, named::equals)
+        && hasEnded(named.position(), votes, vote -> vote.kind() == VoteKind.PRECOMMIT)) {
+      vouchedFor.put(named.target().hash(), named);
+      areBlocksDue = true;
+    }
+  }
+
+  /** A change block of the node's own set may yet lose to another, so it proves only its slot. */
+  private void takeVouchedFor(Header shown, Position position) {
+    if (vouchedFor.remove(shown.hash()) instanceof Ballot named) {
+      provedSlot = Math.max(provedSlot, shown.slot());
+      if (shown.announcement() instanceof ValidatorSet set
+          && named.position().setId() < position.setId()) {
+        enter(named.position().setId() + 1, set);
+      }
     }
   }
 
   /** It checks one vote of a member at most, and no more than it needs. */
-  private static boolean areSigned(
-      int needed, List<Vote> votes, ValidatorSet set, Predicate<Ballot> counts) {
+  private boolean areSigned(int needed, List<Vote> votes, Predicate<Ballot> counts) {
     Set<Key> seen = new HashSet<>();
     int signed = 0;
     for (Vote vote : votes) {
       if (signed < needed
           && counts.test(vote.ballot())
-          && set.contains(vote.voter())
+          && members.contains(vote.voter())
           && seen.add(vote.voter())
           && vote.isValidlySigned()) {
         signed++;
@@ -231,27 +277,16 @@ final class Frontier {
     return signed == needed;
   }
 
-  private static @Nullable Ballot lowestPrecommit(List<Vote> votes, long ofSet) {
+  private static @Nullable Ballot commonestPrecommit(List<Vote> votes, long ofSet) {
     return votes.stream()
         .map(Vote::ballot)
         .filter(vote -> vote.position().setId() == ofSet && vote.kind() == VoteKind.PRECOMMIT)
-        .min(Comparator.comparingLong(vote -> vote.target().number()))
+        .collect(groupingBy(vote -> vote, LinkedHashMap::new, counting()))
+        .entrySet()
+        .stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
         .orElse(null);
-  }
-
-  /**
-   * A block that announces nothing was named by the votes of some round, so they are asked anew.
-   */
-  private void enterBy(@Nullable Change change, Block block, BiConsumer<Long, ValidatorSet> enter) {
-    if (change == null || !change.block().hash().equals(block.hash())) {
-      return;
-    }
-    if (block.header().announcement() instanceof ValidatorSet set) {
-      enter.accept(change.setId(), set);
-    } else {
-      told = null;
-      proved = null;
-    }
   }
 
   private void enter(long newSetId, ValidatorSet set) {
@@ -259,6 +294,7 @@ final class Frontier {
       setId = newSetId;
       members = set;
       reach(new Position(newSetId, 1));
+      askNodeMillis = 0;
     }
   }
 

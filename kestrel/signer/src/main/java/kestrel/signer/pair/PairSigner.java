@@ -96,8 +96,8 @@ public final class PairSigner {
       Frontier frontier = new Frontier(firstSetId, firstSet, params.gossipMillis(), wallSlot);
       frontiers.add(frontier);
       if (nodes.size() == 2 && !failsOver) {
-        frontier.begin(nodes.get(node).read(), lastVoted(signer));
         savedFrontiers.add(new SavedFrontier(frontier, nodes.get(node), params.slotMillis()));
+        frontier.begin(nodes.get(node).read(), lastVoted(signer));
       }
     }
     this.scheduler =
@@ -118,11 +118,6 @@ public final class PairSigner {
         .map(Ballot::position)
         .max(Comparator.naturalOrder())
         .orElse(Position.ZERO);
-  }
-
-  /** This start is the launch of the chain (S2), so every sound node is in the first set. */
-  public void launched() {
-    savedFrontiers.forEach(each -> each.frontier.beginAtGenesis());
   }
 
   public void begin(long timerMillis) {

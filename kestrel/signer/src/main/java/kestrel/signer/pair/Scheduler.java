@@ -14,6 +14,7 @@ import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Answer;
 import kestrel.protocol.pair.SignerMessage.Ask;
 import kestrel.protocol.pair.SignerMessage.AskBlock;
+import kestrel.protocol.pair.SignerMessage.AskVotes;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Partner;
 import kestrel.protocol.pair.SignerMessage.Progress;
@@ -132,8 +133,7 @@ final class Scheduler {
         seat.followedMillis += Math.min(nowMillis - seat.finalizedMillis, params.slotMillis());
         seat.finalizedMillis = nowMillis;
       }
-      seat.progress = progress;
-      seat.client = progress.client();
+      seat.noteProgress(progress);
       frontierOf(partner).partnerTells(progress, partner.progress);
       attendance.admit();
     } else if (seat.isRunning() && !attendance.isSetAside(seat)) {
@@ -307,6 +307,9 @@ final class Scheduler {
     if (seat.asks.take(nowMillis)) {
       seat.unansweredAsks = Math.min(seat.unansweredAsks + 1, 16);
       send(attendance.partnerOf(seat), ask);
+      if (ask instanceof AskVotes(long setId)) {
+        attendance.partnerOf(seat).noteAskedForVotes(setId, nowMillis);
+      }
     }
   }
 
@@ -314,10 +317,11 @@ final class Scheduler {
     Seat partner = attendance.partnerOf(seat);
     frontierOf(partner).partnerShows(show);
     if (seat.progress instanceof Progress told) {
-      frontierOf(seat).nodeShows(show, told.position());
+      frontierOf(seat).nodeShows(show, told);
     }
     if (show instanceof ShowVotes(List<Vote> votes)) {
       seat.noteEndOfSet(votes);
+      seat.askedForVotesMillis = Long.MAX_VALUE;
     }
     boolean isForSigner =
         show instanceof ShowBlock(Block head) && stalls.objectorShows(seat, head.header());
@@ -357,8 +361,8 @@ final class Scheduler {
       return null;
     }
     boolean areFloorsHeld = seat.awaitsFloors && !maySetFloors(seat, told.position());
-    if (areFloorsHeld && frontierOf(seat).isAheadOfClock(told.finalizedSlot())) {
-      return "is far ahead of the signer's clock, which must be set right to trust a lost log";
+    if (areFloorsHeld && frontierOf(seat).isUnprovedSlot(told.finalizedSlot())) {
+      return "is far ahead of the signer's clock, and shows no block that bears that out";
     }
     boolean isWishHeld =
         seat.open.values().stream()
@@ -367,7 +371,7 @@ final class Scheduler {
   }
 
   private boolean isWithinFrontier(Seat seat, Wish wish) {
-    return attendance.chosen() != null
+    return !hasFrontiers()
         || !(wish instanceof Wish.ToVote vote)
         || frontierOf(seat).allows(vote.ballot().position());
   }
@@ -379,9 +383,10 @@ final class Scheduler {
       if (frontierOf(partner).askOfPartner(nowMillis) instanceof Ask ask) {
         send(seat, ask);
       }
-      if (!partner.isPresent()
-          && frontierOf(seat).askOfNode(told.position(), nowMillis) instanceof Ask ask) {
-        send(seat, ask);
+      if (!partner.isPresent()) {
+        frontierOf(seat)
+            .askOfNode(told, seat.awaitsFloors, nowMillis)
+            .forEach(ask -> send(seat, ask));
       }
     }
   }

@@ -149,6 +149,9 @@ final class Seat {
   long heardMillis;
   int unansweredAsks;
 
+  /** Since when its partner has been waiting to be shown the votes of its set (G5). */
+  long askedForVotesMillis = Long.MAX_VALUE;
+
   /** It may send another Trial from then on, or once this one is answered. */
   long trialEndsMillis;
 
@@ -183,6 +186,7 @@ final class Seat {
     trial = null;
     overtaken = null;
     absentMillis = 0;
+    askedForVotesMillis = Long.MAX_VALUE;
     hasOldRefusals = true;
     presence.leave();
     arrived.clear();
@@ -195,6 +199,21 @@ final class Seat {
       Position position = shown.getFirst().ballot().position();
       endOfSet = position.setId() < progress.position().setId() ? position : endOfSet;
     }
+  }
+
+  /** It can always show the votes of its own set, so only those are waited for. */
+  void noteAskedForVotes(long setId, long nowMillis) {
+    if (progress != null && progress.position().setId() == setId) {
+      askedForVotesMillis = Math.min(askedForVotesMillis, nowMillis);
+    }
+  }
+
+  void noteProgress(Progress told) {
+    if (progress != null && progress.position().setId() != told.position().setId()) {
+      askedForVotesMillis = Long.MAX_VALUE;
+    }
+    progress = told;
+    client = told.client();
   }
 
   /** G6. */

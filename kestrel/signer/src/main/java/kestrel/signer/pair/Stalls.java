@@ -56,7 +56,7 @@ final class Stalls {
       } else if (counts && open.wait instanceof Reply.Wait wait) {
         boolean isExcused =
             (wait == Reply.Wait.BETTER && isCatchingUp(partner, nowMillis))
-                || (wait == Reply.Wait.BLOCK && isFetching);
+                || ((wait == Reply.Wait.BLOCK || wait == Reply.Wait.VOTES) && isFetching);
         if ((wait == Reply.Wait.TIME || wait == Reply.Wait.BETTER)
             && partner.stillNeeds(open.wish)) {
           open.objection = wait;

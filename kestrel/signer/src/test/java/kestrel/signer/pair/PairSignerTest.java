@@ -90,6 +90,7 @@ class PairSignerTest {
   private final List<String> warnings = new ArrayList<>();
   private List<Key> identities =
       List.of(Signer.keyOf(hash(300).toBytes()), Signer.keyOf(hash(301).toBytes()));
+  private ChainParams params = PARAMS;
   private boolean failsOver;
   private long timerMillis;
 
@@ -177,18 +178,76 @@ class PairSignerTest {
     assertThat(last(A, Pair.class).dispute()).isEmpty();
   }
 
-  @Test
-  @KnownBug("false-alarm-after-heal")
-  void aNodeThatGetsTheVotesLateAndThenAgreesIsNotSaidToHaveABug() throws SignerException {
+  enum Delay {
+    IT_IS_STARVED,
+    ITS_PARTNER_IS_SLOW_TO_SHOW,
+    THE_VOTES_NAME_A_LONG_FORK
+  }
+
+  /** With slots of 1 s, two are less than a node's credit, so nobody becomes absent. */
+  @ParameterizedTest
+  @EnumSource
+  void aNodeThatGetsTheVotesLateAndThenAgreesIsNotSaidToHaveABug(Delay delay)
+      throws SignerException {
+    params = ChainParams.preset(0, 1000);
+    restart();
     Wish wish = prevote(5, 1);
     say(A, wish);
     say(B, new Answer(wish.id(), Reply.Wait.VOTES));
-    pass(2 * 6000, A, B);
+    say(B, new AskVotes(7));
+    switch (delay) {
+      case IT_IS_STARVED -> {
+        say(A, new ShowVotes(List.of()));
+        pass(2 * 1000, A);
+      }
+      case ITS_PARTNER_IS_SLOW_TO_SHOW -> {
+        pass(2 * 1000, A, B);
+        say(A, new ShowVotes(List.of()));
+      }
+      case THE_VOTES_NAME_A_LONG_FORK -> {
+        say(A, new ShowVotes(List.of()));
+        for (int name = 0; name < 20; name++) {
+          Block block = ((Wish.ToSeal) draft(11, name)).draft();
+          say(B, new AskBlock(block.hash()));
+          say(A, new ShowBlock(block));
+          pass(100, A, B);
+        }
+      }
+    }
 
     say(B, new Answer(wish.id(), Reply.CONSENT));
 
     assertThat(votes()).hasSize(1);
-    assertThat(last(A, Pair.class).dispute()).isEmpty();
+    assertThat(signer.status().disputes()).isZero();
+  }
+
+  @Test
+  void aNodeThatIsShownTheVotesAndStillCountsOtherwiseRaisesTheAlarmWithinTwoSlots()
+      throws SignerException {
+    Wish wish = prevote(5, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.VOTES));
+
+    for (int second = 0; second < 8; second++) {
+      say(B, new AskVotes(7));
+      say(A, new ShowVotes(List.of()));
+      pass(1000, A, B);
+    }
+
+    assertThat(last(A, Pair.class).dispute()).contains("counts the votes otherwise");
+    assertThat(isPresent(A)).isTrue();
+  }
+
+  @Test
+  void aNodeThatNeverShowsTheVotesForItsWishIsAbsent() throws SignerException {
+    Wish wish = prevote(5, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.VOTES));
+    say(B, new AskVotes(7));
+
+    pass(4500, A, B);
+
+    assertThat(isPresent(A)).isFalse();
   }
 
   @Test
@@ -765,17 +824,13 @@ class PairSignerTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void norCanItIfTheSignerFirstStartedWithTheChain(boolean isLaunch) throws SignerException {
-    timerMillis = isLaunch ? PARAMS.slotStartMillis(50) : -1;
+  void norCanItWhenEverTheSignerFirstStarted(boolean isRunning) throws SignerException {
+    timerMillis = isRunning ? PARAMS.slotStartMillis(50) : -1;
     restartWithoutB();
-    if (isLaunch) {
-      signer.launched();
-    }
     assertAFarVoteOfALoneNodeBarsNothing();
   }
 
   @Test
-  @KnownBug("liar-locks-the-key")
   void norCanOneWhosePartnerHasNeverShownTheSignerASet() throws SignerException {
     assertAFarVoteOfALoneNodeBarsNothing();
   }
@@ -811,6 +866,7 @@ class PairSignerTest {
   void oneSoundCopyOfTheSetIsEnoughAndWithNoneTheSignerStillSigns(int damaged)
       throws SignerException, IOException {
     showEndOfSet(B, 6, 0, 1, 2);
+    progress[A] = new Progress("test", false, new Position(9, 9), GENESIS, 10);
     for (MemoryDisk each : List.of(disk, mirror).subList(0, damaged)) {
       for (String name : each.names()) {
         if (name.endsWith(".set")) {
@@ -822,9 +878,12 @@ class PairSignerTest {
     restartWithoutB();
 
     wishAloneAt(new Position(9, 9));
-
     assertThat(warnings).hasSize(damaged);
-    assertThat(votes()).hasSize(damaged - 1);
+    assertThat(votes()).isEmpty();
+    assertThat(heard(A, Ask.class).contains(new AskVotes(7))).isEqualTo(damaged == 1);
+
+    say(A, new ShowVotes(precommits(9, 8, BLOCK, 0, 1, 2)));
+    assertThat(votes()).hasSize(1);
   }
 
   @Test
@@ -835,6 +894,7 @@ class PairSignerTest {
     restartWithoutB();
 
     wishAloneAt(new Position(9, 2));
+    say(A, new ShowVotes(precommits(9, 1, BLOCK, 0, 1, 2)));
 
     assertThat(last(A, Voted.class).vote().ballot().position()).isEqualTo(new Position(9, 2));
   }
@@ -945,6 +1005,8 @@ class PairSignerTest {
     Position far = new Position(Position.first(GENESIS).setId() + 50, 3);
     say(A, new Progress("test", false, far, GENESIS, 999));
     say(A, new Wish.ToVote(new Ballot(far, VoteKind.PREVOTE, BLOCK), List.of(KEY)));
+    pass(500);
+    say(A, new ShowVotes(precommits(far.setId(), 2, BLOCK, 0, 1, 2)));
 
     assertThat(votes()).containsExactly(BLOCK);
   }
@@ -998,7 +1060,6 @@ class PairSignerTest {
   }
 
   @Test
-  @KnownBug("lone-node-held-back")
   void aLostLogComesBackWithOneNodeThoughTheSignersClockIsSlow() throws SignerException {
     showEndOfSet(B, 6, 0, 1, 2);
     agree(prevote(5, 1));
@@ -1008,19 +1069,51 @@ class PairSignerTest {
     say(A, at(6, 100));
     say(A, new Rejoined(last(A, Keys.class).run(), KEY));
     pass(500);
-    say(A, new ShowVotes(precommits(7, 5, BLOCK, 0, 1, 2)));
+    Block last = ((Wish.ToSeal) draft(100, 1)).draft();
+    say(A, new ShowVotes(precommits(7, 5, last.header().id(), 0, 1, 2)));
+    assertThat(signer.status().untrustedKeys()).isOne();
+    assertThat(heard(A, Ask.class)).contains(new AskBlock(last.hash()));
+    say(A, new ShowBlock(last));
 
     assertThat(signer.status().untrustedKeys()).isZero();
   }
 
   @Test
-  @KnownBug("lone-node-held-back")
   void aLoneNodeThatHasJoinedAcrossAChangeOfSetVotesWithoutBeingChosen() throws SignerException {
     showEndOfSet(B, 6, 0, 1, 2);
     restartWithoutB();
 
     wishAloneAt(new Position(10, 2));
     showEndOfSet(A, 9, 0, 1, 2);
+    say(A, new ShowVotes(precommits(10, 1, BLOCK, 0, 1, 2)));
+
+    assertThat(votes()).containsExactly(BLOCK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLaterSetsRoundIsProvedByOverAThirdOfTheLastSetThatIsKnown(int voters)
+      throws SignerException {
+    goOnAloneTo(new Position(10, 2));
+
+    say(A, new ShowVotes(precommits(10, 1, BLOCK, IntStream.range(0, voters).toArray())));
+
+    assertThat(votes()).hasSize(voters - 1);
+  }
+
+  @Test
+  @KnownBug("lone-node-held-back")
+  void aLoneNodeThatHasJoinedVotesThoughNoKnownMemberIsLeft() throws SignerException {
+    goOnAloneTo(new Position(10, 2));
+    Ballot last = new Ballot(new Position(10, 1), VoteKind.PRECOMMIT, BLOCK);
+
+    say(
+        A,
+        new ShowVotes(
+            IntStream.range(0, 4)
+                .mapToObj(i -> SigningKey.fromSeed(hash(400 + i).toBytes()))
+                .map(member -> new Vote(last, member.key(), member.sign(last.encode())))
+                .toList()));
 
     assertThat(votes()).containsExactly(BLOCK);
   }
@@ -1806,7 +1899,7 @@ class PairSignerTest {
     Signer guard = Signer.open(GENESIS, seeds, disk, mirror, true);
     signer =
         new PairSigner(
-            Header.genesis(PARAMS, SET, Hash.ZERO),
+            Header.genesis(params, SET, Hash.ZERO),
             guard,
             setFiles(),
             failsOver,
