@@ -41,9 +41,20 @@ On real processes, each client went on alone through a restart of its signer and
 **A later tester** saw a lone Ordo sign on after its signer was down for three changes of set, was restored, lost its logs, or had old or damaged `*.set` files. Each client also went on alone through seven kills of its signer, across changes of set. No node lied there.
 That tester also found two halts that the fix brought in: see [`lone-node-held-back`](lone-node-held-back.md).
 
-## What is left
+## A signer with no set
 
-A signer that first starts on a running chain, or has lost both copies, has no set until the partner shows one. Until then it signs on the lone node's word. `norCanOneWhosePartnerHasNeverShownTheSignerASet` is expected to fail.
+A signer that first started on a running chain, or had lost both copies, had no set until the partner showed one, and signed on the lone node's word. We had argued that genesis's set could not close this, since a node that has joined holds no proof of the sets between.
+That assumed that each set must be proved by the one before. But the signer needs only to know that a round is real, and one honest signature shows that. So over f of any earlier set will do, as in a light client that skips headers.
 
-Genesis does not close this. A sound node that has joined holds no proof of the earlier sets, so to such a signer it looks just like a liar with a made-up set. Any rule that stops the one silences the other,
-and would let a single crash stop a pair, where this takes a crash and a lie. Only a set that the operator vouches for could tell them apart.
+| Option | Why not, or what it costs |
+|---|---|
+| Bound the set's id by the clock, since each set takes a slot | A liar takes a set a thousand ahead, which locks the key as well |
+| Let an unproved vote bar only its own stretch of rounds | The log would need a list of stretches, in every format and in both clients, and a liar could fill it or burn the rounds just ahead. Not built |
+| Start from genesis's set, and prove each set in turn | Silences every joined or pruned node whose signer is new |
+| **Start from genesis's set, and take over f of the known members' votes in any later set** | **Chosen.** The state with no set is gone, and so is the launch's special case |
+
+**Cost.** One case moves from this bug to [`lone-node-held-back`](lone-node-held-back.md): a new signer, an absent partner, a joined node, and over two thirds of genesis's members gone. That key now waits, with an alarm that names the command, where before it signed on trust.
+A halt that one command ends is better than a lock that nothing ends. If the keys of a long-gone set leak, a liar can forge the proof, which is no worse than before.
+
+**Tests.** `norCanOneWhosePartnerHasNeverShownTheSignerASet` passes as it was written. Three tests had a lone node sign on its bare word, and now have it show a round's votes first.
+The simulator no longer excuses a far vote of a lone liar.

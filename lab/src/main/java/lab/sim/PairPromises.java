@@ -318,9 +318,7 @@ final class PairPromises {
     world.count("votes of signers");
     Ballot ballot = vote.ballot();
     lastVoted = ballot.position();
-    boolean wasUnchecked =
-        isOld || signer.shape == Shape.FAILOVER || !status.nodes().getFirst().present();
-    isAtLiarsMercy |= Madness.isFar(ballot.position()) && wasUnchecked;
+    Promises.require(!Madness.isFar(ballot.position()), "no lie locks the key", signer, vote);
     world.promises.voted(signer, vote);
     Wish wish = new Wish.ToVote(ballot, List.of(vote.voter()));
     if (isOld) {
