@@ -1,4 +1,4 @@
-# `log-gap`: a power cut between two logs has the database refused (open)
+# `log-gap`: a power cut between two logs has the database refused
 
 **Found by** reading the fix of [manifest-hole](manifest-hole.md), and shown by putting the files together by hand. No real power cut has shown it. It is of rank 3: it gives no wrong answer, and the chain can be fetched again.
 
@@ -7,7 +7,7 @@
 **Cause.** RocksDB begins a new log a moment before it syncs the old one. A power cut then may keep the new log, and lose the old one's end. If that end falls between two records, RocksDB replays both logs, and leaves a hole.
 The serial numbers find the hole, which used to go unseen. It would be better to drop the new log.
 
-**Not mended.** We tried two of RocksDB's settings on a small database whose old log was cut between two records. In one case the new log held only an unsynced write, as after a power cut. In the other it held a synced one, as when the old log is damaged later.
+**At first not mended.** We tried two of RocksDB's settings on a small database whose old log was cut between two records. In one case the new log held only an unsynced write, as after a power cut. In the other it held a synced one, as when the old log is damaged later.
 
 | Settings | After a power cut | After later damage |
 |---|---|---|
@@ -17,6 +17,13 @@ The serial numbers find the hole, which used to go unseen. It would be better to
 
 So each drops synced writes in a case that is now refused, and refusing loses nothing. The first setting also begins each log with a new kind of record, which `RocksFiles` does not know. Dropping the new log ourselves has the same danger.
 
-**Cost.** None, since it is not mended.
+**Test.** `RocksDatabaseTest.aPowerCutThatKeepsANewLogButNotTheEndOfTheOldOneCostsOnlyUnsyncedWrites`.
 
-**Test.** `RocksDatabaseTest.aPowerCutThatKeepsANewLogButNotTheEndOfTheOldOneCostsOnlyUnsyncedWrites` is expected to fail.
+## Mended after all
+
+The reason for refusing those settings did not hold. We already drop synced writes after damage: one flipped bit in a log of 100 synced writes opened with 50, and a warning. `highest-finalized` is what guards F then, and [a divergence now has its own file](forgotten-divergence.md).
+
+So both settings are on, the last row of the table. A sound database opens after a power cut. A synced log that was cut short later is still refused, unless its manifest has lost its end too.
+`RocksFiles` needed no change, since it judges a record's type only when the checksum fails. RocksDB calls the first setting experimental, so the serial numbers stay. The cost is one small record at the start of each log, and one in the manifest when a log is closed. It was not measured.
+
+The test is now an ordinary one, and also asserts that the synced write is there.
