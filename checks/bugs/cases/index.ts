@@ -5,6 +5,7 @@ import { importTrustsOldKeys } from "./import-trusts-old-keys.js";
 import { oneCopy } from "./one-copy.js";
 import { joinedNode, refusedForFunds } from "./pays-twice.js";
 import { prunedPeers } from "./pruned-peers.js";
+import { spreadNonces } from "./spread-nonces-trickle.js";
 import { subsquidDates } from "./subsquid-dates-1970.js";
 import { surrounded } from "./surrounded.js";
 import { unseenRollback } from "./unseen-rollback.js";
@@ -19,6 +20,7 @@ export const CASES: Case[] = [
   unreportedDisagreement,
   unreportedBody,
   oneCopy,
+  spreadNonces,
   joinedNode,
   refusedForFunds,
   subsquidDates,

@@ -23,12 +23,17 @@ import lab.scenario.Traffic;
  * watches nothing, and after a refusal uses the same nonce in its next turn.
  */
 final class Bots {
+  /** With a sixteenth of the old tip, this is enough to replace (spec X11). */
+  private static final long MIN_RAISE = 10_000_000;
+
+  private record Terms(double price, long tip) {}
+
   private static final class Bot {
     final SigningKey key;
     final RpcClient node;
 
-    /** By nonce, the price at which each accepted transaction was last signed. */
-    final List<Double> signedAt = new ArrayList<>();
+    /** By nonce, how each accepted transaction was last signed. */
+    final List<Terms> signedAt = new ArrayList<>();
 
     /** While it is set, only the thread that gets the answer touches the prices. */
     volatile boolean awaitsAnswer;
@@ -76,9 +81,9 @@ final class Bots {
       return;
     }
     int nonce = nextNonce(bot);
-    double signedAt = price;
+    Terms signedAt = new Terms(price, tipFor(bot, nonce));
     Era era = Era.mortal(birth, StockWallet.ERA_BLOCKS);
-    Draft draft = new Draft(host.genesis().hash(), era, nonce, tip, call);
+    Draft draft = new Draft(host.genesis().hash(), era, nonce, signedAt.tip, call);
     bot.awaitsAnswer = true;
     bot.node
         .call("author_submitExtrinsic", Hex.encode(draft.sign(bot.key).encode()))
@@ -93,12 +98,20 @@ final class Bots {
         });
   }
 
+  private long tipFor(Bot bot, int nonce) {
+    if (nonce == bot.signedAt.size()) {
+      return tip;
+    }
+    long last = bot.signedAt.get(nonce).tip;
+    return Math.max(tip, last + Math.max(MIN_RAISE, last / 16));
+  }
+
   /** That of its first waiting transaction at an old price if it signs again, or else a new one. */
   private int nextNonce(Bot bot) {
     int next = bot.signedAt.size();
     int nonce =
         stream.signing().signsAgain() ? host.load().fees().finalizedOf(bot.key.key()) : next;
-    while (nonce < next && bot.signedAt.get(nonce) == price) {
+    while (nonce < next && bot.signedAt.get(nonce).price == price) {
       nonce++;
     }
     return Math.min(nonce, next);

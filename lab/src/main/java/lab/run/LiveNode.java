@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import kestrel.protocol.OperatorError;
 import lab.load.Endpoint;
 import lab.network.NodeProcess;
+import lab.network.RpcClient;
 import lab.record.Recorder;
 import lab.scenario.Member;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public final class LiveNode {
   private final Member member;
   private final Home home;
   private final Endpoint endpoint;
+  private final RpcClient noise;
   private final Recorder record;
   private final Watcher watcher;
   private volatile @Nullable NodeProcess process;
@@ -31,6 +33,7 @@ public final class LiveNode {
     this.member = member;
     this.home = new Home(site, member);
     this.endpoint = Endpoint.of(home.plan());
+    this.noise = new RpcClient(home.plan().rpcUri());
     this.record = record;
     this.mayExit = home.isMutant();
     this.watcher = new Watcher(site, member.name(), home, record, activities, chain);
@@ -46,6 +49,11 @@ public final class LiveNode {
 
   public Home home() {
     return home;
+  }
+
+  /** A second connection, since a duplicate on the wallet's own would get error 1013 (R2.2). */
+  RpcClient noise() {
+    return noise;
   }
 
   public Endpoint endpoint() {
@@ -128,6 +136,7 @@ public final class LiveNode {
   synchronized void shutDown() {
     stopIfRunning();
     endpoint.rpc().close();
+    noise.close();
   }
 
   private void end(String cause, Consumer<NodeProcess> how) {

@@ -202,7 +202,7 @@ final class Sender {
   }
 
   private static CompletableFuture<JsonNode> submit(LiveNode node, Transaction transaction) {
-    return node.endpoint().rpc().call("author_submitExtrinsic", Hex.encode(transaction.encode()));
+    return node.noise().call("author_submitExtrinsic", Hex.encode(transaction.encode()));
   }
 
   private void after(long delayMillis, Runnable task) {

@@ -37,6 +37,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What whole nodes do about one another: forks, gossip, wrong clocks and disagreements. */
@@ -152,8 +154,10 @@ class NetworkedNodesTest {
     assertThat(full.pool().head()).isEqualTo(full.durable());
   }
 
-  @Test
-  void aWalletCanStillAskAboutTheBlockThatHeldItsTransactionOnceFinalityHasDeletedIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {5, 40})
+  void aWalletCanStillAskAboutTheBlockThatHeldItsTransactionOnceFinalityHasDeletedIt(
+      int slotsApart) {
     TestNode minority = network.start(3);
     TestNode majority = network.start(0, 1, 2);
     network.runUntil(() -> minority.durable().number() == 2);
@@ -170,7 +174,7 @@ class NetworkedNodesTest {
                 minority.rpc().call("state_queryStorageAt", List.of(EVENTS), lost));
     List<JsonNode> before = answers.get();
 
-    network.runSlots(5);
+    network.runSlots(slotsApart);
     minority.wires().heal();
     network.runUntil(() -> !minority.chain().store().hasState(Hash.fromHex(lost)));
     assertThat(answers.get()).isEqualTo(before);

@@ -10,12 +10,14 @@ import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.execution.host.ProgramCache;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.Message;
 import kestrel.sandbox.NonceProgram;
 import kestrel.trie.KeyValue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** What a wallet that has lost an answer is told, when a block has used its nonce (R2, R3.1). */
 class SendingAgainTest {
@@ -25,6 +27,7 @@ class SendingAgainTest {
 
   private TestNetwork network;
   private TestNode node;
+  private TestNode other;
   private TestNode rest;
 
   @BeforeEach
@@ -35,7 +38,7 @@ class SendingAgainTest {
             new KeyValue(ProgramCache.CODE, NonceProgram.program()));
     network = new TestNetwork(folder, 4, state);
     node = network.start(0);
-    network.start(1);
+    other = network.start(1);
     rest = network.start(2, 3);
     network.runUntil(() -> node.durable().number() == 2);
   }
@@ -70,7 +73,7 @@ class SendingAgainTest {
     String again = Hex.encode(PAYMENT.encode());
     assertThat(node.rpc().call("author_submitExtrinsic", again).asString())
         .isEqualTo(PAYMENT.hash().toString());
-    assertThat(node.rpc().subscribe("author_submitAndWatchExtrinsic", again).get())
+    assertThat(node.newConnection().subscribe("author_submitAndWatchExtrinsic", again).get())
         .map(fate -> fate.propertyNames().iterator().next())
         .containsExactly("inBlock", "finalized");
   }
@@ -88,6 +91,74 @@ class SendingAgainTest {
     } finally {
       held.complete(Long.MAX_VALUE);
     }
+  }
+
+  @Test
+  void theSameBytesGet1013OnTheirOwnConnectionAndSucceedOnAnyOther() {
+    var first = node.rpc().begin("author_submitAndWatchExtrinsic", RIVAL);
+    assertThat(first).isNotDone();
+    assertThat(node.rpc().errorOf("author_submitAndWatchExtrinsic", RIVAL)).isEqualTo(1013);
+    network.runUntil(first::isDone);
+    assertThat(node.rpc().errorOf("author_submitExtrinsic", RIVAL)).isEqualTo(1013);
+    assertThat(node.newConnection().call("author_submitExtrinsic", RIVAL).asString())
+        .isEqualTo(payment(1).hash().toString());
+    network.runUntil(() -> node.rpc().told(first.join().get("result")).getLast().has("finalized"));
+  }
+
+  @Test
+  void whatWasNotConfirmedMayBeSentAgainOnTheSameConnection() {
+    node.wires().pull();
+    var first = node.rpc().begin("author_submitExtrinsic", RIVAL);
+    network.runUntil(first::isDone);
+    assertThat(first.join().at("/error/code").asInt()).isEqualTo(4006);
+    node.wires().heal();
+    network.runSlots(8);
+    assertThat(node.rpc().send("author_submitExtrinsic", RIVAL).has("result")).isTrue();
+  }
+
+  @Test
+  void aReplacedPaymentThatRunsIsCalledFinalizedWellBeforeItsReplacementIsCalledUsurped() {
+    TestNode full = network.start();
+    network.runSlots(4);
+    var first =
+        full.rpc().subscribe("author_submitAndWatchExtrinsic", Hex.encode(PAYMENT.encode()));
+    // No author hears of the replacement.
+    full.wires()
+        .lose(message ->
+            message instanceof Message.Transactions || message instanceof Message.HaveTransactions);
+    List.of(node, other, rest).forEach(each -> each.wires().confirmFalsely(true));
+    var second = full.rpc().begin("author_submitAndWatchExtrinsic", RIVAL);
+    network.runUntil(() -> second.isDone() && first.get().getLast().has("finalized"));
+    JsonNode watch = second.join().required("result");
+    assertThat(full.rpc().told(watch)).map(JsonNode::toString).containsExactly("\"ready\"");
+
+    network.runUntil(() -> full.rpc().told(watch).size() > 1);
+    assertThat(full.rpc().told(watch).getLast().path("usurped").asString())
+        .isEqualTo(PAYMENT.hash().toString());
+  }
+
+  @Test
+  void oneCallSaysWhatUsedANonceThoughTheNodeHasRestartedSince() {
+    assertThat(fate(0).get("status").asString()).isEqualTo("unused");
+    rest.pool().offer(PAYMENT);
+    network.runUntil(this::isFinalized);
+    node.kill();
+    node.start();
+    assertThat(node.rpc().errorOf("tessera_nonceFate", Hex.encode(SENDER), 0)).isEqualTo(4001);
+    network.runSlots(4);
+
+    JsonNode found =
+        node.rpc().call("tessera_findTransaction", PAYMENT.hash().toString()).get("found");
+    assertThat(fate(0).get("status").asString()).isEqualTo("used");
+    assertThat(fate(0).get("transaction").asString()).isEqualTo(PAYMENT.hash().toString());
+    assertThat(fate(0).at("/block/hash")).isEqualTo(found.get("block"));
+    assertThat(fate(0).get("index")).isEqualTo(found.get("index"));
+    assertThat(fate(1).get("status").asString()).isEqualTo("unused");
+    assertThat(fate(1).at("/finalized/number").asLong()).isEqualTo(node.durable().number());
+  }
+
+  private JsonNode fate(long nonce) {
+    return node.rpc().call("tessera_nonceFate", Hex.encode(SENDER), nonce);
   }
 
   private boolean isFinalized() {

@@ -142,6 +142,10 @@ final class TestNode {
     return Key.fromBytes(Hash.of(new byte[] {(byte) index}).toBytes());
   }
 
+  DirectClient newConnection() {
+    return new DirectClient(life().wiring().rpc(), network::step);
+  }
+
   DirectClient operatorsRpc() {
     return new DirectClient(life().wiring().operatorsRpc(), network::step);
   }

@@ -14,7 +14,8 @@ public final class NonceProgram {
   private static final int KEY_BYTES = 32;
 
   // Places in the input, after the context and the transaction's length.
-  private static final int SENDER = 68 + 1;
+  private static final int CONTEXT = 68;
+  private static final int SENDER = CONTEXT + 1;
   private static final int NONCE = SENDER + KEY_BYTES;
   private static final int PRIORITY = NONCE + Long.BYTES;
 
@@ -47,6 +48,7 @@ public final class NonceProgram {
         .entry("Tessera_end", span(ZERO, 1))
         .entry("Tessera_validate", validate())
         .entry("Tessera_nonce", nonce())
+        .entry("Tessera_identify", identify())
         .toBytes();
   }
 
@@ -69,6 +71,17 @@ public final class NonceProgram {
     return body.then(store(at, nonceOf(sender())))
         .then(store(at + Long.BYTES, field(PRIORITY)))
         .then(span(VALIDITY, at + 2 * Long.BYTES - VALIDITY));
+  }
+
+  /** Its input has no context. Each unit of priority is a tip that is enough to replace (X11). */
+  private static Code identify() {
+    Code body = code();
+    int at = VALIDITY + 1;
+    for (int from = SENDER; from < PRIORITY; from += Long.BYTES, at += Long.BYTES) {
+      body.then(store(at, field(from - CONTEXT)));
+    }
+    return body.then(store(at, field(PRIORITY - CONTEXT).i64(10_000_000).op(Op.I64_MUL)))
+        .then(span(VALIDITY, at + Long.BYTES - VALIDITY));
   }
 
   private static Code nonce() {
