@@ -41,15 +41,19 @@ export function readIfPresent(path: string): Promise<Buffer | undefined> {
   });
 }
 
+/** Parts are for what may not fit in memory. */
+type Contents = string | Buffer | Generator<string>;
+
 /**
  * Opens a file or a folder, writes the contents if there are any, and syncs it. Only the sync is
  * awaited: each wait costs a turn of the event loop, and under attack a turn is long.
  */
-async function sync(path: string, flags: string, contents?: string | Buffer) {
+async function sync(path: string, flags: string, contents?: Contents) {
   try {
     const file = openSync(path, flags, 0o600);
     try {
-      if (contents) writeFileSync(file, contents);
+      const isWhole = typeof contents === "string" || Buffer.isBuffer(contents);
+      for (const part of isWhole ? [contents] : (contents ?? [])) writeFileSync(file, part);
       await promisify(fsync)(file);
     } finally {
       closeSync(file);
@@ -61,14 +65,17 @@ async function sync(path: string, flags: string, contents?: string | Buffer) {
 
 /** Its entry is durable, and so are those of any new folders above it. The path is absolute. */
 export async function makeFolder(path: string): Promise<void> {
-  const first = (await mkdir(path, { recursive: true })) ?? path;
+  const top = await mkdir(path, { recursive: true }).catch((error: Error) => {
+    throw new DiskFault(`cannot make ${path}: ${error.message}`);
+  });
+  const first = top ?? path;
   for (let made = path; made.length >= first.length; made = dirname(made)) {
     await sync(dirname(made), "r");
   }
 }
 
 /** A crash leaves either the old contents or the new. */
-export async function replaceFile(path: string, contents: string | Buffer, suffix = ".new") {
+export async function replaceFile(path: string, contents: Contents, suffix = ".new") {
   await sync(path + suffix, "w", contents);
   await renameFile(path + suffix, path);
 }

@@ -1,13 +1,29 @@
 /**
  * Rewrites what earlier releases stored, once, when its folder is opened. No other file reads an
- * earlier format. Format 1 is that of commit eb5758e0.
+ * earlier format. Format 1 is that of commit eb5758e0, and format 2 that of 25bae47e.
  */
 
-import { Hash } from "./codec/block.js";
-import { EMPTY, struct, tryDecode, u64, u8, type Decoded } from "./codec/scale.js";
+import { ClassicLevel } from "classic-level";
+import { existsSync } from "node:fs";
+import { join } from "node:path";
+import { Database } from "./chain/database.js";
+import { Hash, Transaction } from "./codec/block.js";
+import {
+  bytes,
+  EMPTY,
+  struct,
+  text,
+  tryDecode,
+  u32,
+  u64,
+  u8,
+  type Decoded,
+} from "./codec/scale.js";
 import { PRECOMMIT, PREVOTE, PROPOSAL } from "./codec/votes.js";
 import { comparePositions } from "./consensus/set.js";
-import { ifIntact } from "./disk.js";
+import { ifIntact, removeFile } from "./disk.js";
+import type { Journal } from "./pool/journal.js";
+import { Facts, restored, save } from "./pool/kept.js";
 import { report } from "./report.js";
 import { SigningLog } from "./signing/log.js";
 import type { Mirrors } from "./signing/mirrors.js";
@@ -40,4 +56,53 @@ export async function migrateMirror(mirrors: Mirrors, log: SigningLog): Promise<
     copy.recordSlots([], reach.slot);
   }
   await mirrors.write(copy.toJSON(), false);
+}
+
+/** Format 2 has a list after these, of the transactions that this one replaced. */
+const OldKept = struct({
+  hash: Hash,
+  facts: Facts,
+  origin: text,
+  room: u8,
+  acceptedAt: u32,
+  transaction: bytes(),
+  replaced: { read: (reader) => reader.take(reader.remaining), write: (rest: Buffer) => rest },
+});
+
+/** Oldest first, as those releases exported them. */
+function migrateKept(old: Pick<Journal, "read">, keys: string[], journal: Journal): void {
+  const isImport = (key: string) => key.startsWith("imported/");
+  for (const key of keys.filter(isImport)) save(journal, restored(old.read(Transaction, key)!));
+  const ages = keys
+    .filter((key) => !isImport(key))
+    .map((key) => {
+      const { acceptedAt, facts } = old.read(OldKept, key)!;
+      return { key, acceptedAt, nonce: facts.nonce };
+    });
+  for (const { key } of ages.sort((a, b) => a.acceptedAt - b.acceptedAt || a.nonce - b.nonce)) {
+    const { hash, facts, origin, room, transaction } = old.read(OldKept, key)!;
+    // The hash stood in for a sender that was not known.
+    save(journal, { ...restored(transaction, facts.sender === hash ? null : facts), origin, room });
+  }
+}
+
+/** Format 1 has them in a database in that folder, and format 2 under other keys of the journal. */
+export async function migrateAccepted(folder: string, journal: Journal): Promise<void> {
+  const prefixes = ["imported/", "kept/"];
+  const keys = prefixes.flatMap((prefix) => journal.keys(prefix));
+  migrateKept(journal, keys, journal);
+  for (const key of keys) journal.delete(key);
+  await journal.flush();
+
+  if (!existsSync(join(folder, "CURRENT"))) return;
+  const advice = "Delete CURRENT there, and have clients send their open transactions again";
+  const database = await Database.open(folder, true, advice);
+  migrateKept(
+    database,
+    (await Promise.all(prefixes.map((it) => database.keys(it)))).flat(),
+    journal,
+  );
+  await Promise.all([journal.flush(), database.close()]);
+  await removeFile(join(folder, "CURRENT"));
+  await ClassicLevel.destroy(folder);
 }

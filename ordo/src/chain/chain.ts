@@ -15,8 +15,9 @@ import { Recent } from "../recent.js";
 import { Overlay } from "../sandbox/overlay.js";
 import { Program } from "../sandbox/program.js";
 import type { Steps } from "../steps.js";
-import { contextAfter, Execution, reasonForRefusal } from "./execution.js";
+import { contextAfter, Execution, MAX_TRANSACTION_BYTES, reasonForRefusal } from "./execution.js";
 import type { Candidates, Draft, Setting, TracedCall, Valid, Verdict } from "./execution.js";
+import { Name, nameByLayout } from "./names.js";
 import { authors } from "./schedule.js";
 import type { ChainStore } from "./store.js";
 import { witnessing } from "./witness.js";
@@ -101,6 +102,17 @@ export class Chain {
     return tryDecode(u64, this.ask(at, "Tessera_nonce", fromHex(account)).output);
   }
 
+  /** X7. It reads no state, so any recent block will do. */
+  identify(at: Header, transaction: Transaction): Name | undefined {
+    if (transaction.length > MAX_TRANSACTION_BYTES) return undefined;
+    if (!this.exports(at, "Tessera_identify")) return nameByLayout(transaction);
+    return tryDecode(Name, this.ask(at, "Tessera_identify", transaction).output);
+  }
+
+  exports(at: Header, entry: string): boolean {
+    return Program.inState(this.store.state(at)).module.entries.has(entry);
+  }
+
   /** P12 */
   customSection(at: Header, name: string): Buffer | undefined {
     return Program.inState(this.store.state(at)).module.customSections.get(name);
@@ -113,7 +125,8 @@ export class Chain {
     return { genesis: this.store.genesis, parent, slot, author, program, state };
   }
 
-  private ask(at: Header, entry: string, input: Buffer) {
+  /** Its writes are discarded. */
+  ask(at: Header, entry: string, input: Buffer) {
     const state = new Overlay(this.store.state(at));
     const fuel = this.store.params.admitFuel;
     return Program.inState(state.parent).call({ entry, input, fuel, state });

@@ -87,6 +87,8 @@ export class Contact {
   mayBePrivate = false;
   /** A boot node that was a peer, and has not been reached since. It may know nobody now. */
   isLost = false;
+  /** While this is above 0 it is dialled, room or not, with or without discovery (R5.5). */
+  insistence = 0;
   isDialling = false;
   notBeforeMillis = 0;
   backOffMillis = FIRST_BACK_OFF_MILLIS;
@@ -124,7 +126,9 @@ export class AddressBook {
 
   /** Many go at once, since finding them takes a look at the whole book. */
   private makeRoom(): void {
-    const crowd = largestCrowd([...this.contacts.values()].filter(({ isBoot }) => !isBoot));
+    const crowd = largestCrowd(
+      [...this.contacts.values()].filter((it) => !it.isBoot && it.insistence === 0),
+    );
     const unreachedFirst = sample(crowd, crowd.length).sort((a, b) => +a.isReached - +b.isReached);
     for (const { address } of unreachedFirst.slice(0, Math.ceil(crowd.length / 8))) {
       this.contacts.delete(address);

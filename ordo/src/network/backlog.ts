@@ -4,7 +4,7 @@
  * ask counts until it or a later one is confirmed, or even a slow keeper would have got past it.
  */
 
-import type { Hash, Transaction } from "../codec/block.js";
+import type { Hash } from "../codec/block.js";
 
 /** Each address may ask for its share of this at once. */
 const SHARED_BYTES = 2 ** 18;
@@ -19,7 +19,7 @@ export interface Wanted {
   readonly hash: Hash;
   /** The address of its first client. */
   readonly origin: string;
-  readonly transaction: Transaction;
+  readonly length: number;
 }
 
 export class Backlog {
@@ -74,7 +74,7 @@ export class Backlog {
     const share = Math.min(SHARED_BYTES / held.size, SHARED_BYTES_OF_ONE);
     for (const [origin, queue] of queues) {
       let own = held.get(origin)!;
-      const over = queue.findIndex(({ transaction }) => (own += transaction.length) > share);
+      const over = queue.findIndex(({ length }) => (own += length) > share);
       for (const it of queue.splice(0, over < 0 ? queue.length : over)) yield this.count(it, false);
     }
   }
@@ -90,7 +90,7 @@ export class Backlog {
       round = round.filter(([, queue]) => index < queue.length);
       for (const [, queue] of round) {
         yield this.lend(queue[index]);
-        total += queue[index].transaction.length;
+        total += queue[index].length;
         if (total >= LENT_BYTES) return;
       }
     }
@@ -118,7 +118,7 @@ export class Backlog {
   }
 
   private count<T extends Wanted>(it: T, isLent: boolean): T {
-    this.asks.set(it.hash, { origin: it.origin, bytes: it.transaction.length, isLent });
+    this.asks.set(it.hash, { origin: it.origin, bytes: it.length, isLent });
     return it;
   }
 }

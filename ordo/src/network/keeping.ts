@@ -1,36 +1,42 @@
-/** Keeping the transactions of a peer's clients, as if they were this node's own (N15). */
+/** Keeping the transactions of a peer's clients, and giving them back (N15.2, N15.3). */
 
 import type { Hash, Transaction } from "../codec/block.js";
-import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { isSmall, weightOf } from "../pool/arrivals.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
 import { originOf } from "./addresses.js";
-import type { Message } from "./messages.js";
+import { MAX_TRANSACTIONS, type Message } from "./messages.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
 /** While one peer has this much waiting, its next Keep is ignored. */
 const MAX_WAITING_BYTES = 2 ** 24;
 
+const PAGE_BYTES = 2 ** 18;
+
+type Ask = { transactions: Transaction[]; name?: string };
+
 const weightOfAll = (all: Transaction[]) => all.reduce((sum, one) => sum + weightOf(one), 0);
 
 export class Keeping {
   /** Each peer's messages, the first of which is being worked on. */
-  private readonly queues = new Map<Peer, Transaction[][]>();
+  private readonly queues = new Map<Peer, Ask[]>();
 
   constructor(
     private readonly node: Pick<Node, "accepted" | "consensus">,
     peers: Pick<Peers, "on">,
   ) {
     peers.on("keep", this.takeKeep.bind(this));
+    peers.on("keepFor", this.takeKeep.bind(this));
+    peers.on("getKept", this.giveBack.bind(this));
   }
 
-  private takeKeep(peer: Peer, { transactions }: Message<"keep">): void {
+  private takeKeep(peer: Peer, ask: Ask): void {
+    const { transactions } = ask;
     if (transactions.length === 0 || peer.keepingBytes >= MAX_WAITING_BYTES) return;
     peer.keepingBytes += weightOfAll(transactions);
-    if (this.queues.get(peer)?.push(transactions)) return;
-    this.queues.set(peer, [transactions]);
+    if (this.queues.get(peer)?.push(ask)) return;
+    this.queues.set(peer, [ask]);
     // Strangers take turns in one share, so that no number of them can starve the rest (N14).
     void inSlices(this.working(peer), SHARES.pool, peer.isVetted ? "keep" : "strangers' keep");
   }
@@ -39,14 +45,14 @@ export class Keeping {
     const queue = this.queues.get(peer)!;
     for (; queue.length > 0; queue.shift()) {
       const hashes = yield* this.keeping(peer, queue[0]);
-      peer.keepingBytes -= weightOfAll(queue[0]);
+      peer.keepingBytes -= weightOfAll(queue[0].transactions);
       if (hashes.length === 0 || peer.closedBy) continue;
       void this.node.accepted.saved().then(() => peer.send({ type: "kept", hashes }));
     }
     this.queues.delete(peer);
   }
 
-  *keeping(peer: Peer, transactions: Transaction[]): Steps<Hash[]> {
+  *keeping(peer: Peer, { transactions, name }: Ask): Steps<Hash[]> {
     const { accepted, consensus } = this.node;
     const address = originOf(peer.remote.host);
     const hashes = [];
@@ -55,9 +61,32 @@ export class Keeping {
       // All its clients share a peer's limits, so large ones must not use up those of small ones.
       const origin = `${isSmall(transaction) ? "small" : "large"} of peer ${address}`;
       // A copy, since it may be a small part of a large message.
-      if (!accepted.accept(Buffer.from(transaction), origin)) hashes.push(hashOf(transaction));
+      const taken = accepted.accept(Buffer.from(transaction), {
+        origin,
+        isOwn: false,
+        owner: name,
+      });
+      if ("hash" in taken) hashes.push(taken.hash);
       yield;
     }
     return hashes;
+  }
+
+  private giveBack(peer: Peer, { name, from }: Message<"getKept">): void {
+    const { table } = this.node.accepted;
+    if (peer.isClogged || peer.allowance.wantedBytes <= 0) return;
+    const transactions: Transaction[] = [];
+    let next: Hash | null = null;
+    let bytes = 0;
+    for (const kept of table.keptFor(name, from)) {
+      if (bytes > PAGE_BYTES || transactions.length === MAX_TRANSACTIONS) {
+        next = kept.hash;
+        break;
+      }
+      transactions.push(table.read(kept));
+      bytes += kept.length;
+    }
+    peer.allowance.wantedBytes -= bytes;
+    peer.send({ type: "keptPage", from, transactions, next });
   }
 }

@@ -25,6 +25,7 @@ import {
 } from "../codec/scale.js";
 import { struct, tagged, u16, u32, u64, u8, vec, type Codec, type Tagged } from "../codec/scale.js";
 import { Heartbeat, justificationWith, Kind, Round, SetId } from "../codec/votes.js";
+import { NodeName } from "../pool/kept.js";
 import { Priority } from "../pool/priority.js";
 
 export const VERSION = 1;
@@ -148,6 +149,13 @@ const FIELDS = {
   wantEntries: struct({ block: Hash }),
   keep: struct({ transactions: vec(Transaction, MAX_TRANSACTIONS) }),
   kept: struct({ hashes: vec(Hash, MAX_TRANSACTIONS) }),
+  keepFor: struct({ name: NodeName, transactions: vec(Transaction, MAX_TRANSACTIONS) }),
+  getKept: struct({ name: NodeName, from: Hash }),
+  keptPage: struct({
+    from: Hash,
+    transactions: vec(Transaction, MAX_TRANSACTIONS),
+    next: option(Hash),
+  }),
 };
 
 export type MessageType = keyof typeof FIELDS;
@@ -160,7 +168,7 @@ for (const type of Object.keys(FIELDS) as MessageType[])
   TYPES[FIRST_TAGS[type] ?? TYPES.length] = type;
 
 const ANSWER_TAGS = new Set([11, 13, 15, 17, 19]);
-const LANE_1_TAGS = new Set([5, 6, 7, 9, ...ANSWER_TAGS, 25, 26]);
+const LANE_1_TAGS = new Set([5, 6, 7, 9, ...ANSWER_TAGS, 25, 26, 27, 29]);
 
 /** Nothing for Announce, which may go in either. */
 export function laneOf(tag: number): number | undefined {

@@ -14,6 +14,7 @@ import type { Message } from "./messages.js";
 import { Offers } from "./offers.js";
 import type { Peer } from "./peer.js";
 import { Peers } from "./peers.js";
+import { Recall } from "./recall.js";
 import { Seeking } from "./seeking.js";
 import { StuckWarning } from "./stuck.js";
 import { Sync } from "./sync.js";
@@ -47,6 +48,7 @@ export class Network {
     this.votes = new VoteGossip(node, peers);
     this.answerer = new Answerer(node, peers);
     node.seeking = new Seeking(node, peers);
+    node.recall = new Recall(node, peers);
     new Keeping(node, peers);
     new Wants(node, peers);
     const offers = new Offers(node, peers, transactions);

@@ -39,7 +39,7 @@ const PLACES_PER_SUBNET = 8;
 const BARRED_MILLIS = 60_000;
 const REFUSAL_MILLIS = 1000;
 /** N5: strangers may hold every place, so a node with no room still takes these from a newcomer. */
-const TAKEN_WITHOUT_ROOM: MessageType[] = ["transactions", "challenge", ...REQUESTS];
+const TAKEN_WITHOUT_ROOM: MessageType[] = ["transactions", "challenge", "getKept", ...REQUESTS];
 const DUPLICATE_MILLIS = 5000;
 
 const isAny = (_: Contact) => true;
@@ -136,6 +136,19 @@ export class Peers extends EventEmitter<Events> {
     for (const peer of this.all) peer.close("stopping");
   }
 
+  /** For a keeper. Gives nothing if the address is of no use. */
+  insistOn(address: string, mayBePrivate: boolean): Contact | undefined {
+    const contact = this.book.learn(address);
+    if (!contact) return undefined;
+    contact.insistence++;
+    contact.mayBePrivate ||= mayBePrivate;
+    return contact;
+  }
+
+  isSelf(contact?: Contact): boolean {
+    return contact?.identity === this.identity.key;
+  }
+
   /** Only a Hello carries proofs, so a proof that comes late from a signer needs new connections. */
   private proveKeys(): void {
     const { genesis, signers } = this.node.consensus;
@@ -208,7 +221,7 @@ export class Peers extends EventEmitter<Events> {
   }
 
   /** N1 may keep the connection that a boot node made, and not the one made to it. */
-  private isBootNode({ identity }: Peer): boolean {
+  isBootNode({ identity }: Peer): boolean {
     return this.node.config.bootNodes.some(
       (it) => this.book.contacts.get(it)!.identity === identity,
     );
@@ -236,7 +249,7 @@ export class Peers extends EventEmitter<Events> {
   private discover(due: Contact[]): void {
     const { config } = this.node;
     const now = performance.now();
-    for (const contact of due) if (contact.isLost) this.dial(contact);
+    for (const contact of due) if (contact.isLost || contact.insistence > 0) this.dial(contact);
     const dialling = [...this.book.contacts.values()].filter((contact) => contact.isDialling);
     const peers = [...this.connected];
     const outgoing = peers.filter((peer) => peer.dialled).length;
@@ -289,9 +302,12 @@ export class Peers extends EventEmitter<Events> {
 
   private unconnected(): Contact[] {
     const identities = new Set([this.identity.key, ...[...this.all].map((peer) => peer.identity)]);
-    return [...this.book.contacts.values()].filter(({ identity, isDialling, isBoot }) => {
-      return !isDialling && !identities.has(identity!) && (isBoot || this.node.config.discovery);
-    });
+    return [...this.book.contacts.values()].filter(
+      ({ identity, isDialling, isBoot, insistence }) => {
+        const mayDial = isBoot || insistence > 0 || this.node.config.discovery;
+        return mayDial && !isDialling && !identities.has(identity!);
+      },
+    );
   }
 
   private dial(contact: Contact): void {
@@ -484,7 +500,8 @@ export class Peers extends EventEmitter<Events> {
 
   private findRoom(peer: Peer): boolean {
     const { consensus, config } = this.node;
-    if (peer.dialled && !config.discovery) return true;
+    const isInsistedOn = !!this.book.contacts.get(peer.dialled ?? "")?.insistence;
+    if (isInsistedOn || (peer.dialled && !config.discovery)) return true;
     const peers = [...this.connected].filter(({ closedBy }) => !closedBy);
     const groups = GROUPINGS.map((groupOf) => {
       return peers.filter(({ origin }) => groupOf(origin) === groupOf(peer.origin));

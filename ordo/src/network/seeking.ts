@@ -1,9 +1,11 @@
-/** Having a vetted peer keep a client's transaction too, before the client is answered (R5.3, N15). */
+/** Having a peer keep each of the node's own transactions too (R5.3, N15.1). */
 
-import type { Hash, Transaction } from "../codec/block.js";
+import type { Hash } from "../codec/block.js";
 import type { Node } from "../node/node.js";
 import { isSmall } from "../pool/arrivals.js";
-import { sample } from "./addresses.js";
+import type { Keeper } from "../pool/keepers.js";
+import type { Kept } from "../pool/kept.js";
+import { isPrivate, parseAddress, sample, type Contact } from "./addresses.js";
 import { Backlog, type Wanted } from "./backlog.js";
 import type { Message } from "./messages.js";
 import type { Peer } from "./peer.js";
@@ -12,54 +14,95 @@ import { batches } from "./transactions.js";
 
 const WAIT_SLOTS = 3;
 const WAIT_MILLIS = 5000;
+const LONGEST_TIMEOUT_SLOTS = 32;
 /** Sending one transaction again costs a client nothing, so any more are told at once to retry. */
 const MAX_CLIENTS = 16;
+/** Of those that no client waits for, so many are looked at in a lap. */
+const LOOKS_PER_LAP = 2048;
+/** They all share what one address may ask for. */
+const NO_CLIENT = "";
 
 interface Search extends Wanted {
+  origin: string;
+  readonly kept: Kept;
   /** Each ends one client's wait. */
   readonly clients: Set<(isSafe: boolean) => void>;
   /** Those that have had their turn, in order. */
   asked: Peer[];
   askedMillis: number;
   asks: number;
+  /** A keeper has named it, and that is being noted (R5.4). */
+  isBeingNoted?: boolean;
+}
+
+/** What is known of one connection. */
+interface Standing {
+  readonly backlog: Backlog;
+  /** What it has named in Kept. */
+  readonly copies: Set<Kept>;
+  keeper?: Keeper;
+  /** It has let a client wait, and has kept nothing since. */
+  hasFailed?: boolean;
 }
 
 export class Seeking {
-  /** Oldest first. */
+  /** One for each own transaction that lacks a copy. The next to be looked at come first. */
   private readonly searches = new Map<Hash, Search>();
-  private readonly backlogs = new WeakMap<Peer, Backlog>();
+  /** Those that a client waits for, oldest first. */
+  private readonly awaited = new Set<Search>();
+  private readonly standings = new Map<Peer, Standing>();
+  private readonly named: Contact[];
   private isAskingSoon = false;
   private lastKeeper?: Peer;
 
   constructor(
-    private readonly node: Pick<Node, "accepted" | "consensus">,
-    private readonly peers: Pick<Peers, "on" | "connected">,
+    private readonly node: Pick<Node, "on" | "accepted" | "config" | "consensus" | "keepers">,
+    private readonly peers: Pick<Peers, "on" | "connected" | "insistOn" | "isBootNode">,
   ) {
+    const { accepted, config, keepers } = node;
+    this.named = config.keepers.map((address) => peers.insistOn(address, true)!);
+    for (const kept of accepted.table.byHash.values()) {
+      if (!kept.isOwn) continue;
+      keepers.rely(kept.hash, keepers.atStart);
+      this.begin(kept);
+    }
+    accepted.on("owned", (kept) => this.begin(kept));
+    accepted.on("closed", (kept) => kept.isOwn && this.close(kept));
+    node.on("diverged", () => this.awaited.forEach((search) => this.answer(search, false)));
     peers.on("kept", this.takeKept.bind(this));
-    node.accepted.on("progress", (hash, progress, isLast) => {
-      if (isLast) this.end(hash, progress !== "dropped");
-    });
+    peers.on("lap", () => this.onLap());
+    peers.on("slot", () => keepers.trim());
   }
 
   /** Such a node may be a network's only one. One whose keys are a signer's has a partner. */
   get isSufficient(): boolean {
     const { set, signers } = this.node.consensus;
-    return signers.filter(({ key, pair }) => pair && set.has(key)).length >= set.t;
+    const held = signers.filter(({ key, pair }) => pair && set.has(key));
+    return this.named.length === 0 && held.length >= set.t;
   }
 
-  get vetted(): Peer[] {
-    return [...this.peers.connected].filter(({ isVetted, closedBy }) => isVetted && !closedBy);
+  get candidates(): Peer[] {
+    return [...this.peers.connected].filter((peer) => !peer.closedBy && this.isCandidate(peer));
+  }
+
+  private isCandidate({ isVetted, identity }: Peer): boolean {
+    return this.named.length > 0 ? this.named.some((it) => it.identity === identity) : isVetted;
   }
 
   /** For one that has just been taken. Gives false if it is not in two places in time. */
-  confirm(hash: Hash, transaction: Transaction, origin: string): Promise<boolean> {
+  confirm(hash: Hash, origin: string): Promise<boolean> {
     const { accepted, consensus } = this.node;
+    this.noteLosses();
     const saved = accepted.saved().then(() => true);
-    const isSpared = this.isSufficient && this.vetted.length === 0;
-    if (isSpared || !accepted.lacksCopy(hash)) return saved;
-    const { clients } = this.searches.get(hash) ?? this.begin(hash, transaction, origin);
+    const search = this.searches.get(hash);
+    const isSpared = this.isSufficient && this.candidates.length === 0;
+    if (!search || isSpared) return saved;
+    const { clients } = search;
+    if (clients.size >= MAX_CLIENTS) return Promise.resolve(false);
+    if (clients.size === 0) Object.assign(search, { origin, askedMillis: -Infinity, asks: 0 });
+    this.awaited.add(search);
+    this.askSoon();
     return new Promise((resolve) => {
-      if (clients.size >= MAX_CLIENTS) return resolve(false);
       const settle = (isSafe: boolean) => {
         clearTimeout(timer);
         resolve(isSafe);
@@ -68,18 +111,87 @@ export class Seeking {
       clients.add(client);
       const waitMillis = WAIT_SLOTS * consensus.slots.millis + WAIT_MILLIS;
       const timer = setTimeout(() => {
-        if (clients.delete(client) && clients.size === 0) this.searches.delete(hash);
+        if (clients.delete(client) && clients.size === 0) this.answer(search, false);
         resolve(false);
       }, waitMillis);
     });
   }
 
-  private begin(hash: Hash, transaction: Transaction, origin: string): Search {
+  private begin(kept: Kept): void {
+    const { hash, length } = kept;
     const unasked = { asked: [], askedMillis: -Infinity, asks: 0 };
-    const search: Search = { hash, origin, transaction, clients: new Set(), ...unasked };
-    this.searches.set(hash, search);
-    this.askSoon();
-    return search;
+    const search = { kept, hash, length, origin: NO_CLIENT, ...unasked };
+    if (!this.searches.has(hash)) this.searches.set(hash, { ...search, clients: new Set() });
+  }
+
+  private answer(search: Search, isSafe: boolean): void {
+    for (const client of search.clients) client(isSafe);
+    search.clients.clear();
+    search.origin = NO_CLIENT;
+    this.awaited.delete(search);
+  }
+
+  private close(kept: Kept): void {
+    const search = this.searches.get(kept.hash);
+    if (search) this.answer(search, true);
+    this.searches.delete(kept.hash);
+    this.node.keepers.rely(kept.hash, []);
+    for (const { copies } of this.standings.values()) copies.delete(kept);
+  }
+
+  private standingOf(peer: Peer): Standing {
+    const standing = this.standings.get(peer) ?? { backlog: new Backlog(), copies: new Set() };
+    this.standings.set(peer, standing);
+    return standing;
+  }
+
+  /** A keeper whose connection has ended may have lost its disk. */
+  private noteLosses(): void {
+    for (const [peer, { copies }] of this.standings) {
+      if (!peer.closedBy) continue;
+      this.standings.delete(peer);
+      for (const kept of copies) this.begin(kept);
+    }
+  }
+
+  private takeKept(peer: Peer, { hashes }: Message<"kept">): void {
+    if (this.node.keepers.isRecalling || !this.isCandidate(peer)) return;
+    const standing = this.standingOf(peer);
+    for (const hash of hashes) {
+      if (standing.backlog.confirm(hash, performance.now())) this.askSoon();
+    }
+    const found = hashes.flatMap((hash) => this.searches.get(hash) ?? []).filter((it) => !it.isBeingNoted);
+    if (found.length === 0) return;
+    this.lastKeeper = peer;
+    standing.hasFailed = false;
+    if (peer.knows("keepers")) void this.note(peer, found);
+    else for (const search of found) this.answer(search, true);
+  }
+
+  /** If the list cannot be written, they go on lacking a copy. */
+  private async note(peer: Peer, found: Search[]): Promise<void> {
+    const { keepers } = this.node;
+    const relied = [(this.standingOf(peer).keeper ??= this.asKeeper(peer))];
+    for (const search of found) {
+      search.isBeingNoted = true;
+      keepers.rely(search.hash, relied);
+    }
+    const isNoted = await keepers.note();
+    for (const search of found) {
+      search.isBeingNoted = false;
+      if (!isNoted || this.searches.get(search.hash) !== search) continue;
+      this.searches.delete(search.hash);
+      this.standingOf(peer).copies.add(search.kept);
+      this.answer(search, true);
+    }
+  }
+
+  private asKeeper({ identity, dialled, greeting, remote }: Peer): Keeper {
+    const named = this.named.find((it) => it.identity === identity);
+    const claimed = greeting!.address;
+    const isBarred = !remote.isPrivate && isPrivate(parseAddress(claimed)?.host ?? "");
+    const address = named?.address ?? dialled ?? (isBarred ? "" : claimed);
+    return { identity, address, mayBePrivate: remote.isPrivate, name: this.node.keepers.name };
   }
 
   /** Those of one turn of the event loop share a message. */
@@ -92,61 +204,81 @@ export class Seeking {
     });
   }
 
-  private end(hash: Hash, isSafe: boolean): void {
-    const clients = this.searches.get(hash)?.clients;
-    this.searches.delete(hash);
-    for (const client of clients ?? []) client(isSafe);
-    clients?.clear();
-  }
-
-  private takeKept(peer: Peer, { hashes }: Message<"kept">): void {
-    for (const hash of peer.isVetted ? hashes : []) {
-      if (this.backlogs.get(peer)?.confirm(hash, performance.now())) this.askSoon();
-      if (!this.searches.has(hash)) continue;
-      this.lastKeeper = peer;
-      this.node.accepted.noteCopy(hash);
-      this.end(hash, true);
-    }
-  }
-
-  /** At each tick, and when a search begins or is confirmed. */
+  /** At each tick, and when a client begins to wait or a keeper has made room. */
   askOthers(): void {
-    if (this.searches.size === 0) return;
-    const now = performance.now();
-    const keepers = this.keepers();
-    const due = new Map<Peer, Search[]>(keepers.map((peer) => [peer, []]));
-    for (const search of keepers.length > 0 ? this.searches.values() : []) {
-      if (!this.isDue(search, now)) continue;
-      const unasked = keepers.find((peer) => !search.asked.includes(peer));
-      if (!unasked) search.asked = [];
-      due.get(unasked ?? keepers[0])!.push(search);
-    }
-    for (const [peer, searches] of due) if (searches.length > 0) this.ask(peer, searches, now);
+    if (this.awaited.size > 0) this.ask([...this.awaited], this.choices());
   }
 
-  private ask(peer: Peer, due: Search[], now: number): void {
-    if (!this.backlogs.has(peer)) this.backlogs.set(peer, new Backlog());
-    const admitted = this.backlogs.get(peer)!.admit(due, now);
+  /** Makes again the copies that may have been lost. */
+  private onLap(): void {
+    this.noteLosses();
+    const keepers = this.choices().filter((peer) => peer.knows("keepers"));
+    if (keepers.length === 0 || this.node.keepers.isRecalling) return;
+    const some: Search[] = [];
+    for (const search of this.searches.values()) if (some.push(search) === LOOKS_PER_LAP) break;
+    for (const search of some) {
+      this.searches.delete(search.hash);
+      this.searches.set(search.hash, search);
+    }
+    this.ask(
+      some.filter((search) => !this.awaited.has(search)),
+      keepers,
+    );
+  }
+
+  private ask(searches: Search[], choices: Peer[]): void {
+    const now = performance.now();
+    const due = new Map<Peer, Search[]>(choices.map((peer) => [peer, []]));
+    for (const search of choices.length > 0 ? searches : []) {
+      if (!this.isDue(search, now)) continue;
+      const last = search.asks > 0 && this.standings.get(search.asked.at(-1)!);
+      if (last && search.clients.size > 0) last.hasFailed = true;
+      const unasked = choices.find((peer) => !search.asked.includes(peer));
+      if (!unasked) search.asked = [];
+      due.get(unasked ?? choices[0])!.push(search);
+    }
+    for (const [peer, wanted] of due) if (wanted.length > 0) this.send(peer, wanted, now);
+  }
+
+  private send(peer: Peer, wanted: Search[], now: number): void {
+    const { accepted, keepers } = this.node;
+    const admitted = this.standingOf(peer).backlog.admit(wanted, now);
     for (const search of admitted) {
       search.asked.push(peer);
       search.askedMillis = now;
       search.asks++;
     }
-    for (const transactions of batches(admitted.map(({ transaction }) => transaction))) {
-      if (!peer.isClogged) peer.send({ type: "keep", transactions });
+    for (const transactions of batches(admitted.map(({ kept }) => accepted.table.read(kept)))) {
+      if (peer.isClogged) return;
+      if (peer.knows("keepers")) peer.send({ type: "keepFor", name: keepers.name, transactions });
+      else peer.send({ type: "keep", transactions });
     }
   }
 
-  /** A large one that nobody will keep would otherwise be sent, and validated, dozens of times. */
-  private isDue({ transaction, asked, askedMillis, asks }: Search, now: number): boolean {
-    const halves = isSmall(transaction) ? 1 : 2 ** (asks - 1);
-    const waitMillis = (halves * this.node.consensus.slots.T) / 2;
+  /** What nobody will keep would otherwise be sent, and validated, over and over. */
+  private isDue(search: Search, now: number): boolean {
+    const { kept, clients, asked, askedMillis, asks } = search;
+    if (search.isBeingNoted) return false;
+    const { T, millis } = this.node.consensus.slots;
+    const halves = isSmall(kept) && clients.size > 0 ? 1 : 2 ** (asks - 1);
+    const waitMillis = Math.min((halves * T) / 2, LONGEST_TIMEOUT_SLOTS * millis);
     return now - askedMillis >= waitMillis || !!asked.at(-1)?.closedBy;
   }
 
-  /** Anyone can have itself dialled, so members come before the rest. Chance spreads the load. */
-  private keepers(): Peer[] {
-    const rank = (peer: Peer) => (peer === this.lastKeeper ? 2 : Number(peer.isMember));
-    return sample(this.vetted, Infinity).sort((a, b) => rank(b) - rank(a));
+  /** The keepers, or else the other candidates, best first. Chance spreads the load. */
+  private choices(): Peer[] {
+    const { candidates } = this;
+    const keepers = candidates.filter((peer) => peer.knows("keepers"));
+    const rank = (peer: Peer) =>
+      [
+        !this.standings.get(peer)?.hasFailed,
+        !!peer.dialled,
+        !peer.isMember,
+        !this.peers.isBootNode(peer),
+        peer === this.lastKeeper,
+      ].reduce((sum, isBetter) => 2 * sum + Number(isBetter), 0);
+    return sample(keepers.length > 0 ? keepers : candidates, Infinity).sort(
+      (a, b) => rank(b) - rank(a),
+    );
   }
 }

@@ -10,11 +10,13 @@ import type { Hash, Header } from "../codec/block.js";
 import { toSave, type SavedChain } from "../consensus/consensus.js";
 import { hashOf } from "../crypto.js";
 import { makeFolder } from "../disk.js";
+import { migrateAccepted } from "../migrate.js";
 import { loadIdentity } from "../network/identity.js";
 import { Network } from "../network/network.js";
 import { Pairing } from "../pairing/pairing.js";
-import { exportAccepted, importAccepted, takeOverDatabase } from "../pool/imported.js";
+import { exportAccepted, importAccepted } from "../pool/moving.js";
 import { Journal } from "../pool/journal.js";
+import { KeeperList } from "../pool/keepers.js";
 import { RpcServer } from "../rpc/server.js";
 import { SigningFolder } from "../signing/folder.js";
 import { endLaunch, launchIfStated } from "../signing/launch.js";
@@ -59,7 +61,7 @@ async function openRounds({ data, pairs, signer }: Config, store: ChainStore) {
 async function openAccepted({ data }: Config): Promise<Journal> {
   const folder = join(data, "accepted");
   const journal = await Journal.open(folder);
-  if (existsSync(join(folder, "CURRENT"))) await takeOverDatabase(folder, journal);
+  await migrateAccepted(folder, journal);
   return journal;
 }
 
@@ -82,7 +84,8 @@ export async function run(config: Config): Promise<void> {
   // The saved rounds remember a finalized block even if the chain database is lost.
   const isAtGenesis = store.finalized.number === 0 && !rounds?.loaded?.number;
   const accepted = await openAccepted(config);
-  const node = new Node(config, store, signing, rounds, accepted);
+  const keepers = await KeeperList.open(config, store.genesis.hash, accepted);
+  const node = new Node(config, store, signing, rounds, accepted, keepers);
   if (isAtGenesis) node.once("finalized", () => endLaunch(config.genesis));
   else endLaunch(config.genesis);
   const identity = await loadIdentity(config.data);

@@ -60,6 +60,12 @@ export function readConfig(file: string) {
     if (!parsed) throw new Error(`${file}: ${name} must be host:port`);
     return parsed;
   }
+  function addresses(name: string): string[] {
+    const all = setting<string[]>(name, []);
+    if (all.every((it) => typeof it === "string" && parseAddress(it)?.port))
+      return [...new Set(all)];
+    throw new Error(`${file}: each of ${name} must be host:port`);
+  }
 
   function signer() {
     const identity = setting("validator.signer_identity", "").toLowerCase();
@@ -72,7 +78,8 @@ export function readConfig(file: string) {
   const hasSigner = !!(toml.validator?.signer ?? toml.validator?.signer_identity);
   const hasKeys = !!toml.validator && !hasSigner;
   const data = path("data");
-  const mirror = path("validator.mirror", "~/.local/state/ordo/mirror");
+  const stateHome = process.env.XDG_STATE_HOME || "~/.local/state";
+  const mirror = path("validator.mirror", `${stateHome}/ordo/mirror`);
   if (hasKeys && (mirror + sep).startsWith(data + sep)) {
     throw new Error(`${file}: validator.mirror must be outside data, or it is restored with it`);
   }
@@ -91,6 +98,7 @@ export function readConfig(file: string) {
     validatorPeers: count("network.validator_peers", 10),
     discovery: setting("network.discovery", true),
     rpc: address("rpc.listen", "127.0.0.1:9944"),
+    keepers: addresses("rpc.keepers"),
     operatorRpc: address("rpc.operator_listen", "127.0.0.1:0"),
     // These two let web pages call the node, and clients call it by a name. They gain no speed. Off,
     // since any page that the operator opens could then make it work (R4): list only the pages and

@@ -22,11 +22,12 @@ import { Consensus } from "../consensus/consensus.js";
 import { isValidJustification } from "../consensus/justification.js";
 import { fire, type Effect } from "../consensus/rules.js";
 import type { BlockTree } from "../consensus/tree.js";
+import type { Recall } from "../network/recall.js";
 import type { Seeking } from "../network/seeking.js";
 import type { Pairing } from "../pairing/pairing.js";
 import { Accepted } from "../pool/accepted.js";
-import { Imported } from "../pool/imported.js";
 import type { Journal } from "../pool/journal.js";
+import type { KeeperList } from "../pool/keepers.js";
 import { Pool } from "../pool/pool.js";
 import type { SigningFolder } from "../signing/folder.js";
 import type { RoundsStore } from "../signing/rounds.js";
@@ -71,7 +72,6 @@ export class Node extends EventEmitter<Events> {
   readonly tree: BlockTree;
   readonly pool: Pool;
   readonly accepted: Accepted;
-  readonly imported: Imported;
   readonly blocks = new Blocks(this);
   readonly executor = new Executor(this);
   readonly failures = new Failures(this);
@@ -79,9 +79,10 @@ export class Node extends EventEmitter<Events> {
   divergence?: Divergence;
   /** Set if a signer holds the keys. */
   pairing?: Pairing;
-  /** The network sets these two. */
+  /** The network sets these three. */
   peers: { readonly size: number } = new Set();
   seeking!: Seeking;
+  recall!: Recall;
 
   /** What listeners were last told. */
   readonly told: { head: Header; finalized: Header; voting: number; alarm: boolean };
@@ -98,6 +99,7 @@ export class Node extends EventEmitter<Events> {
     readonly signing: SigningFolder | undefined,
     private readonly rounds: RoundsStore | undefined,
     journal: Journal,
+    readonly keepers: KeeperList,
   ) {
     super();
     this.chain = new Chain(store);
@@ -138,9 +140,6 @@ export class Node extends EventEmitter<Events> {
     this.told = { head: head.header, finalized: finalized.header, voting: 0, alarm: false };
     this.pool = new Pool(this.chain, head.header);
     this.accepted = new Accepted(this, journal);
-    this.imported = new Imported(this, this.accepted, journal);
-    this.accepted.load();
-    this.imported.load();
   }
 
   /** G3: it has a block to execute, or its rules wait for the disk. */
@@ -181,8 +180,8 @@ export class Node extends EventEmitter<Events> {
     this.pool.arrivals.stop();
     await this.firing;
     await this.executor.job;
-    await this.imported.stop();
-    await this.accepted.stop();
+    await this.accepted.review.stop();
+    await this.keepers.noted;
     await this.pairing?.stop();
     clearTimeout(this.timer);
     this.records.saveTips(this.tree);

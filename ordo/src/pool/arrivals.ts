@@ -5,12 +5,12 @@ import { FairQueue, inSlices, SHARES, type Steps } from "../steps.js";
 import type { Priority } from "./priority.js";
 
 /** Roughly the bytes that it takes to hold, so that one bound serves for number and size. */
-export function weightOf({ length }: Transaction): number {
+export function weightOf({ length }: { length: number }): number {
   return Math.max(length, 1024);
 }
 
 /** R5.1's `SMALL`. These never wait behind others (N9). */
-export const isSmall = ({ length }: Transaction) => length <= 512;
+export const isSmall = ({ length }: { length: number }) => length <= 512;
 
 /**
  * Only `validate` knows a priority, and a flood can outrun it. This reads where today's program

@@ -13,17 +13,11 @@ import { ifIntact, withChecksum } from "../disk.js";
 export const PAGE_BYTES = 4096;
 const READ_BYTES = 2 ** 20;
 
-/** An earlier version's line ends before this. */
-const Added: Codec<number> = {
-  read: (reader) => (reader.remaining > 0 ? u64.read(reader) : 0),
-  write: u64.write,
-};
-
-const Entry = struct({ key: text, value: option(bytes()), stamp: Added });
+const Entry = struct({ key: text, value: option(bytes()), stamp: u64 });
 /** A stamp is the wall clock's milliseconds, but never below an earlier one of the journal. */
 export type Entry = { key: string; value: Buffer | null; stamp: number };
 
-const FirstPage = struct({ size: u64, since: Added, journalId: Added });
+const FirstPage = struct({ size: u64, since: u64, journalId: u64 });
 export type Lineage = {
   /** When the file was written anew, with all that was kept. Every older record has a lower stamp. */
   since: number;

@@ -31,6 +31,9 @@ const FILES = [
 const SLACK_BYTES = 2 ** 24;
 const FLUSH_DELAY_MILLIS = 50;
 
+/** The key of what vouches that nothing is missing (R5.4). It goes once something may be. */
+export const STAMPS = "stamps";
+
 type Place = Span & { copies: Copy[] };
 
 /** A whole file accounts for every record of its journal from before it was written anew. */
@@ -104,6 +107,7 @@ export class Journal {
     this.length = scans.at(0)?.length ?? 0;
     const [first, second] = scans.map(({ copy, ...contents }) => contents);
     this.needsRewrite = !second?.isWhole || !isDeepStrictEqual(first, second);
+    if (!isMadeUp) this.forget(STAMPS);
     this.reportFaults(scans, isMadeUp);
   }
 
@@ -137,20 +141,20 @@ export class Journal {
     return [...this.places.keys()].filter((key) => key.startsWith(prefix));
   }
 
-  /** Gives nothing if the record has been damaged in both files since the start. */
   read<T>(codec: Codec<T>, key: string): T | undefined {
     const value = this.trying(() => this.entry(key))?.value;
     return value ? decode(codec, value) : undefined;
   }
 
+  /** If both files have lost it since the start, only a new start can get it back (R5.5). */
   private entry(key: string): Entry | undefined {
     const place = this.places.get(key);
     if (!place) return undefined;
     let entry: Entry | undefined;
     const damaged = place.copies.filter((copy) => !(entry ??= copy.read(key, place)));
-    if (!entry) this.delete(key);
-    if (damaged.length > 0 && !(entry && this.needsRewrite)) {
-      this.reportDamage(damaged, !entry);
+    if (!entry) throw new Error(`${key} is damaged in both files. Start the node again`);
+    if (damaged.length > 0 && !this.needsRewrite) {
+      this.reportDamage(damaged, false);
       this.needsRewrite = true;
       this.flushSoon();
     }
@@ -222,7 +226,7 @@ export class Journal {
     await this.sync();
     const gone = deleted.filter((key) => !this.places.has(key));
     const deletions = Buffer.concat(gone.map((key) => this.line(key, null)));
-    // Twice, since a damaged one would bring back a payment that its sender has replaced.
+    // Twice, so that one damaged record brings nothing back.
     this.append(Buffer.concat([deletions, deletions]));
     if (gone.length > 0) await this.sync();
     this.needsRewrite ||= this.length > 2 * this.keptBytes + SLACK_BYTES;
@@ -253,8 +257,7 @@ export class Journal {
   private *copying(): Steps<void> {
     for (const [key, place] of this.places) {
       if (place.copies === this.copies) continue;
-      const entry = this.entry(key);
-      if (entry) Object.assign(place, this.append(this.line(key, entry.value)));
+      Object.assign(place, this.append(this.line(key, this.entry(key)!.value)));
       yield;
     }
   }

@@ -1,67 +1,80 @@
 /** A kept transaction (R5), as it is saved and as it is held in memory. */
 
 import type { Validation } from "../chain/chain.js";
-import { Hash, Key, type Header } from "../codec/block.js";
-import { bytes, struct, text, u32, u64, u8, vec, type Codec } from "../codec/scale.js";
+import { Key, type Hash, type Header, type Transaction } from "../codec/block.js";
+import { bool, bytes, fixedHex, option, struct, text, u32, u64, u8, vec } from "../codec/scale.js";
+import type { Decoded } from "../codec/scale.js";
+import { hashOf } from "../crypto.js";
+import type { Journal } from "./journal.js";
 import { Priority } from "./priority.js";
 
-/** A record of an earlier version ends before this. */
-const Replaced: Codec<Hash[]> = {
-  read: (reader) => (reader.remaining > 0 ? vec(Hash).read(reader) : []),
-  write: vec(Hash).write,
-};
+export type Disk = Pick<Journal, "keys" | "read" | "write" | "delete" | "flush">;
 
+/** In the journal, a transaction's key is this and its hash. */
+export const SAVED = "transaction/";
 /** The `lastBlock` of one that never expires. */
 export const NEVER = 2 ** 32 - 1;
 
-export const Stored = struct({
-  hash: Hash,
-  sender: Key,
-  nonce: u64,
-  priority: Priority,
-  lastBlock: u32,
+/** Under this, peers keep a node's copies (N15). */
+export const NodeName = fixedHex(16);
+
+/** From an answer of `validate` that accepted it. */
+export type Facts = Decoded<typeof Facts>;
+export const Facts = struct({ sender: Key, nonce: u64, priority: Priority, lastBlock: u32 });
+
+export type Saved = Decoded<typeof Saved>;
+export const Saved = struct({
+  transaction: bytes(),
+  facts: option(Facts),
+  /** Higher for those that came later. */
+  order: u64,
   origin: text,
   room: u8,
-  /** F's number when it was accepted. */
-  acceptedAt: u32,
-  transaction: bytes(),
-  replaced: Replaced,
+  /** It is not kept for peers alone. */
+  isOwn: bool,
+  /** The nodes that it is kept for. */
+  owners: vec(NodeName),
 });
 
 /** Its bytes are only on disk. */
-export interface Kept {
+export interface Kept extends Omit<Saved, "transaction"> {
   readonly hash: Hash;
+  readonly length: number;
+  /** Until something has named it, its hash stands in, which is nobody's key. */
   readonly sender: Key;
   readonly nonce: number;
-  readonly priority: Priority;
-  readonly lastBlock: number;
-  readonly origin: string;
-  room: number;
-  readonly acceptedAt: number;
-  readonly weight: number;
-  /** Those that held its nonce here before it, and may not come back (X11). */
-  readonly replaced: Hash[];
+  /** The head's number when it was taken, if that was since the start. */
+  takenAt?: number;
+  /** F's number when it began to wait (R5.1). */
+  waitsSince?: number;
   /** This node first had it from that address, which gains credit if it is finalized (R5.1). */
-  readonly earnsCredit?: boolean;
-  /** A vetted peer has said, since this process began, that it keeps it too (R5.3). */
-  hasCopy?: boolean;
+  earnsCredit?: boolean;
   /** The block of the head's chain that holds it, if that is known. */
   block?: Hash;
-  /** A lower nonce of its sender was missing when it was last looked at. */
-  isBehindGap?: boolean;
-  /** If its sender is unknown, or it is old: how often F had moved when refusals of it began. */
-  refusedSince?: number;
+  /** Set once it is dead, to what its watch will be told if its nonce stays unused (R2.1). */
+  death?: "invalid" | "dropped";
   /** What the program last said of it, while it was not pooled. */
-  verdict?: { head: Header; mayRun: boolean };
+  verdict?: { head: Header; refused?: string };
+  tip?: bigint;
 }
 
-/**
- * Only `validate` names a sender, and it admits a transaction in no state that the node has if one
- * block both funds the sender and holds it. Until it does, the hash stands in, which is nobody's key.
- */
-export function withUnknownSender(hash: Hash): Validation {
-  return { sender: hash, nonce: 0, accountNonce: 0, priority: 0n };
+export function factsOf({ sender, nonce, priority, lastBlock = NEVER }: Validation): Facts {
+  return { sender, nonce, priority, lastBlock: Math.min(lastBlock, NEVER) };
 }
 
-export const hasUnknownSender = ({ sender, hash }: Pick<Kept, "sender" | "hash">) =>
-  sender === hash;
+let lastOrder = 0;
+
+/** Microseconds of the wall clock, so that the order goes on from that of earlier processes. */
+export function nextOrder(): number {
+  return (lastOrder = Math.max(lastOrder + 1, 1000 * Date.now()));
+}
+
+/** R5.2: one that is restored is the node's own, and is in the ordinary room, full or not. */
+export function restored(transaction: Transaction, facts: Facts | null = null): Saved {
+  const place = { order: nextOrder(), origin: "restored", room: 0 };
+  return { transaction, facts, ...place, isOwn: true, owners: [] };
+}
+
+export function save(disk: Disk, saved: Saved, hash = hashOf(saved.transaction)): void {
+  disk.write(Saved, SAVED + hash, saved);
+}

@@ -28,6 +28,8 @@ const CAPACITY = 2 ** 25;
 const LAST_PART = 64;
 /** Once so many are left out of a block, the other reports are passed over (X11). */
 const MAX_STALE_REPORTS = 2000;
+/** A tip replaces one that it is above by this, and by a sixteenth (X11). */
+const MIN_RAISE = 10_000_000n;
 const RECHECKS_PER_HEAD = 256;
 /** About the least that a transaction can be. */
 const SMALL_BYTES = 128;
@@ -43,8 +45,6 @@ interface Entry {
   /** As it was when this came. A later `validate` may say otherwise (X7). */
   readonly priority: Priority;
   readonly lastBlock: number;
-  /** Those that held this nonce here before it. The price of replacing keeps them few. */
-  readonly replaced: Hash[];
   /** How many came to the pool before it. */
   readonly arrival: number;
   readonly pooledMillis: number;
@@ -66,20 +66,19 @@ interface Account {
   gap?: { nonce: number; since: number };
 }
 
-/** What a rival is held to (X11). */
-export type Bid = Pick<Entry, "hash" | "priority" | "replaced">;
+type Named = Pick<Validation, "sender" | "nonce">;
 
 export type Refusal = { why: "invalid" | "pooled" | "full"; reason: string };
 
 export class Pool extends EventEmitter<{
   added: [Hash, isLocal: boolean];
-  status: [Hash, "future" | "ready" | "dropped" | { usurped: Hash }];
+  status: [Hash, "future" | "ready" | "dropped"];
 }> {
   /** By short id, oldest first. */
   readonly entries = new Map<string, Entry>();
   readonly arrivals: Arrivals;
-  /** The kept transactions with that sender and nonce, pooled or not (R5). */
-  keptAt: (validation: Validation) => (Bid & { holdsNonce(): boolean })[] = () => [];
+  /** That of the record for this sender and nonce, pooled or not (R5). */
+  leaderAt: (name: Named) => { hash: Hash; tip(): bigint } | undefined = () => undefined;
   private readonly accounts = new Map<Key, Account>();
   private weight = 0;
   private bytes = 0;
@@ -95,7 +94,7 @@ export class Pool extends EventEmitter<{
   private order?: { weakest: Weakest<Account>; means: number[] };
 
   constructor(
-    private readonly chain: Pick<Chain, "validate" | "nonce">,
+    private readonly chain: Pick<Chain, "validate" | "nonce" | "identify">,
     private head: Header,
     private readonly capacity = CAPACITY,
   ) {
@@ -142,11 +141,6 @@ export class Pool extends EventEmitter<{
     return priority >= REPORT_PRIORITY && checkedAt < this.reportedAt;
   }
 
-  nextNonce(key: Key): number | undefined {
-    const first = this.chain.nonce(this.head, key);
-    return first === undefined ? undefined : this.nextMissing(key, first);
-  }
-
   /**
    * R1.1: drops those of a sender's that a reorg has killed, or only the one with that nonce. To
    * validate the whole pool after each reorg would take too long.
@@ -172,6 +166,39 @@ export class Pool extends EventEmitter<{
     return this.chain.validate(this.head, transaction);
   }
 
+  /** For one that is pooled, though the head may refuse it by now. */
+  validationOf(hash: Hash): Validation | undefined {
+    const entry = this.entry(hash);
+    if (!entry) return undefined;
+    const { account, nonce, priority, lastBlock } = entry;
+    return { sender: account.key, nonce, accountNonce: account.nonce, priority, lastBlock };
+  }
+
+  tipOf(transaction: Transaction): bigint {
+    return this.chain.identify(this.head, transaction)?.tip ?? 0n;
+  }
+
+  hasRoomFor(transaction: { length: number }): boolean {
+    return this.weight + weightOf(transaction) <= this.capacity;
+  }
+
+  /** X11: only a tip replaces what is pooled, or what leads a record. */
+  refusalAsRival(transaction: Transaction, hash: Hash, name: Named): Refusal | undefined {
+    finish(this.droppingDead(name.sender, name.nonce));
+    const pooled = this.accounts.get(name.sender)?.run.find(({ nonce }) => nonce === name.nonce);
+    const leader = this.leaderAt(name);
+    const tips = pooled ? [this.tipOf(pooled.transaction)] : [];
+    if (leader && leader.hash !== hash) tips.push(leader.tip());
+    if (tips.length === 0) return undefined;
+    const highest = tips.reduce(higher);
+    const least = highest + higher(MIN_RAISE, highest / 16n);
+    if (this.tipOf(transaction) >= least) return undefined;
+    return {
+      why: "pooled",
+      reason: `another has this nonce: replacing it needs a tip of ${least}`,
+    };
+  }
+
   /** Validates now, unless the caller just has. */
   submit(transaction: Transaction, isLocal = true, validation?: Validation): Refusal | undefined {
     const hash = hashOf(transaction);
@@ -179,23 +206,11 @@ export class Pool extends EventEmitter<{
     const result = validation ?? this.validate(transaction);
     if ("refused" in result) return { why: "invalid", reason: result.refused };
     const { sender: key, nonce, accountNonce, priority, lastBlock = Infinity } = result;
-    finish(this.droppingDead(key, nonce));
+    const refusal = this.refusalAsRival(transaction, hash, result);
+    if (refusal) return refusal;
     const account: Account = this.accounts.get(key) ?? { key, run: [], nonce, weight: 0, bytes: 0 };
     const rival = account.run.find((other) => other.nonce === nonce);
-    const kept = this.keptAt(result);
-    const replaced = new Set([...kept, rival].flatMap((it) => it?.replaced ?? []));
-    // X11: anyone can send it again, and it may rank higher by now.
-    if (replaced.has(hash)) return { why: "pooled", reason: "it has been replaced" };
-    // One that is kept has paid for its place. It holds that place even while it is not pooled.
-    const isKept = kept.some((it) => it.hash === hash);
-    const absent = kept.filter((it) => !isKept && it.hash !== rival?.hash && it.holdsNonce());
-    const rivals: Bid[] = rival ? [...absent, rival] : absent;
-    const prices = rivals.map((it) => (isKept ? it.priority + 1n : priorityToReplace(it)));
-    const least = prices.reduce(higher, 0n);
-    if (priority < least) return { why: "pooled", reason: `replacing needs priority ${least}` };
-
     const standing = {
-      replaced: [...replaced, ...rivals.map((it) => it.hash)],
       arrival: this.submitted++,
       pooledMillis: performance.now(),
       rank: NOT_READY,
@@ -211,7 +226,7 @@ export class Pool extends EventEmitter<{
       if (rival) this.insert(rival);
       return { why: "full", reason };
     }
-    for (const loser of rivals) this.emit("status", loser.hash, { usurped: hash });
+    if (rival) this.emit("status", rival.hash, "dropped");
     this.emit("status", hash, this.status(hash)!);
     this.emit("added", hash, isLocal);
     return undefined;
@@ -420,8 +435,4 @@ export class Pool extends EventEmitter<{
         order.beginLastPlaces();
     }
   }
-}
-
-function priorityToReplace({ priority, replaced }: Bid): Priority {
-  return priority + 2n ** BigInt(replaced.length);
 }

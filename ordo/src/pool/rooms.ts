@@ -8,6 +8,8 @@ import { isSmall, weightOf } from "./arrivals.js";
 const CAPACITY = 2 ** 28;
 /** The rooms, in order, by the depth that a transaction must be below. */
 const DEPTHS = [Infinity, 16, Infinity, 1, 1];
+/** One that has waited for so many blocks gives its place up. */
+export const LIFETIME_BLOCKS = 8192;
 /** In place of a room, for one that has given its place up. */
 export const NO_PLACE = 255;
 const CREDIT_ROOM = 2;
@@ -22,7 +24,9 @@ const BURST_MILLIS = 4000;
 
 export class Rooms {
   private readonly all: Room[];
-  /** What all the rooms hold together, less all that is kept, with a place or without. */
+  /** What all the rooms hold together. */
+  readonly capacity: number;
+  /** That, less all that is kept, with a place or without. */
   private spareWeight: number;
   /** For each address, when the disk will have paid for what it wrote. */
   private readonly paidMillis = new Map<string, number>();
@@ -32,7 +36,7 @@ export class Rooms {
   constructor(capacity = CAPACITY) {
     const capacities = DEPTHS.map((_, room) => (room === 0 ? capacity : capacity / 8));
     this.all = capacities.map((it) => new Room(it));
-    this.spareWeight = capacities.reduce((sum, it) => sum + it);
+    this.capacity = this.spareWeight = capacities.reduce((sum, it) => sum + it);
   }
 
   /** A negative weight gives room back. */
@@ -49,11 +53,10 @@ export class Rooms {
     return (this.paidMillis.get(origin) ?? 0) > performance.now() + BURST_MILLIS;
   }
 
-  /** What may never pay cannot take the reserves. */
-  find(transaction: Transaction, origin: string, depth: number, hasRival: () => boolean) {
+  /** What may never pay cannot take the reserves. At an infinite depth it may take none. */
+  find(transaction: Transaction, origin: string, depth: number) {
     const hasSpace = (room: Room) => room.fits(origin, weightOf(transaction));
     if (hasSpace(this.all[0])) return 0;
-    if (hasRival()) return undefined;
     const mayUse = (room: number) =>
       depth < DEPTHS[room] &&
       (room === LARGE_ROOM) !== isSmall(transaction) &&
@@ -62,8 +65,8 @@ export class Rooms {
     return room < 0 ? undefined : room;
   }
 
-  /** For one that is newly accepted. */
-  charge({ length }: Transaction, origin: string, room: number): void {
+  /** For each write, with the room if it takes a place. */
+  charge({ length }: Transaction, origin: string, room?: number): void {
     const paidMillis = Math.max(this.paidMillis.get(origin) ?? 0, performance.now());
     this.paidMillis.set(origin, paidMillis + (BURST_MILLIS * length) / BURST_BYTES);
     if (room === CREDIT_ROOM) this.credits.set(origin, this.credits.get(origin)! - 1);

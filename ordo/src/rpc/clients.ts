@@ -8,6 +8,7 @@ import { Intake } from "../intake.js";
 import { originOf } from "../network/addresses.js";
 import { report } from "../report.js";
 import { FairQueue, inSlices, SHARES, type Steps } from "../steps.js";
+import type { Connection } from "./payments.js";
 
 const MAX_CONNECTIONS = 1024;
 const BUDGET_BYTES = 2 ** 27;
@@ -18,6 +19,8 @@ const SUBSCRIPTION_BYTES = 2 ** 28;
 const JOB_BYTES = 512;
 /** And what each piece of an unfinished request costs, though it be one byte. */
 const PIECE_BYTES = 256;
+/** And each transaction that a connection remembers (R2.2). */
+const HASH_BYTES = 128;
 const TURN_MILLIS = 1;
 /** Past this, nothing more is done for a client until it has read everything. */
 const MAX_UNREAD_BYTES = 2 ** 20;
@@ -26,6 +29,14 @@ const READ_MILLIS = 10_000;
 
 /** Work for a client. Each step yields how many bytes it has added to the answer. */
 export type Work<T> = Generator<number, T>;
+
+/** For steps that add nothing to an answer. */
+export function* asWork<T>(steps: Steps<T>): Work<T> {
+  for (let step = steps.next(); ; step = steps.next()) {
+    if (step.done) return step.value;
+    yield 0;
+  }
+}
 
 interface Job {
   bytes: number;
@@ -42,6 +53,8 @@ export class Client {
   keptBytes = 0;
   /** Of HTTP answers that wait behind an unread one, where the socket cannot count them. */
   queuedBytes = 0;
+  /** If it is a WebSocket's. */
+  submitted?: Connection["submitted"];
   /** Set while it is behind with its reading. */
   readByMillis?: number;
   /** How much had been read when its last whole request came. */
@@ -75,7 +88,8 @@ export class Client {
   /** With an unfinished request, and the answers that it has not read. */
   get heldBytes(): number {
     const unfinishedBytes = this.intake.givenBytes - this.wholeBytes + PIECE_BYTES * this.pieces;
-    return this.socket.destroyed ? 0 : unfinishedBytes + this.keptBytes + this.unreadBytes;
+    const keptBytes = this.keptBytes + HASH_BYTES * (this.submitted?.size ?? 0);
+    return this.socket.destroyed ? 0 : unfinishedBytes + keptBytes + this.unreadBytes;
   }
 
   private get unreadBytes(): number {

@@ -1,29 +1,24 @@
 /** The methods of R1. */
 
-import { digestItems, extrinsics, Transaction, type Hash, type Header } from "../codec/block.js";
+import { digestItems, extrinsics, type Hash, type Header } from "../codec/block.js";
 import { encode, fixedHex, struct, text, toHex, tryDecode, u32, u8, vec } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import { hashOf } from "../crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
+import { Recent } from "../recent.js";
 import { history } from "../signing/folder.js";
-import type { Steps } from "../steps.js";
 import { Recording } from "../trie/proof.js";
 import { keyAfter } from "../trie/trie.js";
-import type { Client, Work } from "./clients.js";
-import { asAccount, asBytes, asHash, asKeys, asNumber, RpcError } from "./params.js";
+import type { Work } from "./clients.js";
+import { asBytes, asHash, asKeys, asNumber, RpcError } from "./params.js";
+import { nextNonce, nonceFate, requireCaughtUp } from "./payments.js";
+import { query } from "./queries.js";
 
 /** Of the values in one answer, and of the answers in one batch. */
 export const MAX_ANSWER_BYTES = 2 ** 25;
 
-/** R3.1: a node whose head is this old may lack even an upgrade, so no refusal of its is sure. */
-const BEHIND_SLOTS = 8;
-/** Only an upgrade could change these. */
-const LASTING_REASONS = ["malformed", "fuel"];
-
-const CONTESTED = "a kept transaction of this account runs if another fork wins: ask again soon";
-const UNCONFIRMED =
-  "no peer has confirmed a copy, but it may still be finalized. Send the same bytes again, " +
-  "and do not sign the payment anew";
+/** R2.1 */
+const REMEMBERED_LOSERS = 4096;
 
 /** P12 */
 const RuntimeVersion = struct({
@@ -84,52 +79,6 @@ export function* storageChanges({ store }: Node, header: Header, keys: Buffer[],
   return { block: header.hash, changes };
 }
 
-function requireCaughtUp({ consensus }: Node): void {
-  if (!consensus.answersClients) throw new RpcError("catchingUp");
-}
-
-/** R5.3: the client is answered once `confirmed` settles, which may be with an error. */
-export function submit(node: Node, client: Client, param: unknown) {
-  if (node.divergence) throw new RpcError("diverged");
-  requireCaughtUp(node);
-  const transaction = tryDecode(Transaction, asBytes(param));
-  if (!transaction) throw invalid(node, "malformed");
-  const { accepted, seeking } = node;
-  const isAlone = !seeking.isSufficient && seeking.vetted.length === 0;
-  const refusal = accepted.accept(transaction, client.origin, isAlone);
-  if (refusal?.why === "invalid") throw invalid(node, refusal.reason, transaction);
-  if (refusal) throw new RpcError(refusal.why, refusal.reason);
-  const hash = hashOf(transaction);
-  const confirmed = seeking.confirm(hash, transaction, client.origin).then((isSafe) => {
-    if (!isSafe) throw new RpcError("unconfirmed", UNCONFIRMED);
-    return hash;
-  });
-  return { hash, confirmed };
-}
-
-/** R3.1: wallets take 1010 as final, so it is not given if a block that the node lacks could matter. */
-export function invalid(node: Node, reason: string, transaction?: Transaction): RpcError {
-  const { head, finalized } = node.told;
-  const slot = node.consensus.slots.at(node.now());
-  const isStaleForGood = () => {
-    const result = node.chain.validate(finalized, transaction!);
-    return "refused" in result && result.refused === "stale";
-  };
-  const mayChange =
-    reason === "stale"
-      ? !isStaleForGood()
-      : finalized.slot < slot && !LASTING_REASONS.includes(reason);
-  return new RpcError(mayChange || slot >= head.slot + BEHIND_SLOTS ? "behind" : "invalid", reason);
-}
-
-/** For steps that add nothing to an answer. */
-function* asWork<T>(steps: Steps<T>): Work<T> {
-  for (let step = steps.next(); ; step = steps.next()) {
-    if (step.done) return step.value;
-    yield 0;
-  }
-}
-
 export type Methods = Record<string, (...params: unknown[]) => unknown>;
 
 export function methods(node: Node): Methods {
@@ -139,12 +88,18 @@ export function methods(node: Node): Methods {
   node.on("finalized", () => {
     if (consensus.caughtUp) caughtUpAt = Math.min(caughtUpAt, node.told.finalized.number);
   });
+  /** Blocks that the head has left. A watch may have named one, so it is never denied. */
+  const losers = new Recent<true>(REMEMBERED_LOSERS);
+  node.on("head", ({ retracted }) =>
+    retracted.forEach(({ hash }) => losers.obtain(hash, () => true)),
+  );
 
   /** A valid block, by default the head. S9: only a finalized one, until the node is caught up. */
   function find(at: unknown): Header | undefined {
     const hash = at === undefined ? undefined : asHash(at);
     const header = hash && store.isValid(hash) ? store.header(hash) : undefined;
     if (!header || !blocks.isFinal(header)) requireCaughtUp(node);
+    if (hash && !header && losers.obtain(hash, () => undefined)) throw new RpcError("pruned");
     return hash ? header : tree.head.header;
   }
 
@@ -154,12 +109,17 @@ export function methods(node: Node): Methods {
     return header;
   }
 
+  function blockHash(at: unknown): Hash | null {
+    const number = at === undefined ? undefined : asNumber(at);
+    if (number === undefined || number > tree.finalized.header.number) requireCaughtUp(node);
+    return blocks.chainFrom(number ?? tree.head.header.number, 1)[0] ?? null;
+  }
+
+  const storage = (key: unknown, at: unknown) => store.state(withState(at)).get(asBytes(key));
+
   return {
-    chain_getBlockHash(at): Hash | null {
-      const number = at === undefined ? undefined : asNumber(at);
-      if (number === undefined || number > tree.finalized.header.number) requireCaughtUp(node);
-      return blocks.chainFrom(number ?? tree.head.header.number, 1)[0] ?? null;
-    },
+    chain_getBlockHash: blockHash,
+    chain_getHead: blockHash,
     chain_getFinalizedHead() {
       requireCaughtUp(node);
       return tree.finalized.header.hash;
@@ -174,7 +134,12 @@ export function methods(node: Node): Methods {
       const all = extrinsics(store.body(header.hash)!, header.inherent).map(toHex);
       return { block: { header: headerJson(header), extrinsics: all }, justifications: null };
     },
-    state_getStorage: (key, at) => hexOrNull(store.state(withState(at)).get(asBytes(key))),
+    state_getStorage: (key, at) => hexOrNull(storage(key, at)),
+    state_getStorageAt: (key, at) => hexOrNull(storage(key, at)),
+    state_getStorageHash(key, at) {
+      const value = storage(key, at);
+      return value && hashOf(value);
+    },
     *state_getKeysPaged(prefixParam, countParam, afterParam, at) {
       const prefix = asBytes(prefixParam ?? "0x");
       const count = asNumber(countParam, 1000);
@@ -203,15 +168,10 @@ export function methods(node: Node): Methods {
     state_getMetadata: (at) =>
       hexOrNull(node.chain.customSection(withState(at), "tessera_metadata")),
     state_getRuntimeVersion: (at) => runtimeVersion(node, withState(at)),
-    *system_accountNextIndex(account) {
-      requireCaughtUp(node);
-      const sender = asAccount(account);
-      yield* asWork(node.imported.adopting());
-      const nonce = yield* asWork(node.accepted.findingNonce(sender));
-      if (nonce === undefined) throw new RpcError("internal", "the program gives no nonce");
-      if (nonce === "contested") throw new RpcError("behind", CONTESTED);
-      return nonce;
-    },
+    state_call: (name, data, at) =>
+      query(node, name, asBytes(data), withState(at), at === undefined),
+    system_accountNextIndex: (account) => nextNonce(node, account),
+    system_chainType: () => "Live",
     system_chain: () => "Tessera",
     system_name: () => CLIENT.name,
     system_version: () => CLIENT.version,
@@ -228,6 +188,7 @@ export function methods(node: Node): Methods {
       if (!justification && isOld && blocks.isFinal(header)) throw new RpcError("pruned");
       return justification && toHex(encode(Justification, justification));
     },
+    tessera_nonceFate: (account, nonce) => nonceFate(node, account, nonce),
     tessera_status: () => status(node),
     tessera_blockTimes(hash) {
       find(asHash(hash));

@@ -11,6 +11,7 @@ const ERRORS = {
   params: [-32602, "Invalid params"],
   internal: [-32603, "Internal error"],
   invalid: [1010, "Invalid Transaction"],
+  repeated: [1013, "Transaction Already Imported"],
   pooled: [1014, "Priority is too low"],
   full: [1016, "Not accepted for now"],
   catchingUp: [4001, "Catching up"],

@@ -5,6 +5,7 @@ import { createServer, IncomingMessage, type ServerResponse } from "node:http";
 import { isIP, type AddressInfo } from "node:net";
 import { join } from "node:path";
 import { WebSocketServer } from "ws";
+import type { Hash } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
 import { DiskFault, replaceFile } from "../disk.js";
 import { formatAddress, isLoopback } from "../network/addresses.js";
@@ -13,8 +14,9 @@ import type { Node } from "../node/node.js";
 import { report } from "../report.js";
 import { Clients, type Client, type Work } from "./clients.js";
 import { answerTo, isId, parseKeepingIds } from "./ids.js";
-import { MAX_ANSWER_BYTES, methods, operatorMethods, submit, type Methods } from "./methods.js";
+import { MAX_ANSWER_BYTES, methods, operatorMethods, type Methods } from "./methods.js";
 import { RpcError } from "./params.js";
+import { submit, type Connection } from "./payments.js";
 import { Reply } from "./reply.js";
 import { resultOf, Session } from "./session.js";
 import { topics } from "./subscriptions.js";
@@ -32,6 +34,7 @@ const EXCHANGE_BYTES = 4096;
 interface Caller {
   request: IncomingMessage;
   client: Client;
+  connection: Connection;
   session?: Session;
 }
 
@@ -119,7 +122,10 @@ function asHandler([name, method]: [string, Methods[string]]): [string, Handler]
 
 function handlersOf(node: Node): Map<string, Handler> {
   const handlers = new Map(Object.entries(methods(node)).map(asHandler));
-  handlers.set("author_submitExtrinsic", ([it], { client }) => submit(node, client, it).confirmed);
+  handlers.set(
+    "author_submitExtrinsic",
+    ([it], { connection }) => submit(node, connection, it).confirmed,
+  );
   for (const [name, topic] of Object.entries(topics(node))) {
     const unsubscribe = topic.unsubscribe ?? name.replace("subscribe", "unsubscribe");
     handlers.set(name, (params, { session }, reply) =>
@@ -162,12 +168,16 @@ class Listener {
       this.sockets.handleUpgrade(request, stream, head, (socket) => {
         const client = this.clients.get(request.socket);
         if (!client) return socket.terminate();
-        const session = new Session(socket, client);
+        const connection = {
+          origin: client.origin,
+          submitted: (client.submitted = new Set<Hash>()),
+        };
+        const session = new Session(socket, client, connection);
         const send = (answer?: string) => answer && socket.send(answer);
         socket.on("message", (data: Buffer) => {
           client.takeRequest(
             data.length,
-            this.answering([data], send, { request, client, session }),
+            this.answering([data], send, { request, client, connection, session }),
           );
         });
       });
@@ -203,7 +213,8 @@ class Listener {
       const { rawHeaders, url = "" } = request;
       bytes += EXCHANGE_BYTES + ITEM_BYTES * rawHeaders.length + byteLength([url, ...rawHeaders]);
       const send = (answer?: string) => respond(client, response, answer);
-      client.takeRequest(bytes, this.answering(chunks, send, { request, client }));
+      const connection = { origin: client.origin, submitted: new Set<Hash>() };
+      client.takeRequest(bytes, this.answering(chunks, send, { request, client, connection }));
     });
   }
 

@@ -6,8 +6,9 @@ import { encode, toHex } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import type { Node } from "../node/node.js";
 import { Followers } from "./followers.js";
-import { headerJson, runtimeVersion, storageChanges, submit } from "./methods.js";
+import { headerJson, runtimeVersion, storageChanges } from "./methods.js";
 import { asKeys } from "./params.js";
+import { submit } from "./payments.js";
 import type { Topic } from "./session.js";
 import { watcher } from "./watches.js";
 
@@ -21,6 +22,7 @@ export function topics(node: Node): Record<string, Topic> {
   return {
     chain_subscribeNewHeads: newHeads,
     chain_subscribeNewHead: newHeads,
+    chain_subscribeAllHeads: { ...newHeads, notification: "chain_allHead" },
     chain_subscribeFinalizedHeads: {
       notification: "chain_finalizedHead",
       start: (subscriber) => followers.add(subscriber, { finalized: headerJson }),
@@ -60,9 +62,9 @@ export function topics(node: Node): Record<string, Topic> {
       notification: "author_extrinsicUpdate",
       unsubscribe: "author_unwatchExtrinsic",
       start(subscriber, param) {
-        const { hash, confirmed } = submit(node, subscriber.client, param);
+        const { taken, confirmed } = submit(node, subscriber.connection, param);
         subscriber.opensAfter(confirmed);
-        return watch(subscriber, hash);
+        return watch(subscriber, taken);
       },
     },
   };

@@ -1,28 +1,66 @@
-/** Tells clients what becomes of the transactions that they watch (R2). */
+/** Tells clients what becomes of the transactions that they watch (R2.1). */
 
 import type { Hash } from "../codec/block.js";
-import type { Progress } from "../pool/accepted.js";
 import type { Node } from "../node/node.js";
+import type { Progress, Taken } from "../pool/accepted.js";
+import type { Kept } from "../pool/kept.js";
+import { asWork } from "./clients.js";
 import type { Subscriber } from "./session.js";
 
-export function watcher({ accepted }: Pick<Node, "accepted">) {
-  const watches = new Map<Hash, { last: Progress; subscribers: Set<Subscriber> }>();
+/** Libraries fetch a block before they report it, and the winner must be heard of first. */
+const LEAST_USURPED_MILLIS = 2000;
 
-  accepted.on("progress", (hash, progress, isLast) => {
+export function watcher(node: Pick<Node, "on" | "accepted" | "consensus" | "pool">) {
+  const { accepted, consensus, pool } = node;
+  const watches = new Map<Hash, { last?: Progress; subscribers: Set<Subscriber> }>();
+
+  function tell(hash: Hash, progress: Progress): void {
     const watch = watches.get(hash);
     if (!watch || watch.last === progress) return;
     watch.last = progress;
-    if (isLast) watches.delete(hash);
-    for (const subscriber of watch.subscribers) subscriber.notify(() => progress, isLast);
+    for (const subscriber of watch.subscribers) subscriber.notify(() => progress);
+  }
+
+  function end(hash: Hash, ending: () => unknown, delayMillis = 0): void {
+    const watch = watches.get(hash);
+    if (!watch) return;
+    watches.delete(hash);
+    const notify = () => watch.subscribers.forEach((it) => it.notify(ending, true));
+    if (delayMillis > 0) setTimeout(notify, delayMillis).unref();
+    else notify();
+  }
+
+  function* findingUsurper({ sender, nonce }: Kept) {
+    const use = yield* accepted.fates.findingUse(sender, nonce);
+    return use ? { usurped: use.transaction } : "dropped";
+  }
+
+  accepted.on("progress", tell);
+  accepted.on("closed", (kept, closing) => {
+    if (closing !== "used") return end(kept.hash, () => closing);
+    const delayMillis = Math.max(consensus.slots.millis, LEAST_USURPED_MILLIS);
+    end(kept.hash, () => asWork(findingUsurper(kept)), delayMillis);
+  });
+  // The transactions stay kept, for a node that is patched.
+  node.on("diverged", () => {
+    for (const hash of watches.keys()) {
+      const { block } = accepted.table.byHash.get(hash)!;
+      if (block) tell(hash, { retracted: block });
+      end(hash, () => "dropped");
+    }
   });
 
-  /** For a transaction that has just been accepted. */
-  return (subscriber: Subscriber, hash: Hash) => {
-    const { progress: last, ending } = accepted.standing(hash);
-    subscriber.notify(() => last);
-    if (ending) subscriber.notify(() => ending, true);
-    const watch = watches.get(hash) ?? { last, subscribers: new Set() };
-    watches.set(hash, watch);
+  /** For a transaction that has just been taken. Returns what ends the subscription. */
+  return (subscriber: Subscriber, { hash, finalIn }: Taken) => {
+    const block = finalIn ?? accepted.table.byHash.get(hash)!.block;
+    const last = block ? { inBlock: block } : pool.status(hash);
+    if (last) subscriber.notify(() => last);
+    if (finalIn) {
+      subscriber.notify(() => ({ finalized: finalIn }), true);
+      return () => {};
+    }
+    const watch = watches.get(hash) ?? { subscribers: new Set() };
+    watches.set(hash, Object.assign(watch, { last }));
     watch.subscribers.add(subscriber);
     return () => {
       watch.subscribers.delete(subscriber);

@@ -91,7 +91,7 @@ export const MISBEHAVIOURS: Record<string, Plant> = {
     apply() {
       patch(TransactionGossip.prototype, "takeTransactions", () => {});
       patch(Folding.prototype, "takeChallenge", () => {});
-      patch(Keeping.prototype, "keeping", function* (_honest, _keeping, _peer, transactions) {
+      patch(Keeping.prototype, "keeping", function* (_honest, _keeping, _peer, { transactions }) {
         return transactions.map(hashOf);
       });
     },

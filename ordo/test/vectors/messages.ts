@@ -106,6 +106,10 @@ const TYPICAL: Record<string, Buffer> = {
   WantEntries: join(24, hash),
   Keep: join(25, vec([transaction, bytes()])),
   Kept: join(26, vec([hash])),
+  KeepFor: join(27, filled(16), vec([transaction, bytes()])),
+  GetKept: join(28, filled(16), hash),
+  KeptPage: join(29, hash, vec([transaction]), 1, hash),
+  "the last KeptPage": join(29, hash, vec([]), 0),
 };
 
 /** The last that decodes, and the first that does not. */
@@ -155,7 +159,10 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
   "WantVotes' members": [wantVotes(1, 0, 125), wantVotes(1, 0, 126)],
   "Keep's count": [join(25, many(4096, 0)), join(25, many(4097, 0))],
   "Kept's count": [join(26, many(4096, hash)), join(26, many(4097, hash))],
-  "the tag": [join(26, 0), join(27, 0)],
+  "KeepFor's count": [join(27, filled(16), many(4096, 0)), join(27, filled(16), many(4097, 0))],
+  "KeptPage's count": [join(29, hash, many(4096, 0), 0), join(29, hash, many(4097, 0), 0)],
+  "KeptPage's next": [join(29, hash, 0, 1, hash), join(29, hash, 0, 2, hash)],
+  "the tag": [join(26, 0), join(30, 0)],
 };
 
 function vector(name: string, bytes: Buffer, valid: boolean): Vector {

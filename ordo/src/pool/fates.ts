@@ -1,0 +1,71 @@
+/**
+ * What used a sender's nonce (R1.2). Ordo has every final state, and an account's nonce never falls,
+ * so it finds the block by bisection, and needs no index.
+ */
+
+import type { Hash, Header, Key, Transaction } from "../codec/block.js";
+import { hashOf } from "../crypto.js";
+import type { Node } from "../node/node.js";
+import { Recent } from "../recent.js";
+import type { Steps } from "../steps.js";
+
+export type Use = { transaction: Hash; block: Header; index: number };
+
+export class Fates {
+  /** For each block, the index of each sender and nonce. */
+  private readonly places = new Recent<Map<string, number>>(2 ** 15, ({ size }) => size + 1);
+
+  constructor(private readonly node: Pick<Node, "chain" | "store" | "told">) {}
+
+  /** The block of the head's chain that holds these very bytes. */
+  blockHolding(transaction: Transaction): Header | undefined {
+    const { chain, store, told } = this.node;
+    const name = chain.identify(told.head, transaction);
+    const block = name && this.blockUsing(name.sender, name.nonce, told.head);
+    return block && store.body(block.hash)!.some((it) => it.equals(transaction))
+      ? block
+      : undefined;
+  }
+
+  /** For a nonce that is used at F. Gives nothing if no transaction has that name. */
+  *findingUse(sender: Key, nonce: number): Steps<Use | undefined> {
+    const { chain, store, told } = this.node;
+    const block = this.blockUsing(sender, nonce, told.finalized);
+    if (!block) return undefined;
+    const body = store.body(block.hash)!;
+    let places = this.places.obtain(block.hash, () => undefined);
+    if (!places) {
+      const named = new Map<string, number>();
+      const parent = store.header(block.parentHash)!;
+      for (const [index, transaction] of body.entries()) {
+        const name = chain.identify(parent, transaction);
+        if (name) named.set(`${name.sender}/${name.nonce}`, index);
+        yield;
+      }
+      places = this.places.obtain(block.hash, () => named);
+    }
+    const index = places.get(`${sender}/${nonce}`);
+    return index === undefined ? undefined : { transaction: hashOf(body[index]), block, index };
+  }
+
+  /** It is probably recent, so the first steps down are short. */
+  private blockUsing(sender: Key, nonce: number, top: Header): Header | undefined {
+    const isUsedAt = (block: Header) => (this.node.chain.nonce(block, sender) ?? 0) > nonce;
+    if (!isUsedAt(top)) return undefined;
+    let [used, unusedNumber] = [top, -1];
+    for (let step = 1; used.number > unusedNumber + 1; step *= 2) {
+      const middle = Math.floor((unusedNumber + used.number) / 2);
+      const block = this.ancestor(used, Math.max(used.number - step, middle));
+      if (isUsedAt(block)) used = block;
+      else unusedNumber = block.number;
+    }
+    return used.number > 0 ? used : undefined;
+  }
+
+  private ancestor(block: Header, number: number): Header {
+    const { store, told } = this.node;
+    if (number <= told.finalized.number) return store.header(store.finalizedHash(number)!)!;
+    while (block.number > number) block = store.header(block.parentHash)!;
+    return block;
+  }
+}

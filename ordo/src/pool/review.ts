@@ -1,0 +1,238 @@
+/** Following the chain for the kept transactions: offering leaders, and closing records (R5). */
+
+import type { Hash, Header, Key } from "../codec/block.js";
+import { hashOf } from "../crypto.js";
+import { report } from "../report.js";
+import { inSlices, SHARES, type Steps } from "../steps.js";
+import type { Accepted, Closing, Host } from "./accepted.js";
+import { factsOf, NEVER, type Kept } from "./kept.js";
+import type { Refusal } from "./pool.js";
+import { LIFETIME_BLOCKS, NO_PLACE } from "./rooms.js";
+import type { PaymentRecord, Table } from "./table.js";
+
+/** Any transfer can end these refusals (X3). */
+export const isForLackOfFunds = (reason: string) => reason === "account" || reason === "fee";
+/** No upgrade is likely to end these. */
+const LASTING_REASONS = ["era", "signature"];
+
+const hasExpired = ({ facts }: Kept, at: Header) => (facts?.lastBlock ?? NEVER) <= at.number;
+
+export class Review {
+  private isDue = false;
+  private isStopped = false;
+  /** Settles when none is under way. */
+  pass?: Promise<void>;
+
+  constructor(
+    private readonly node: Host,
+    private readonly table: Table,
+    private readonly events: Pick<Accepted, "emit">,
+  ) {
+    node.pool.leaderAt = (name) => {
+      const leader = this.leaderOf(table.record(name));
+      return leader && { hash: leader.hash, tip: () => this.tipOf(leader) };
+    };
+    node.pool.on("status", (hash, status) => {
+      const kept = table.byHash.get(hash);
+      if (kept && !kept.block && status !== "dropped") events.emit("progress", hash, status);
+    });
+    node.on("head", ({ retracted, enacted }) => this.moveHead(retracted, enacted));
+    node.on("finalized", (headers) => this.finalize(headers));
+  }
+
+  private leaderOf(record: PaymentRecord): Kept | undefined {
+    let leader: Kept | undefined;
+    for (const kept of record) {
+      if (!kept.death && (!leader || this.tipOf(kept) > this.tipOf(leader))) leader = kept;
+    }
+    return leader;
+  }
+
+  /** Only rivals need theirs, so it is seldom asked for. */
+  private tipOf(kept: Kept): bigint {
+    return (kept.tip ??= this.node.pool.tipOf(this.table.read(kept)));
+  }
+
+  /** R1.1: at the head, its leader lacks nothing but perhaps funds. */
+  mayRun(record: PaymentRecord): boolean {
+    const { pool, told } = this.node;
+    const leader = this.leaderOf(record);
+    if (!leader || hasExpired(leader, told.head)) return false;
+    if (leader.verdict?.head !== told.head) {
+      const answer = pool.validate(this.table.read(leader));
+      const refused = "refused" in answer ? answer.refused : undefined;
+      leader.verdict = { head: told.head, refused };
+    }
+    return leader.verdict.refused === undefined || isForLackOfFunds(leader.verdict.refused);
+  }
+
+  /** Closes the record, if F has decided it. */
+  settle(record: PaymentRecord): void {
+    const { chain, consensus, told } = this.node;
+    if (record.length === 0) return;
+    const [{ sender, nonce }] = record;
+    if (nonce < (chain.nonce(told.finalized, sender) ?? 0)) return this.close(record, () => "used");
+    if (!consensus.answersClients) return;
+    for (let leader; (leader = this.leaderOf(record));) {
+      leader.death = this.deathOf(leader);
+      if (!leader.death) return;
+    }
+    this.close(record, ({ death }) => death!);
+  }
+
+  private deathOf(kept: Kept): Kept["death"] {
+    const { chain, told } = this.node;
+    if (hasExpired(kept, told.finalized)) return "invalid";
+    // Its era may begin above F.
+    if (kept.block || told.finalized.number < (kept.takenAt ?? 0)) return undefined;
+    const answer = chain.validate(told.finalized, this.table.read(kept));
+    if (!("refused" in answer) || isForLackOfFunds(answer.refused)) return undefined;
+    return LASTING_REASONS.includes(answer.refused) ? "invalid" : "dropped";
+  }
+
+  private close(record: PaymentRecord, closingOf: (kept: Kept) => Closing): void {
+    for (const kept of [...record]) {
+      this.table.remove(kept);
+      this.events.emit("closed", kept, closingOf(kept));
+    }
+  }
+
+  /** Each kept transaction of these blocks, with its block. */
+  private *within(headers: Header[]): Generator<[Kept, Hash]> {
+    const { byHash } = this.table;
+    for (const { hash } of byHash.size > 0 ? headers : []) {
+      for (const transaction of this.node.store.body(hash)!) {
+        const kept = byHash.get(hashOf(transaction));
+        if (kept) yield [kept, hash];
+      }
+    }
+  }
+
+  private moveHead(retracted: Header[], enacted: Header[]): void {
+    for (const [kept, block] of this.within(retracted)) {
+      kept.block = undefined;
+      this.events.emit("progress", kept.hash, { retracted: block });
+    }
+    for (const [kept, block] of this.within(enacted)) {
+      kept.block = block;
+      this.events.emit("progress", kept.hash, { inBlock: block });
+    }
+    this.beginSoon();
+  }
+
+  private finalize(headers: Header[]): void {
+    const { table } = this;
+    for (const [winner, block] of this.within(headers)) {
+      this.close(table.record(winner), (kept) => (kept === winner ? { finalized: block } : "used"));
+      if (winner.earnsCredit) table.rooms.credit(winner.origin);
+    }
+    table.rooms.forgetPaid();
+    this.beginSoon();
+  }
+
+  /** Any older head would judge by an old state. In a stall a restarted node has no better. */
+  beginSoon(): void {
+    const { consensus, told } = this.node;
+    this.isDue = consensus.answersClients || told.head.slot >= consensus.slot - 1;
+    if (this.isDue) this.pass ??= inSlices(this.reviewing(), SHARES.pool, "accepted");
+  }
+
+  private get hasEnded(): boolean {
+    return this.isStopped || this.node.consensus.diverged;
+  }
+
+  private *reviewing(): Steps<void> {
+    while (this.isDue && !this.hasEnded) {
+      this.isDue = false;
+      yield* this.naming();
+      for (const sender of [...this.table.bySender.keys()]) yield* this.reviewingSender(sender);
+    }
+    this.pass = undefined;
+  }
+
+  /** R5.2: for those that the program could not name when they were restored. */
+  *naming(): Steps<void> {
+    const { chain, consensus, pool, told } = this.node;
+    for (const kept of this.table.unnamed) {
+      if (this.hasEnded || !consensus.answersClients) return;
+      const transaction = this.table.read(kept);
+      const answer = pool.validate(transaction);
+      const name = "refused" in answer ? chain.identify(told.head, transaction) : answer;
+      if (name && name.sender !== kept.hash) {
+        this.table.amend(kept, { sender: name.sender, nonce: name.nonce });
+      } else {
+        report(`WARNING: let go of transaction ${kept.hash}, since it names no sender`);
+        this.close(this.table.record(kept), () => "dropped");
+      }
+      yield;
+    }
+  }
+
+  private *reviewingSender(sender: Key): Steps<void> {
+    const { chain, pool, told } = this.node;
+    yield* pool.droppingDead(sender);
+    const records = [...(this.table.bySender.get(sender) ?? [])]
+      .filter(([, record]) => !record.some((kept) => this.isOnItsWay(kept)))
+      .sort(([a], [b]) => a - b);
+    let known: { head: Header; first: number; next: number } | undefined;
+    let isOffering = true;
+    for (const [nonce, record] of records) {
+      if (this.hasEnded) return;
+      if (known?.head !== told.head) {
+        // If the program gives no nonce, each is offered, and `validate` alone decides.
+        const first = chain.nonce(told.head, sender);
+        known = { head: told.head, first: first ?? 0, next: first ?? Infinity };
+      }
+      const leader = this.leaderOf(record);
+      if (!leader || this.table.unnamed.has(leader)) continue;
+      if (nonce < known.first || hasExpired(leader, told.head)) {
+        this.settle(record);
+      } else if (isOffering) {
+        if (nonce > known.next) known.next = pool.nextMissing(sender, known.next);
+        const refusal = this.offer(leader, nonce > known.next);
+        if (refusal?.why === "invalid" && !isForLackOfFunds(refusal.reason)) this.settle(record);
+        else if (refusal && refusal.why !== "pooled") isOffering = false;
+        else if (nonce === known.next) known.next++;
+      }
+      for (const kept of [...record]) this.age(kept);
+      yield;
+    }
+  }
+
+  /** The pool's own checks drop what is ready but cannot run, and it is then looked at here. */
+  private isOnItsWay(kept: Kept): boolean {
+    const isLeading = () => this.leaderOf(this.table.record(kept)) === kept;
+    const isReady = () => this.node.pool.status(kept.hash) === "ready" && isLeading();
+    return !!kept.block || (isReady() && !this.isOld(kept));
+  }
+
+  private offer(kept: Kept, isBehindGap: boolean): Refusal | undefined {
+    const { pool } = this.node;
+    if (pool.entry(kept.hash)) return undefined;
+    // In a full pool, those behind gaps would only push one another out at every head.
+    const isOutranked = !!kept.facts && kept.facts.priority < pool.leastPriority("");
+    if (isOutranked || (isBehindGap && !pool.hasRoomFor(kept))) return { why: "full", reason: "" };
+    const transaction = this.table.read(kept);
+    const answer = pool.validate(transaction);
+    if ("refused" in answer) return { why: "invalid", reason: answer.refused };
+    const { sender, nonce } = answer;
+    if (!kept.facts) this.table.amend(kept, { facts: factsOf(answer), sender, nonce });
+    return pool.submit(transaction, true, answer);
+  }
+
+  private isOld({ room, waitsSince = Infinity }: Kept): boolean {
+    return room !== NO_PLACE && this.node.told.finalized.number >= waitsSince + LIFETIME_BLOCKS;
+  }
+
+  /** R5.1. It is saved, or a restart would fill the reserves with such ones. */
+  private age(kept: Kept): void {
+    const { consensus, told } = this.node;
+    if (consensus.answersClients) kept.waitsSince ??= told.finalized.number;
+    if (this.isOld(kept)) this.table.amend(kept, { room: NO_PLACE });
+  }
+
+  async stop(): Promise<void> {
+    this.isStopped = true;
+    await this.pass;
+  }
+}

@@ -1,0 +1,101 @@
+/** Submitting (R5.3), and what a client asks about its nonces (R1.1, R1.2). */
+
+import { Transaction, type Hash, type Header } from "../codec/block.js";
+import { tryDecode } from "../codec/scale.js";
+import type { Node } from "../node/node.js";
+import { asWork, type Work } from "./clients.js";
+import { asAccount, asBytes, asNumber, RpcError } from "./params.js";
+
+/** R3.1: a node whose head is this old may lack even an upgrade, so no refusal of its is sure. */
+const BEHIND_SLOTS = 8;
+/** Only an upgrade could change these. */
+const LASTING_REASONS = ["malformed", "fuel"];
+/** R2.2 */
+const REMEMBERED_TRANSACTIONS = 4096;
+
+const UNDECIDED = "a kept transaction of this account runs if another fork wins: ask again soon";
+const REPEATED = "these bytes run only once. For a second payment, sign with the next nonce";
+const UNCONFIRMED =
+  "no peer has confirmed a copy, but it may still be finalized. Send the same bytes again, " +
+  "and do not sign the payment anew";
+
+export function requireCaughtUp({ consensus }: Node): void {
+  if (!consensus.answersClients) throw new RpcError("catchingUp");
+}
+
+/** R5.5: until then it may have accepted more than it knows. */
+function requireRecalled(node: Node): void {
+  requireCaughtUp(node);
+  const { obstacle } = node.recall;
+  if (obstacle) throw new RpcError("behind", obstacle);
+}
+
+/** A WebSocket, or one HTTP request. */
+export interface Connection {
+  readonly origin: string;
+  /** What it has been told is accepted, or waits to be told, oldest first. */
+  readonly submitted: Set<Hash>;
+}
+
+/** The client is answered once `confirmed` settles, which may be with an error. */
+export function submit(node: Node, { origin, submitted }: Connection, param: unknown) {
+  if (node.divergence) throw new RpcError("diverged");
+  requireRecalled(node);
+  const transaction = tryDecode(Transaction, asBytes(param));
+  if (!transaction) throw invalid(node, "malformed");
+  const { accepted, seeking } = node;
+  const isAlone = !seeking.isSufficient && seeking.candidates.length === 0;
+  const taken = accepted.accept(transaction, { origin, isOwn: true, isAlone });
+  if ("why" in taken) {
+    if (taken.why === "invalid") throw invalid(node, taken.reason, transaction);
+    throw new RpcError(taken.why, taken.reason);
+  }
+  const { hash } = taken;
+  if (submitted.has(hash)) throw new RpcError("repeated", REPEATED);
+  submitted.add(hash);
+  if (submitted.size > REMEMBERED_TRANSACTIONS) submitted.delete(submitted.keys().next().value!);
+  const confirmed = seeking.confirm(hash, origin).then((isSafe) => {
+    if (isSafe) return hash;
+    submitted.delete(hash);
+    throw new RpcError("unconfirmed", UNCONFIRMED);
+  });
+  return { taken, confirmed };
+}
+
+/** R3.1: wallets take 1010 as final, so it is not given if a block that the node lacks could matter. */
+export function invalid(node: Node, reason: string, transaction?: Transaction): RpcError {
+  const { head, finalized } = node.told;
+  const slot = node.consensus.slots.at(node.now());
+  const isStaleForGood = () => {
+    const result = node.chain.validate(finalized, transaction!);
+    return "refused" in result && result.refused === "stale";
+  };
+  const mayChange =
+    reason === "stale"
+      ? !isStaleForGood()
+      : finalized.slot < slot && !LASTING_REASONS.includes(reason);
+  return new RpcError(mayChange || slot >= head.slot + BEHIND_SLOTS ? "behind" : "invalid", reason);
+}
+
+const noNonce = () => new RpcError("internal", "the program gives no nonce");
+
+export function* nextNonce(node: Node, account: unknown): Work<number> {
+  requireRecalled(node);
+  const nonce = yield* asWork(node.accepted.findingNonce(asAccount(account)));
+  if (nonce === undefined) throw noNonce();
+  if (nonce === "undecided") throw new RpcError("behind", UNDECIDED);
+  return nonce;
+}
+
+export function* nonceFate(node: Node, account: unknown, nonceParam: unknown): Work<object> {
+  requireCaughtUp(node);
+  const [sender, nonce] = [asAccount(account), asNumber(nonceParam)];
+  const summary = ({ hash, number }: Header) => ({ hash, number });
+  const finalized = summary(node.told.finalized);
+  const next = node.chain.nonce(node.told.finalized, sender);
+  if (next === undefined) throw noNonce();
+  if (next <= nonce) return { status: "unused", finalized };
+  const use = yield* asWork(node.accepted.fates.findingUse(sender, nonce));
+  if (!use) throw new RpcError("pruned", "it is used, but by no transaction that has that name");
+  return { status: "used", finalized, ...use, block: summary(use.block) };
+}
