@@ -5,17 +5,13 @@ import { execFileSync } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
-import type { Validation } from "../src/chain/chain.js";
-import { decode, encode } from "../src/codec/scale.js";
-import { hashOf } from "../src/crypto.js";
-import { exportAccepted, importAccepted } from "../src/pool/imported.js";
-import { Stored } from "../src/pool/kept.js";
+import { test, type TestContext } from "node:test";
+import { exportAccepted, importAccepted } from "../src/pool/moving.js";
 import { NO_PLACE } from "../src/pool/rooms.js";
 import { Random } from "./random.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until, type TestNode } from "./testnet.js";
-import { newPool, run, transaction } from "./toy-pool.js";
+import { imported, newPool, run, transaction } from "./toy-pool.js";
 
 test("a watch outlasts an unfinalized rival, and its transaction may yet be finalized", async () => {
   const { watch, move, finalize, ready } = newPool();
@@ -31,13 +27,82 @@ test("a watch outlasts an unfinalized rival, and its transaction may yet be fina
   assert.deepEqual(heard, ["ready", { inBlock: "a 0" }, { finalized: "a 0" }]);
 });
 
-test("a watch ends as invalid once a rival is finalized", async () => {
+/** Gives a way to let a slot pass. */
+function holdTimers(context: TestContext): () => void {
+  const timers: (() => void)[] = [];
+  const { setTimeout } = globalThis;
+  context.mock.method(globalThis, "setTimeout", (action: () => void, millis: number) =>
+    millis === 6000 ? (timers.push(action), { unref() {} }) : setTimeout(action, millis),
+  );
+  return () => timers.splice(0).forEach((action) => action());
+}
+
+test("a watch names the rival that was finalized, a slot later", async (context) => {
+  const passSlot = holdTimers(context);
   const { watch, move, finalize } = newPool();
   const heard = watch("a 0");
   await move({ a: 1 }, [], ["a 0 9"]);
   await move({ a: 1 }, [], []);
   await finalize({ a: 1 }, ["a 0 9"]);
-  assert.deepEqual(heard, ["ready", "invalid"]);
+  assert.deepEqual(heard, ["ready"]);
+  passSlot();
+  assert.deepEqual(heard, ["ready", { usurped: "a 0 9" }]);
+});
+
+test("one that was replaced, and runs after all, is told so before its rival fails", async (context) => {
+  const passSlot = holdTimers(context);
+  const records = new Map<string, unknown>();
+  const { watch, move, finalize, ready } = newPool(100, records);
+  const heard = [watch("a 0"), watch("a 0 1")];
+  assert.deepEqual(ready(), ["a 0 1"]);
+  await move({ a: 1 }, [], ["a 0"]);
+  await finalize({ a: 1 }, ["a 0"]);
+  assert.deepEqual(heard, [["ready", { inBlock: "a 0" }, { finalized: "a 0" }], ["ready"]]);
+  passSlot();
+  assert.deepEqual([heard[1], records.size], [["ready", { usurped: "a 0" }], 0]);
+});
+
+test("once the leader is dead the next rival is offered, and no watch ends before the record", async () => {
+  const { watch, move, finalize, ready } = newPool();
+  const heard = [watch("a 0 0 9"), watch("a 0 1 5")];
+  await move({ number: 5 }, [], []);
+  assert.deepEqual(ready(), []);
+  await finalize({ number: 5 }, []);
+  await move({ number: 6 }, [], []);
+  assert.deepEqual([ready(), heard], [["a 0 0 9"], [["ready"], ["ready"]]]);
+  await move({ number: 9 }, [], []);
+  await finalize({ number: 9 }, []);
+  assert.deepEqual(
+    heard.map((it) => it.at(-1)),
+    ["invalid", "invalid"],
+  );
+});
+
+test("a restarted node offers what is behind a gap, since others may hold the rest", async () => {
+  const records = new Map<string, unknown>();
+  for (const text of ["a 1", "a 3", "a 5"]) newPool(100, records).accept(text);
+  const { move, submit, ready } = newPool(100, records);
+  await move({}, [], []);
+  submit("a 0", "a 2", "a 4");
+  assert.equal(ready().length, 6);
+});
+
+test("a peer's rival in the pool holds back none of the sender's later ones", async () => {
+  const records = new Map<string, unknown>();
+  for (const text of ["a 0", "a 1"]) newPool(100, records).accept(text);
+  const { move, submit, ready } = newPool(100, records);
+  submit("a 0 9");
+  await move({}, [], []);
+  assert.deepEqual(ready(), ["a 0 9", "a 1"]);
+});
+
+test("what waits behind gaps in a full pool is not validated again at each head", async () => {
+  const records = imported(...[..."abcdefghijklmnop"].map((sender) => `${sender} 1`));
+  const { pool, move, validated } = newPool(8, records);
+  for (const _ of [1, 2]) await move({}, [], []);
+  validated.length = 0;
+  await move({}, [], []);
+  assert.deepEqual([pool.entries.size, new Set(validated).size, records.size], [8, 8, 16]);
 });
 
 test("one that is refused, or follows a gap, is kept however short room is", async () => {
@@ -100,7 +165,7 @@ test("a program that gives no nonces stops nothing, and loses nothing", async ()
 });
 
 test("one that never expires outlasts an outage of any length, or a lack of funds", async () => {
-  const records = new Map<string, unknown>([["imported/c", transaction("c 0")]]);
+  const records = imported("c 0");
   const { watch, submit, move, finalize, ready } = newPool(100, records);
   const heard = [watch("a 1"), watch("b 0")];
   for (const _ of [1, 2]) await move({ "b is broke": 1, "c is broke": 1 }, [], []);
@@ -111,17 +176,31 @@ test("one that never expires outlasts an outage of any length, or a lack of fund
   assert.deepEqual(ready().sort(), ["a 0", "a 1", "b 0", "c 0"]);
 });
 
-test("one that has waited for 8,192 blocks is let go after 64 refusals in a row", async () => {
+test("a refusal ends a watch only at an F that is as high as the head that took it", async () => {
   const { watch, move, finalize } = newPool();
-  const heard = watch("a 0 0 99999");
-  let number = 8000;
-  async function pass(blocks: number, isRefused: boolean) {
-    for (const _ of [1, 2]) await move({ "a's fork has lost": Number(isRefused) }, [], []);
-    for (const last = number + blocks; number < last;) await finalize({ number: ++number }, []);
-    return heard.includes("dropped");
-  }
-  const areLetGo = [await pass(250, true), await pass(1, false), await pass(63, true)];
-  assert.deepEqual([...areLetGo, await pass(2, true)], [false, false, false, true]);
+  await move({ number: 9 }, [], []);
+  const heard = [watch("a 0 0 99"), watch("b 0")];
+  const lost = { "a's fork has lost": 1 };
+  for (const _ of [1, 2]) await move({ number: 9, ...lost }, [], []);
+  await finalize({ number: 8, ...lost }, []);
+  await finalize({ number: 9 }, []);
+  assert.deepEqual(heard, [["ready"], ["ready"]]);
+  await finalize({ number: 10, ...lost }, []);
+  for (const _ of [1, 2]) await move({ number: 11, upgraded: 1 }, [], []);
+  await finalize({ number: 11, upgraded: 1 }, []);
+  assert.deepEqual(heard, [
+    ["ready", "invalid"],
+    ["ready", "dropped"],
+  ]);
+});
+
+test("a node that is catching up takes nothing for dead", async () => {
+  const records = new Map<string, unknown>();
+  newPool(100, records).accept("a 0 0 99");
+  const { move, finalize } = newPool(100, records, 100, false);
+  await move({ slot: 100, "a's fork has lost": 1 }, [], []);
+  await finalize({ "a's fork has lost": 1 }, []);
+  assert.equal(records.size, 1);
 });
 
 test("old ones give up their places for good, and too many keep out only what may wait for ever", async () => {
@@ -154,23 +233,16 @@ test("blocks that are finalized while the node catches up age nothing", async ()
   assert.equal(placeless(records), 3);
 });
 
-for (const [what, headAt, slot] of [
-  ["the blocks of a long stall", () => 9400, 100],
-  ["old blocks that a node fetches after a cut", (number: number) => number, 0],
-] as const) {
-  test(`${what} age nothing`, async () => {
-    const records = new Map<string, unknown>([["imported/b", transaction("b 0 0 99999")]]);
-    const { watch, move, finalize } = newPool(100, records);
-    const heard = watch("a 1");
-    for (let number = 64; number <= 9400; number += 64) {
-      await move({ number: headAt(number), "b's fork has lost": 1 }, [], []);
-      await finalize({ number, slot }, []);
-    }
-    assert.deepEqual([heard, records.size, placeless(records)], [["future"], 2, 0]);
-    for (const number of [9400, 9400 + 8192]) await finalize({ number, slot: 100 }, []);
-    assert.equal(placeless(records), 1);
-  });
-}
+test("the blocks of a long stall let nothing go, though the head refuses it", async () => {
+  const records = imported("b 0 0 99999");
+  const { watch, move, finalize } = newPool(100, records);
+  const heard = watch("a 1");
+  for (let number = 64; number <= 9400; number += 64) {
+    await move({ number: 9400, "b's fork has lost": 1 }, [], []);
+    await finalize({ number }, []);
+  }
+  assert.deepEqual([heard, records.size], [["future"], 2]);
+});
 
 test("a replaced transaction that comes again, ranking higher by now, usurps nothing", async () => {
   const { submit, watch, move } = newPool();
@@ -178,7 +250,7 @@ test("a replaced transaction that comes again, ranking higher by now, usurps not
   const heard = watch("a 0 8");
   await move({ bonus: 100 }, [], []);
   assert.deepEqual([submit("a 0 5", "a 0 6"), heard], [["pooled", "pooled"], ["ready"]]);
-  assert.deepEqual(submit("a 0 4"), [undefined]);
+  assert.deepEqual(submit("a 0 4", "a 0 9"), ["pooled", undefined]);
 });
 
 test("a node that diverges retracts before it drops", async () => {
@@ -228,16 +300,6 @@ test("an address whose transactions were finalized may go deeper, two for each",
   assert.deepEqual([taken("b", 0, "stranger"), taken("busy", 5, "payer")], [16, 16 + 10]);
 });
 
-test("a second acceptance starts the count of blocks again", async () => {
-  const records = new Map<string, unknown>();
-  const { accept, finalize } = newPool(100, records);
-  for (const text of ["a 1", "b 1"]) accept(text);
-  await finalize({ number: 200 }, []);
-  accept("b 1");
-  await finalize({ number: 8192 }, []);
-  assert.equal(placeless(records), 1);
-});
-
 test("while there is room, one behind a gap outlasts another node's outage", async () => {
   const { watch, submit, move, finalize, ready } = newPool();
   const heard = [watch("a 1"), watch("b 0")];
@@ -259,7 +321,7 @@ test("the next nonce counts what is kept, after a restart, a reorg or a flood", 
   assert.equal(nextNonce("a"), 4);
   submit(...[..."bcdefghijklmnopqrs"].map((sender) => `${sender} 0 9`));
   assert.deepEqual([pool.nextMissing("a", 2), nextNonce("a")], [2, 4]);
-  await accepted.review;
+  await accepted.review.pass;
 
   const { watch, move, nextNonce: afterReorg } = newPool();
   watch("a 0");
@@ -270,64 +332,55 @@ test("the next nonce counts what is kept, after a restart, a reorg or a flood", 
 });
 
 test("the first next nonce after an import counts it, whatever room there is", () => {
-  const records = new Map(run("a", 0, 9).map((it) => [`imported/${it}`, transaction(it)]));
+  const records = imported(...run("a", 0, 9));
   assert.equal(newPool(4, records, 4).nextNonce("a"), 9);
 });
 
 test("an import is let go if it is dead, but not if its sender cannot pay", async () => {
-  const records = new Map(["a 0", "b 0 0 999"].map((it) => [`imported/${it}`, transaction(it)]));
+  const records = imported("a 0", "b 0 0 999", "nameless");
   const { move, finalize, ready } = newPool(100, records);
   for (let number = 1; number <= 80; number++) {
     await move({ number, "a is broke": 1, "b's fork has lost": 1 }, [], []);
-    await finalize({ number }, []);
+    await finalize({ number, "a is broke": 1, "b's fork has lost": 1 }, []);
   }
+  assert.equal(records.size, 1);
   for (const _ of [1, 2]) await move({ number: 81 }, [], []);
   assert.deepEqual(ready(), ["a 0"]);
 });
 
-test("one that has expired at the head, or whose fork has lost, leaves its nonce to another", async () => {
+test("one that has expired at the head, or whose fork has lost, holds its nonce until F decides", async () => {
   const { watch, accept, move, finalize, nextNonce, ready } = newPool();
+  await move({ number: 3 }, [], []);
   const heard = watch("a 0 9 5");
   for (const nonce of [0, 1, 2]) accept(`b ${nonce} 9 99`);
-  for (const _ of [1, 2]) await move({ number: 5, "b's fork has lost": 1 }, [], []);
-  assert.deepEqual([nextNonce("a"), nextNonce("b")], ["contested", 0]);
+  const lost = { "b's fork has lost": 1 };
+  for (const _ of [1, 2]) await move({ number: 5, ...lost }, [], []);
+  await finalize({ number: 2, ...lost }, []);
+  assert.deepEqual([nextNonce("a"), nextNonce("b")], ["undecided", "undecided"]);
+  assert.deepEqual([accept("a 0 1"), accept("b 0"), heard], ["pooled", "pooled", ["ready"]]);
+  await finalize({ number: 5, ...lost }, []);
+  assert.deepEqual([heard, nextNonce("a"), nextNonce("b")], [["ready", "invalid"], 0, 0]);
   assert.deepEqual([accept("a 0 1"), ready()], [undefined, ["a 0 1"]]);
-  await finalize({ number: 5 }, []);
-  assert.deepEqual(heard, ["ready", "invalid"]);
   assert.deepEqual([accept("b 0"), nextNonce("b")], [undefined, 1]);
 });
 
 test("so does one whose fork has lost, though it is pooled behind one that can run", async () => {
-  const { accept, move, nextNonce } = newPool();
+  const { accept, move, finalize, nextNonce } = newPool();
   for (const text of ["a 0", "a 1 5 99", "b 0", "b 1 5 99"]) accept(text);
-  await move({ "a's fork has lost": 1, "b's fork has lost": 1 }, ["c 0"], []);
+  const lost = { "a's fork has lost": 1, "b's fork has lost": 1 };
+  await move(lost, ["c 0"], []);
+  assert.deepEqual([nextNonce("a"), accept("b 1 5")], ["undecided", "pooled"]);
+  await finalize(lost, []);
   assert.deepEqual([nextNonce("a"), accept("b 1 5")], [1, undefined]);
 });
 
-test("its nonce is not given out while its fork may still win, after a start or a reorg", async () => {
-  const { consensus, accept, move, finalize, nextNonce } = newPool();
-  for (const text of ["a 0", "a 1 5 99", "b 0 5 9"]) accept(text);
-  const lost = { number: 9, "a's fork has lost": 1, "b's fork has lost": 1 };
-  await move(lost, ["c 0"], []);
-  const answers: unknown[] = [];
-  for (const slot of [99, 100, 104, 105]) {
-    if (slot === 104) {
-      consensus.slot = 105;
-      await move(lost, ["c 0"], []);
-    }
-    await finalize({ number: 9, slot }, []);
-    answers.push(nextNonce("a"), nextNonce("b"));
-  }
-  assert.deepEqual(answers, ["contested", 0, 1, 0, "contested", 0, 1, 0]);
-});
-
-test("nor is that of one that has expired at the head, until F has reached its last block", async () => {
+test("a nonce whose leader has expired at the head waits until F has reached its last block", async () => {
   const { accept, move, finalize, nextNonce } = newPool();
   for (const text of ["a 0 9 5", "b 0 9 5", "c 0", "c 1 9 5", "d 1 9 5"]) accept(text);
   await move({ number: 6 }, [], []);
-  accept("b 0");
+  accept("b 0 10");
   await finalize({ number: 4, slot: 100 }, []);
-  assert.deepEqual([..."abcd"].map(nextNonce), ["contested", 1, "contested", 0]);
+  assert.deepEqual([..."abcd"].map(nextNonce), ["undecided", 1, "undecided", 0]);
   await finalize({ number: 5, slot: 101 }, []);
   assert.deepEqual([..."abcd"].map(nextNonce), [0, 1, 1, 0]);
 });
@@ -381,8 +434,8 @@ test("one that was replaced before a restart does not come back when it ranks hi
   for (const text of ["a 0 5", "a 0 6"]) earlier.accept(text);
   const { pool, move, ready } = newPool(100, records);
   await move({}, [], []);
-  const replaced = transaction("a 0 5");
-  pool.submit(replaced, false, { ...(pool.validate(replaced) as Validation), priority: 9n });
+  await move({ bonus: 100 }, [], []);
+  pool.submit(transaction("a 0 5"), false);
   assert.deepEqual(ready(), ["a 0 6"]);
 });
 
@@ -412,18 +465,18 @@ test("a peer's rival pays the same price whether or not the pool has the kept on
   const earlier = newPool(100, records);
   for (const text of ["a 0 5", "a 0 6", "a 0 8"]) earlier.accept(text);
   const { submit, move, ready } = newPool(100, records);
-  assert.deepEqual(submit("a 0 8 9", "a 0 11", "a 0 12"), ["pooled", "pooled", undefined]);
+  assert.deepEqual(submit("a 0 8 9", "a 0 7", "a 0 9"), ["pooled", "pooled", undefined]);
   await move({ bonus: 100 }, [], []);
-  assert.deepEqual([submit("a 0 8"), ready(), records.size], [["pooled"], ["a 0 12"], 0]);
+  assert.deepEqual([submit("a 0 8"), ready(), records.size], [["pooled"], ["a 0 9"], 3]);
 });
 
-test("a worse rival that came while the kept one was refused gives way to it", async () => {
+test("a worse rival does not get in while the head refuses the leader", async () => {
   const records = new Map<string, unknown>();
   const earlier = newPool(100, records);
   for (const text of ["a 0 5", "a 0 6", "a 0 8 99"]) earlier.accept(text);
   const { pool, move, ready } = newPool(100, records);
   await move({ "a's fork has lost": 1 }, [], []);
-  assert.equal(pool.submit(transaction("a 0 7"), false), undefined);
+  assert.equal(pool.submit(transaction("a 0 7"), false)?.why, "pooled");
   await move({}, [], []);
   assert.deepEqual(ready(), ["a 0 8 99"]);
 });
@@ -432,17 +485,6 @@ test("a program that admits a used nonce makes no submission throw", () => {
   const { pool, accept } = newPool();
   pool.validate = () => ({ sender: "a", nonce: 0, accountNonce: 1, priority: 1n });
   assert.equal(accept("a 0 1"), undefined);
-});
-
-test("a record holds what it replaced, and one of the earlier form is still read", () => {
-  const [hash, other] = ["a", "b"].map((text) => hashOf(transaction(text)));
-  const record = {
-    ...{ hash, sender: hash, nonce: 0, priority: 1n, lastBlock: 9, origin: "client", room: 0 },
-    ...{ acceptedAt: 0, transaction: transaction("a"), replaced: [other] },
-  };
-  const saved = encode(Stored, record);
-  assert.deepEqual(decode(Stored, saved), record);
-  assert.deepEqual(decode(Stored, saved.subarray(0, -33)), { ...record, replaced: [] });
 });
 
 test("sending again is no error, wherever the transaction stands", async () => {
@@ -460,7 +502,8 @@ test("sending again is no error, wherever the transaction stands", async () => {
   assert.deepEqual([...heard, watch("a 0")], [whole, whole, whole]);
 });
 
-test("nor is it if the block that holds it also funded its sender, and it is then kept", async () => {
+test("nor is it if the block that holds it also funded its sender, and it is then kept", async (context) => {
+  const passSlot = holdTimers(context);
   const records = new Map<string, unknown>();
   const { accept, watch, setParent, move, finalize, nextNonce } = newPool(100, records);
   setParent({ "a is broke": 1, "b is broke": 1, "c is broke": 1 });
@@ -474,24 +517,22 @@ test("nor is it if the block that holds it also funded its sender, and it is the
   assert.deepEqual(restarted.ready().sort(), body);
 
   await move({ "b is broke": 1 }, body, []);
-  assert.deepEqual([nextNonce("a"), nextNonce("b")], [1, 0]);
-  const later = { a: 1, "b's fork has lost": 1, c: 1 };
+  assert.deepEqual([nextNonce("a"), nextNonce("b")], [1, 1]);
+  assert.deepEqual(unfunded, [{ inBlock: body.join() }, { retracted: body.join() }]);
+  const later = { number: 1, a: 1, "b's fork has lost": 1, c: 1 };
   await move(later, [], ["a 0", "c 0 9"]);
   await finalize(later, ["a 0", "c 0 9"]);
-  for (let blocks = 1; blocks <= 64; blocks++) {
-    assert.deepEqual(unfunded, [{ inBlock: body.join() }, { retracted: body.join() }]);
-    await move(later, [], []);
-    await finalize(later, []);
-  }
+  await move(later, [], []);
+  passSlot();
   const endings = [funded, unfunded, rivalled].map((heard) => heard.at(-1));
   assert.deepEqual(
     [endings, records.size],
-    [[{ finalized: "a 0,c 0 9" }, "dropped", "invalid"], 0],
+    [[{ finalized: "a 0,c 0 9" }, "invalid", { usurped: "c 0 9" }], 0],
   );
 });
 
 test("a node that restarts in a stall offers what it keeps once its head is recent", async () => {
-  const records = new Map<string, unknown>([["imported/b", transaction("b 0")]]);
+  const records = imported("b 0");
   newPool(100, records).accept("a 0");
   const { move, ready } = newPool(100, records, 100, false);
   await move({ slot: 98 }, [], []);

@@ -5,6 +5,7 @@ import { EventEmitter, once } from "node:events";
 import { test, type TestContext } from "node:test";
 import { setImmediate as breathe } from "node:timers/promises";
 import WebSocket from "ws";
+import { ZERO_HASH } from "../src/codec/block.js";
 import { fromHex } from "../src/codec/scale.js";
 import { hashOf } from "../src/crypto.js";
 import { Keeping } from "../src/network/keeping.js";
@@ -18,6 +19,7 @@ import { dialler } from "./stranger.js";
 import { member, Testnet, until } from "./testnet.js";
 import { newPool, transaction } from "./toy-pool.js";
 
+const NAME = `0x${"ab".repeat(16)}`;
 const HALF_T = 500;
 const DEADLINE_MILLIS = 3 * 6000 + 5000;
 const hashesOf = (...texts: string[]) => texts.map((text) => hashOf(transaction(text)));
@@ -25,7 +27,7 @@ const hashesOf = (...texts: string[]) => texts.map((text) => hashOf(transaction(
 /** Over the toy pool, with peers that only listen. The set has the keys a to d. A signer holds capitals. */
 function newNode(ownKeys = "", places?: number) {
   const toy = newPool(places, undefined, places);
-  const consensus = Object.assign(toy.consensus, {
+  Object.assign(toy.consensus, {
     slots: { millis: 6000, T: 2 * HALF_T },
     set: { t: 3, has: (key: string) => key <= "d" },
     signers: [...ownKeys].map((it) => ({
@@ -33,17 +35,25 @@ function newNode(ownKeys = "", places?: number) {
       pair: it >= "a" ? {} : undefined,
     })),
   });
-  const node = { accepted: toy.accepted, consensus } as unknown as Node;
-  const peers = Object.assign(new EventEmitter(), { connected: new Set<Peer>() });
+  const keepers = { name: NAME, atStart: [], rely() {}, note: async () => true };
+  const node = Object.assign(toy.node, { keepers, config: { keepers: [] } }) as unknown as Node;
+  const peers = Object.assign(new EventEmitter(), {
+    connected: new Set<Peer>(),
+    isBootNode: () => false,
+  });
   const seeking = new Seeking(node, peers as unknown as Peers);
   new Keeping(node, peers as unknown as Peers);
   return {
     ...toy,
     seeking,
-    join(kind: "member" | "dialled" | "stranger") {
+    keepers,
+    lap: () => peers.emit("lap"),
+    join(kind: "member" | "dialled" | "stranger", isKeeper = true) {
       const heard: Message[] = [];
       const peer = {
         ...{ isMember: kind === "member", isVetted: kind !== "stranger", keepingBytes: 0 },
+        ...{ dialled: kind === "dialled" ? "127.0.0.1:1" : undefined, knows: () => isKeeper },
+        ...{ greeting: { address: "" }, allowance: { wantedBytes: 2 ** 26 } },
         ...{ remote: { host: "127.0.0.1" }, send: (message: Message) => heard.push(message) },
       } as unknown as Peer;
       peers.connected.add(peer);
@@ -53,13 +63,19 @@ function newNode(ownKeys = "", places?: number) {
         says: (...texts: string[]) => peers.emit("kept", peer, { hashes: hashesOf(...texts) }),
         asks: (...texts: string[]) =>
           peers.emit("keep", peer, { transactions: texts.map(transaction) }),
+        asksFor: (name: string, ...texts: string[]) =>
+          peers.emit("keepFor", peer, { name, transactions: texts.map(transaction) }),
+        recalls(name: string, from = ZERO_HASH) {
+          peers.emit("getKept", peer, { name, from });
+          return heard.pop() as Message<"keptPage">;
+        },
       };
     },
     /** What its client has been told so far. */
     send(text: string, origin = "client"): { isSafe?: boolean } {
       assert.equal(toy.accept(text, origin), undefined);
       const answer = {};
-      const confirmed = seeking.confirm(hashesOf(text)[0], transaction(text), origin);
+      const confirmed = seeking.confirm(hashesOf(text)[0], origin);
       void confirmed.then((isSafe) => Object.assign(answer, { isSafe }));
       return answer;
     },
@@ -79,11 +95,11 @@ function holdTime(context: TestContext, seeking: Seeking) {
   };
 }
 
-test("vetted peers are asked in turns, and first the one that last kept a copy", async (context) => {
+test("vetted peers are asked in turns, and first one that has not failed", async (context) => {
   const { seeking, join, send } = newNode();
   const pass = holdTime(context, seeking);
-  const all = [join("stranger"), join("dialled"), join("member")];
-  const [stranger, dialled] = all;
+  const all = [join("stranger"), join("member"), join("dialled")];
+  const [stranger, member] = all;
   const asked = () => all.map(({ heard }) => heard.splice(0).length).join("");
   const answers = [send("a 0"), send("a 1")];
   await breathe();
@@ -92,14 +108,14 @@ test("vetted peers are asked in turns, and first the one that last kept a copy",
   assert.deepEqual(turns, ["001", "000", "010", "001"]);
 
   stranger.says("a 0", "a 1");
-  dialled.says("a 1");
+  member.says("a 1");
   await breathe();
   assert.deepEqual(answers, [{}, { isSafe: true }]);
-  dialled.says("a 0");
+  member.says("a 0");
   send("a 2");
   await breathe();
   assert.equal(asked(), "010");
-  dialled.peer.closedBy = "closed by the peer";
+  member.peer.closedBy = "closed by the peer";
   assert.equal(await pass(0).then(asked), "001");
 });
 
@@ -114,6 +130,7 @@ test("with no copy a client is told in time, and the transaction stays", async (
   await pass(1);
   assert.deepEqual([first, second, ready()], [{ isSafe: false }, {}, ["a 0"]]);
   says("a 0");
+  await breathe();
   heard.length = 0;
   const third = send("a 0");
   await pass(HALF_T);
@@ -139,7 +156,7 @@ for (const addresses of [1, 40]) {
       await breathe();
       return heard
         .splice(0)
-        .flatMap((it) => (it.type === "keep" ? it.transactions.map(String) : []));
+        .flatMap((it) => (it.type === "keepFor" ? it.transactions.map(String) : []));
     };
     for (let sender = 0; sender < 40; sender++) {
       send(`${sender} 0 0 0 `.padEnd(2 ** 18, "x"), `address ${sender % addresses}`);
@@ -172,7 +189,9 @@ for (const [addresses, floodMillis] of [
       }
       if (millis === floodMillis) answer = send("a 0 0 0 ".padEnd(600, "x"));
       await pass(HALF_T);
-      queue.push(...heard.splice(0).flatMap((it) => (it.type === "keep" ? it.transactions : [])));
+      queue.push(
+        ...heard.splice(0).flatMap((it) => (it.type === "keepFor" ? it.transactions : [])),
+      );
       for (; queue[0]?.length <= bytes; bytes -= queue.shift()!.length) says(String(queue[0]));
       bytes += 2 ** 15;
     }
@@ -197,7 +216,9 @@ for (const [large, putBytes] of [
       }
       for (let millis = 0; millis < 4000; millis += HALF_T) {
         await pass(HALF_T);
-        const asked = heard.splice(0).flatMap((it) => (it.type === "keep" ? it.transactions : []));
+        const asked = heard
+          .splice(0)
+          .flatMap((it) => (it.type === "keepFor" ? it.transactions : []));
         says(...asked.filter(({ length }) => length === putBytes).map(String));
       }
     };
@@ -213,18 +234,20 @@ for (const [large, putBytes] of [
 test("a keeper that is silent holds up no large one at another", async (context) => {
   const { seeking, join, send } = newNode("", 2 ** 18);
   const pass = holdTime(context, seeking);
-  const [{ heard, says }] = [join("dialled"), join("member")];
+  const [{ heard, says }] = [join("member"), join("dialled")];
   const answers = [..."abcdefgh"].map((sender) => send(`${sender} 0 0 0 `.padEnd(2 ** 18, "x")));
   for (let turn = 0; turn < 8; turn++) {
     await pass(HALF_T);
     says(
-      ...heard.splice(0).flatMap((it) => (it.type === "keep" ? it.transactions.map(String) : [])),
+      ...heard
+        .splice(0)
+        .flatMap((it) => (it.type === "keepFor" ? it.transactions.map(String) : [])),
     );
   }
   assert.ok(answers.every(({ isSafe }) => isSafe));
 });
 
-test("finality or a replacement ends the wait well, and a divergence does not", async () => {
+test("finality ends the wait well, and neither a replacement nor a divergence does", async () => {
   const { send, accept, move, finalize, diverge } = newNode();
   const answers = ["a 0", "b 0", "c 0"].map((text) => send(text));
   accept("b 0 9");
@@ -235,7 +258,7 @@ test("finality or a replacement ends the wait well, and a divergence does not", 
   await breathe();
   assert.deepEqual(
     answers.map(({ isSafe }) => isSafe),
-    [true, true, false, true],
+    [true, false, false, true],
   );
 });
 
@@ -258,20 +281,73 @@ test("and it needs one all the same while it has a vetted peer", async (context)
   assert.deepEqual(beside, { isSafe: true });
 });
 
-test("a node keeps for any peer what it would accept, once it is caught up", async () => {
+test("a node keeps for any peer what it would accept or only lacks funds, once it is caught up", async () => {
   const { consensus, join, accept, move, nextNonce } = newNode();
   const { peer, heard, asks } = join("stranger");
-  await move({ "b is broke": 1 }, [], []);
+  await move({ "b's fork has lost": 1, "d is broke": 1 }, [], []);
   consensus.answersClients = false;
   asks("c 0");
   await until("it has been read", () => peer.keepingBytes === 0);
   consensus.answersClients = true;
   accept("a 0");
-  asks("b 0");
-  asks("a 0", "b 0", "a 1");
+  asks("b 0 0 9");
+  asks("a 0", "b 0 0 9", "a 1", "d 0");
   await until("it answers", () => heard.length > 0);
-  assert.deepEqual(heard, [{ type: "kept", hashes: hashesOf("a 0", "a 1") }]);
-  assert.deepEqual([nextNonce("a"), nextNonce("c")], [2, 0]);
+  assert.deepEqual(heard, [{ type: "kept", hashes: hashesOf("a 0", "a 1", "d 0") }]);
+  assert.deepEqual([..."acd"].map(nextNonce), [2, 0, 1]);
+});
+
+test("a keeper gives back in pages what it keeps under a name, and nothing else", async () => {
+  const { peer, asks, asksFor, recalls } = newNode("", 2 ** 18).join("stranger");
+  const own = [..."abcde"].map((sender) => `${sender} 0 0 0 `.padEnd(2 ** 17 + 1, "x"));
+  asks("f 0", own[0]);
+  asksFor(`0x${"ac".repeat(16)}`, "g 0", own[1]);
+  asksFor(NAME, ...own);
+  await until("it has been read", () => peer.keepingBytes === 0);
+  const pages = [recalls(NAME)];
+  for (let next; (next = pages.at(-1)!.next);) pages.push(recalls(NAME, next));
+  const given = pages.flatMap(({ transactions }) => transactions.map(hashOf));
+  assert.deepEqual([given, pages.length], [hashesOf(...own).sort(), 3]);
+});
+
+test("a copy is made again once its keeper has gone, though no client waits", async (context) => {
+  const { seeking, join, send, lap } = newNode();
+  holdTime(context, seeking);
+  const first = join("dialled");
+  send("a 1");
+  first.says("a 1");
+  await breathe();
+  const [old, second] = [join("dialled", false), join("member")];
+  lap();
+  assert.deepEqual(second.heard, []);
+  first.peer.closedBy = "closed by the peer";
+  lap();
+  const asked = { type: "keepFor", name: NAME, transactions: [transaction("a 1")] };
+  assert.deepEqual([old.heard, second.heard], [[], [asked]]);
+});
+
+test("with no keeper an older peer is asked, in words that it knows", async (context) => {
+  const { seeking, join, send } = newNode();
+  holdTime(context, seeking);
+  const { heard, says } = join("dialled", false);
+  const answer = send("a 0");
+  await breathe();
+  says("a 0");
+  await breathe();
+  assert.deepEqual([heard.map(({ type }) => type), answer], [["keep"], { isSafe: true }]);
+});
+
+test("a Kept that cannot be noted answers no client, also none that sends again", async (context) => {
+  const { seeking, keepers, join, send } = newNode();
+  holdTime(context, seeking);
+  const { says } = join("dialled");
+  keepers.note = async () => false;
+  const answers = [send("a 0")];
+  says("a 0");
+  await breathe();
+  answers.push(send("a 0"));
+  await breathe();
+  assert.deepEqual(answers, [{}, {}]);
 });
 
 test("a peer's flood of large transactions leaves its small ones their copies", async (context) => {

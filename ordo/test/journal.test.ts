@@ -6,11 +6,9 @@ import { syncBuiltinESMExports } from "node:module";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { Database } from "../src/chain/database.js";
-import { Transaction } from "../src/codec/block.js";
-import { encode, fromHex, text, u64 } from "../src/codec/scale.js";
-import { withChecksum } from "../src/disk.js";
-import { Journal } from "../src/pool/journal.js";
+import { text } from "../src/codec/scale.js";
+import { DiskFault } from "../src/disk.js";
+import { Journal, STAMPS } from "../src/pool/journal.js";
 import { Testnet } from "./testnet.js";
 
 const FIRST_PAGE_BYTES = 4096;
@@ -249,16 +247,6 @@ test("an old file that is put back under a running node gives no wrong record", 
   assert.deepEqual(kept, [..."bcde"]);
 });
 
-test("files with no stamps, as an earlier version wrote them, are read", async (context) => {
-  const { after } = await written(context);
-  const line = (...parts: Buffer[]) =>
-    `${withChecksum("accepted", Buffer.concat(parts)).toString("hex")}\n`;
-  const record = line(encode(text, "a"), Buffer.of(1, 8), encode(text, "a"));
-  const file = (start: number) =>
-    Buffer.from(line(encode(u64, start + record.length)).padEnd(start, "\n") + record);
-  assert.deepEqual(await after(file(FIRST_PAGE_BYTES), file(3 * FIRST_PAGE_BYTES)), ["ae", false]);
-});
-
 test("with no copy, a flipped bit costs at most its own record, revives none, and is told", async (context) => {
   const { bytes, after } = await written(context);
   for (const [flipped, at] of flips(bytes)) {
@@ -328,17 +316,29 @@ test("a bit flipped in every file of the folder costs a node no transaction", as
   assert.match(stdout, /accepted\/journal is damaged.*exported 20 /s);
 });
 
-test("what an earlier version kept in a database is taken over", async (context) => {
-  const net = new Testnet(1);
-  context.after(() => net.close());
-  const node = net.add([]);
-  const transfer = net.transfer(net.users[0], net.users[1], 0);
-  const database = await Database.open(join(node.folder, "data/accepted"), false, "");
-  database.write(Transaction, "imported/1", fromHex(transfer));
-  await database.close();
-  const file = join(node.folder, "accepted.txt");
-  for (const _ of [1, 2]) {
-    node.command("accepted", "export", "--file", file);
-    assert.equal(fs.readFileSync(file, "utf8"), `${transfer}\n`);
+test("a start that may have lost something erases the stamps, for later starts too", async (context) => {
+  const { folder } = await written(context);
+  const files = ["journal", "journal.copy"].map((name) => join(folder, name));
+  async function stampsAfter(damaged: string[]) {
+    const journal = await Journal.open(folder);
+    journal.write(text, STAMPS, "vouched");
+    journal.write(text, "last", "last");
+    await journal.close();
+    for (const file of damaged) fs.truncateSync(file, fs.statSync(file).size - 5);
+    await (await Journal.open(folder)).close();
+    const later = await Journal.open(folder);
+    const stamps = later.read(text, STAMPS);
+    await later.close();
+    return stamps;
   }
+  assert.equal(await stampsAfter([files[0]]), "vouched");
+  assert.equal(await stampsAfter(files), undefined);
+});
+
+test("a record that both files lose under a running node stops it", async (context) => {
+  const { folder } = await written(context);
+  const journal = await Journal.open(folder);
+  context.after(() => journal.close());
+  for (const name of ["journal", "journal.copy"]) fs.truncateSync(join(folder, name));
+  assert.throws(() => journal.read(text, "c"), DiskFault);
 });

@@ -13,7 +13,7 @@ import { newPool, run, transaction } from "./toy-pool.js";
 test("a transaction behind a gap waits until the gap is filled", () => {
   const { pool, submit, ready, statusOf } = newPool();
   submit("a 2", "a 0");
-  assert.deepEqual([ready(), statusOf("a 2"), pool.nextNonce("a")], [["a 0"], "future", 1]);
+  assert.deepEqual([ready(), statusOf("a 2"), pool.nextMissing("a", 0)], [["a 0"], "future", 1]);
   submit("a 1");
   assert.deepEqual([ready(), statusOf("a 2")], [["a 0", "a 1", "a 2"], "ready"]);
 });
@@ -24,28 +24,31 @@ test("priority goes first, but never ahead of the sender's lower nonces", () => 
   assert.deepEqual(ready(), ["b 0 5", "c 0 5", "a 0 1", "a 1 9"]);
 });
 
-test("only a higher priority replaces a transaction", () => {
+test("only a higher tip replaces a transaction", () => {
   const { submit, ready, statusOf } = newPool();
   const refusals = submit("a 0 5", "a 1", "a 0 5 again", "a 0 6");
   assert.deepEqual(refusals, [undefined, undefined, "pooled", undefined]);
   assert.deepEqual(ready(), ["a 0 6", "a 1"]);
-  assert.deepEqual(statusOf("a 0 5"), { usurped: hashOf(transaction("a 0 6")) });
+  assert.deepEqual(statusOf("a 0 5"), "dropped");
 });
 
-test("each replacement needs twice as much more, and is told how much", () => {
-  const { submit, reason } = newPool();
-  submit("a 0 100", "a 0 101");
-  const reasons = ["a 0 102", "a 0 103", "a 0 106", "a 0 107"].map(reason);
-  assert.deepEqual(
-    reasons,
-    [103, undefined, 107, undefined].map((it) => it && `replacing needs priority ${it}`),
-  );
+test("a replacement needs a step or a sixteenth more, whatever its rank, and is told how much", async () => {
+  const { submit, reason, move } = newPool();
+  submit("a 0 0", "b 0 160");
+  await move({ bonus: 1000 }, [], []);
+  const needs = (text: string) => reason(text)?.match(/needs a tip of (\d+)$/)?.[1];
+  assert.deepEqual(["a 0 0 99", "a 0 1", "b 0 169", "b 0 170"].map(needs), [
+    "10000000",
+    undefined,
+    "1700000000",
+    undefined,
+  ]);
 });
 
 test("one unit of priority counts, however high it is", () => {
   const { submit, ready } = newPool();
   const [low, high] = [2n ** 61n, 2n ** 61n + 1n];
-  assert.deepEqual(submit(`a 0 ${low}`, `b 0 ${low}`, `b 0 ${high}`).filter(Boolean), []);
+  assert.deepEqual(submit(`a 0 ${low}`, `b 0 ${high}`).filter(Boolean), []);
   assert.deepEqual(ready(), [`b 0 ${high}`, `a 0 ${low}`]);
 });
 

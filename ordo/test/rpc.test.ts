@@ -10,7 +10,7 @@ import { ZERO_HASH } from "../src/codec/block.js";
 import { fromHex, toHex } from "../src/codec/scale.js";
 import { hashOf } from "../src/crypto.js";
 import type { Node } from "../src/node/node.js";
-import { invalid } from "../src/rpc/methods.js";
+import { invalid } from "../src/rpc/payments.js";
 import { parseAddress } from "../src/network/addresses.js";
 import { provenTrie } from "../src/trie/proof.js";
 import type { Json } from "./process.js";
@@ -101,6 +101,8 @@ test("a client follows a transfer to finality, and can prove its effect", async 
 
   const at = await until("it is final", () => updates.at(-1).finalized);
   assert.deepEqual(updates, ["future", "ready", { inBlock: at }, { finalized: at }]);
+  assert.deepEqual(cheap, ["future"]);
+  await until("the rival is told", () => cheap.length > 1);
   assert.deepEqual(cheap, ["future", { usurped: hashOf(fromHex(dear)) }]);
   assert.equal((await submit(dear)).result, hashOf(fromHex(dear)));
   const refusal = await until("it is not behind", async () => {

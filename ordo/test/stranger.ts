@@ -27,7 +27,9 @@ export function dialler(genesis: Header, member?: KeyPair) {
     const peer: Peer = new Peer(socket, "", target.address, (_, message) => {
       heard.push(message);
       const hashes =
-        message.type === "keep" ? message.transactions.map(hashOf).filter(confirms) : [];
+        message.type === "keep" || message.type === "keepFor"
+          ? message.transactions.map(hashOf).filter(confirms)
+          : [];
       if (hashes.length > 0) peer.send({ type: "kept", hashes });
     });
     /** It keeps none of them, so the node's own disk has the only copy. */

@@ -5,16 +5,33 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Header } from "../src/codec/block.js";
 import { hashOf } from "../src/crypto.js";
 import type { Node } from "../src/node/node.js";
-import { Accepted } from "../src/pool/accepted.js";
-import { Imported } from "../src/pool/imported.js";
-import { Pool } from "../src/pool/pool.js";
-import type { Subscriber } from "../src/rpc/session.js";
+import { Accepted, type Taken } from "../src/pool/accepted.js";
+import { restored, save, type Disk } from "../src/pool/kept.js";
+import { Pool, type Refusal } from "../src/pool/pool.js";
+import { resultOf, type Subscriber } from "../src/rpc/session.js";
 import { watcher } from "../src/rpc/watches.js";
-import { finish } from "../src/steps.js";
+import { finish, type Steps } from "../src/steps.js";
 
-/** A transaction is text: its sender, nonce, priority and last block. A head is each sender's nonce. */
+/** A transaction is text: its sender, nonce, steps of tip and last block. A head is each sender's nonce. */
 export const transaction = (text: string) => Buffer.from(text);
 const head = (nonces: Record<string, number>) => ({ number: 0, ...nonces }) as unknown as Header;
+
+export function diskOf(records: Map<string, unknown>): Disk {
+  return {
+    keys: (prefix: string) => [...records.keys()].filter((key) => key.startsWith(prefix)),
+    read: <T>(_: unknown, key: string) => records.get(key) as T,
+    write: (_: unknown, key: string, value: unknown) => void records.set(key, value),
+    delete: (key: string) => void records.delete(key),
+    flush: async () => {},
+  };
+}
+
+/** A disk to which those were imported, with no fields. */
+export function imported(...texts: string[]): Map<string, unknown> {
+  const records = new Map<string, unknown>();
+  for (const text of texts) save(diskOf(records), restored(transaction(text)));
+  return records;
+}
 
 /** `records` is the disk, which a later pool may be given. */
 export function newPool(
@@ -28,9 +45,14 @@ export function newPool(
   const validated: string[] = [];
   const chain = {
     nonce: (at: Header, sender: string) => (nonce(at, "no nonces") ? undefined : nonce(at, sender)),
+    identify(_: Header, bytes: Buffer) {
+      const [sender, own, tip = 0] = String(bytes).split(" ");
+      return own ? { sender, nonce: Number(own), tip: BigInt(tip) * 10n ** 7n } : undefined;
+    },
     validate(at: Header, bytes: Buffer) {
       validated.push(String(bytes));
       const [sender, own, tip = 0, last] = String(bytes).split(" ");
+      if (!own || nonce(at, "upgraded")) return { refused: "malformed" };
       const priority = BigInt(tip) + BigInt(nonce(at, "bonus"));
       const accountNonce = nonce(at, sender);
       // These two spare a transaction with no era, so that a test can send a rival.
@@ -39,7 +61,7 @@ export function newPool(
       if (nonce(at, `${sender} is broke`)) return { refused: "fee" };
       if (Number(own) < accountNonce) return { refused: "stale" };
       const lastBlock = Number(last) || undefined;
-      if (lastBlock && lastBlock <= at.number) return { refused: "expired" };
+      if (lastBlock && lastBlock <= at.number) return { refused: "signature" };
       return { sender, nonce: Number(own), accountNonce, priority, lastBlock };
     },
   };
@@ -58,33 +80,34 @@ export function newPool(
     header: () => parent.header,
   };
   const told = { head: head({}), finalized: head({}) };
-  const consensus = { answersClients: caughtUp, diverged: false, slot: 100 };
-  const node = Object.assign(new EventEmitter(), { pool, chain, store, told, consensus });
-  const disk = {
-    keys: (prefix: string) => [...records.keys()].filter((key) => key.startsWith(prefix)),
-    read: <T>(_: unknown, key: string) => records.get(key) as T,
-    write: (_: unknown, key: string, value: unknown) => void records.set(key, value),
-    delete: (key: string) => void records.delete(key),
-    flush: async () => {},
+  const consensus = {
+    answersClients: caughtUp,
+    diverged: false,
+    slot: 100,
+    slots: { millis: 6000 },
   };
+  const node = Object.assign(new EventEmitter(), { pool, chain, store, told, consensus });
+  const disk = diskOf(records);
   const accepted = new Accepted(node as unknown as Node, disk, 1024 * keptCount);
-  const imported = new Imported(node as unknown as Node, accepted, disk);
-  accepted.load();
-  imported.load();
-  const watch = watcher({ accepted });
-  const accept = (text: string, origin = "client") =>
-    accepted.accept(transaction(text), origin)?.why;
+  /** These heads have no ancestors to search, so the blocks of the head's chain are listed. */
+  const holders = new Map<string, Header>();
+  accepted.fates.blockHolding = (bytes) => holders.get(String(bytes));
+  accepted.fates.findingUse = function* (sender, nonce) {
+    const text = [...holders.keys()].find((it) => `${it} `.startsWith(`${sender} ${nonce} `));
+    return text ? { transaction: text, block: holders.get(text)!, index: 0 } : undefined;
+  };
+  const watch = watcher(Object.assign(node, { accepted }) as unknown as Node);
+  const take = (text: string, origin = "client") =>
+    accepted.accept(transaction(text), { origin, isOwn: true });
   return {
+    node,
     pool,
     accepted,
     disk,
     consensus,
-    accept,
+    accept: (text: string, origin?: string) => (take(text, origin) as Partial<Refusal>).why,
     validated,
-    nextNonce(sender: string) {
-      finish(imported.adopting());
-      return finish(accepted.findingNonce(sender));
-    },
+    nextNonce: (sender: string) => finish(accepted.findingNonce(sender)),
     setParent: (nonces: Record<string, number>) => void (parent.header = head(nonces)),
     diverge: () => node.emit("diverged"),
     submit: (...texts: string[]) => texts.map((text) => pool.submit(transaction(text))?.why),
@@ -93,24 +116,25 @@ export function newPool(
     statusOf: (text: string) => statuses.get(hashOf(transaction(text))),
     watch(text: string) {
       const heard: unknown[] = [];
-      const subscriber = { notify: (give: () => unknown) => heard.push(give()) };
-      accept(text);
-      watch(subscriber as unknown as Subscriber, hashOf(transaction(text)));
+      const subscriber = {
+        notify: (give: () => unknown) => heard.push(finish(resultOf(give()) as Steps<unknown>)),
+      };
+      watch(subscriber as unknown as Subscriber, take(text) as Taken);
       return heard;
     },
     async finalize(nonces: Record<string, number>, body: string[]) {
       told.finalized = head(nonces);
       node.emit("finalized", blocks(body));
-      await imported.pass;
-      await accepted.review;
+      await accepted.review.pass;
     },
     async move(nonces: Record<string, number>, retracted: string[], enacted: string[]) {
       told.head = head(nonces);
+      for (const text of retracted) holders.delete(text);
+      for (const text of enacted) holders.set(text, blocks(enacted)[0] as Header);
       node.emit("head", { retracted: blocks(retracted), enacted: blocks(enacted) });
       pool.moveHead(told.head, [retracted.map(transaction)], [enacted.map(transaction)]);
       while (pool.arrivals["state"] === "working") await sleep(1);
-      await imported.pass;
-      await accepted.review;
+      await accepted.review.pass;
     },
   };
 }

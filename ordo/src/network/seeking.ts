@@ -160,7 +160,9 @@ export class Seeking {
     for (const hash of hashes) {
       if (standing.backlog.confirm(hash, performance.now())) this.askSoon();
     }
-    const found = hashes.flatMap((hash) => this.searches.get(hash) ?? []).filter((it) => !it.isBeingNoted);
+    const found = hashes
+      .flatMap((hash) => this.searches.get(hash) ?? [])
+      .filter((it) => !it.isBeingNoted);
     if (found.length === 0) return;
     this.lastKeeper = peer;
     standing.hasFailed = false;
@@ -206,7 +208,13 @@ export class Seeking {
 
   /** At each tick, and when a client begins to wait or a keeper has made room. */
   askOthers(): void {
-    if (this.awaited.size > 0) this.ask([...this.awaited], this.choices());
+    const now = performance.now();
+    const due = [...this.awaited].filter((search) => this.isDue(search, now));
+    for (const { asks, asked } of due) {
+      const standing = asks > 0 && this.standings.get(asked.at(-1)!);
+      if (standing) standing.hasFailed = true;
+    }
+    if (due.length > 0) this.ask(due, this.choices(), now);
   }
 
   /** Makes again the copies that may have been lost. */
@@ -220,19 +228,14 @@ export class Seeking {
       this.searches.delete(search.hash);
       this.searches.set(search.hash, search);
     }
-    this.ask(
-      some.filter((search) => !this.awaited.has(search)),
-      keepers,
-    );
+    const now = performance.now();
+    const due = some.filter((search) => !this.awaited.has(search) && this.isDue(search, now));
+    this.ask(due, keepers, now);
   }
 
-  private ask(searches: Search[], choices: Peer[]): void {
-    const now = performance.now();
+  private ask(searches: Search[], choices: Peer[], now: number): void {
     const due = new Map<Peer, Search[]>(choices.map((peer) => [peer, []]));
     for (const search of choices.length > 0 ? searches : []) {
-      if (!this.isDue(search, now)) continue;
-      const last = search.asks > 0 && this.standings.get(search.asked.at(-1)!);
-      if (last && search.clients.size > 0) last.hasFailed = true;
       const unasked = choices.find((peer) => !search.asked.includes(peer));
       if (!unasked) search.asked = [];
       due.get(unasked ?? choices[0])!.push(search);

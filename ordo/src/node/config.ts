@@ -1,6 +1,6 @@
 /** The file that docs/configuration.md describes. Settings that Ordo does not use are ignored. */
 
-import { readFileSync, statSync } from "node:fs";
+import { existsSync, readFileSync, statSync } from "node:fs";
 import { homedir } from "node:os";
 import { dirname, resolve, sep } from "node:path";
 import { parse, TomlError } from "smol-toml";
@@ -75,11 +75,14 @@ export function readConfig(file: string) {
     return { ...address("validator.signer", ""), identity };
   }
 
+  const seedFile = () => path("validator.seed_file", "seeds.txt");
   const hasSigner = !!(toml.validator?.signer ?? toml.validator?.signer_identity);
-  const hasKeys = !!toml.validator && !hasSigner;
+  // A full node may say where its list of keepers goes (R5.4).
+  const namesOnlyMirror = Object.keys(toml.validator ?? {}).join() === "mirror";
+  const isFull = !toml.validator || (namesOnlyMirror && !existsSync(seedFile()));
+  const hasKeys = !isFull && !hasSigner;
   const data = path("data");
-  const stateHome = process.env.XDG_STATE_HOME || "~/.local/state";
-  const mirror = path("validator.mirror", `${stateHome}/ordo/mirror`);
+  const mirror = path("validator.mirror", "~/.local/state/ordo/mirror");
   if (hasKeys && (mirror + sep).startsWith(data + sep)) {
     throw new Error(`${file}: validator.mirror must be outside data, or it is restored with it`);
   }
@@ -106,7 +109,7 @@ export function readConfig(file: string) {
     rpcOrigins: setting<string[]>("rpc.origins", []),
     rpcHosts: setting<string[]>("rpc.hosts", []),
     signer: hasSigner ? signer() : undefined,
-    pairs: hasKeys ? readSeeds(path("validator.seed_file", "seeds.txt")) : [],
+    pairs: hasKeys ? readSeeds(seedFile()) : [],
     mirror,
     autoResume: setting("validator.auto_resume", true),
     // These three let a test stage a wrong clock or a bug, as `--plant` does too. They gain nothing

@@ -1,0 +1,128 @@
+/** A node never gives out a nonce that it has accepted, whatever becomes of its data (R5.4, R5.5). */
+
+import assert from "node:assert/strict";
+import { cpSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import type { Json } from "./process.js";
+import { Testnet, until, type TestNode } from "./testnet.js";
+
+const caughtUp = (node: TestNode) => node.reaches("it is caught up", (it) => it.caughtUp);
+
+/** The entry reaches the chain through a keeper. Nonces from 1 on wait behind a gap. */
+async function start(context: TestContext, { isNamed = false } = {}) {
+  const net = new Testnet(1);
+  context.after(() => net.close());
+  const [author, keeper] = [net.addTrusted([0]).start(), net.add([]).start()];
+  const boot_nodes = isNamed ? [author.address] : [keeper.address, author.address];
+  const entry = net.add(
+    [],
+    { boot_nodes, discovery: false },
+    isNamed ? { keepers: [keeper.address] } : {},
+  );
+  for (const node of [keeper, entry.start()]) await caughtUp(node);
+  await entry.reaches("it has both peers", ({ peers }) => peers === 2);
+  const [alice, bob] = net.users;
+  const payment = (nonce: number, to = bob) => net.transfer(alice, to, nonce);
+  return {
+    ...{ net, author, keeper, entry, payment },
+    data: join(entry.folder, "data"),
+    pay: (nonce: number) => entry.call("author_submitExtrinsic", payment(nonce)),
+    nextNonce: () => entry.answer("system_accountNextIndex", alice.key),
+    /** The author's pool may have them too, but not after a restart. */
+    async stopAll(): Promise<void> {
+      await Promise.all([entry.stop(), keeper.stop(), author.stop("SIGTERM")]);
+      author.start();
+    },
+  };
+}
+
+async function assertWaitsThenKnows(scene: Awaited<ReturnType<typeof start>>, last: number) {
+  const { net, entry, keeper, payment, pay, nextNonce } = scene;
+  const rival = () => entry.answer("author_submitExtrinsic", payment(last, net.users[2]));
+  for (const _ of ["a start", "and another"]) {
+    await entry.stop();
+    await caughtUp(entry.start());
+    for (const { error } of [await nextNonce(), await rival()] as Json[]) {
+      assert.equal(error?.code, 4005);
+      assert.ok(error.data.includes(keeper.address), error.data);
+    }
+  }
+  keeper.start();
+  await until("it gives a nonce", async () => !(await nextNonce()).error);
+  assert.equal((await rival()).error.code, 1014);
+  await pay(0);
+  assert.equal((await nextNonce()).result, last + 1);
+}
+
+test("a node that has lost its data waits for its keeper, and then knows all", async (context) => {
+  const scene = await start(context);
+  await Promise.all([1, 2, 3].map(scene.pay));
+  await scene.stopAll();
+  rmSync(scene.data, { recursive: true });
+  await assertWaitsThenKnows(scene, 3);
+});
+
+test("so does one whose data is put back from a backup", async (context) => {
+  const scene = await start(context);
+  const [folder, backup] = [join(scene.data, "accepted"), join(scene.entry.folder, "backup")];
+  await scene.pay(1);
+  cpSync(folder, backup, { recursive: true });
+  await scene.pay(2);
+  await scene.stopAll();
+  cpSync(backup, folder, { recursive: true });
+  await assertWaitsThenKnows(scene, 2);
+});
+
+test("and one that has lost its list too, if its keepers are named", async (context) => {
+  const scene = await start(context, { isNamed: true });
+  await scene.pay(1);
+  await scene.stopAll();
+  for (const name of ["data", "mirror"])
+    rmSync(join(scene.entry.folder, name), { recursive: true });
+  await assertWaitsThenKnows(scene, 1);
+});
+
+test("a plain restart waits for nobody", async (context) => {
+  const { entry, pay, nextNonce, stopAll } = await start(context);
+  await pay(1);
+  await stopAll();
+  await caughtUp(entry.start());
+  await pay(0);
+  assert.equal((await nextNonce()).result, 2);
+});
+
+test("nor does a loss of the data, once all is final", async (context) => {
+  const { entry, data, pay, nextNonce, stopAll } = await start(context);
+  await pay(0);
+  await entry.finalizesMore(10);
+  await stopAll();
+  rmSync(data, { recursive: true });
+  await caughtUp(entry.start());
+  assert.equal((await nextNonce()).result, 1);
+});
+
+test("a copy that its keeper has lost is made again, in time for the node's own loss", async (context) => {
+  const scene = await start(context, { isNamed: true });
+  const { entry, keeper } = scene;
+  await scene.pay(1);
+  await keeper.stop();
+  rmSync(join(keeper.folder, "data"), { recursive: true });
+  const lists = join(entry.folder, "mirror/keepers");
+  const list = () => readFileSync(join(lists, readdirSync(lists)[0]));
+  const before = list();
+  keeper.start();
+  await until("a new copy is noted", () => !list().equals(before));
+  await scene.stopAll();
+  rmSync(scene.data, { recursive: true });
+  await assertWaitsThenKnows(scene, 1);
+});
+
+test("a node that cannot write its list says so, and answers at finality", async (context) => {
+  const { entry, net, pay } = await start(context);
+  rmSync(join(entry.folder, "mirror"), { recursive: true, force: true });
+  writeFileSync(join(entry.folder, "mirror"), "");
+  await pay(0);
+  assert.equal((await entry.call("tessera_nonceFate", net.users[0].key, 0)).status, "used");
+  assert.match(entry.output, /cannot save the list of keepers/);
+});
