@@ -32,7 +32,6 @@ const ITEM_BYTES = 64;
 const EXCHANGE_BYTES = 4096;
 
 interface Caller {
-  request: IncomingMessage;
   client: Client;
   connection: Connection;
   session?: Session;
@@ -92,9 +91,7 @@ export class RpcServer {
   constructor(private readonly node: Node) {
     const common = handlersOf(node);
     const reserved = Object.entries(operatorMethods(node)).map(asHandler);
-    this.open = new Listener(this.clients, [...common, ...reserved], (it) =>
-      isAllowed(it, node.config),
-    );
+    this.open = new Listener(this.clients, common, (it) => isAllowed(it, node.config));
     this.operators = new Listener(
       this.clients,
       [...common, ...reserved],
@@ -177,7 +174,7 @@ class Listener {
         socket.on("message", (data: Buffer) => {
           client.takeRequest(
             data.length,
-            this.answering([data], send, { request, client, connection, session }),
+            this.answering([data], send, { client, connection, session }),
           );
         });
       });
@@ -214,7 +211,7 @@ class Listener {
       bytes += EXCHANGE_BYTES + ITEM_BYTES * rawHeaders.length + byteLength([url, ...rawHeaders]);
       const send = (answer?: string) => respond(client, response, answer);
       const connection = { origin: client.origin, submitted: new Set<Hash>() };
-      client.takeRequest(bytes, this.answering(chunks, send, { request, client, connection }));
+      client.takeRequest(bytes, this.answering(chunks, send, { client, connection }));
     });
   }
 
@@ -275,9 +272,6 @@ class Listener {
     try {
       const handler = this.handlers.get(method);
       if (!handler) throw new RpcError("method");
-      if (method === "tessera_signingHistory" && !isOperator(caller)) {
-        throw new RpcError("method", "it is served only on loopback, and not to web pages");
-      }
       const list = params ?? [];
       if (!Array.isArray(list)) throw new RpcError("params", "expected a list");
       const given = list.map((param) => param ?? undefined);
@@ -300,10 +294,6 @@ function countItems(text: string): number {
   let count = 0;
   while (count <= MAX_ITEMS && marks.test(text)) count++;
   return count;
-}
-
-function isOperator({ request, client }: Caller): boolean {
-  return request.headers.origin === undefined && isLoopback(client.socket.remoteAddress ?? "");
 }
 
 function needs(session?: Session): Session {
