@@ -68,6 +68,8 @@ export class Recall {
       open.findLast(({ identity }) => identity === contact?.identity);
     if (!peer) return;
     if (!peer.knows("keepers")) return this.finish(errand);
+    // A page does not say which name it is for.
+    if ([...this.errands].some((it) => it !== errand && it.asked?.peer === peer)) return;
     const timeoutMillis = 2 * this.node.consensus.slots.millis + 2000;
     if (asked?.peer === peer && performance.now() < asked.millis + timeoutMillis) return;
     errand.asked = { peer, millis: performance.now() };

@@ -112,7 +112,6 @@ export class Accepted extends EventEmitter<{
     const { chain, pool, store, told } = this.node;
     const { table } = this;
     const { origin, isOwn, isAlone, owner } = source;
-    if (table.rooms.sendsTooFast(origin)) return TOO_FAST;
     let answer = pool.validationOf(hash) ?? pool.validate(transaction);
     let block: Header | undefined;
     if ("refused" in answer && (block = this.fates.blockHolding(transaction))) {
@@ -125,6 +124,7 @@ export class Accepted extends EventEmitter<{
     const name = validation ?? (mayBeRefused ? chain.identify(told.head, transaction) : undefined);
     if (!name) return { why: "invalid", reason };
 
+    if (table.rooms.sendsTooFast(origin)) return TOO_FAST;
     this.review.settle(table.record(name));
     const depth = validation ? validation.nonce - validation.accountNonce : block ? 0 : Infinity;
     const isLasting = (validation?.lastBlock ?? Infinity) > told.head.number + LIFETIME_BLOCKS;
