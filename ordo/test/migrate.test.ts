@@ -35,12 +35,17 @@ for (const format of [1, 2]) {
     await old.close();
 
     const file = join(node.folder, "accepted.txt");
-    const lines = payments.map((it, nonce) => (nonce < 2 ? it : `${it} ${alice.key} ${nonce} 99 7`));
+    const lines = payments.map((it, nonce) =>
+      nonce < 2 ? it : `${it} ${alice.key} ${nonce} 99 7`,
+    );
     for (const _ of ["migrating", "migrated"]) {
       node.command("accepted", "export", "--file", file);
       assert.equal(readFileSync(file, "utf8"), `${lines.join("\n")}\n`);
     }
     node.start();
-    await until("the last has run", async () => (await node.call("tessera_nonceFate", alice.key, 3)).status === "used");
+    await until(
+      "the last has run",
+      async () => (await node.call("tessera_nonceFate", alice.key, 3)).status === "used",
+    );
   });
 }

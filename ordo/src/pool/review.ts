@@ -210,13 +210,15 @@ export class Review {
     const { pool } = this.node;
     if (pool.entry(kept.hash)) return undefined;
     // In a full pool, those behind gaps would only push one another out at every head.
-    const isOutranked = !!kept.facts && kept.facts.priority < pool.leastPriority("");
+    const isOutranked = !!kept.facts?.priority && kept.facts.priority < pool.leastPriority("");
     if (isOutranked || (isBehindGap && !pool.hasRoomFor(kept))) return { why: "full", reason: "" };
     const transaction = this.table.read(kept);
     const answer = pool.validate(transaction);
     if ("refused" in answer) return { why: "invalid", reason: answer.refused };
     const { sender, nonce } = answer;
-    if (!kept.facts) this.table.amend(kept, { facts: factsOf(answer), sender, nonce });
+    // An import gives a priority of 0 if it knows only the name (R5.2).
+    const isNews = !kept.facts || (kept.facts.priority === 0n && answer.priority > 0n);
+    if (isNews) this.table.amend(kept, { facts: factsOf(answer), sender, nonce });
     return pool.submit(transaction, true, answer);
   }
 

@@ -10,7 +10,7 @@ import { RpcError } from "./params.js";
 import { nextNonce } from "./payments.js";
 
 /** The entries that the host drives (X1). */
-const NO_QUERY = /^Tessera_(begin|admit|dispatch|end|validate|nonce|identify)$/;
+const NO_QUERY = /^Tessera_(begin|admit|dispatch|end|validate|nonce)$/;
 const METADATA = /^tessera_metadata(?:_v(\d{1,9}))?$/;
 /** That of the section whose name gives none. */
 const FIRST_VERSION = 14;

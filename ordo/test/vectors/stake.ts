@@ -16,7 +16,7 @@ import { finish } from "../../src/steps.js";
 import { Edit } from "../../src/trie/edit.js";
 import { EMPTY_TRIE, Nodes, Trie } from "../../src/trie/trie.js";
 import { REPOSITORY } from "../process.js";
-import { program } from "./assembler.js";
+import { program, section, sized } from "./assembler.js";
 import { genesisFile, sorted } from "./model-chain.js";
 import { SR25519 } from "./signatures.js";
 import { announcement, bytes, filled, FULL_PRESET, H, header, join, paramsItem } from "./vector.js";
@@ -301,7 +301,13 @@ function depositsAndCouncil(): Vector[] {
     [item("Upgrade.At"), null],
     [item("TransactionPayment.Total"), null],
   );
-  const broken = program({ functions: [{ code: "unreachable" }] });
+  // P12: its names, and then its versions, of which the second is the spec's.
+  const version = [bytes("t"), bytes("t"), [1, 3, 1].map((it) => uint(it, 4)), 0, uint(1, 4), 1];
+  const broken = join(
+    program({ functions: [{ code: "unreachable" }] }),
+    section(0, sized("runtime_version"), version),
+    section(0, sized("tessera_metadata"), "meta", 14),
+  );
   ledger.builds("an upgrade to code that always aborts", [
     ledger.call(council[1], [7, 1, H(broken)]),
     ledger.call(council[0], [7, 0, bytes(broken), uint(10, 4)]),
