@@ -161,6 +161,24 @@ function accept({ lines }: Story, changes: Partial<LineTypes["watch"]> = {}): vo
   lines.watch.push({ ...watch, hash: transactionHash(transaction), ...changes });
 }
 
+/** This node accepts a transaction that expires in the partition, and says so once that heals. */
+function expire(story: Story, node = "kestrel-0"): void {
+  const [sent, t] = [time(FORK_POINT), time(HEALED, 600)];
+  accept(story, { node, transaction: mortal, sent, t, updates: ["ready", "invalid"] });
+}
+
+/** kestrel-0 accepts a transaction behind a gap, and lacks these parts after its power cut. */
+function acceptAndLose(story: Story, ...lost: string[]): void {
+  accept(story, { transaction: spare[1] });
+  story.lines.start.at(-1)!.lost = lost;
+}
+
+/** This node answers 4005 for the next nonce of an account that has sent nothing. */
+function awaitKeepers({ lines }: Story, node: string, t: number): void {
+  const question = { method: "system_accountNextIndex", params: [validators[3].id] };
+  lines.error.push({ node, sent: t - 1, t, ...question, code: Code.Behind });
+}
+
 /** At the end, for the sender of the spare transactions. */
 function giveNextNonce({ lines }: Story, next: number): void {
   const t = time(LAST, 900);
@@ -524,14 +542,21 @@ const LIES: Record<string, Record<string, Doctor>> = {
       accept(story, { transaction: mortal, t: time(3), updates: ["ready", "invalid"] }),
     "a receipt does": ({ lines }) => (lines.transaction[0].outcome = "invalid"),
     "a node says so before it has finalized the rival": ({ lines }) =>
-      Object.assign(lines.watch[1], { sent: time(-4), t: time(-3) }),
+      Object.assign(lines.watch[1], { sent: time(-4), t: time(-3), updates: ["ready", "invalid"] }),
+    "or after, though the rival may be the same payment": ({ lines }) =>
+      (lines.watch[1].updates = ["ready", "invalid"]),
+    "it has expired, but its node keeps a rival that has not": (story) => {
+      const node = "ordo-2";
+      expire(story, node);
+      accept(story, { node, sent: time(FORK_POINT, 1), t: time(LAST) });
+    },
   },
   watches: {
     "an update follows the last": ({ lines }) => lines.watch[0].updates.push("ready"),
     "a block is finalized that was never named": ({ lines }) => lines.watch[0].updates.splice(1, 1),
     "the block named lacks the transaction": ({ lines }) =>
       lines.watch[0].updates.unshift({ inBlock: main[2].hash }, { retracted: main[2].hash }),
-    "the usurper pays no more": ({ lines }) => {
+    "the usurper never ran": ({ lines }) => {
       const [hash, transaction] = [transactionHash(losers[1]), losers[1]];
       lines.watch.push({
         ...lines.watch[1],
@@ -539,6 +564,12 @@ const LIES: Record<string, Record<string, Doctor>> = {
         transaction,
         updates: [{ usurped: lines.watch[1].hash }],
       });
+    },
+    "a watch is usurped, and its transaction then runs": ({ lines }) =>
+      (lines.watch[0].updates = ["ready", { usurped: transactionHash(spare[0]) }]),
+    "a rival with no higher tip takes an accepted one's place": (story) => {
+      accept(story, { sent: time(LAST - 2) });
+      accept(story, { sent: time(LAST - 2, 20), transaction: spare[2] });
     },
     "a loser is never told": ({ lines }) =>
       Object.assign(lines.watch[1], { t: time(9), updates: ["ready"] }),
@@ -549,6 +580,14 @@ const LIES: Record<string, Record<string, Doctor>> = {
   },
   nonces: {
     "the next nonce is used": ({ lines }) => (lines.nonce[0].next = 0),
+    "it is that of an accepted transaction, which waits behind a gap": (story) => {
+      accept(story, { transaction: spare[1] });
+      giveNextNonce(story, 1);
+    },
+    "the node has lost its own copy of that": (story) => {
+      acceptAndLose(story, "accepted");
+      giveNextNonce(story, 1);
+    },
   },
   feeds: {
     "a finalized header is skipped": ({ lines }) => lines.finalized.splice(20, 1),
@@ -607,6 +646,8 @@ const LIES: Record<string, Record<string, Doctor>> = {
     "or before it was sent": (story) => holdNonceBack(story, stranded, time(FORK_END, 1150)),
     "or once finality has passed the reorg": (story) =>
       holdNonceBack(story, stranded, time(HEALED + 1, 700)),
+    "or by a node that has never lost its data": (story) =>
+      awaitKeepers(story, "kestrel-1", time(HEALED, 200)),
     "the signing history is refused": (story) => deny(story, "tessera_signingHistory", 4001),
   },
   "keys-vote": {
@@ -667,6 +708,8 @@ const LIES: Record<string, Record<string, Doctor>> = {
       accept(story, { t: time(LAST, 800), updates: ["ready", "dropped"] }),
     "it is dropped after 64 blocks behind a gap": (story) =>
       accept(story, { transaction: spare[1], t: time(LAST), updates: ["future", "dropped"] }),
+    "it is usurped by an equal rival, long after it should have run": (story) =>
+      accept(story, { t: time(LAST), updates: ["ready", { usurped: transactionHash(spare[2]) }] }),
     "it is dropped at once": (story) => accept(story, { updates: ["ready", "dropped"] }),
     "it is dropped, and finalized when it is sent again": (story) =>
       accept(story, { transaction: main[5].transactions[0], updates: ["ready", "dropped"] }),
@@ -793,13 +836,12 @@ const ALIBIS: Record<string, Doctor> = {
     passBesidePrevote(story);
   },
   "an accepted transaction waits behind a gap": (story) => accept(story, { transaction: spare[1] }),
-  "one expires during a partition, and its watch says so": (story) =>
-    accept(story, {
-      transaction: mortal,
-      sent: time(FORK_POINT),
-      t: time(HEALED, 600),
-      updates: ["ready", "invalid"],
-    }),
+  "one expires during a partition, and its watch says so": (story) => expire(story),
+  "a node that lost its data waits for a keeper that is paused": (story) => {
+    acceptAndLose(story, "accepted");
+    pause(story, { nodes: ["ordo-3"], t: time(LAST - 1), until: time(LAST + 1) });
+    awaitKeepers(story, "kestrel-0", time(LAST, 900));
+  },
   "one has under a quarter of its era and three blocks before a partition outlasts it": (story) => {
     story.record.manifest.deadlines.finality_millis = time(LAST) - time(0);
     accept(story, { transaction: mortal, sent: time(3) });
@@ -843,15 +885,15 @@ test("true histories pass, and between them give every check evidence", () => {
     giveSoundPartner(story);
     plant(story, "ordo-3");
   };
-  const reports = [check(() => {}), check((story) => story.diverge()), check(pairWithABug)];
+  const reports = [check(expire), check((story) => story.diverge()), check(pairWithABug)];
   reports.forEach((report) => assert.ok(report.passed, describeReport(report)));
   const untested = reports.map(({ checks }) =>
     checks.filter(({ verdict }) => verdict !== "held").map(({ name }) => name),
   );
   assert.deepEqual(untested, [
     ["divergence-stops-the-node", "pairs-sign-nothing-invalid"],
-    ["pairs-sign-nothing-invalid"],
-    ["divergence-stops-the-node"],
+    ["invalid-is-final", "pairs-sign-nothing-invalid"],
+    ["divergence-stops-the-node", "invalid-is-final"],
   ]);
 
   const detailsOf = (name: string) => reports[0].checks.find((one) => one.name === name)!.details;

@@ -12,7 +12,8 @@ const FORMAT = "tessera-record-1";
 export const Code = {
   NoAnswer: 0,
   Refused: 1010,
-  PriorityTooLow: 1014,
+  AcceptedAlready: 1013,
+  TipTooLow: 1014,
   PoolFull: 1016,
   CatchingUp: 4001,
   Pruned: 4002,

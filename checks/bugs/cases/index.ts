@@ -2,6 +2,7 @@ import type { Case } from "../harness/case.js";
 import { badGhost } from "./bad-ghost-outlasts-the-patch.js";
 import { unreportedBody, unreportedDisagreement } from "./disagreement-goes-unreported.js";
 import { importTrustsOldKeys } from "./import-trusts-old-keys.js";
+import { lostCopy, lostDisk } from "./lost-disk-gives-out-nonce.js";
 import { oneCopy } from "./one-copy.js";
 import { joinedNode, refusedForFunds } from "./pays-twice.js";
 import { prunedPeers } from "./pruned-peers.js";
@@ -18,6 +19,8 @@ export const CASES: Case[] = [
   unseenRollback,
   unreportedDisagreement,
   unreportedBody,
+  lostCopy,
+  lostDisk,
   oneCopy,
   joinedNode,
   refusedForFunds,

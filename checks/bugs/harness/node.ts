@@ -62,7 +62,7 @@ export class Node {
     const log = fs.openSync(`${this.home}/node.log`, "a");
     this.process = spawn(launcher(this.client), ["run", "--config", this.config], {
       stdio: ["ignore", log, log],
-      env: { KESTREL_OPTS, ...process.env },
+      env: { KESTREL_OPTS, ...process.env, XDG_STATE_HOME: `${this.home}/state` },
     });
     fs.closeSync(log);
     return this;

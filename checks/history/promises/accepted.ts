@@ -10,10 +10,10 @@ import type { Signed } from "../ledger/transactions.js";
 import type { Trie } from "../ledger/trie.js";
 import type { LineTypes } from "../record.js";
 import { unhex } from "../scale.js";
-import { spendingIn } from "./spending.js";
+import { canReplace, spendingIn } from "./spending.js";
 
-/** Spec R5. */
-const LIFETIME_BLOCKS = 8192;
+/** A node knows what used the nonces of so many finalized blocks (spec R1.2). */
+const NAMED_BLOCKS = 256;
 /** A transaction is lost once this many blocks could have held it, and did not. */
 const CHANCES = 3;
 /** The stock libraries' era. A shorter one is its sender's risk. */
@@ -47,7 +47,7 @@ export const acceptedIsKept: Check = {
         if (fates.outlivedPowerCut(watch)) findings.count("first in a block after a power cut");
       } else if (!watch.transaction) {
         findings.violation(`${claim(watch)}, which is not final, and the record lacks its bytes`);
-      } else if (watch.updates.some((one) => typeof one !== "string" && one.usurped)) {
+      } else if (fates.wasReplaced(watch)) {
         findings.count("replaced");
       } else {
         const [forgotten, due] = [fates.whereItWasForgotten(watch), fates.whereItWasDue(watch)];
@@ -111,15 +111,25 @@ class Fates {
     return exitCause === "power" && (this.history.finalIn.get(hash)!.seen ?? 0) > exit;
   }
 
-  /** Its node knew its sender, so neither a gap nor a refusal lets it go (spec R5). */
-  mayHaveDropped({ node, sent, t }: Watch): boolean {
-    const { history } = this;
-    // Notices come late, so this counts from the node's last word to anyone's next.
-    const heardBy = t + history.manifest.deadlines.finality_millis;
-    const blocks =
-      (lastBefore(this.everyones, heardBy)?.number ?? 0) -
-      Math.max(0, history.finalizedBefore(node, sent).highest);
-    return blocks >= LIFETIME_BLOCKS || this.hasDiverged(node, heardBy);
+  /** Its node has diverged, or came to its used nonce too late to tell what had used it (spec R2.1). */
+  mayHaveDropped({ node, hash, t }: Watch): boolean {
+    const spending = spendingIn(this.history);
+    const signed = spending.of(hash);
+    const use = signed && spending.useOf(signed);
+    // Notices come late, so this counts up to anyone's next word.
+    const heardBy = t + this.history.manifest.deadlines.finality_millis;
+    const depth =
+      (lastBefore(this.everyones, heardBy)?.number ?? 0) - (use?.block.number ?? Infinity);
+    return depth >= NAMED_BLOCKS || this.hasDiverged(node, heardBy);
+  }
+
+  /** It lost, and its sender had signed a rival with enough of a tip. Any other must be offered to the end. */
+  wasReplaced({ hash, updates }: Watch): boolean {
+    const spending = spendingIn(this.history);
+    const signed = spending.of(hash);
+    if (!signed || !updates.some((one) => typeof one !== "string" && one.usurped)) return false;
+    const rivals = [...spending.watchesOfNonce(signed), ...[spending.useOf(signed) ?? []].flat()];
+    return rivals.some((rival) => canReplace(spending.of(rival.hash)!, signed));
   }
 
   /**

@@ -2,14 +2,15 @@
 
 import { type Block, descends } from "../chain.js";
 import type { History } from "../history.js";
+import type { Signed } from "../ledger/transactions.js";
 import { Code, type LineTypes } from "../record.js";
 import { spendingIn } from "./spending.js";
 
 type Refusal = LineTypes["error"];
 
 /**
- * A payment has expired at the head but not at F, or its era's block is in doubt below the contested
- * slot. Each condition is taken as met unless the record shows that it was not.
+ * A payment has expired at the head but not at F, or the head may lack the block at which its era
+ * began, and F does not yet decide it. Each condition is taken as met unless the record shows that it was not.
  */
 export function mayHoldNonceBack(history: History, refusal: Refusal): boolean {
   const { finalChain } = history;
@@ -23,6 +24,9 @@ export function mayHoldNonceBack(history: History, refusal: Refusal): boolean {
   }));
   const top = highestHead(history, refusal);
   if (eras.some(({ birth, period }) => !birth || birth.number + period - 1 <= top)) return true;
+  const isStranded = (signed: Signed, at: number) =>
+    !history.isFinal(eras[at].birth!.hash) && finalized.number < headWhenTaken(history, signed);
+  if (payments.some(isStranded)) return true;
   return (
     eras.some(({ birth }) => !descends(finalized, birth!)) &&
     (finalized.slot < slotOfStart(history, refusal) || mayHaveLeft(history, refusal, finalized))
@@ -45,6 +49,13 @@ function openPayments(history: History, { t, params }: Refusal, finalized: Block
     .flatMap((hash) => spending.of(hash) ?? [])
     .filter(({ sender, era }) => sender === params[0] && era)
     .filter((signed) => (spending.decidedAt(signed) ?? Infinity) > finalized.number);
+}
+
+/** A node may take it at any head above its birth, and F must reach that head's number (spec R5). */
+function headWhenTaken(history: History, signed: Signed): number {
+  const birth = spendingIn(history).birthOf(signed)!;
+  const above = [...history.chain.blocks.values()].filter((block) => descends(block, birth));
+  return above.reduce((top, { number }) => Math.max(top, number), 0);
 }
 
 /** The highest number that the node's head can have had. */

@@ -8,6 +8,7 @@ import { type Answer, Code, DENIALS, type LineTypes } from "../record.js";
 import { PLACE_OF_BLOCK } from "../replay.js";
 import type { Incarnation } from "../timeline.js";
 import { mayHoldNonceBack } from "./held-nonces.js";
+import { mayBeRecalling } from "./recall.js";
 
 /** A busy machine may lose some answers, so silence is judged by the share of at least this many. */
 const LEAST_QUESTIONS = 10;
@@ -18,7 +19,8 @@ const NEXT_NONCE = "system_accountNextIndex";
 const ALLOWED: Record<string, number[]> = {
   [WATCH]: [
     Code.Refused,
-    Code.PriorityTooLow,
+    Code.AcceptedAlready,
+    Code.TipTooLow,
     Code.PoolFull,
     Code.CatchingUp,
     Code.Diverged,
@@ -104,13 +106,17 @@ export const nodesAnswer: Check = {
       wasUp(line) && timeline.isUndisturbed(line.node, line.sent, line.t);
 
     const failed = failures(history).filter(wasUp);
-    const held = failed.filter(({ method, code }) => method === NEXT_NONCE && code === Code.Behind);
-    const contested = new Set(held.filter((line) => mayHoldNonceBack(history, line)));
+    const behind = failed.filter(
+      ({ method, code }) => method === NEXT_NONCE && code === Code.Behind,
+    );
+    const held = behind.filter((line) => !mayBeRecalling(history, line));
+    const unexplained = new Set(held.filter((line) => !mayHoldNonceBack(history, line)));
+    const explained = new Set(behind.filter((line) => !unexplained.has(line)));
     for (const line of failed) {
       const { node, sent, t, method, code, params } = line;
       if (code === Code.NoAnswer || !timeline.isSound(node, sent, t)) continue;
       findings.expect(
-        allowedErrors(method, params).includes(code) || contested.has(line),
+        allowedErrors(method, params).includes(code) || explained.has(line),
         () => `${node} at ${t} answered ${method} with error ${code}`,
       );
     }
@@ -129,7 +135,7 @@ export const nodesAnswer: Check = {
     }
     findings.count("unanswered", silences.length);
 
-    // A nonce is held back only for one account, and only until finality settles a reorg (R1.1).
+    // Short of a recall, a nonce is held back only for one account, until finality decides (R1.1).
     for (const [node, { length }] of groupBy(held.filter(isOwed), ({ node }) => node)) {
       const given = nonce.filter((line) => line.node === node).length;
       if (length >= LEAST_QUESTIONS && length > given) {

@@ -2,27 +2,48 @@ import type { Block, Chain } from "../chain.js";
 import { groupBy } from "../collections.js";
 import type { History } from "../history.js";
 import { isSignedFor, readSigned, type Signed } from "../ledger/transactions.js";
+import type { LineTypes } from "../record.js";
 import { Cursor, type Hex, unhex } from "../scale.js";
+
+/** Spec X11. */
+const MIN_RAISE = 10_000_000n;
+
+export function canReplace(rival: Signed, first: Signed): boolean {
+  const raise = rival.tip - first.tip;
+  return raise >= MIN_RAISE && raise >= first.tip / 16n;
+}
+
+type Place = { sender: Hex; nonce: number };
+type Use = Place & { hash: Hex; block: Block };
+type Watch = LineTypes["watch"];
 
 /** Who signed each transaction, and which finalized block used each nonce. */
 class Spending {
   private readonly chain: Chain;
   private readonly signed = new Map<Hex, Signed>();
-  private readonly used: Map<Hex, { sender: Hex; nonce: number; block: Block }[]>;
+  private readonly used: Map<Hex, Use[]>;
+  private readonly uses: Map<string, Use>;
+  private readonly watches: Map<string, Watch[]>;
+  private readonly isFinal: (hash: Hex) => boolean;
   private readonly births = new Map<Signed, Block | undefined>();
 
-  constructor({ chain, finalChain, lines }: History) {
+  constructor(history: History) {
+    const { chain, finalChain, lines } = history;
+    this.isFinal = (hash) => history.isFinal(hash);
     this.chain = chain;
     const finalized = finalChain.flatMap((block) =>
       (block.body ?? []).flatMap(({ hash, bytes }) => {
         const signed = this.note(hash, bytes);
-        return signed ? [{ sender: signed.sender, nonce: signed.nonce, block }] : [];
+        return signed ? [{ sender: signed.sender, nonce: signed.nonce, hash, block }] : [];
       }),
     );
     this.used = groupBy(finalized, ({ sender }) => sender);
+    this.uses = new Map(finalized.map((use) => [placeOf(use), use]));
     lines.watch.forEach(
       ({ hash, transaction }) => transaction && this.note(hash, unhex(transaction)),
     );
+    const known = lines.watch.filter(({ hash }) => this.signed.has(hash));
+    this.watches = groupBy(known, ({ hash }) => placeOf(this.signed.get(hash)!));
   }
 
   of(hash: Hex): Signed | undefined {
@@ -34,9 +55,28 @@ class Spending {
    * `last_block` (spec X7), or Infinity. Undefined if only a birth block that is not in the record could say.
    */
   decidedAt(signed: Signed): number | undefined {
-    const used = this.used.get(signed.sender)?.find(({ nonce }) => nonce === signed.nonce);
+    const used = this.useOf(signed);
     const expiry = this.lastBlockOf(signed);
     return used ? Math.min(used.block.number, expiry ?? Infinity) : expiry;
+  }
+
+  /** The finalized transaction that used its nonce. */
+  useOf(signed: Signed): Use | undefined {
+    return this.uses.get(placeOf(signed));
+  }
+
+  /** Every watch, at any node, of a transaction with its sender and nonce. */
+  watchesOfNonce(place: Place): Watch[] {
+    return this.watches.get(placeOf(place)) ?? [];
+  }
+
+  /**
+   * The lowest F at which it can be dead (spec R5): its `last_block`, or the number of a birth block
+   * that has lost. It is 0 if the record lacks that block.
+   */
+  deadFrom(signed: Signed): number {
+    const birth = signed.era && this.birthOf(signed);
+    return birth && !this.isFinal(birth.hash) ? birth.number : (this.lastBlockOf(signed) ?? 0);
   }
 
   lastNonce(sender: Hex, upTo: number): number | undefined {
@@ -56,7 +96,7 @@ class Spending {
     return this.births.get(signed);
   }
 
-  private lastBlockOf(signed: Signed): number | undefined {
+  lastBlockOf(signed: Signed): number | undefined {
     if (!signed.era) return Infinity;
     const birth = this.birthOf(signed);
     return birth && birth.number + signed.era.period - 1;
@@ -68,6 +108,10 @@ class Spending {
     if (signed) this.signed.set(hash, signed);
     return signed;
   }
+}
+
+function placeOf({ sender, nonce }: Place): string {
+  return `${sender} ${nonce}`;
 }
 
 const spendings = new WeakMap<History, Spending>();

@@ -1,4 +1,4 @@
-// Promises 21, 22 and 23: what wallets are told about their transactions and nonces (spec R2).
+// Promises 21, 22 and 23: what wallets are told about their transactions and nonces (spec R1.1, R2.1).
 
 import { label } from "../chain.js";
 import { distinctBy } from "../collections.js";
@@ -7,7 +7,10 @@ import type { History } from "../history.js";
 import type { Signed } from "../ledger/transactions.js";
 import { type Answer, Code, type LineTypes, type Update } from "../record.js";
 import type { Hex } from "../scale.js";
-import { spendingIn } from "./spending.js";
+import { mayHaveForgotten } from "./recall.js";
+import { canReplace, spendingIn } from "./spending.js";
+
+type Watch = LineTypes["watch"];
 
 /** A block is retracted or finalized only after it was named, and nothing follows the last update. */
 const IN_ORDER =
@@ -15,6 +18,8 @@ const IN_ORDER =
 const ENDED = /(finalized:\w+|usurped:\w+|dropped|invalid) $/;
 /** The refusals of an immortal transaction that do not depend on the state (runtime/README.md). */
 const NEVER_VALID = /malformed|signature/;
+/** A node's F may be this far above the last that was recorded. */
+const UNSEEN_BLOCKS = 8;
 
 function storyOf(updates: Update[]): string {
   const word = (one: Update) => (typeof one === "string" ? one : Object.entries(one)[0].join(":"));
@@ -39,17 +44,37 @@ export const invalidIsFinal: Check = {
       const block = history.finalIn.get(hash);
       findings.expect(!block, () => `${claim}, but it is final in ${label(block!)}`);
 
-      // Otherwise a claim that was too early would be caught only if its transaction went on to win.
       const spend = spending.of(hash);
-      const heardBy = t + manifest.deadlines.finality_millis;
-      if (block || !spend || heardBy > timeline.end || !timeline.isUndisturbed(node, t, heardBy))
+      if (block || !spend) continue;
+      const use = spending.useOf(spend);
+      if (use && use.block.number <= spending.deadFrom(spend)) {
+        findings.violation(`${claim}, but a rival had used its nonce, in ${label(use.block)}`);
         continue;
-      if ((spending.decidedAt(spend) ?? 0) > history.finalizedBefore(node, heardBy).highest) {
-        findings.violation(`${claim}, but had finalized no rival, and it had not expired`);
+      }
+
+      // Otherwise a claim that was too early would be caught only if its transaction went on to win.
+      const heardBy = t + manifest.deadlines.finality_millis;
+      if (heardBy > timeline.end || !timeline.isUndisturbed(node, t, heardBy)) continue;
+      const kept = spending
+        .watchesOfNonce(spend)
+        .filter((rival) => rival.node === node && wasKeptAt(history, rival, t))
+        .map((rival) => spending.of(rival.hash)!);
+      const { highest } = history.finalizedBefore(node, heardBy);
+      if ([spend, ...kept].some((signed) => spending.deadFrom(signed) > highest)) {
+        findings.violation(`${claim}, but it, or a rival that it kept, could still run`);
       }
     }
   },
 };
+
+/** Whether this run of its node had surely accepted it by then. A record has no time for the answer. */
+function wasKeptAt({ timeline, manifest }: History, watch: Watch, t: number): boolean {
+  return (
+    watch.updates.length > 0 &&
+    watch.sent < t - manifest.deadlines.finality_millis &&
+    timeline.isUndisturbed(watch.node, watch.sent, t)
+  );
+}
 
 export const watches: Check = {
   name: "watches",
@@ -67,7 +92,7 @@ export const watches: Check = {
   },
 };
 
-function flawIn(history: History, watch: LineTypes["watch"]): string | undefined {
+function flawIn(history: History, watch: Watch): string | undefined {
   const { node, sent, t, hash, updates, error, reason } = watch;
   const spending = spendingIn(history);
   const [spend, story] = [spending.of(hash), storyOf(updates)];
@@ -85,10 +110,10 @@ function flawIn(history: History, watch: LineTypes["watch"]): string | undefined
     const body = inBlock && history.chain.get(inBlock)?.body;
     if (body?.every((one) => one.hash !== hash)) return "names a block that does not hold it";
     if (finalized && history.finalIn.get(hash)?.hash !== finalized) return "names no final block";
-    const rival = usurped && spending.of(usurped);
-    if (spend && rival && !mayOutrank(history, rival, spend))
-      return "was usurped by no better rival";
+    if (usurped && spend && (usurped === hash || spending.useOf(spend)?.hash !== usurped))
+      return "was usurped by no rival that is final";
   }
+  if (spend && hasEqualRival(history, watch, spend)) return "was pooled beside an equal rival";
 
   const due = t - history.manifest.deadlines.catch_up_millis;
   const isOverdue =
@@ -96,35 +121,70 @@ function flawIn(history: History, watch: LineTypes["watch"]): string | undefined
     !ENDED.test(story) &&
     sent < due &&
     history.timeline.isUndisturbed(node, sent, t) &&
-    ((spend && spending.decidedAt(spend)) ?? Infinity) <=
+    (spend ? closedBy(history, watch, spend) : Infinity) <=
       history.finalizedBefore(node, due).highest;
   return isOverdue ? "never ended, though its nonce was used or it had expired" : undefined;
 }
 
-/** A priority also depends on when its transaction arrived, which the record does not say. */
-function mayOutrank({ verdicts }: History, rival: Signed, first: Signed): boolean {
-  if (rival.sender !== first.sender || rival.nonce !== first.nonce) return false;
-  const isCheaper = rival.call.weight < first.call.weight || rival.length < first.length;
-  return (
-    rival.tip > first.tip ||
-    isCheaper ||
-    rival.era !== undefined ||
-    first.era !== undefined ||
-    [...verdicts.values()].some(({ isDear }) => isDear)
-  );
+/** The F at which its record has surely closed: its nonce is used, or every rival has expired (spec R5). */
+function closedBy(history: History, { t }: Watch, spend: Signed): number {
+  const spending = spendingIn(history);
+  // A node also keeps the rivals that other nodes accepted.
+  const lastBlocks = spending
+    .watchesOfNonce(spend)
+    .filter(({ sent, error }) => sent <= t && error !== Code.Refused)
+    .map(({ hash }) => spending.lastBlockOf(spending.of(hash)!) ?? Infinity);
+  const expiry = Math.max(spending.lastBlockOf(spend) ?? Infinity, ...lastBlocks);
+  return Math.min(spending.useOf(spend)?.block.number ?? Infinity, expiry);
+}
+
+/** Whether one run of its node pooled both it and a live rival, though neither can replace the other (spec X11). */
+function hasEqualRival(history: History, watch: Watch, spend: Signed): boolean {
+  const { timeline, finalChain } = history;
+  const spending = spendingIn(history);
+  const wasPooled = ({ updates }: Watch) => updates[0] === "ready" || updates[0] === "future";
+  const closed = spending.useOf(spend)?.block.number ?? finalChain.length + UNSEEN_BLOCKS;
+  return spending.watchesOfNonce(spend).some((other) => {
+    const rival = spending.of(other.hash)!;
+    return (
+      other.hash !== watch.hash &&
+      timeline.at(other.node, other.sent) === timeline.at(watch.node, watch.sent) &&
+      [watch, other].every(wasPooled) &&
+      [spend, rival].every((signed) => spending.deadFrom(signed) >= closed) &&
+      !canReplace(rival, spend) &&
+      !canReplace(spend, rival)
+    );
+  });
 }
 
 export const nonces: Check = {
   name: "nonces",
   unit: "next nonces of accounts that had sent something final",
   run(history, findings) {
-    for (const { node, sent, t, account, next } of history.honest(history.lines.nonce)) {
+    for (const answer of history.honest(history.lines.nonce)) {
+      const { node, sent, t, account, next } = answer;
+      const claim = `${node} at ${t} gave ${account} the nonce ${next}`;
+      const kept = keptWithNonce(history, answer);
+      if (kept) findings.violation(`${claim}, with which it had accepted ${kept.hash}`);
       const used = spendingIn(history).lastNonce(
         account,
         history.finalizedBefore(node, sent).highest,
       );
-      if (used === undefined) continue;
-      findings.expect(next > used, () => `${node} at ${t} gave ${account} the used nonce ${next}`);
+      if (used !== undefined) findings.expect(next > used, () => `${claim}, which was used`);
     }
   },
 };
+
+/** A transaction with that nonce which the node had accepted, and which could still run (spec R1.1). */
+function keptWithNonce(history: History, answer: LineTypes["nonce"]): Watch | undefined {
+  const { node, sent, t, account: sender, next: nonce } = answer;
+  const spending = spendingIn(history);
+  const heardBy = t + history.manifest.deadlines.finality_millis;
+  const highest = history.finalizedBefore(node, heardBy).highest + UNSEEN_BLOCKS;
+  return spending
+    .watchesOfNonce({ sender, nonce })
+    .filter((watch) => watch.node === node && watch.updates.length > 0)
+    .filter((watch) => watch.t < sent || wasKeptAt(history, watch, sent))
+    .filter(({ hash }) => spending.deadFrom(spending.of(hash)!) > highest)
+    .find((watch) => !mayHaveForgotten(history, node, watch.sent, t));
+}

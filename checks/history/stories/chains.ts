@@ -123,7 +123,10 @@ export const { proof: balanceProof } = await builder.target.ask("prove", {
 });
 await builder.target.close();
 
-/** Two rivals of a bond in block 1. None of the three has a tip. */
+/** A bond in block 1. */
+export const winner = main[1].transactions[4];
+
+/** Two rivals of it. None of the three has a tip. */
 export const losers = [1n, 2n].map((amount) =>
   new Wallet(genesis.hash).sign(validators[2], tx.staking.bond(amount)),
 );

@@ -28,6 +28,7 @@ import {
   UPGRADE,
   validators,
   WATCHED,
+  winner,
 } from "./chains.js";
 
 export const NODES = ["kestrel-0", "kestrel-1", "ordo-2", "ordo-3"];
@@ -275,7 +276,7 @@ export class Story {
         ...watched,
         hash: transactionHash(transaction),
         transaction,
-        updates: ["ready", "invalid"],
+        updates: ["ready", { usurped: transactionHash(winner) }],
       },
     );
 

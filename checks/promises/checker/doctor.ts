@@ -243,6 +243,18 @@ function otherLies(runs: Runs): Lie[] {
       tell: saying(() => "invalid"),
     },
     {
+      promise: 37,
+      name: "invalid, for one whose rival ran",
+      fits: ({ type, result }) => type === "update" && result.usurped,
+      tell: saying(() => "invalid"),
+    },
+    {
+      promise: 38,
+      name: "usurped, by one that did not run",
+      fits: ({ type, result }) => type === "update" && result.usurped,
+      tell: saying(({ usurped }) => ({ usurped: flipped(usurped) })),
+    },
+    {
       promise: 39,
       name: "a refusal of a payment that is within its era",
       fits: ({ type, error, lastBlock }) => type === "submit" && !error && lastBlock,
@@ -268,6 +280,27 @@ function otherLies(runs: Runs): Lie[] {
       name: "outbid, for a transaction that the node keeps",
       fits: (line) => line.type === "resend" && !line.error && hasNoRival(line),
       tell: (line) => [{ ...line, error: { code: Code.Outbid } }],
+    },
+    {
+      promise: 61,
+      name: "success, for a rival with no higher tip",
+      fits: ({ type, error, lastBlock }) => type === "submit" && !error && !lastBlock,
+      tell: (line) => [
+        line,
+        { ...line, hash: flipped(line.hash), sent: line.time + 1, time: line.time + 2 },
+      ],
+    },
+    {
+      promise: 62,
+      name: "success twice on one connection",
+      fits: ({ type, isRepeat }) => type === "resend" && isRepeat,
+      tell: (line) => [{ ...line, error: undefined }],
+    },
+    {
+      promise: 63,
+      name: "unused, for a nonce that was used",
+      fits: answerTo("tessera_nonceFate", ({ result }) => result.status === "used"),
+      tell: saying(({ finalized }) => ({ status: "unused", finalized })),
     },
   ];
 }

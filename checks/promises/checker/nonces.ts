@@ -6,7 +6,7 @@ import { append } from "../common/maps.js";
 import type { Line } from "../common/record.js";
 import type { Block } from "./blocks.js";
 import type { Evidence } from "./evidence.js";
-import { hasLostJournal, isLetGo } from "./transactions.js";
+import { mayBeForgotten, mayBeRecalling } from "./recall.js";
 
 /** A block may be a node's head this long before the recorder sees it. */
 export const UNSEEN_MILLIS = 5000;
@@ -16,7 +16,6 @@ export class NextNonces {
   private readonly accepted = new Map<string, Line[]>();
   /** By sender: all that some node may keep, as its acceptor or as a keeper (R5.3). */
   private readonly unrefused = new Map<string, Line[]>();
-  private readonly letGoAt = new Map<string, number>();
   private readonly statuses = new Map<string, Line[]>();
 
   constructor(private readonly evidence: Evidence) {
@@ -24,19 +23,17 @@ export class NextNonces {
       if (!line.error) append(this.accepted, `${line.node} ${line.sender}`, line);
       if (!line.error || isUndecided(line.error)) append(this.unrefused, line.sender, line);
     }
-    for (const { hash, result, time } of evidence.runs.linesOf("update")) {
-      if (isLetGo(result)) this.letGoAt.set(hash, time);
-    }
     for (const line of evidence.statuses) append(this.statuses, `${line.node} ${line.run}`, line);
   }
 
   /**
-   * Whether R1.1 may have called for error 4005: a payment has expired at the head but not at F, or
-   * the program refuses it for its era. Each era in a record begins at a finalized block, so that
-   * takes a node which has yet to finalize that block.
+   * Whether R1.1 may have called for error 4005: a recall, a payment that has expired at the head
+   * but not at F, or one that the program refuses for its era. Each era in a record begins at a
+   * finalized block, so the last takes a node which has yet to finalize that block.
    */
   mayBeContested(line: Line): boolean {
     if (line.method !== "system_accountNextIndex") return false;
+    if (mayBeRecalling(this.evidence.runs, line)) return true;
     const [sender] = line.params;
     const finalized = this.finalizedAt(line);
     const used = finalized.state?.nonceOf(sender) ?? 0;
@@ -59,8 +56,7 @@ export class NextNonces {
 
     const kept = (this.accepted.get(`${line.node} ${sender}`) ?? [])
       .filter(({ nonce, time }) => nonce >= used && time < line.sent)
-      .filter(({ hash }) => (this.letGoAt.get(hash) ?? Infinity) >= line.time)
-      .filter((submission) => !hasLostJournal(runs, submission, line.time))
+      .filter((submission) => !mayBeForgotten(runs, submission, line.time))
       .filter((submission) => !submission.lastBlock || this.holdsItsNonce(submission, line));
     if (kept.length === 0) return;
     if (kept.some(({ lastBlock }) => lastBlock)) verdicts.note("next nonces judged beside an era");
@@ -81,24 +77,12 @@ export class NextNonces {
   }
 
   /**
-   * For one with an era: it holds its nonce until F reaches its last block. But a rival may have
-   * replaced it unseen, and that is surely counted only until the head reaches its own last block.
-   * The node's next status bounds both, however late the recorder hears of blocks.
+   * For one with an era: it holds its nonce until F reaches its last block, whatever its rivals do.
+   * The node's next status bounds F, however late the recorder hears of blocks.
    */
-  private holdsItsNonce(submission: Line, question: Line): boolean {
-    const { node, run, time } = question;
+  private holdsItsNonce(submission: Line, { node, run, time }: Line): boolean {
     const later = this.statuses.get(`${node} ${run}`)?.find(({ sent }) => sent > time);
-    if (!later?.result.caughtUp) return false;
-    const { head, finalized } = later.result;
-    const isBorn = ({ birth }: Line) => birth <= this.finalizedAt(question).number;
-    const height = this.evidence.finality.heightOf(node, submission.sent);
-    const rivals = this.unrefused
-      .get(submission.sender)!
-      .filter((it) => it !== submission && it.nonce === submission.nonce)
-      .filter(({ sent, lastBlock }) => sent < time && lastBlock > height);
-    const isCounted = (it: Line) =>
-      isBorn(it) && head.number < it.lastBlock && !this.wasSeen(it.lastBlock, later.time);
-    return isBorn(submission) && finalized.number < submission.lastBlock && rivals.every(isCounted);
+    return !!later?.result.caughtUp && later.result.finalized.number < submission.lastBlock;
   }
 
   /** The highest slot that the node's wall clock can have shown when it started. */

@@ -1,4 +1,4 @@
-// Every answer to a question, and every notice: P7, P8, P17 to P19, P24 to P33 and P44.
+// Every answer to a question, and every notice: P7, P8, P17 to P19, P24 to P33, P44 and P63.
 
 import type { Hex } from "../../history/scale.js";
 import { Code } from "../common/answers.js";
@@ -9,6 +9,7 @@ import type { Block } from "./blocks.js";
 import type { Evidence } from "./evidence.js";
 import { NextNonces, UNSEEN_MILLIS } from "./nonces.js";
 import { RightAnswers } from "./right-answers.js";
+import type { Rivals } from "./rivals.js";
 
 /** Where each method has its block parameter. */
 const BLOCK_PARAMETER: Record<string, number> = {
@@ -50,6 +51,12 @@ interface Read {
   show(): string;
 }
 
+/** An answer of `tessera_nonceFate`, or one of the errors that only it has (spec R1.2). */
+function isFate({ method, error }: Line): boolean {
+  const isItsOwn = !error || error.code === Code.Pruned || error.code === Code.Behind;
+  return method === "tessera_nonceFate" && isItsOwn;
+}
+
 export class Reads {
   private readonly right: RightAnswers;
   private readonly nonces: NextNonces;
@@ -59,7 +66,10 @@ export class Reads {
   private readonly pairsOfFeed = new Map<string, Map<Hex, Hex | null>>();
   private readonly deepReorgAt = new Map<string, number>();
 
-  constructor(private readonly evidence: Evidence) {
+  constructor(
+    private readonly evidence: Evidence,
+    private readonly rivals: Rivals,
+  ) {
     this.right = new RightAnswers(evidence.blocks, new Set(evidence.runs.setup.modelled));
     this.nonces = new NextNonces(evidence);
   }
@@ -69,7 +79,8 @@ export class Reads {
       if (line.type !== "ask" && line.type !== "notice") continue;
       const read = this.readOf(line);
       this.evidence.noteIfEarly(line, `${line.method}${namesABlock(read) ? "(block)" : ""}`);
-      if (!line.error) this.checkAnswer(read);
+      if (isFate(line)) this.rivals.checkFate(line, read.show);
+      else if (!line.error) this.checkAnswer(read);
       else if (line.error.code !== Code.NoAnswer) this.checkError(read);
     }
   }

@@ -1,4 +1,4 @@
-// What became of each transaction, and what its sender was told: P15, P18, P28 and P34 to P39.
+// What became of each transaction, and what its sender was told: P15, P18, P28, P34 to P39, P59 and P62.
 
 import type { Hex } from "../../history/scale.js";
 import { Code, isUndecided } from "../common/answers.js";
@@ -6,15 +6,12 @@ import { append } from "../common/maps.js";
 import type { Line } from "../common/record.js";
 import type { Block } from "./blocks.js";
 import type { Evidence } from "./evidence.js";
-import type { Runs } from "./runs.js";
+import { hasLostJournal, mayBeRecalling } from "./recall.js";
+import { NAMED_BLOCKS, type Rivals, UNTOLD_MILLIS } from "./rivals.js";
 
 /** These say something of the transaction, and the others only of the node. */
 const JUDGEMENTS: number[] = [Code.Invalid, Code.Outbid, Code.Behind];
 const REFUSALS = [...JUDGEMENTS, Code.NoRoom, Code.CatchingUp];
-/** How long a transaction is kept at least (spec R5). */
-const KEPT_BLOCKS = { mortal: 64, behindAGap: 256 };
-/** A node may be this far ahead of what it has told the recorder. */
-const UNTOLD_MILLIS = 5000;
 /** How soon the recorder hears of a block that a node holds. */
 const ANNOUNCED_MILLIS = 500;
 /** How soon a watch must end once its fate is final. */
@@ -22,7 +19,7 @@ const WATCH_MILLIS = 20_000;
 /** The call that an honest key's node may send unsigned, and that accuses nobody. */
 const HARMLESS_REPORT = 0;
 
-export function isLetGo(update: any): boolean {
+function isLetGo(update: any): boolean {
   return !!update.usurped || update === "dropped" || update === "invalid";
 }
 
@@ -30,30 +27,19 @@ function endsWatch(update: any): boolean {
   return !!update.finalized || isLetGo(update);
 }
 
-export function hasLostJournal(runs: Runs, submission: Line, until: number): boolean {
-  return runs.hasLost(submission.node, /journal|data/, submission.sent, until);
-}
-
-function placeOf({ sender, nonce }: { [field: string]: any }): string {
-  return `${sender} ${nonce}`;
-}
-
 export class Transactions {
   private readonly submissions = new Map<Hex, Line>();
   private readonly finalizedIn = new Map<Hex, Block>();
-  /** The transaction that was finalized with each sender and nonce. */
-  private readonly winners = new Map<string, { block: Block; hash: Hex }>();
-  private readonly rivals = new Map<string, Line[]>();
   private readonly updates = new Map<Hex, Line[]>();
   private readonly givenUpAt = new Map<Hex, number>();
   private readonly closedAt = new Map<string, number>();
 
-  constructor(private readonly evidence: Evidence) {
+  constructor(
+    private readonly evidence: Evidence,
+    private readonly rivals: Rivals,
+  ) {
     const { runs } = evidence;
-    for (const line of runs.linesOf("submit")) {
-      this.submissions.set(line.hash, line);
-      append(this.rivals, placeOf(line), line);
-    }
+    for (const line of runs.linesOf("submit")) this.submissions.set(line.hash, line);
     for (const line of runs.linesOf("update")) append(this.updates, line.hash, line);
     for (const { hash, time } of runs.linesOf("gave-up")) this.givenUpAt.set(hash, time);
     for (const { node, connection, time } of runs.linesOf("closed")) {
@@ -91,10 +77,18 @@ export class Transactions {
     return this.updates.get(hash) ?? [];
   }
 
-  /** The block whose finality settles its fate: the one that uses its nonce, or its last. */
-  private settledBy(submission: Line): number {
-    const winner = this.winners.get(placeOf(submission));
-    return Math.min(winner?.block.number ?? Infinity, submission.lastBlock ?? Infinity);
+  /**
+   * The block whose finality surely closes its record (spec R5): the one that uses its nonce, or the
+   * last of every rival that its node may have taken meanwhile.
+   */
+  private closedBy(submission: Line): number {
+    const { runs, finality } = this.evidence;
+    let last = submission.lastBlock ?? Infinity;
+    for (const rival of this.rivals.keptBy(submission, Infinity).sort((a, b) => a.sent - b.sent)) {
+      const closedAt = finality.reachedAt(submission.node, last, runs.of(submission).time);
+      if (rival.sent < closedAt + UNTOLD_MILLIS) last = Math.max(last, rival.lastBlock ?? Infinity);
+    }
+    return Math.min(this.rivals.winnerOf(submission)?.block.number ?? Infinity, last);
   }
 
   private checkBody(block: Block): void {
@@ -110,7 +104,6 @@ export class Transactions {
       const isRight = !this.finalizedIn.has(hash) && !!submission && !submission.isForged;
       verdicts.hold([36, 48], isRight, "finalized-twice-or-never-sent", undefined, show);
       this.finalizedIn.set(hash, block);
-      this.winners.set(placeOf(transaction), { block, hash });
     }
   }
 
@@ -134,10 +127,13 @@ export class Transactions {
     if (lastBlock) {
       verdicts.note(`payments with an era that were refused with ${error.code}, ${error.data}`);
     }
-    const hasRival = this.rivals
-      .get(placeOf(submission))!
-      .some((it) => it !== submission && it.sent < time && (!it.error || isUndecided(it.error)));
-    const isTrue = isForged || hasRival || this.mayBeOutOfEra(submission);
+    const isTrue =
+      error.code === Code.Outbid
+        ? this.rivals.mayOutbid(submission)
+        : isForged ||
+          this.rivals.keptBy(submission, time).length > 0 ||
+          this.mayBeOutOfEra(submission) ||
+          (error.code === Code.Behind && mayBeRecalling(runs, submission));
     this.hold(39, isTrue, "refused-a-valid-one", submission);
   }
 
@@ -152,7 +148,7 @@ export class Transactions {
   private checkAccepted(submission: Line): void {
     const { runs, finality } = this.evidence;
     const run = runs.of(submission);
-    const winner = this.winners.get(placeOf(submission));
+    const winner = this.rivals.winnerOf(submission);
     this.hold(39, !submission.isForged, "accepted-a-forgery", submission);
     this.hold(18, !this.evidence.isEarly(submission), "accepted-before-caught-up", submission);
     if (run.lost.length > 0) {
@@ -163,6 +159,7 @@ export class Transactions {
       this.hold(18, wasFree, "accepted-a-nonce-it-had-finalized", submission);
     }
     this.checkKept(submission);
+    this.rivals.checkReplacement(submission);
     const updates = this.updatesOf(submission);
     updates.forEach((update, at) => this.checkUpdate(submission, update, updates[at - 1]?.result));
     if (submission.isWatched) this.checkWatchEnds(submission);
@@ -173,7 +170,7 @@ export class Transactions {
     const { runs, finality, verdicts } = this.evidence;
     const { hash, lastBlock } = submission;
     const block = this.finalizedIn.get(hash);
-    const isBeaten = this.winners.has(placeOf(submission)) && !this.givenUpAt.has(hash);
+    const isBeaten = !!this.rivals.winnerOf(submission) && !this.givenUpAt.has(hash);
     const isExpired = lastBlock < finality.chain.length;
     const next = runs.after(submission);
     const finalAt = block ? finality.firstFinal[block.number] : Infinity;
@@ -186,23 +183,14 @@ export class Transactions {
   }
 
   private kindOfLoss(submission: Line): string {
-    const { runs, finality } = this.evidence;
-    const { hash, node, sender, nonce, time, isWatched } = submission;
-    if (hasLostJournal(runs, submission, this.givenUpAt.get(hash) ?? Infinity)) {
-      return "lost-with-its-journal";
-    }
-    const lastUpdate = this.updatesOf(submission).at(-1)?.result;
-    const wasDropped = lastUpdate === "dropped" && !runs.of(submission).plant;
-    const previous = this.winners.get(placeOf({ sender, nonce: nonce - 1 }));
-    const keptUntil = finality.firstFinal[finality.heightOf(node, time) + KEPT_BLOCKS.behindAGap];
-    const hadLongGap =
-      !!previous && keptUntil < finality.firstFinal[previous.block.number] + UNTOLD_MILLIS;
-    return wasDropped || (!isWatched && hadLongGap) ? "dropped-behind-a-gap" : "accepted-and-lost";
+    const until = this.givenUpAt.get(submission.hash) ?? Infinity;
+    const hasLost = hasLostJournal(this.evidence.runs, submission, until);
+    return hasLost ? "lost-with-its-journal" : "accepted-and-lost";
   }
 
   private checkUpdate(submission: Line, line: Line, last: any): void {
     const { runs, blocks, finality } = this.evidence;
-    const { hash, node, sent, lastBlock } = submission;
+    const { hash, node } = submission;
     const update = line.result;
     const block = this.finalizedIn.get(hash);
     const height = finality.heightOf(node, line.time + UNTOLD_MILLIS);
@@ -213,25 +201,38 @@ export class Transactions {
       this.hold(38, isInBody, "not-in-that-block", line);
     }
     if (update.finalized) this.hold(36, block?.hash === update.finalized, "false-receipt", line);
+    const winner = this.rivals.winnerOf(submission);
+    const usedAt = winner?.block.number ?? Infinity;
     if (update === "invalid") {
-      this.hold(37, !block && this.settledBy(submission) <= height, "false-invalid", line);
+      const kept = [submission, ...this.rivals.acceptedBeside(submission, line.time)];
+      const deadAt = Math.max(...kept.map(({ lastBlock }) => lastBlock ?? Infinity));
+      const isTrue = !block && deadAt <= height && submission.lastBlock < usedAt;
+      this.hold(37, isTrue, "false-invalid", line);
     }
     if (update === "dropped" && !runs.of(submission).plant) {
-      const least = lastBlock ? KEPT_BLOCKS.mortal : KEPT_BLOCKS.behindAGap;
-      this.hold(38, height - finality.heightOf(node, sent) >= least, "dropped-too-soon", line);
+      this.hold(38, height - usedAt >= NAMED_BLOCKS, "dropped-with-no-reason", line);
     }
     if (update.usurped) {
-      const usurper = this.submissions.get(update.usurped);
-      const isRival = !!usurper && placeOf(usurper) === placeOf(submission);
-      this.hold(38, isRival, "usurped-by-no-rival", line);
+      const isTrue = !block && winner?.hash === update.usurped && usedAt <= height;
+      this.hold(38, isTrue, "usurped-by-no-final-rival", line);
+      if (isTrue) this.checkWinnerCameFirst(submission, line);
     }
+  }
+
+  /** An application that watches both must not hear of a failure first (spec R2.1). */
+  private checkWinnerCameFirst({ node, connection }: Line, usurped: Line): void {
+    const winner = this.submissions.get(usurped.result.usurped);
+    if (!winner?.isWatched || winner.error || winner.time > usurped.time) return;
+    if (winner.node !== node || winner.connection !== connection) return;
+    const receipt = this.updatesOf(winner).find(({ result }) => result.finalized);
+    this.hold(38, !!receipt && receipt.time <= usurped.time, "usurped-before-the-receipt", usurped);
   }
 
   private checkWatchEnds(submission: Line): void {
     const { runs, finality } = this.evidence;
     const { node, connection, time } = submission;
     const run = runs.of(submission);
-    const settledAt = finality.reachedAt(node, this.settledBy(submission), run.time);
+    const settledAt = finality.reachedAt(node, this.closedBy(submission), run.time);
     const dueAt = Math.max(settledAt, finality.caughtUpAt(run), time) + WATCH_MILLIS;
     const openUntil = this.closedAt.get(`${node}/${connection}`) ?? runs.linesOf("end")[0]?.time;
     if (!(dueAt < openUntil)) return;
@@ -239,18 +240,23 @@ export class Transactions {
     this.hold(38, endsWatch(last), "watch-never-ended", submission);
   }
 
-  /** Sending again what a node keeps is no error, until a block has used its nonce (spec R2). */
+  /**
+   * Until a block has used its nonce, sending again what a node keeps is no error on another
+   * connection, and is 1013 on the one that was told (spec R2.2).
+   */
   private checkResend(line: Line): void {
     const { runs, blocks } = this.evidence;
     const code = line.error?.code;
     const submission = this.submissions.get(line.hash)!;
-    const mayBeLetGo = submission.lastBlock || this.rivals.get(placeOf(submission))!.length > 1;
-    if (isUndecided(line.error) || mayBeLetGo || runs.of(line).plant) return;
-    const holdsIt = ({ seen, body }: Block) =>
-      seen < line.time + ANNOUNCED_MILLIS && body?.some(({ hash }) => hash === line.hash);
+    if (line.isRepeat) this.hold(62, !!line.error, "told-twice-that-it-is-accepted", line);
+    if (isUndecided(line.error) || submission.lastBlock || runs.of(line).plant) return;
+    const usesItsNonce = ({ seen, body }: Block) =>
+      seen < line.time + ANNOUNCED_MILLIS &&
+      body?.some(({ sender, nonce }) => sender === submission.sender && nonce === submission.nonce);
     const isStale = () =>
-      (code === Code.Invalid || code === Code.Behind) && blocks.all.some(holdsIt);
-    this.hold(59, !line.error || isStale(), "resend-is-an-error", line);
+      (code === Code.Invalid || code === Code.Behind) && blocks.all.some(usesItsNonce);
+    const isRight = line.isRepeat ? code === Code.AcceptedAlready : !line.error;
+    this.hold(line.isRepeat ? 62 : 59, isRight || isStale(), "resend-is-an-error", line);
   }
 }
 

@@ -6,6 +6,7 @@ export const Code = {
   /** The recorder's own: the connection closed before the answer came. */
   NoAnswer: 0,
   Invalid: 1010,
+  AcceptedAlready: 1013,
   Outbid: 1014,
   NoRoom: 1016,
   CatchingUp: 4001,

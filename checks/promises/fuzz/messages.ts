@@ -123,6 +123,9 @@ const MESSAGES: (() => Buffer)[] = [
   () => message(Tag.WantEntries, hash()),
   () => message(Tag.Keep, listOf(field.transaction, 0, 1, 8)),
   () => message(Tag.Kept, listOf(hash, 0, 1, 20)),
+  () => message(Tag.KeepFor, field.nonce16(), listOf(field.transaction, 0, 1, 8)),
+  () => message(Tag.GetKept, field.nonce16(), hash()),
+  () => message(Tag.KeptPage, hash(), listOf(field.transaction, 0, 1, 8), optional(hash)),
   () => answer(dice.pick(REQUESTS), requestId()),
   () => field.recent(real.messages, 200, () => message(Tag.GetPeers)),
 ];

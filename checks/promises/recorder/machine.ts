@@ -119,7 +119,8 @@ export class Machine {
     const KESTREL_OPTS = `${ENVIRONMENT.KESTREL_OPTS}${plant ? " -XX:AOTMode=off" : ""}`;
     this.process = spawn(launcher(client), words, {
       stdio: ["ignore", log, log],
-      env: { ...ENVIRONMENT, KESTREL_HOOKS, KESTREL_OPTS },
+      // A node with no key keeps its list of keepers in the default mirror (spec R5.4).
+      env: { ...ENVIRONMENT, KESTREL_HOOKS, KESTREL_OPTS, XDG_STATE_HOME: `${this.home}/mirror` },
     });
     fs.closeSync(log);
     this.process.on("exit", (code, signal) => {

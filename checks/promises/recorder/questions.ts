@@ -27,8 +27,15 @@ const QUESTIONS: Question[] = [
   (at) => ["chain_getBlockHash", at && (view.blocks.get(at)?.number ?? FAR_NUMBER)],
   (at) => [luck.chance(0.3) ? "chain_getBlock" : "chain_getHeader", at],
   (at) => (at ? ["tessera_justification", at] : ["system_accountNextIndex", busyUser().id]),
+  () => ["tessera_nonceFate", ...someNonce()],
   (at) => [luck.chance(0.05) ? "state_getMetadata" : "state_getRuntimeVersion", at],
 ];
+
+/** One that is final, or soon will be, or has not been signed with. */
+function someNonce(): [Hex, number] {
+  const { id, finalNonce } = busyUser();
+  return [id, luck.pick([luck.below(finalNonce + 1), Math.max(0, finalNonce + 2 - luck.below(9))])];
+}
 
 function someKey(): Hex {
   return luck.pick([

@@ -2,8 +2,11 @@
 // one was refused, not confirmed or not answered, its sender signs a different one with that nonce.
 
 import { setTimeout as sleep } from "node:timers/promises";
+import { post, rpcRequest } from "../../attacks/harness/rpc.js";
 import { bytes, call } from "../../attacks/protocol/transactions.js";
 import { concat, type Hex, uint } from "../../history/scale.js";
+import { Code } from "../common/answers.js";
+import { Port } from "../common/layout.js";
 import { append } from "../common/maps.js";
 import { Call, hashOf, signTransaction } from "../common/program.js";
 import { now, say } from "../common/time.js";
@@ -76,7 +79,16 @@ export async function submit(
 
   const isWatched = luck.chance(0.7);
   const method = isWatched ? "author_submitAndWatchExtrinsic" : "author_submitExtrinsic";
-  const facts = { hash, sender: user.id, nonce, isForged, birth: era?.birth, lastBlock, isWatched };
+  const facts = {
+    hash,
+    sender: user.id,
+    nonce,
+    tip,
+    isForged,
+    birth: era?.birth,
+    lastBlock,
+    isWatched,
+  };
   await send(node, method, [encoded], (asked, { result: feed, error }, connection) => {
     record("submit", { ...asked, ...facts, connection: connection.number, error });
     attempt.state = error ? "refused" : "accepted";
@@ -85,14 +97,24 @@ export async function submit(
     if (isWatched) {
       connection.feeds.set(feed, (_, result) => record("update", { ...asked, hash, result }));
     }
-    if (luck.chance(0.03)) resend(node, encoded);
+    if (luck.chance(0.03)) resend(node, encoded, connection.run);
+    if (luck.chance(0.03)) repeat(node, encoded);
   });
 }
 
-/** As a wallet does whose answer came late. It follows at once, so it can hide no loss. */
-function resend(node: Machine, encoded: Hex): void {
+/** As a wallet does that lost its answer, on a new connection. It follows at once, so it can hide no loss. */
+async function resend(node: Machine, encoded: Hex, run: number): Promise<void> {
+  const asked = { node: node.name, run, sent: now() };
+  const request = rpcRequest("author_submitExtrinsic", [encoded]);
+  const { error } = await post(`http://${node.host}:${Port.Rpc}`, request);
+  const failure = error && { code: Code.NoAnswer, ...error };
+  record("resend", { ...asked, hash: hashOf(encoded), error: failure });
+}
+
+/** As a wallet does that signs two equal payments with one nonce. */
+function repeat(node: Machine, encoded: Hex): void {
   send(node, "author_submitExtrinsic", [encoded], (asked, { error }) =>
-    record("resend", { ...asked, hash: hashOf(encoded), error }),
+    record("resend", { ...asked, hash: hashOf(encoded), error, isRepeat: true }),
   );
 }
 
@@ -119,7 +141,9 @@ function sendHastily(node: Machine): void {
 function sendRivals(node: Machine, other: Machine): void {
   if (fickle.finalNonce !== fickle.nonce) return;
   const nonce = fickle.nonce++;
-  submit(node, fickle, nonce, payment());
+  submit(node, fickle, nonce, payment()).then(() => {
+    if (luck.chance(0.5)) submit(node, fickle, nonce, payment(), { tip: luck.pick([0, 2e9]) });
+  });
   submit(other, fickle, nonce, payment(), { tip: luck.pick([0, 1e9]) });
 }
 
