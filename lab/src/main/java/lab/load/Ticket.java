@@ -12,8 +12,8 @@ public final class Ticket {
   /** Who said that the transaction was final, in which block, and when that was heard. */
   public record Notice(String node, Hash block, long atMillis) {}
 
-  /** Who said that the transaction can never be finalized, and when that was heard. */
-  public record Invalid(String node, long atMillis) {}
+  /** Who said that the transaction can never be finalized, in which word, and when that was heard. */
+  public record Failure(String node, String word, long atMillis) {}
 
   private final Transaction transaction;
   private final long intendedMillis;
@@ -21,7 +21,7 @@ public final class Ticket {
   private final CompletableFuture<Watch> acceptance = new CompletableFuture<>();
   private volatile @Nullable Notice notice;
   private volatile @Nullable Notice found;
-  private volatile @Nullable Invalid invalid;
+  private volatile @Nullable Failure failure;
 
   Ticket(Transaction transaction, long intendedMillis) {
     this.transaction = transaction;
@@ -40,16 +40,16 @@ public final class Ticket {
     return notice;
   }
 
-  public @Nullable Invalid invalid() {
-    return invalid;
+  public @Nullable Failure failure() {
+    return failure;
   }
 
   public boolean hasEnded() {
-    return notice != null || invalid != null;
+    return notice != null || failure != null;
   }
 
-  void calledInvalid(String node, long atMillis) {
-    invalid = new Invalid(node, atMillis);
+  void fail(Failure heard) {
+    failure = heard;
   }
 
   /** One for each time that it was submitted. */

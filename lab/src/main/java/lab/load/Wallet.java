@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Submits transactions and waits for their finality. Until some node accepts one, the same bytes go
- * to the next node. Only "invalid" says that it will never be finalized (R2).
+ * to the next node. Only "invalid" and "usurped" say that it will never be finalized (R2.1).
  */
 public final class Wallet implements AutoCloseable {
   /**
@@ -116,8 +116,8 @@ public final class Wallet implements AutoCloseable {
       } else if (status.has("finalized")) {
         Hash block = Hash.fromHex(status.get("finalized").asString());
         settle(ticket, new Ticket.Notice(watch.node(), block, watch.untilMillis()));
-      } else if (status.isString() && status.asString().equals("invalid")) {
-        ticket.calledInvalid(watch.node(), watch.untilMillis());
+      } else if (status.has("usurped") || (status.isString() && status.asString().equals("invalid"))) {
+        ticket.fail(new Ticket.Failure(watch.node(), status.has("usurped") ? "usurped" : "invalid", watch.untilMillis()));
         open.remove(ticket.transaction().hash());
         unwatched.remove(ticket.transaction().hash());
       } else {

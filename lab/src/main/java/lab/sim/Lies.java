@@ -57,9 +57,9 @@ import lab.Dice;
 final class Lies {
   private static final int JUNK_BYTES = 8;
 
-  /** No simulated node waits for a copy (N15), so none sends Keep or Kept. */
+  /** No simulated node waits for a copy (N15), so none sends a message about one. */
   static final Set<Tag> SIMULATED_TAGS =
-      Collections.unmodifiableSet(EnumSet.complementOf(EnumSet.of(Tag.KEEP, Tag.KEPT)));
+      Collections.unmodifiableSet(EnumSet.complementOf(EnumSet.range(Tag.KEEP, Tag.KEPT_PAGE)));
 
   private final World world;
   private final Dice dice;

@@ -120,9 +120,7 @@ public final class Engine {
       case Event.Congested congested -> protocol.congested(congested);
       case Event.Pooled pooled -> protocol.pooled(pooled.transactions(), pooled.local());
       case Event.Unpooled unpooled -> protocol.unpooled(unpooled.transactions());
-      case Event.CopiesAwaited change -> protocol.copiesAwaited(change);
-      case Event.CopiesJudged judged -> protocol.copiesJudged(judged);
-      case Event.CopiesSaved saved -> protocol.copiesSaved(saved);
+      case Event.OfCopies news -> protocol.copies.handle(news);
       case Event.Executed verdict -> complete(() -> executed(verdict));
       case Event.Built block -> complete(() -> built(block));
       case Event.BuildFailed _ -> complete(consensus::buildFailed);
@@ -154,8 +152,9 @@ public final class Engine {
     return protocol.peers();
   }
 
-  public boolean hasVettedPeer() {
-    return protocol.hasVettedPeer();
+  /** Whether it has a peer that it may ask for a copy (R5.3). */
+  public boolean hasCandidate() {
+    return protocol.copies.hasCandidate();
   }
 
   /** The addresses that are most worth keeping for the next run (N5). */

@@ -13,10 +13,9 @@ import kestrel.engine.api.News;
 import kestrel.engine.api.PeerSummary;
 import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.consensus.Consensus;
+import kestrel.engine.copies.CopyProtocol;
 import kestrel.engine.gossip.AdmissionQueue;
 import kestrel.engine.gossip.ChallengeFolding;
-import kestrel.engine.gossip.CopyKeeper;
-import kestrel.engine.gossip.CopySeeker;
 import kestrel.engine.gossip.HeartbeatGossip;
 import kestrel.engine.gossip.RecentTransactions;
 import kestrel.engine.gossip.TransactionFetch;
@@ -45,6 +44,7 @@ import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Answer;
 import kestrel.protocol.wire.AskEcho;
+import kestrel.protocol.wire.CopyMessage;
 import kestrel.protocol.wire.Folded;
 import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.GetPeers;
@@ -52,8 +52,6 @@ import kestrel.protocol.wire.HaveTransactions;
 import kestrel.protocol.wire.Heartbeats;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Justifications;
-import kestrel.protocol.wire.Keep;
-import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Peers;
@@ -81,8 +79,7 @@ public final class MessageRouter {
   private final TransactionGossip transactionGossip;
   private final TransactionFetch transactionFetch;
   private final AdmissionQueue admission;
-  private final CopySeeker seeker;
-  private final CopyKeeper keeper;
+  final CopyProtocol copies;
   private final WantsBeacon wants;
   private final Sync sync;
   private final RequestServer server;
@@ -99,12 +96,11 @@ public final class MessageRouter {
     this.transactionGossip = new TransactionGossip(context, recent);
     this.admission = new AdmissionQueue(context, recent);
     this.transactionFetch = new TransactionFetch(context, recent, admission);
-    this.seeker = new CopySeeker(context);
-    this.keeper = new CopyKeeper(context);
     this.sync = new Sync(context, recent);
     this.wants = new WantsBeacon(context, voteSources, sync.entrySources, transactionFetch);
     this.server = new RequestServer(context);
     this.roster = new PeerConnections(context, this::welcome, this::forget);
+    this.copies = new CopyProtocol(context, roster);
   }
 
   /** Opens the handling of an event. */
@@ -134,8 +130,7 @@ public final class MessageRouter {
       wants.stockTaken();
     }
     wants.advance();
-    seeker.advance();
-    keeper.advance();
+    copies.advance();
     transactionGossip.advance();
     server.advance();
     context.pauseDebtors();
@@ -148,10 +143,6 @@ public final class MessageRouter {
 
   public List<PeerSummary> peers() {
     return context.peers().stream().map(peer -> peer.summary(context.currentSet())).toList();
-  }
-
-  public boolean hasVettedPeer() {
-    return context.peers().stream().anyMatch(Peer::isVetted);
   }
 
   public int throttle() {
@@ -283,18 +274,6 @@ public final class MessageRouter {
     }
   }
 
-  public void copiesAwaited(Event.CopiesAwaited change) {
-    seeker.update(change);
-  }
-
-  public void copiesJudged(Event.CopiesJudged judged) {
-    keeper.judged(judged);
-  }
-
-  public void copiesSaved(Event.CopiesSaved saved) {
-    keeper.saved(saved);
-  }
-
   private void receive(Peer peer, Message message, int bytes) {
     peer.silentBeats = 0;
     context.charge(peer, Prices.ofReading(message, bytes));
@@ -328,8 +307,7 @@ public final class MessageRouter {
       case HaveTransactions offer -> transactionFetch.receive(peer, offer);
       case WantTransactions want -> transactionGossip.receive(peer, want);
       case Transactions batch -> transactionFetch.receive(peer, batch);
-      case Keep keep -> keeper.receive(peer, keep);
-      case Kept kept -> seeker.receive(peer, kept);
+      case CopyMessage about -> copies.receive(peer, about);
       case GetPeers _ -> roster.sendAddresses(peer);
       case Peers addresses -> roster.receive(peer, addresses);
       case Request request -> server.receive(peer, request);
@@ -405,6 +383,7 @@ public final class MessageRouter {
     heartbeats.sendSoon();
     folding.welcome(peer);
     transactionGossip.welcome(peer);
+    copies.welcome();
     sync.lookAgain();
   }
 
@@ -417,8 +396,7 @@ public final class MessageRouter {
     transactionGossip.forget(peer);
     folding.forget(peer);
     transactionFetch.forget(peer);
-    seeker.forget(peer);
-    keeper.forget(peer);
+    copies.forget(peer);
     sync.forget(peer);
     server.forget(peer);
     if (peer.hasStatus()) {

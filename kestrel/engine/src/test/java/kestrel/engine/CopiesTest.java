@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
-import kestrel.engine.api.Event.CopiesAwaited.Submission;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Keep;
 import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.PeerId;
 import org.junit.jupiter.api.Test;
 
-/** N15: whom a node asks to keep its clients' transactions, and whose word it takes. */
+/** N15, among peers that take no names: whom a node asks for a copy, and whose word it takes. */
 class CopiesTest {
   private static final long TIMEOUT_MILLIS = 500;
   private static final Transaction PAYMENT = Transaction.ofContent(new byte[] {1});
@@ -89,9 +88,7 @@ class CopiesTest {
   }
 
   private void await(String address, List<Transaction> transactions) {
-    List<Submission> begun =
-        transactions.stream().map(each -> new Submission(each, address)).toList();
-    story.handle(new Event.CopiesAwaited(List.of(), begun));
+    story.handle(KeepersTest.submitted(address, transactions));
   }
 
   /** A peer is named once for each Keep that it was sent. */

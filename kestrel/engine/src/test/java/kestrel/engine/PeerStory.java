@@ -122,11 +122,22 @@ public final class PeerStory {
   /** It has a new identity, and proves these keys. */
   PeerId greetedPeer(Origin origin, SigningKey... keys) {
     Key identity = identity(1000 + (int) connections);
+    return greet(connect(identity, origin, false), "test", identity, keys);
+  }
+
+  /** Its greeting gives this name, which says its features. It was dialled if it has an address. */
+  public PeerId peer(String client, Key identity, @Nullable Address dialled, SigningKey... keys) {
+    PeerId peer = new PeerId(++connections);
+    Origin origin = Origin.named("host" + connections);
+    handle(new Event.Connected(peer, identity, origin, dialled, new Address("self", 1)));
+    return greet(peer, client, identity, keys);
+  }
+
+  private PeerId greet(PeerId peer, String client, Key identity, SigningKey... keys) {
     byte[] proved = Hello.Proof.message(genesis.hash(), identity);
     List<Hello.Proof> proofs =
         Stream.of(keys).map(key -> new Hello.Proof(key.key(), key.sign(proved))).toList();
-    PeerId peer = connect(identity, origin, false);
-    hear(peer, new Hello(Hello.VERSION, genesis.hash(), "test", "", proofs));
+    hear(peer, new Hello(Hello.VERSION, genesis.hash(), client, "", proofs));
     verify();
     hear(peer, atGenesis);
     hear(peer, Wants.EVERYTHING);

@@ -1,52 +1,235 @@
 package kestrel.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
-import kestrel.crypto.KnownBug;
 import kestrel.execution.host.ProgramCache;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.GetKept;
+import kestrel.protocol.wire.KeepFor;
+import kestrel.protocol.wire.KeptPage;
 import kestrel.protocol.wire.Transactions;
 import kestrel.sandbox.NonceProgram;
+import kestrel.signer.MemoryDisk;
 import kestrel.trie.KeyValue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
-/** R1.1 and R5.3: what a node knows of its clients' payments once only its keeper has them. */
+/**
+ * R5.4, R5.5 and N15: what a node knows of its clients' payments once only its keeper has them.
+ * They wait behind nonce 0, which no client sends.
+ */
 class LostDiskNonceTest {
-  private static final byte[] SENDER = new byte[Key.BYTES];
+  static final String SUBMIT = "author_submitExtrinsic";
+  static final String NEXT_NONCE = "system_accountNextIndex";
+  static final byte[] SENDER = new byte[Key.BYTES];
+  static final List<KeyValue> STATE =
+      List.of(
+          new KeyValue(SENDER, new byte[Long.BYTES]),
+          new KeyValue(ProgramCache.CODE, NonceProgram.program()));
 
-  @Test
-  @KnownBug("lost-disk-gives-out-nonce")
-  void theNextNonceCountsWhatWasAcceptedBeforeTheDiskWasLost(@TempDir Path folder)
-      throws IOException {
-    List<KeyValue> state =
-        List.of(
-            new KeyValue(SENDER, new byte[Long.BYTES]),
-            new KeyValue(ProgramCache.CODE, NonceProgram.program()));
-    try (TestNetwork network = new TestNetwork(folder, 1, state)) {
-      network.start(0);
-      TestNode before = network.start();
-      network.runUntil(() -> before.durable().number() == 2);
-      before.rpc().call("author_submitExtrinsic", Hex.encode(payment(1).encode()));
-      before.kill();
+  private static final int BEHIND = 4005;
 
-      TestNode after = network.start();
-      // Gossip is slow, and brings only the front of the sender's queue.
-      after.wires().lose(Transactions.class::isInstance);
-      network.runUntil(() -> after.durable().number() >= 6);
-      after.pool().offer(payment(0));
+  private TestNetwork network;
+  private TestNode validator;
+  private TestNode keeper;
+  private TestNode node;
 
-      assertThat(after.rpc().call("system_accountNextIndex", Hex.encode(SENDER)).asLong())
-          .isEqualTo(2);
-    }
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    network = new TestNetwork(folder, 1, STATE);
+    validator = network.start(0);
+    keeper = network.start();
+    node = network.start();
+    network.runUntil(() -> node.durable().number() == 2);
   }
 
-  private static Transaction payment(long nonce) {
+  @AfterEach
+  void stop() {
+    network.close();
+  }
+
+  @Test
+  void theNextNonceCountsWhatWasAcceptedBeforeTheDiskWasLost() {
+    accept(1);
+    loseData(node);
+    assertThat(nextNonce()).isEqualTo(2);
+  }
+
+  @Test
+  void soItDoesWhenTheDataIsOld() {
+    accept(1);
+    MemoryDisk backup = node.transactions.copy();
+    accept(2);
+    node.kill();
+    node.transactions = backup;
+    restart(node);
+    assertThat(nextNonce()).isEqualTo(3);
+  }
+
+  @Test
+  void orWhenBothOfTheJournalsFilesAreDamaged() throws IOException {
+    accept(1);
+    node.kill();
+    for (String file : List.of("journal", "journal.copy")) {
+      node.transactions.write(file, "\nbroken\n".getBytes(UTF_8));
+    }
+    restart(node);
+    assertThat(nextNonce()).isEqualTo(2);
+  }
+
+  @Test
+  void orWhenItsKeeperHasRestartedToo() {
+    accept(1);
+    node.kill();
+    keeper.kill();
+    keeper.start();
+    node.loseData();
+    restart(node);
+    assertThat(nextNonce()).isEqualTo(2);
+  }
+
+  @Test
+  void aBacklogOfManyPagesComesBackWhole() {
+    List<CompletableFuture<JsonNode>> answers =
+        LongStream.rangeClosed(1, 5000)
+            .mapToObj(nonce -> {
+              CompletableFuture<JsonNode> answer = node.rpc().begin(SUBMIT, hexOf(nonce));
+              network.settle();
+              return answer;
+            })
+            .toList();
+    network.runUntil(() -> answers.stream().allMatch(CompletableFuture::isDone));
+    assertThat(answers).allMatch(answer -> answer.join().has("result"));
+    loseData(node);
+    assertThat(keeper.wires().sent(KeptPage.class)).hasSize(2);
+    assertThat(nextNonce()).isEqualTo(5001);
+  }
+
+  @Test
+  void whileItsKeeperIsAwayItGivesNoNonceAndTakesNoRivalThoughItRestarts() {
+    accept(1);
+    keeper.kill();
+    loseData(node);
+    node.kill();
+    restart(node);
+    assertThat(node.rpc().errorOf(NEXT_NONCE, Hex.encode(SENDER))).isEqualTo(BEHIND);
+    Transaction rival = Transaction.ofContent(NonceProgram.content(SENDER, 1, 1));
+    JsonNode error = node.rpc().send(SUBMIT, Hex.encode(rival.encode())).get("error");
+    assertThat(error.get("code").asInt()).isEqualTo(BEHIND);
+    assertThat(error.get("data").asString()).contains(keeper.address().toString());
+    assertThat(node.pool().toSave()).isEmpty();
+
+    keeper.start();
+    network.runSlots(12);
+    assertThat(nextNonce()).isEqualTo(2);
+  }
+
+  @Test
+  void aPlainRestartAsksNobodyAndWaitsForNoKeeper() {
+    accept(1);
+    keeper.kill();
+    node.kill();
+    restart(node);
+    assertThat(nextNonce()).isEqualTo(2);
+    assertThat(node.wires().sent(GetKept.class)).isEmpty();
+  }
+
+  @Test
+  void norIsAKeeperWaitedForThatHoldsNothingOpen() {
+    accept(0);
+    network.runSlots(5);
+    keeper.kill();
+    loseData(node);
+    assertThat(nextNonce()).isEqualTo(1);
+  }
+
+  @Test
+  void theCopyOfAKeeperThatIsGoneForGoodIsMadeAgain() {
+    accept(1);
+    keeper.kill();
+    network.runSlots(2);
+    loseData(node);
+    assertThat(nextNonce()).isEqualTo(2);
+  }
+
+  @Test
+  void soIsThatOfOneThatHasLostItsDisk() {
+    node.kill();
+    node = network.start(named(keeper));
+    network.runSlots(5);
+    accept(1);
+    loseData(keeper);
+    network.runSlots(10);
+    loseData(node);
+    assertThat(nextNonce()).isEqualTo(2);
+  }
+
+  @Test
+  void withNamedKeepersItNeedsOnlyItsSettings() {
+    node.kill();
+    node = network.start(named(validator));
+    network.runSlots(5);
+    accept(1);
+    assertThat(keeper.pool().toSave()).isEmpty();
+    node.keepers = new MemoryDisk();
+    loseData(node);
+    assertThat(nextNonce()).isEqualTo(2);
+  }
+
+  @Test
+  void ifTheListCannotBeWrittenOnlyFinalityAnswers() {
+    node.keepers.failAfter(0);
+    assertThat(node.rpc().errorOf(SUBMIT, hexOf(1))).isEqualTo(4006);
+    assertThat(node.wires().sent(KeepFor.class)).isNotEmpty();
+    accept(0);
+    assertThat(node.chain().importer().nonce(node.durable(), Key.fromBytes(SENDER))).hasValue(2);
+  }
+
+  static Transaction payment(long nonce) {
     return Transaction.ofContent(NonceProgram.content(SENDER, nonce, 0));
+  }
+
+  static String hexOf(long nonce) {
+    return Hex.encode(payment(nonce).encode());
+  }
+
+  private static Map<String, String> named(TestNode keeper) {
+    return Map.of("name", "till", "rpc.keepers", "['" + keeper.address() + "']");
+  }
+
+  private void accept(long nonce) {
+    node.rpc().call(SUBMIT, hexOf(nonce));
+  }
+
+  private void loseData(TestNode victim) {
+    victim.kill();
+    victim.loseData();
+    restart(victim);
+  }
+
+  /** Gossip brings it nothing, as when payments wait for funds. */
+  private void restart(TestNode stopped) {
+    stopped.start();
+    stopped.wires().lose(Transactions.class::isInstance);
+    long later = validator.durable().number() + 4;
+    network.runUntil(() -> stopped.durable().number() >= later);
+  }
+
+  /** Once gossip has brought the front of the sender's queue. */
+  private long nextNonce() {
+    node.pool().offer(payment(0));
+    return node.rpc().call(NEXT_NONCE, Hex.encode(SENDER)).asLong();
   }
 }

@@ -1,18 +1,22 @@
 package kestrel.rpc;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import kestrel.protocol.block.Transaction;
 
 /** Has a peer keep each client's transaction too, so that it outlasts this node's disk (R5.3). */
 public interface Copies {
   enum Standing {
-    /** The node signs for a quorum and has no vetted peer, so it may be the only one. */
+    /** The node signs for a quorum and has no candidate, so it may be the only one. */
     SUFFICIENT,
-    HAS_VETTED_PEER,
+    HAS_CANDIDATE,
     ALONE
   }
 
   Standing standing();
+
+  /** Whom the node waits for, while it may not know all that it has accepted (R5.5). */
+  Optional<String> awaitedKeepers();
 
   /**
    * Gives true once the transaction is saved here and has a copy, or false once the client has

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A snapshot followed by changes, each with a length and a checksum. A change costs one sync. The
  * snapshot is written aside and renamed, so it is never torn, and damage to it is real damage.
  */
-final class RecordFile {
+public final class RecordFile {
   /** Beyond this many bytes of changes, the file is rewritten as one snapshot. */
   static final int MAX_CHANGE_BYTES = 1 << 18;
 
@@ -24,7 +24,7 @@ final class RecordFile {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   /** Each change is synced before the next is written, so a crash can spoil only the last. */
-  enum Ending {
+  public enum Ending {
     WHOLE,
     /** The last change is bad, whether by a crash or by damage. */
     TORN,
@@ -32,19 +32,19 @@ final class RecordFile {
   }
 
   /** The records before the first bad one. */
-  record Contents(List<byte[]> records, Ending ending) {}
+  public record Contents(List<byte[]> records, Ending ending) {}
 
   private final Disk disk;
   private final String name;
   private long changeBytes;
 
-  RecordFile(Disk disk, String name) {
+  public RecordFile(Disk disk, String name) {
     this.disk = disk;
     this.name = name;
   }
 
   /** Null if there is no file. */
-  @Nullable Contents read() throws IOException {
+  public @Nullable Contents read() throws IOException {
     byte[] bytes = disk.read(name);
     if (bytes == null) {
       return null;
@@ -62,7 +62,7 @@ final class RecordFile {
   }
 
   /** Must come before the first {@link #append}, which may not follow a torn record. */
-  void rewrite(byte[] snapshot) throws IOException {
+  public void rewrite(byte[] snapshot) throws IOException {
     disk.write(name + UNFINISHED, frame(snapshot));
     disk.sync(name + UNFINISHED);
     disk.rename(name + UNFINISHED, name);
@@ -71,7 +71,7 @@ final class RecordFile {
   }
 
   /** Makes the change durable. The snapshot, if it is used, must include it. */
-  void append(byte[] change, Supplier<byte[]> snapshot) throws IOException {
+  public void append(byte[] change, Supplier<byte[]> snapshot) throws IOException {
     changeBytes += change.length;
     if (changeBytes > MAX_CHANGE_BYTES) {
       rewrite(snapshot.get());

@@ -21,6 +21,8 @@ import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.CopyName;
+import kestrel.protocol.wire.GetKept;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import org.jspecify.annotations.Nullable;
@@ -142,11 +144,26 @@ public sealed interface Effect {
    * Accept these as from a client at this address. Answer that they are judged, and then that those
    * which were taken are saved.
    */
-  record KeepCopies(PeerId peer, String address, List<Transaction> transactions)
+  record KeepCopies(PeerId peer, String address, CopyName name, List<Transaction> transactions)
       implements ForCopies {}
 
-  /** A vetted peer keeps these, so their clients may be answered (R5.3). Needs no answer. */
+  /** On another thread, make the page that this asks for; answer with it. */
+  record MakePage(PeerId peer, GetKept request) implements ForCopies {}
+
+  /** A peer that takes no names keeps these, so their clients may be answered. Needs no answer. */
   record Copied(List<Hash> transactions) implements ForCopies {}
+
+  /**
+   * R5.4. Make this the list of keepers, and only then answer the clients of these transactions. A
+   * later one may be written in its place. Needs no answer.
+   */
+  record NoteKeepers(List<ListedKeeper> keepers, List<Hash> copied) implements ForCopies {}
+
+  /** R5.5. A keeper has given these back: keep them as the node's own. Needs no answer. */
+  record RestoreCopies(List<Transaction> transactions) implements ForCopies {}
+
+  /** R5.5. It has given all back. After the last one's, answer that the copies are restored. */
+  record Recalled(ListedKeeper keeper) implements ForCopies {}
 
   /** What only a node behind a signer asks for. */
   sealed interface ForPair extends Effect {}

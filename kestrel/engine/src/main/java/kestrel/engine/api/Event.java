@@ -15,6 +15,8 @@ import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.CopyName;
+import kestrel.protocol.wire.KeptPage;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
@@ -122,16 +124,46 @@ public sealed interface Event {
   /** These have left the pool, for whatever reason, or have passed it by in a block. */
   record Unpooled(List<Transaction> transactions) implements Event {}
 
-  /** Clients no longer wait for copies of the first, and have begun to for the second (R5.3). */
-  record CopiesAwaited(List<Hash> ended, List<Submission> begun) implements Event {
-    public record Submission(Transaction transaction, String address) {}
+  /** What concerns the copies of clients' transactions (N15). */
+  sealed interface OfCopies extends Event {}
+
+  /**
+   * The first of these events.
+   *
+   * @param named the keepers in the settings
+   * @param listed the keepers that may hold what the node had accepted before this start (R5.4)
+   * @param toAsk those of them that must give it back (R5.5)
+   * @param maxRecallBytes more than the node can ever have had one keeper hold
+   */
+  record CopiesBegun(
+      CopyName name,
+      List<Address> named,
+      List<ListedKeeper> listed,
+      List<ListedKeeper> toAsk,
+      long maxRecallBytes)
+      implements OfCopies {}
+
+  /** Every own transaction from before this start, saved or recalled, has been reported. */
+  record CopiesRestored() implements OfCopies {}
+
+  /**
+   * In this order: own transactions have closed, others have become the node's own, clients no
+   * longer wait for some, and have begun to wait for some (R5.3).
+   */
+  record CopiesNeeded(
+      List<Hash> closed, List<Transaction> owned, List<Hash> ended, List<Submission> begun)
+      implements OfCopies {
+    public record Submission(Hash transaction, String address) {}
   }
 
   /** The first answer to {@link Effect.KeepCopies}. */
-  record CopiesJudged(PeerId peer, List<Transaction> refused) implements Event {}
+  record CopiesJudged(PeerId peer, List<Transaction> refused) implements OfCopies {}
 
   /** The second answer to {@link Effect.KeepCopies}: these would survive a power cut. */
-  record CopiesSaved(PeerId peer, List<Transaction> transactions) implements Event {}
+  record CopiesSaved(PeerId peer, List<Transaction> transactions) implements OfCopies {}
+
+  /** Answers {@link Effect.MakePage}. */
+  record PageMade(PeerId peer, KeptPage page) implements OfCopies {}
 
   /** What matters only to a node behind a signer. */
   sealed interface OfPair extends Event {}

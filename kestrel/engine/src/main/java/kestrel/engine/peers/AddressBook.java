@@ -37,6 +37,9 @@ public final class AddressBook {
     /** A boot node that was a peer, and has not been reached since. */
     boolean isMissed;
 
+    /** For how many reasons it is kept connected, room or not: it is a keeper's (R5.5, N15). */
+    int wants;
+
     int failures;
     long nextDialMillis = Long.MIN_VALUE;
 
@@ -57,6 +60,7 @@ public final class AddressBook {
   private final PeerContext context;
   private final List<Entry> entries = new ArrayList<>();
   private final Map<Address, Entry> byAddress = new HashMap<>();
+  private int wants;
 
   AddressBook(PeerContext context) {
     this.context = context;
@@ -93,6 +97,32 @@ public final class AddressBook {
     entry.isMissed = false;
     entry.identity = identity;
     return entry;
+  }
+
+  /** Whether the last dial of this address that got through reached this identity. */
+  public boolean leadsTo(@Nullable Address address, Key identity) {
+    return byAddress.get(address) instanceof Entry entry && entry.isProved && Objects.equals(identity, entry.identity);
+  }
+
+  void want(Address address, boolean mayBePrivate) {
+    Entry entry = entryOf(address);
+    entry.wants++;
+    entry.mayBePrivate |= mayBePrivate;
+    wants++;
+  }
+
+  void stopWanting(Address address) {
+    entryOf(address).wants--;
+    wants--;
+  }
+
+  /** At least as many as there are wanted addresses. */
+  int wants() {
+    return wants;
+  }
+
+  boolean isWanted(@Nullable Address address) {
+    return byAddress.get(address) instanceof Entry entry && entry.wants > 0;
   }
 
   /** Whether a dial of a boot node has reached this identity. */
@@ -176,7 +206,7 @@ public final class AddressBook {
     for (int tries = 0; ; tries++) {
       int index = context.random.nextInt(entries.size());
       Entry entry = entries.get(index);
-      if (!entry.isBoot && (!entry.isProved || tries >= 16)) {
+      if (!entry.isBoot && entry.wants == 0 && (!entry.isProved || tries >= 16)) {
         Collections.swap(entries, index, entries.size() - 1);
         byAddress.remove(entries.removeLast().address);
         return;

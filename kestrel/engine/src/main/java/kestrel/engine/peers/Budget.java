@@ -20,6 +20,9 @@ public enum Budget {
   /** The same for the large ones. */
   LARGE_COPIES(500, 16_384, 400, 1600),
 
+  /** Pages of copies that it asks for (N15.3). A peer in debt waits for its next. */
+  PAGES(10, 50, 100, 200),
+
   /**
    * KiB of transactions, and of votes that it asked for, sent to the peer. What is beyond it is not
    * sent.

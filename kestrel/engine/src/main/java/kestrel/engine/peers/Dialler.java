@@ -88,6 +88,7 @@ final class Dialler {
     timer.at(Math.min(nextSlotMillis, context.now() + MAX_ASK_MILLIS));
     boolean isShort = dialUpTo(outboundShortfall(), _ -> true);
     dialUpTo(context.settings.bootNodes().size(), entry -> entry.isMissed);
+    dialUpTo(book.wants(), entry -> entry.wants > 0);
     for (ValidatorSet set : room.ownSets()) {
       isShort |= dialMembersOf(set);
     }
@@ -190,7 +191,7 @@ final class Dialler {
     context.connections.values().forEach(peer -> connected.add(peer.identity));
     List<AddressBook.Entry> entries = new ArrayList<>();
     for (AddressBook.Entry entry : book.entries()) {
-      if ((entry.isBoot || context.settings.discovery())
+      if ((entry.isBoot || entry.wants > 0 || context.settings.discovery())
           && !(entry.isProved && connected.contains(entry.identity))
           && !dialling.containsKey(entry.address)) {
         entries.add(entry);

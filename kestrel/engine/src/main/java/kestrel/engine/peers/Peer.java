@@ -129,6 +129,18 @@ public final class Peer {
     return silentBeats >= QUIET_BEATS;
   }
 
+  public Key identity() {
+    return identity;
+  }
+
+  public @Nullable Address dialled() {
+    return dialled;
+  }
+
+  public boolean isBootNode() {
+    return isBootNode;
+  }
+
   public boolean wasDialled() {
     return dialled != null;
   }

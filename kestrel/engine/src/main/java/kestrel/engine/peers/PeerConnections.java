@@ -55,7 +55,7 @@ public final class PeerConnections {
   public PeerConnections(PeerContext context, Consumer<Peer> whenActive, Consumer<Peer> whenGone) {
     this.context = context;
     this.book = new AddressBook(context);
-    this.room = new PeerSlots(context);
+    this.room = new PeerSlots(context, book);
     this.dialler = new Dialler(context, book, room);
     this.timer = context.newTimer();
     this.silenceTimer = context.newTimer();
@@ -91,6 +91,16 @@ public final class PeerConnections {
       context.send(peer, status);
       timer.after(GREETING_MILLIS);
     }
+  }
+
+  /** Keeps whoever is at this address connected, room or not, until {@link #stopWanting}. */
+  public void want(Address address, boolean mayBePrivate) {
+    book.want(address, mayBePrivate);
+    dialler.reconsider();
+  }
+
+  public void stopWanting(Address address) {
+    book.stopWanting(address);
   }
 
   public void dialFailed(Address address) {

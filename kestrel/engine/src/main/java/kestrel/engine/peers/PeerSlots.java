@@ -16,13 +16,15 @@ final class PeerSlots {
   private static final int TURN_SLOTS = 5;
 
   private final PeerContext context;
+  private final AddressBook book;
   private long madeRoomForCallerInSlot = -1;
   private long madeRoomForDialInSlot = -1;
   private Position position = Position.ZERO;
   private long movedMillis;
 
-  PeerSlots(PeerContext context) {
+  PeerSlots(PeerContext context, AddressBook book) {
     this.context = context;
+    this.book = book;
   }
 
   int diallingTarget() {
@@ -72,7 +74,7 @@ final class PeerSlots {
     }
     boolean dialled = newcomer.dialled != null;
     int places = dialled ? diallingTarget() : context.settings.maxPeers() - diallingTarget();
-    boolean fits = ordinary(dialled).size() < places || (dialled && !context.settings.discovery());
+    boolean fits = ordinary(dialled).size() < places || (dialled && !context.settings.discovery()) || book.isWanted(newcomer.dialled);
     return fits ? Peer.Standing.ORDINARY : Peer.Standing.LEAVING;
   }
 
@@ -162,7 +164,7 @@ final class PeerSlots {
   private List<Peer> ordinary(boolean dialled) {
     return context.connections.values().stream()
         .filter(peer -> peer.standing == Peer.Standing.ORDINARY)
-        .filter(peer -> (peer.dialled != null) == dialled)
+        .filter(peer -> (peer.dialled != null) == dialled && !book.isWanted(peer.dialled))
         .toList();
   }
 }

@@ -8,6 +8,7 @@ import kestrel.protocol.wire.Blocks;
 import kestrel.protocol.wire.Folded;
 import kestrel.protocol.wire.GetBlocks;
 import kestrel.protocol.wire.GetJustifications;
+import kestrel.protocol.wire.GetKept;
 import kestrel.protocol.wire.GetMissing;
 import kestrel.protocol.wire.GetPeers;
 import kestrel.protocol.wire.GetState;
@@ -17,7 +18,9 @@ import kestrel.protocol.wire.Heartbeats;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Justifications;
 import kestrel.protocol.wire.Keep;
+import kestrel.protocol.wire.KeepFor;
 import kestrel.protocol.wire.Kept;
+import kestrel.protocol.wire.KeptPage;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Missing;
 import kestrel.protocol.wire.Peers;
@@ -102,7 +105,9 @@ public final class Prices {
       case WantTransactions want -> want.shortIds().size();
       case Transactions batch -> batch.transactions().size();
       case Keep keep -> keep.transactions().size();
+      case KeepFor keep -> keep.transactions().size();
       case Kept kept -> kept.transactions().size();
+      case KeptPage page -> page.transactions().size();
       case GetMissing get -> get.indices().size();
       case GetBlocks get -> get.count();
       case Missing missing -> missing.transactions().size();
@@ -113,6 +118,7 @@ public final class Prices {
               .sum();
       case AskEcho _,
           GetJustifications _,
+          GetKept _,
           GetState _,
           GetWitness _,
           StateNodes _,

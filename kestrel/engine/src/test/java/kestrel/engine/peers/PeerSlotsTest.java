@@ -40,7 +40,7 @@ class PeerSlotsTest {
   @Test
   void aFullNodeGivesACallerThePlaceOfItsNewestOnceThatHasHadFiveSlots() {
     PeerContext context = contextOf(PeerStory.identity(9));
-    PeerSlots room = new PeerSlots(context);
+    PeerSlots room = new PeerSlots(context, new AddressBook(context));
     List<Peer> callers = IntStream.range(0, 4).mapToObj(i -> caller(context, i)).toList();
     for (Peer caller : callers) {
       caller.standing = room.placeFor(caller);
@@ -65,7 +65,7 @@ class PeerSlotsTest {
 
   private boolean isStalledAfter(int slots, Key key) {
     PeerContext context = contextOf(key);
-    PeerSlots room = new PeerSlots(context);
+    PeerSlots room = new PeerSlots(context, new AddressBook(context));
     assertThat(room.isStalled()).isFalse();
     context.setTime(slots * PeerStory.SLOT_MILLIS);
     return room.isStalled();

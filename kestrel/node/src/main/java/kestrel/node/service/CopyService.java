@@ -1,81 +1,106 @@
 package kestrel.node.service;
 
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import kestrel.crypto.Hash;
 import kestrel.engine.Engine;
+import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
-import kestrel.engine.api.Event.CopiesAwaited.Submission;
+import kestrel.engine.api.ListedKeeper;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
-import kestrel.protocol.Shares;
-import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.KeptPage;
 import kestrel.rpc.Copies;
+import kestrel.txpool.PoolLimits;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * Holds clients' answers until a vetted peer keeps their transactions too (R5.3). The engine finds
- * the peer. The tables here belong to one thread.
- */
+/** Carries out what the engine asks about copies (R5.3 to R5.5), and tells RPC how they stand. */
 public final class CopyService implements Copies {
-  private static final int PATIENCE_SLOTS = 3;
-  private static final long PATIENCE_EXTRA_MILLIS = 5000;
+  private static final Logger log = LoggerFactory.getLogger(CopyService.class);
+  private static final long REMINDER_MILLIS = 60_000;
 
-  /** A client that has left still waits here, so its connection's bounds are not enough. */
-  private static final int MAX_WAITS = 262_144;
-
-  /** One submission. */
-  private record Wait(
-      Hash transaction,
-      String address,
-      CompletableFuture<Boolean> answer,
-      CompletableFuture<?> saved) {}
-
+  private final CopyNeeds needs;
+  private final KeeperList list;
+  private final PoolService transactions;
   private final Threads threads;
-  private final Executor thread;
   private final Consumer<Event> events;
-  private final long patienceMillis;
-  private final Runnable reportSoon;
-  private final Shares room = new Shares(MAX_WAITS);
-  private final Map<Hash, Set<Wait>> waits = new HashMap<>();
 
-  // What the engine has yet to hear.
-  private final List<Hash> ended = new ArrayList<>();
-  private final Map<Hash, Submission> begun = new LinkedHashMap<>();
+  // These belong to the consensus thread.
+  private final List<ListedKeeper> unfinished;
+  private CompletableFuture<?> pagesSaved = CompletableFuture.completedFuture(true);
+
+  /** Stays set from the last keeper's last page until that has been saved. */
+  private volatile List<ListedKeeper> awaited;
 
   private volatile boolean isSufficient;
-  private volatile boolean hasVettedPeer;
+  private volatile boolean hasCandidate;
 
-  public CopyService(ChainParams params, Threads threads, Consumer<Event> events) {
+  /** The pool must have restored its journal. */
+  public CopyService(
+      CopyNeeds needs,
+      KeeperList list,
+      PoolService transactions,
+      PoolLimits limits,
+      Threads threads,
+      Consumer<Event> events) {
+    this.needs = needs;
+    this.list = list;
+    this.transactions = transactions;
     this.threads = threads;
-    this.thread = threads.executor(NodeThread.COPIES);
     this.events = events;
-    this.patienceMillis = PATIENCE_SLOTS * params.slotMillis() + PATIENCE_EXTRA_MILLIS;
-    this.reportSoon = threads.coalescing(NodeThread.COPIES, this::report);
+    this.awaited = list.toAsk();
+    this.unfinished = new ArrayList<>(list.toAsk());
+    // Twice what all of the node's rooms hold (R5.1).
+    long maxRecallBytes = 8 * limits.bytes() + (64 << 20);
+    events.accept(
+        new Event.CopiesBegun(
+            list.name(), list.named(), list.listed(), list.toAsk(), maxRecallBytes));
+    if (unfinished.isEmpty()) {
+      needs.restored(() -> {});
+    } else {
+      remind();
+    }
   }
 
   /** Call on the consensus thread after each event. Keys can be many, and so are counted seldom. */
   public void handled(Event event, Engine engine) {
-    hasVettedPeer = engine.hasVettedPeer();
+    hasCandidate = engine.hasCandidate();
     if (event instanceof Event.Tick || event instanceof Event.Finalized) {
-      isSufficient = engine.consensus().isSufficient();
+      isSufficient = list.named().isEmpty() && engine.consensus().isSufficient();
+    }
+  }
+
+  /** Call on the consensus thread. */
+  public void carryOut(Effect.ForCopies effect) {
+    switch (effect) {
+      case Effect.KeepCopies keep -> transactions.keep(keep);
+      case Effect.MakePage make -> threads.executor(NodeThread.ADMIT).execute(() -> page(make));
+      case Effect.Copied copied -> needs.copied(copied.transactions());
+      case Effect.NoteKeepers note ->
+          note(note.keepers())
+              .thenAccept(isNoted -> needs.copied(isNoted ? note.copied() : List.of()));
+      case Effect.RestoreCopies page ->
+          pagesSaved = CompletableFuture.allOf(pagesSaved, transactions.restore(page.transactions()));
+      case Effect.Recalled recalled -> finished(recalled.keeper());
     }
   }
 
   @Override
   public Standing standing() {
-    if (hasVettedPeer) {
-      return Standing.HAS_VETTED_PEER;
+    if (hasCandidate) {
+      return Standing.HAS_CANDIDATE;
     }
     return isSufficient ? Standing.SUFFICIENT : Standing.ALONE;
+  }
+
+  @Override
+  public Optional<String> awaitedKeepers() {
+    List<ListedKeeper> keepers = awaited;
+    return keepers.isEmpty() ? Optional.empty() : Optional.of(keepers.toString());
   }
 
   @Override
@@ -84,55 +109,43 @@ public final class CopyService implements Copies {
       String address,
       CompletableFuture<?> saved,
       CompletableFuture<?> settled) {
-    if (!room.tryTake(address, 1)) {
-      return CompletableFuture.completedFuture(false);
+    return needs.await(transaction.hash(), address, saved, settled);
+  }
+
+  /** The list follows the journal's next write, so no stamp is ever ahead of what it stands for. */
+  private CompletableFuture<Boolean> note(List<ListedKeeper> keepers) {
+    return transactions.journal().saveAndThen(() -> list.write(keepers));
+  }
+
+  private void page(Effect.MakePage make) {
+    List<Transaction> kept = transactions.pool().keptFor(make.request().name());
+    events.accept(new Event.PageMade(make.peer(), KeptPage.of(kept, make.request().from())));
+  }
+
+  private void finished(ListedKeeper keeper) {
+    unfinished.remove(keeper);
+    if (!unfinished.isEmpty()) {
+      awaited = List.copyOf(unfinished);
+      return;
     }
-    Wait wait = new Wait(transaction.hash(), address, new CompletableFuture<>(), saved);
-    wait.answer.thenRun(() -> room.release(address, 1));
-    thread.execute(() -> begin(wait, transaction));
-    settled.thenRunAsync(() -> succeed(wait), thread);
-    threads.after(NodeThread.COPIES, patienceMillis, () -> fail(wait));
-    return wait.answer;
+    pagesSaved
+        .thenCompose(_ -> note(list.listed()))
+        .thenRun(() ->
+            needs.restored(() -> {
+              awaited = List.of();
+              log.info("Its keepers have given back all that this node had accepted");
+            }));
   }
 
-  public void copied(List<Hash> transactions) {
-    thread.execute(() -> {
-      for (Hash transaction : transactions) {
-        List.copyOf(waits.getOrDefault(transaction, Set.of())).forEach(this::succeed);
-      }
-    });
-  }
-
-  private void begin(Wait wait, Transaction transaction) {
-    if (!waits.containsKey(wait.transaction)) {
-      begun.put(wait.transaction, new Submission(transaction, wait.address));
-      reportSoon.run();
+  private void remind() {
+    if (!awaited.isEmpty()) {
+      log.warn(
+          "This node's data may be old, so it gives no nonce and takes no transaction until {} have"
+              + " given back what it had accepted. If one is gone for good, stop the node, delete"
+              + " {}, and take that one out of rpc.keepers. What only it kept is then lost.",
+          awaited,
+          list);
+      threads.after(NodeThread.COPIES, REMINDER_MILLIS, this::remind);
     }
-    waits.computeIfAbsent(wait.transaction, _ -> new LinkedHashSet<>()).add(wait);
-  }
-
-  private void succeed(Wait wait) {
-    end(wait);
-    wait.saved.thenRunAsync(() -> wait.answer.complete(true), thread);
-  }
-
-  private void fail(Wait wait) {
-    end(wait);
-    wait.answer.complete(false);
-  }
-
-  private void end(Wait wait) {
-    if (waits.get(wait.transaction) instanceof Set<Wait> all && all.remove(wait) && all.isEmpty()) {
-      waits.remove(wait.transaction);
-      begun.remove(wait.transaction);
-      ended.add(wait.transaction);
-      reportSoon.run();
-    }
-  }
-
-  private void report() {
-    events.accept(new Event.CopiesAwaited(List.copyOf(ended), List.copyOf(begun.values())));
-    ended.clear();
-    begun.clear();
   }
 }

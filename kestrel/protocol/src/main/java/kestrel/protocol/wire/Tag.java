@@ -32,7 +32,10 @@ public enum Tag {
   WANT_VOTES(Lane.URGENT, WantVotes::read),
   WANT_ENTRIES(Lane.URGENT, WantEntries::read),
   KEEP(Lane.BULK, Keep::read),
-  KEPT(Lane.BULK, Kept::read);
+  KEPT(Lane.BULK, Kept::read),
+  KEEP_FOR(Lane.BULK, KeepFor::read),
+  GET_KEPT(Lane.URGENT, GetKept::read),
+  KEPT_PAGE(Lane.BULK, KeptPage::read);
 
   private static final Tag[] ALL = values();
 

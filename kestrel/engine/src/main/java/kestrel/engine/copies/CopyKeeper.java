@@ -1,4 +1,4 @@
-package kestrel.engine.gossip;
+package kestrel.engine.copies;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,17 +18,17 @@ import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.Prices;
 import kestrel.engine.peers.Timer;
 import kestrel.protocol.block.Transaction;
-import kestrel.protocol.wire.Keep;
+import kestrel.protocol.wire.CopyName;
 import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.PeerId;
 
 /**
- * Keeps copies of the transactions that peers' clients wait for (N15).
+ * Keeps copies of the transactions that peers have accepted (N15.2).
  *
  * <p>Peers are served in turn, each one batch at a time, so that a sender's transactions are judged
  * in order. What finds no room is dropped, since the peer asks again.
  */
-public final class CopyKeeper {
+final class CopyKeeper {
   private static final long BATCH_BYTES = 128 << 10;
   private static final int MAX_BATCHES = 4;
   private static final long MAX_BYTES_PER_PEER = 2 << 20;
@@ -39,9 +39,11 @@ public final class CopyKeeper {
   /** What checking any transaction costs, counted as if it were this much longer. */
   private static final int OVERHEAD_BYTES = 256;
 
+  private record Copy(CopyName name, Transaction transaction) {}
+
   private static final class Line {
     final Peer peer;
-    final Deque<Transaction> waiting = new ArrayDeque<>();
+    final Deque<Copy> waiting = new ArrayDeque<>();
 
     /** Those that wait, or are being judged or saved. */
     final Set<Hash> unanswered = new HashSet<>();
@@ -67,24 +69,24 @@ public final class CopyKeeper {
 
   private int batches;
 
-  public CopyKeeper(PeerContext context) {
+  CopyKeeper(PeerContext context) {
     this.context = context;
     this.timer = context.newTimer();
   }
 
-  public void receive(Peer peer, Keep keep) {
+  void receive(Peer peer, CopyName name, List<Transaction> transactions) {
     if (peer.isLeaving() || !context.consensus.isCaughtUp() || context.consensus.isDiverged()) {
       return;
     }
     Line line = lines.computeIfAbsent(peer.id, _ -> new Line(peer));
-    for (Transaction transaction : keep.transactions()) {
+    for (Transaction transaction : transactions) {
       if (line.unanswered.contains(transaction.hash())) {
         continue;
       }
       if (hasRoom(line, transaction)
           && peer.account.afford(budgetOf(transaction), Prices.ofValidating(transaction))) {
         line.unanswered.add(transaction.hash());
-        line.waiting.add(transaction);
+        line.waiting.add(new Copy(name, transaction));
         line.bytes += bytesOf(transaction);
       } else {
         context.consensus.dropped(Drop.TRANSACTIONS_NO_ROOM, transaction);
@@ -93,7 +95,7 @@ public final class CopyKeeper {
     timer.now();
   }
 
-  public void judged(Event.CopiesJudged judged) {
+  void judged(Event.CopiesJudged judged) {
     batches--;
     if (lines.get(judged.peer()) instanceof Line line) {
       line.isBeingJudged = false;
@@ -102,7 +104,7 @@ public final class CopyKeeper {
     timer.now();
   }
 
-  public void saved(Event.CopiesSaved saved) {
+  void saved(Event.CopiesSaved saved) {
     if (lines.get(saved.peer()) instanceof Line line) {
       for (Transaction transaction : saved.transactions()) {
         line.peer.account.refund(budgetOf(transaction), Prices.ofValidating(transaction));
@@ -113,11 +115,11 @@ public final class CopyKeeper {
     }
   }
 
-  public void forget(Peer peer) {
+  void forget(Peer peer) {
     lines.remove(peer.id);
   }
 
-  public void advance() {
+  void advance() {
     if (timer.fires()) {
       for (Line line : List.copyOf(lines.values())) {
         if (batches < MAX_BATCHES && !line.isBeingJudged && !line.waiting.isEmpty()) {
@@ -129,15 +131,17 @@ public final class CopyKeeper {
 
   private void serve(Line line) {
     List<Transaction> batch = new ArrayList<>();
-    for (long bytes = 0; bytes < BATCH_BYTES && !line.waiting.isEmpty(); ) {
-      Transaction next = line.waiting.removeFirst();
+    CopyName name = line.waiting.getFirst().name();
+    long bytes = 0;
+    while (bytes < BATCH_BYTES && line.waiting.peekFirst() instanceof Copy first && first.name().equals(name)) {
+      Transaction next = line.waiting.removeFirst().transaction();
       batch.add(next);
       bytes += bytesOf(next);
     }
     batches++;
     line.isBeingJudged = true;
     lines.putLast(line.peer.id, line);
-    context.emit(new Effect.KeepCopies(line.peer.id, line.peer.origin.address(), batch));
+    context.emit(new Effect.KeepCopies(line.peer.id, line.peer.origin.address(), name, batch));
   }
 
   private static boolean hasRoom(Line line, Transaction transaction) {
@@ -150,7 +154,7 @@ public final class CopyKeeper {
     return transaction.isSmall() ? Budget.SMALL_COPIES : Budget.LARGE_COPIES;
   }
 
-  private static long bytesOf(Transaction transaction) {
+  static long bytesOf(Transaction transaction) {
     return (long) OVERHEAD_BYTES + transaction.encodedLength();
   }
 }

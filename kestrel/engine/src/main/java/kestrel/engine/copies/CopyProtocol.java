@@ -1,0 +1,90 @@
+package kestrel.engine.copies;
+
+import java.util.List;
+import kestrel.engine.api.Event;
+import kestrel.engine.peers.Peer;
+import kestrel.engine.peers.PeerConnections;
+import kestrel.engine.peers.PeerContext;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.CopyMessage;
+import kestrel.protocol.wire.CopyName;
+import kestrel.protocol.wire.GetKept;
+import kestrel.protocol.wire.Keep;
+import kestrel.protocol.wire.KeepFor;
+import kestrel.protocol.wire.Kept;
+import kestrel.protocol.wire.KeptPage;
+
+/** Hands each message and event about copies to the part that it concerns. */
+public final class CopyProtocol {
+  private final Candidates candidates;
+  private final Reliance reliance;
+  private final CopySeeker seeker;
+  private final Recall recall;
+  private final CopyKeeper keeper;
+  private final PageServer pages;
+
+  public CopyProtocol(PeerContext context, PeerConnections roster) {
+    this.candidates = new Candidates(context, roster);
+    this.reliance = new Reliance(context);
+    this.seeker = new CopySeeker(context, candidates, reliance);
+    this.recall = new Recall(context, roster);
+    this.keeper = new CopyKeeper(context);
+    this.pages = new PageServer(context);
+  }
+
+  public boolean hasCandidate() {
+    return candidates.hasAny();
+  }
+
+  public void handle(Event.OfCopies event) {
+    switch (event) {
+      case Event.CopiesBegun start -> {
+        candidates.begin(start.name(), start.named());
+        reliance.begin(start.listed());
+        recall.begin(start.toAsk(), start.maxRecallBytes());
+      }
+      case Event.CopiesRestored _ -> seeker.restored();
+      case Event.CopiesNeeded change -> seeker.update(change);
+      case Event.CopiesJudged judged -> keeper.judged(judged);
+      case Event.CopiesSaved saved -> keeper.saved(saved);
+      case Event.PageMade made -> pages.made(made);
+    }
+  }
+
+  public void receive(Peer peer, CopyMessage message) {
+    switch (message) {
+      case Keep(List<Transaction> all) -> keeper.receive(peer, CopyName.NOBODY, all);
+      case KeepFor(CopyName name, List<Transaction> all) ->
+          keeper.receive(peer, foreign(name), all);
+      case Kept kept -> seeker.receive(peer, kept);
+      case GetKept(CopyName name, var from) ->
+          pages.receive(peer, new GetKept(foreign(name), from));
+      case KeptPage page -> recall.receive(peer, page);
+    }
+  }
+
+  public void welcome() {
+    seeker.lookAgain();
+    recall.lookAgain();
+  }
+
+  public void forget(Peer peer) {
+    seeker.forget(peer);
+    candidates.forget(peer);
+    keeper.forget(peer);
+    pages.forget(peer);
+  }
+
+  public void advance() {
+    recall.advance();
+    seeker.advance();
+    reliance.advance();
+    keeper.advance();
+    pages.advance();
+  }
+
+  /** A peer could otherwise make its transactions this node's own. */
+  private static CopyName foreign(CopyName name) {
+    return name.equals(CopyName.SELF) ? CopyName.NOBODY : name;
+  }
+}

@@ -1,0 +1,12 @@
+/**
+ * Copies of clients' transactions at peers, so that a lost disk loses no payment, and no nonce is
+ * given out twice (spec R5.3 to R5.5, N15).
+ *
+ * <p>{@code CopySeeker} finds one keeper for each of the node's own transactions, and another
+ * whenever that one's connection ends. {@code Reliance} counts which keepers hold what is still
+ * open, and the driver saves that list outside the data folder before a client is answered. A node
+ * that starts with old data asks those keepers for its copies, through {@code Recall}.
+ *
+ * <p>{@code CopyKeeper} and {@code PageServer} are the keeper's side.
+ */
+package kestrel.engine.copies;

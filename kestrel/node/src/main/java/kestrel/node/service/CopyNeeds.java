@@ -1,0 +1,148 @@
+package kestrel.node.service;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import kestrel.crypto.Hash;
+import kestrel.engine.api.Event;
+import kestrel.engine.api.Event.CopiesNeeded.Submission;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.loop.Threads;
+import kestrel.protocol.Shares;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Transaction;
+
+/**
+ * Tells the engine which transactions need a copy, and holds clients' answers until theirs have one
+ * (R5.3). The tables here belong to one thread.
+ */
+public final class CopyNeeds {
+  private static final int PATIENCE_SLOTS = 3;
+  private static final long PATIENCE_EXTRA_MILLIS = 5000;
+
+  /** A client that has left still waits here, so its connection's bounds are not enough. */
+  private static final int MAX_WAITS = 262_144;
+
+  /** One submission. */
+  private record Wait(
+      Hash transaction,
+      String address,
+      CompletableFuture<Boolean> answer,
+      CompletableFuture<?> saved) {}
+
+  private final Threads threads;
+  private final Executor thread;
+  private final Consumer<Event> events;
+  private final long patienceMillis;
+  private final Runnable reportSoon;
+  private final Shares room = new Shares(MAX_WAITS);
+  private final Map<Hash, Set<Wait>> waits = new HashMap<>();
+
+  // What the engine has yet to hear.
+  private final List<Hash> closed = new ArrayList<>();
+  private final Map<Hash, Transaction> owned = new LinkedHashMap<>();
+  private final List<Hash> ended = new ArrayList<>();
+  private final Map<Hash, Submission> begun = new LinkedHashMap<>();
+
+  public CopyNeeds(ChainParams params, Threads threads, Consumer<Event> events) {
+    this.threads = threads;
+    this.thread = threads.executor(NodeThread.COPIES);
+    this.events = events;
+    this.patienceMillis = PATIENCE_SLOTS * params.slotMillis() + PATIENCE_EXTRA_MILLIS;
+    this.reportSoon = threads.coalescing(NodeThread.COPIES, this::report);
+  }
+
+  /** The transaction has become the node's own. */
+  void owned(Transaction transaction) {
+    thread.execute(() -> {
+      owned.put(transaction.hash(), transaction);
+      reportSoon.run();
+    });
+  }
+
+  /** An own transaction's record has closed. */
+  void closed(Transaction transaction) {
+    thread.execute(() -> {
+      owned.remove(transaction.hash());
+      closed.add(transaction.hash());
+      reportSoon.run();
+    });
+  }
+
+  /** All from before the start has been passed to {@link #owned}. Runs the task once that is told. */
+  void restored(Runnable then) {
+    thread.execute(() -> {
+      report();
+      events.accept(new Event.CopiesRestored());
+      then.run();
+    });
+  }
+
+  CompletableFuture<Boolean> await(
+      Hash transaction, String address, CompletableFuture<?> saved, CompletableFuture<?> settled) {
+    if (!room.tryTake(address, 1)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    Wait wait = new Wait(transaction, address, new CompletableFuture<>(), saved);
+    wait.answer.thenRun(() -> room.release(address, 1));
+    thread.execute(() -> begin(wait));
+    settled.thenRunAsync(() -> succeed(wait), thread);
+    threads.after(NodeThread.COPIES, patienceMillis, () -> fail(wait));
+    return wait.answer;
+  }
+
+  void copied(List<Hash> transactions) {
+    thread.execute(() -> {
+      for (Hash transaction : transactions) {
+        List.copyOf(waits.getOrDefault(transaction, Set.of())).forEach(this::succeed);
+      }
+    });
+  }
+
+  private void begin(Wait wait) {
+    if (!waits.containsKey(wait.transaction)) {
+      begun.put(wait.transaction, new Submission(wait.transaction, wait.address));
+      reportSoon.run();
+    }
+    waits.computeIfAbsent(wait.transaction, _ -> new LinkedHashSet<>()).add(wait);
+  }
+
+  private void succeed(Wait wait) {
+    end(wait);
+    wait.saved.thenRunAsync(() -> wait.answer.complete(true), thread);
+  }
+
+  private void fail(Wait wait) {
+    end(wait);
+    wait.answer.complete(false);
+  }
+
+  private void end(Wait wait) {
+    if (waits.get(wait.transaction) instanceof Set<Wait> all && all.remove(wait) && all.isEmpty()) {
+      waits.remove(wait.transaction);
+      begun.remove(wait.transaction);
+      ended.add(wait.transaction);
+      reportSoon.run();
+    }
+  }
+
+  private void report() {
+    events.accept(
+        new Event.CopiesNeeded(
+            List.copyOf(closed),
+            List.copyOf(owned.values()),
+            List.copyOf(ended),
+            List.copyOf(begun.values())));
+    closed.clear();
+    owned.clear();
+    ended.clear();
+    begun.clear();
+  }
+}

@@ -1,0 +1,57 @@
+package kestrel.protocol.wire;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers {@link GetKept} (N15.3).
+ *
+ * @param next where the next page begins, or null if this is the last
+ */
+public record KeptPage(Hash from, List<Transaction> transactions, @Nullable Hash next)
+    implements CopyMessage {
+  private static final int PAGE_BYTES = 256 << 10;
+
+  /** The page that begins at this hash, of all that is kept under one name. */
+  public static KeptPage of(Collection<Transaction> kept, Hash from) {
+    List<Transaction> rest =
+        kept.stream()
+            .filter(each -> each.hash().compareTo(from) >= 0)
+            .sorted(Comparator.comparing(Transaction::hash))
+            .toList();
+    List<Transaction> page = new ArrayList<>();
+    long bytes = 0;
+    for (Transaction each : rest) {
+      if (bytes >= PAGE_BYTES || page.size() == Transactions.MAX_COUNT) {
+        return new KeptPage(from, page, each.hash());
+      }
+      page.add(each);
+      bytes += each.encodedLength();
+    }
+    return new KeptPage(from, page, null);
+  }
+
+  static KeptPage read(ScaleReader in) {
+    return new KeptPage(
+        in.hash(),
+        in.list(Transactions.MAX_COUNT, Transaction::read),
+        in.option(ScaleReader::hash));
+  }
+
+  @Override
+  public Tag tag() {
+    return Tag.KEPT_PAGE;
+  }
+
+  @Override
+  public void writeFields(ScaleWriter out) {
+    out.hash(from).list(transactions, ScaleWriter::put).option(next, ScaleWriter::hash);
+  }
+}
