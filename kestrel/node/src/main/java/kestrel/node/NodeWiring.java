@@ -13,6 +13,7 @@ import kestrel.node.loop.Clock;
 import kestrel.node.loop.EventLoop;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
+import kestrel.node.monitor.DiskRoom;
 import kestrel.node.monitor.OperatorMethods;
 import kestrel.node.monitor.Participation;
 import kestrel.node.monitor.StatusCollector;
@@ -20,11 +21,13 @@ import kestrel.node.monitor.Warnings;
 import kestrel.node.service.Activity;
 import kestrel.node.service.BlockService;
 import kestrel.node.service.ConflictWatch;
+import kestrel.node.service.CopyNeeds;
 import kestrel.node.service.CopyService;
 import kestrel.node.service.DiskService;
 import kestrel.node.service.DiskWait;
 import kestrel.node.service.DivergenceService;
 import kestrel.node.service.HeadPublisher;
+import kestrel.node.service.KeeperList;
 import kestrel.node.service.PairService;
 import kestrel.node.service.PeerService;
 import kestrel.node.service.PoolService;
@@ -40,6 +43,8 @@ import kestrel.protocol.stake.StatementSigner;
 import kestrel.rpc.ChainApi;
 import kestrel.rpc.ChainView;
 import kestrel.rpc.RecentBlocks;
+import kestrel.rpc.json.Methods;
+import kestrel.rpc.json.RpcAccess;
 import kestrel.rpc.json.Service;
 import kestrel.signer.HighSlotFile;
 import kestrel.signer.RoundsLog;
@@ -69,6 +74,7 @@ final class NodeWiring {
   private final EventLoop loop;
   private final Activity activity = new Activity();
   private final DivergenceService divergences;
+  private final OperatorMethods operator;
 
   private final ShadowRecord shadow;
   private final SavedAddresses addresses;
@@ -107,6 +113,8 @@ final class NodeWiring {
     addresses = new SavedAddresses(config.data(), threads.executor(NodeThread.FILES));
     engine.restore(addresses.read());
     RecentBlocks recent = new RecentBlocks(chain.store(), chain.importer());
+    Header genesis = chain.store().genesis();
+    CopyNeeds copyNeeds = new CopyNeeds(genesis.params(), threads, loop::post);
     transactions =
         new PoolService(
             chain,
@@ -116,8 +124,10 @@ final class NodeWiring {
             threads,
             clock,
             activity,
+            copyNeeds,
             loop::post);
-    copies = new CopyService(chain.store().genesis().params(), threads, loop::post);
+    KeeperList keepers = new KeeperList(world.keepers(), KeeperList.fileName(genesis.hash(), config.data()), world.transactions(), config.name(), config.rpc().keepers());
+    copies = new CopyService(copyNeeds, keepers, transactions, config.pool(), threads, loop::post);
     launch.follow(chain.store().finalized());
     disk =
         new DiskService(
@@ -159,17 +169,21 @@ final class NodeWiring {
             new Warnings(clock),
             new Participation(),
             disk.waiting(),
+            new DiskRoom(
+                List.of(config.data(), config.chainFolder(), config.validator().mirror()),
+                threads.executor(NodeThread.FILES)),
             silentKeys());
-    OperatorMethods operator =
-        new OperatorMethods(loop, disk, divergences, chain, collector, shadow);
+    operator = new OperatorMethods(loop, disk, divergences, chain, collector, shadow);
     api =
         new ChainApi(
             view,
             chain.importer(),
             pool,
+            transactions.nonces(),
             transactions.journal(),
             copies,
             transactions::wallSlot,
+            transactions.afterWinner(),
             Version.NUMBER,
             operator::peers,
             config.rpc().limits());
@@ -241,6 +255,17 @@ final class NodeWiring {
     Config.Rpc rpc = config.rpc();
     return new Service(
         api.methods(), rpc.access(), rpc.limits(), activity::refused, activity::readFailed);
+  }
+
+  Service operatorsRpc() {
+    Methods methods = api.methods().copy();
+    operator.addPrivateTo(methods);
+    return new Service(
+        methods,
+        RpcAccess.NO_PAGES,
+        config.rpc().limits(),
+        activity::refused,
+        activity::readFailed);
   }
 
   /** The keys that an operator would expect this node to sign with, though it cannot. */

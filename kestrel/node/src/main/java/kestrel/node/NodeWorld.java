@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param remoteSigner if there is one, {@code signer} has no keys (G1)
  * @param rounds the folder of the signing logs, which also has what their votes need (S3.2)
  * @param transactions where clients' transactions are kept until they are final
+ * @param keepers the folder of the list of keepers, which is outside the data folder (R5.4)
  * @param identity the key by which peers know this node (N1)
  * @param challenge new at each start, so that old blocks cannot pass for fresh ones (S2)
  * @param random for the choice of peers, and nothing that is secret
@@ -30,6 +31,7 @@ record NodeWorld(
     @Nullable SignerLink remoteSigner,
     Disk rounds,
     Disk transactions,
+    Disk keepers,
     Key identity,
     Challenge challenge,
     RandomGenerator random) {}

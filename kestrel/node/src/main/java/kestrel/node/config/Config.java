@@ -66,11 +66,17 @@ public record Config(
     }
   }
 
-  public record Rpc(Address listen, RpcAccess access, RpcLimits limits) {
+  public record Rpc(Address listen, Address operatorListen, List<Address> keepers, RpcAccess access, RpcLimits limits) {
     static Rpc from(TomlTable table) {
       RpcLimits fallback = RpcLimits.DEFAULT;
       return new Rpc(
           table.address("listen", "127.0.0.1:9944"),
+          table.address("operator_listen", "127.0.0.1:0"),
+          // With keepers named, a node gets back what it had accepted even if its whole machine is
+          // lost. None by default, since only the operator knows which nodes will last, and the
+          // node then accepts nothing while all of them are away. Name two or three of your own for
+          // a node that takes payments for others. See journal/lost-disk-gives-out-nonce.md.
+          table.addresses("keepers"),
           new RpcAccess(table.texts("origins"), table.texts("hosts")),
           new RpcLimits(
               table.number("connections", fallback.connections(), 1, 1 << 16),
@@ -279,6 +285,16 @@ public record Config(
 
   public Path transactionsFolder() {
     return data.resolve("transactions");
+  }
+
+  /** R4: where a running node says at which {@code host:port} it serves its operator. */
+  public Path operatorAddressFile() {
+    return data.resolve("operator-address");
+  }
+
+  /** R5.4. A full node has it too. */
+  public Path keepersFolder() {
+    return validator.mirror().resolve("keepers");
   }
 
   public Path signingFolder() {

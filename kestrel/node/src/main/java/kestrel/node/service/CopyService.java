@@ -15,6 +15,7 @@ import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.KeptPage;
 import kestrel.rpc.Copies;
 import kestrel.txpool.PoolLimits;
+import kestrel.txpool.SavedTransaction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,7 +85,7 @@ public final class CopyService implements Copies {
           note(note.keepers())
               .thenAccept(isNoted -> needs.copied(isNoted ? note.copied() : List.of()));
       case Effect.RestoreCopies page ->
-          pagesSaved = CompletableFuture.allOf(pagesSaved, transactions.restore(page.transactions()));
+          pagesSaved = CompletableFuture.allOf(pagesSaved, transactions.restore(page.transactions().stream().map(SavedTransaction::unclaimed).toList()));
       case Effect.Recalled recalled -> finished(recalled.keeper());
     }
   }
@@ -118,7 +119,7 @@ public final class CopyService implements Copies {
   }
 
   private void page(Effect.MakePage make) {
-    List<Transaction> kept = transactions.pool().keptFor(make.request().name());
+    List<Transaction> kept = transactions.pool().keptFor(make.request().name()).stream().map(SavedTransaction::transaction).toList();
     events.accept(new Event.PageMade(make.peer(), KeptPage.of(kept, make.request().from())));
   }
 

@@ -1,7 +1,9 @@
 package kestrel.rpc.json;
 
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import kestrel.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -17,10 +19,11 @@ final class Exchange {
 
   static final int MAX_VALUES = 131_072;
 
+  final Set<Hash> accepted;
+
   private final Session session;
   private final RpcLimits limits;
   private final byte[] message;
-  private final boolean isFromOperator;
   private Response reply = new Response(false);
 
   // These are of the call that is being answered.
@@ -32,11 +35,11 @@ final class Exchange {
   private int answered;
   private long values;
 
-  Exchange(Session session, RpcLimits limits, byte[] message, boolean isFromOperator) {
+  Exchange(Session session, RpcLimits limits, byte[] message) {
     this.session = session;
+    this.accepted = session.acceptedForRequest();
     this.limits = limits;
     this.message = message;
-    this.isFromOperator = isFromOperator;
   }
 
   /** Does the next piece of work, and says whether any is left. */
@@ -52,10 +55,6 @@ final class Exchange {
   /** What a half-answered batch holds besides its text. */
   long heldBytes() {
     return message.length + values * VALUE_BYTES + reply.heldBytes();
-  }
-
-  boolean isFromOperator() {
-    return isFromOperator;
   }
 
   void started(Subscription subscription) {

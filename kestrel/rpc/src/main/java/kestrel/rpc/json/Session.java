@@ -3,25 +3,33 @@ package kestrel.rpc.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.SecureRandom;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import kestrel.crypto.Hash;
 import kestrel.protocol.Shares;
+import kestrel.protocol.wire.BoundedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.NullNode;
 
 /** One connection's requests and subscriptions. Several threads may handle its requests at once. */
 final class Session {
-  static final JsonMapper JSON = JsonMapper.shared();
+  /** R1: of two fields with one name, a proxy that filters requests might read the other. */
+  static final JsonMapper JSON =
+      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
   private static final Logger log = LoggerFactory.getLogger(Session.class);
+  private static final int ACCEPTED_REMEMBERED = 4_096;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Service service;
@@ -34,6 +42,7 @@ final class Session {
   /** R2: stock libraries keep ids across a reconnection, so none may come twice. */
   private final String idPrefix = HexFormat.of().toHexDigits(RANDOM.nextLong());
 
+  private final Set<Hash> accepted = newMemory();
   private final AtomicLong ids = new AtomicLong();
   private volatile boolean closed;
 
@@ -54,8 +63,17 @@ final class Session {
     this.places = places;
   }
 
-  Exchange begin(byte[] message, boolean fromOperator) {
-    return new Exchange(this, service.limits(), message, fromOperator);
+  Exchange begin(byte[] message) {
+    return new Exchange(this, service.limits(), message);
+  }
+
+  /** Proxies share an HTTP connection among clients, so there each request stands alone (R2.2). */
+  Set<Hash> acceptedForRequest() {
+    return socket == null ? newMemory() : accepted;
+  }
+
+  private static Set<Hash> newMemory() {
+    return Collections.synchronizedSet(BoundedMap.newSet(ACCEPTED_REMEMBERED));
   }
 
   boolean hasSubscriptions() {
@@ -121,22 +139,15 @@ final class Session {
     if (!params.isArray() && !params.isMissingNode() && !params.isNull()) {
       throw RpcError.invalidParams("parameters are positional");
     }
-    Arguments arguments = new Arguments(params, address);
-    Object result = call(name, method, arguments, exchange);
+    Arguments arguments = new Arguments(params, address, exchange.accepted);
+    Object result = call(method, arguments, exchange);
     exchange.holdUntil(arguments.hold());
     return result;
   }
 
-  private @Nullable Object call(
-      String name, Methods.Method method, Arguments arguments, Exchange exchange) {
+  private @Nullable Object call(Methods.Method method, Arguments arguments, Exchange exchange) {
     return switch (method) {
       case Methods.Plain(Methods.Call call) -> call.answer(arguments);
-      case Methods.ForOperator(Methods.Call call) when exchange.isFromOperator() ->
-          call.answer(arguments);
-      case Methods.ForOperator _ -> {
-        service.count(Refusal.OPERATOR_ONLY);
-        throw RpcError.methodNotFound(name + " is only for a loopback client that sends no Origin");
-      }
       case Methods.Subscribe subscribe -> subscribe(subscribe, arguments, exchange);
       case Methods.Unsubscribe _ -> unsubscribe(arguments.parsed(0, id -> id));
     };
