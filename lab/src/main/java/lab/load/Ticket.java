@@ -13,7 +13,9 @@ public final class Ticket {
   /** Who said that the transaction was final, in which block, and when that was heard. */
   public record Notice(String node, Hash block, long atMillis) {}
 
-  /** Who said that the transaction can never be finalized, in which word, and when that was heard. */
+  /**
+   * Who said that the transaction can never be finalized, in which word, and when that was heard.
+   */
   public record Failure(String node, String word, long atMillis) {}
 
   private final Transaction transaction;

@@ -116,8 +116,11 @@ public final class Wallet implements AutoCloseable {
       } else if (status.has("finalized")) {
         Hash block = Hash.fromHex(status.get("finalized").asString());
         settle(ticket, new Ticket.Notice(watch.node(), block, watch.untilMillis()));
-      } else if (status.has("usurped") || (status.isString() && status.asString().equals("invalid"))) {
-        ticket.fail(new Ticket.Failure(watch.node(), status.has("usurped") ? "usurped" : "invalid", watch.untilMillis()));
+      } else if (status.has("usurped")
+          || (status.isString() && status.asString().equals("invalid"))) {
+        ticket.fail(
+            new Ticket.Failure(
+                watch.node(), status.has("usurped") ? "usurped" : "invalid", watch.untilMillis()));
         open.remove(ticket.transaction().hash());
         unwatched.remove(ticket.transaction().hash());
       } else {

@@ -220,7 +220,8 @@ public final class Load implements AutoCloseable {
           .put("t", atMillis)
           .put("outcome", "finalized")
           .put("block", block.toString());
-    } else if (ticket.failure() instanceof Ticket.Failure(String node, String word, long atMillis)) {
+    } else if (ticket.failure()
+        instanceof Ticket.Failure(String node, String word, long atMillis)) {
       line.put("node", node).put("t", atMillis).put("outcome", word);
     } else {
       line.put("next_in_line", nonces.isNextInLine(ticket.transaction()));

@@ -156,7 +156,8 @@ class KeepersTest {
     assertThat(story.take(Effect.ForCopies.class)).isEmpty();
     story.hear(second, new KeptPage(next, List.of(PAYMENT), null));
     assertThat(story.take(Effect.ForCopies.class))
-        .containsExactly(new Effect.RestoreCopies(List.of(PAYMENT)), new Effect.Recalled(listed(1)));
+        .containsExactly(
+            new Effect.RestoreCopies(List.of(PAYMENT)), new Effect.Recalled(listed(1)));
   }
 
   @Test

@@ -126,7 +126,13 @@ final class NodeWiring {
             activity,
             copyNeeds,
             loop::post);
-    KeeperList keepers = new KeeperList(world.keepers(), KeeperList.fileName(genesis.hash(), config.data()), world.transactions(), config.name(), config.rpc().keepers());
+    KeeperList keepers =
+        new KeeperList(
+            world.keepers(),
+            KeeperList.fileName(genesis.hash(), config.data()),
+            world.transactions(),
+            config.name(),
+            config.rpc().keepers());
     copies = new CopyService(copyNeeds, keepers, transactions, config.pool(), threads, loop::post);
     launch.follow(chain.store().finalized());
     disk =

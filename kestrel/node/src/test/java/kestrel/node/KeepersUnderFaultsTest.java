@@ -120,8 +120,8 @@ class KeepersUnderFaultsTest {
 
   private static void ask(Client client) {
     if (client.node.isRunning()
-        && client.node.rpc().begin(NEXT_NONCE, Hex.encode(SENDER)).getNow(null) instanceof
-            JsonNode answer
+        && client.node.rpc().begin(NEXT_NONCE, Hex.encode(SENDER)).getNow(null)
+            instanceof JsonNode answer
         && answer.has("result")) {
       assertHoldsAll(client);
     }

@@ -132,7 +132,9 @@ class TwoCopiesTest {
     validator.threads().stick(NodeThread.POOL_NEWS);
     CompletableFuture<JsonNode> answer = full.rpc().begin(SUBMIT, HEX);
     network.settle();
-    assertThat(full.wires().sent(KeepFor.class)).extracting(KeepFor::transactions).containsExactly(List.of(PAYMENT));
+    assertThat(full.wires().sent(KeepFor.class))
+        .extracting(KeepFor::transactions)
+        .containsExactly(List.of(PAYMENT));
     assertThat(validator.wires().sent(Kept.class)).isEmpty();
     assertThat(answer).isNotDone();
   }

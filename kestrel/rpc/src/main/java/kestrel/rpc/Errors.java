@@ -47,7 +47,9 @@ final class Errors {
 
   static RpcError recalling(String keepers) {
     return new RpcError(
-        4005, "behind", "this node's data may be old, and it waits for its keepers " + keepers + "; ask again");
+        4005,
+        "behind",
+        "this node's data may be old, and it waits for its keepers " + keepers + "; ask again");
   }
 
   static RpcError indexBehind() {

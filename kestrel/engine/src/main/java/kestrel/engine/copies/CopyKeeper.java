@@ -133,7 +133,9 @@ final class CopyKeeper {
     List<Transaction> batch = new ArrayList<>();
     CopyName name = line.waiting.getFirst().name();
     long bytes = 0;
-    while (bytes < BATCH_BYTES && line.waiting.peekFirst() instanceof Copy first && first.name().equals(name)) {
+    while (bytes < BATCH_BYTES
+        && line.waiting.peekFirst() instanceof Copy first
+        && first.name().equals(name)) {
       Transaction next = line.waiting.removeFirst().transaction();
       batch.add(next);
       bytes += bytesOf(next);

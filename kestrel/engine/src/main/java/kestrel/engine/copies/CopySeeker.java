@@ -161,7 +161,10 @@ final class CopySeeker {
     asks.clear();
     // Until the node has caught up, much of what it has restored may be final by now.
     boolean isReady = isRestored && context.consensus.isCaughtUp();
-    fill(unawaited, peers.stream().filter(each -> isReady && Candidates.isKeeper(each)).toList(), asks);
+    fill(
+        unawaited,
+        peers.stream().filter(each -> isReady && Candidates.isKeeper(each)).toList(),
+        asks);
     asks.forEach(this::ask);
   }
 
@@ -224,7 +227,8 @@ final class CopySeeker {
   }
 
   private static Peer takeTurn(OwnTransaction own, List<Peer> peers) {
-    Peer peer = peers.stream().filter(each -> !own.tried.contains(each.id)).findFirst().orElse(null);
+    Peer peer =
+        peers.stream().filter(each -> !own.tried.contains(each.id)).findFirst().orElse(null);
     if (peer == null) {
       own.tried.clear();
       peer = peers.getFirst();

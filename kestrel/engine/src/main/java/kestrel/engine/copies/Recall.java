@@ -100,7 +100,8 @@ final class Recall {
     Peer peer =
         context.peers().stream()
             .filter(each ->
-                Objects.equals(each.identity(), keeper.identity()) || roster.book.leadsTo(keeper.address(), each.identity()))
+                Objects.equals(each.identity(), keeper.identity())
+                    || roster.book.leadsTo(keeper.address(), each.identity()))
             .findFirst()
             .orElse(null);
     if (roster.book.leadsTo(keeper.address(), context.settings.identity())

@@ -101,7 +101,9 @@ public final class AddressBook {
 
   /** Whether the last dial of this address that got through reached this identity. */
   public boolean leadsTo(@Nullable Address address, Key identity) {
-    return byAddress.get(address) instanceof Entry entry && entry.isProved && Objects.equals(identity, entry.identity);
+    return byAddress.get(address) instanceof Entry entry
+        && entry.isProved
+        && Objects.equals(identity, entry.identity);
   }
 
   void want(Address address, boolean mayBePrivate) {

@@ -74,7 +74,10 @@ final class PeerSlots {
     }
     boolean dialled = newcomer.dialled != null;
     int places = dialled ? diallingTarget() : context.settings.maxPeers() - diallingTarget();
-    boolean fits = ordinary(dialled).size() < places || (dialled && !context.settings.discovery()) || book.isWanted(newcomer.dialled);
+    boolean fits =
+        ordinary(dialled).size() < places
+            || (dialled && !context.settings.discovery())
+            || book.isWanted(newcomer.dialled);
     return fits ? Peer.Standing.ORDINARY : Peer.Standing.LEAVING;
   }
 

@@ -66,7 +66,12 @@ public record Config(
     }
   }
 
-  public record Rpc(Address listen, Address operatorListen, List<Address> keepers, RpcAccess access, RpcLimits limits) {
+  public record Rpc(
+      Address listen,
+      Address operatorListen,
+      List<Address> keepers,
+      RpcAccess access,
+      RpcLimits limits) {
     static Rpc from(TomlTable table) {
       RpcLimits fallback = RpcLimits.DEFAULT;
       return new Rpc(

@@ -76,7 +76,9 @@ public final class CopyNeeds {
     });
   }
 
-  /** All from before the start has been passed to {@link #owned}. Runs the task once that is told. */
+  /**
+   * All from before the start has been passed to {@link #owned}. Runs the task once that is told.
+   */
   void restored(Runnable then) {
     thread.execute(() -> {
       report();

@@ -85,7 +85,11 @@ public final class CopyService implements Copies {
           note(note.keepers())
               .thenAccept(isNoted -> needs.copied(isNoted ? note.copied() : List.of()));
       case Effect.RestoreCopies page ->
-          pagesSaved = CompletableFuture.allOf(pagesSaved, transactions.restore(page.transactions().stream().map(SavedTransaction::unclaimed).toList()));
+          pagesSaved =
+              CompletableFuture.allOf(
+                  pagesSaved,
+                  transactions.restore(
+                      page.transactions().stream().map(SavedTransaction::unclaimed).toList()));
       case Effect.Recalled recalled -> finished(recalled.keeper());
     }
   }
@@ -119,7 +123,10 @@ public final class CopyService implements Copies {
   }
 
   private void page(Effect.MakePage make) {
-    List<Transaction> kept = transactions.pool().keptFor(make.request().name()).stream().map(SavedTransaction::transaction).toList();
+    List<Transaction> kept =
+        transactions.pool().keptFor(make.request().name()).stream()
+            .map(SavedTransaction::transaction)
+            .toList();
     events.accept(new Event.PageMade(make.peer(), KeptPage.of(kept, make.request().from())));
   }
 

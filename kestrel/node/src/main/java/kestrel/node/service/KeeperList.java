@@ -164,7 +164,9 @@ public final class KeeperList {
           : ScaleReader.decode(contents.records().getLast(), Version::read);
     } catch (IOException | DecodeException e) {
       log.error(
-          "Cannot read {}, so this node cannot tell whether its data is old: {}", list, e.toString());
+          "Cannot read {}, so this node cannot tell whether its data is old: {}",
+          list,
+          e.toString());
       return null;
     }
   }
@@ -174,7 +176,7 @@ public final class KeeperList {
       return stamps.read() instanceof RecordFile.Contents contents
           && contents.records().stream()
               .map(ScaleReader::new)
-              .anyMatch(pair -> pair.u64() == stamp || pair.u64() == stamp);
+              .anyMatch(pair -> List.of(pair.u64(), pair.u64()).contains(stamp));
     } catch (IOException e) {
       log.warn("Cannot read {}, so the data counts as old: {}", stamps, e.toString());
       return false;

@@ -30,9 +30,7 @@ public final class TransactionJournal implements Journal {
   /** A write that took much longer was one during which the whole process stood still. */
   private static final long MAX_REST_MILLIS = 1000;
 
-  private static final BooleanSupplier NOTHING = () -> true;
-
-  private record Batch(CompletableFuture<Boolean> synced, BooleanSupplier afterwards) {}
+  private record Batch(CompletableFuture<Boolean> synced, @Nullable BooleanSupplier afterwards) {}
 
   private final JournalFile file;
   private final TransactionPool pool;
@@ -42,7 +40,7 @@ public final class TransactionJournal implements Journal {
   // Guarded by this. All who ask while one sync runs share the next.
   private @Nullable CompletableFuture<Boolean> nextSynced;
   private CompletableFuture<Boolean> lastSynced = CompletableFuture.completedFuture(true);
-  private BooleanSupplier afterwards = NOTHING;
+  private @Nullable BooleanSupplier afterwards;
   private boolean isBusy;
 
   /**
@@ -102,7 +100,7 @@ public final class TransactionJournal implements Journal {
     } catch (IOException e) {
       throw new LocalFault("cannot save clients' transactions in " + file.disk() + ": " + e, e);
     }
-    boolean result = batch.afterwards.getAsBoolean();
+    boolean result = batch.afterwards == null || batch.afterwards.getAsBoolean();
     long restMillis = Math.min(REST_FACTOR * (clock.timerMillis() - beganMillis), MAX_REST_MILLIS);
     threads.after(NodeThread.JOURNAL, restMillis, this::saveBatch);
     batch.synced.complete(result);
@@ -111,7 +109,7 @@ public final class TransactionJournal implements Journal {
   private synchronized @Nullable Batch closeBatch() {
     Batch batch = nextSynced == null ? null : new Batch(nextSynced, afterwards);
     nextSynced = null;
-    afterwards = NOTHING;
+    afterwards = null;
     isBusy = batch != null;
     return batch;
   }

@@ -163,8 +163,8 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     save(small(1, 2));
     JournalFile next = new JournalFile(new MemoryDisk());
     next.takeOver(new JournalFile(disk).lines(), "export");
-    assertThat(next.read().kept()).isEqualTo(pool.toSave());
-    assertThat(next.read().kept().getFirst().claim()).isNotNull();
+    assertThat(next.read()).isEqualTo(pool.toSave());
+    assertThat(next.read().getFirst().claim()).isNotNull();
   }
 
   @Test
@@ -448,6 +448,6 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   }
 
   private static List<Transaction> keptOn(MemoryDisk disk) {
-    return new JournalFile(disk).read().kept().stream().map(SavedTransaction::transaction).toList();
+    return new JournalFile(disk).read().stream().map(SavedTransaction::transaction).toList();
   }
 }
