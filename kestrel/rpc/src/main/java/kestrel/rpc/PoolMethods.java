@@ -102,6 +102,7 @@ record PoolMethods(
     }
     long slot = wallSlot.getAsLong();
     Header finalized = view.caughtUp().finalized();
+    checkRecalled();
     pool.reach(finalized);
     SubmitResult result =
         standing == Copies.Standing.ALONE
@@ -153,9 +154,16 @@ record PoolMethods(
     return LASTING_REASONS.contains(reason) || reason.equals(TransactionPool.TOO_LONG);
   }
 
+  private void checkRecalled() {
+    if (copies.awaitedKeepers().orElse(null) instanceof String keepers) {
+      throw Errors.recalling(keepers);
+    }
+  }
+
   long nextNonce(Key account) {
     // The pool follows the head from behind, and the client may have heard of a later block.
     long atHead = view.at(null, head -> importer.nonce(head, account).orElse(0));
+    checkRecalled();
     pool.reach(view.standing().finalized());
     return pool.nextNonce(account, atHead).orElseThrow(Errors::nonceContested);
   }

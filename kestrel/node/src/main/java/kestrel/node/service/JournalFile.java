@@ -38,7 +38,7 @@ public record JournalFile(Disk disk) implements AutoCloseable {
    * @param kept oldest first
    * @param isWhole false if both files are damaged, so that a transaction may be lost
    */
-  record Contents(List<SavedTransaction> kept, boolean isWhole) {}
+  private record Contents(List<SavedTransaction> kept, boolean isWhole) {}
 
   /** Keeps other processes out until it is closed. */
   public static JournalFile lock(Disk disk) throws IOException {
@@ -50,14 +50,14 @@ public record JournalFile(Disk disk) implements AutoCloseable {
 
   /** The lines of an export (R5.2), oldest first. Some may be final by now. */
   public Stream<String> lines() {
-    return read().kept.stream().map(SavedTransaction::toLine);
+    return read().stream().map(SavedTransaction::toLine);
   }
 
   /** Adds what another client had accepted (R5.2), and says how many lines that was. */
   public int takeOver(Stream<String> lines, String source) throws IOException {
     List<SavedTransaction> given = lines.map(line -> parse(line, source)).toList();
     Map<Transaction, SavedTransaction> all = new LinkedHashMap<>();
-    Stream.concat(read().kept.stream(), given.stream())
+    Stream.concat(read().stream(), given.stream())
         .forEach(each -> all.merge(each.transaction(), each, JournalFormat::combine));
     replace(List.copyOf(all.values()));
     return given.size();
@@ -71,22 +71,35 @@ public record JournalFile(Disk disk) implements AutoCloseable {
     }
   }
 
-  /** A file that cannot be read stops the node, which would otherwise write over it. */
-  Contents read() {
+  /**
+   * Oldest first. If some may be lost, the data then counts as old, so that the node asks its
+   * keepers (R5.5). A file that cannot be read stops the node, which would otherwise write over it.
+   */
+  List<SavedTransaction> read() {
     try {
-      boolean hasCopy = disk.names().contains(COPY);
-      if (!hasCopy && isFirstFormat()) {
-        return readFirstFormat();
+      List<String> names = disk.names();
+      Contents contents = read(names.contains(COPY));
+      boolean isWhole = contents.isWhole && BOTH.stream().anyMatch(names::contains);
+      if (!isWhole && names.contains(KeeperList.STAMPS)) {
+        disk.delete(KeeperList.STAMPS);
+        disk.syncFolder();
       }
-      try (var file = new JournalFormat.Reader(disk.open(FILE));
-          var copy = new JournalFormat.Reader(disk.open(COPY))) {
-        List<SavedTransaction> kept = JournalFormat.merge(file, copy);
-        boolean isFileWhole = inspect(FILE, file, copy.length);
-        boolean isCopyWhole = hasCopy && inspect(COPY, copy, file.length);
-        return new Contents(kept, isFileWhole || isCopyWhole);
-      }
+      return contents.kept;
     } catch (IOException e) {
       throw new LocalFault("cannot read clients' transactions in " + disk + ": " + e, e);
+    }
+  }
+
+  private Contents read(boolean hasCopy) throws IOException {
+    if (!hasCopy && isFirstFormat()) {
+      return readFirstFormat();
+    }
+    try (var file = new JournalFormat.Reader(disk.open(FILE));
+        var copy = new JournalFormat.Reader(disk.open(COPY))) {
+      List<SavedTransaction> kept = JournalFormat.merge(file, copy);
+      boolean isFileWhole = inspect(FILE, file, copy.length);
+      boolean isCopyWhole = hasCopy && inspect(COPY, copy, file.length);
+      return new Contents(kept, isFileWhole || isCopyWhole);
     }
   }
 
