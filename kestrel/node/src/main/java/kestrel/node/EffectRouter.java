@@ -37,8 +37,7 @@ record EffectRouter(
       case Effect.Verify verify -> peers.verify(verify);
       case Effect.Serve serve -> peers.serve(serve);
       case Effect.Admit admit -> transactions.admit(admit.transactions());
-      case Effect.KeepCopies keep -> transactions.keep(keep);
-      case Effect.Copied copied -> copies.copied(copied.transactions());
+      case Effect.ForCopies task -> copies.carryOut(task);
       case Effect.Store store -> disk.store(store.block());
       case Effect.Forget forget -> blocks.forget(forget.blocks());
       case Effect.Execute execute -> blocks.execute(execute.header());

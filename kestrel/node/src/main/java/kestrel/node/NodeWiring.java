@@ -21,11 +21,13 @@ import kestrel.node.monitor.Warnings;
 import kestrel.node.service.Activity;
 import kestrel.node.service.BlockService;
 import kestrel.node.service.ConflictWatch;
+import kestrel.node.service.CopyNeeds;
 import kestrel.node.service.CopyService;
 import kestrel.node.service.DiskService;
 import kestrel.node.service.DiskWait;
 import kestrel.node.service.DivergenceService;
 import kestrel.node.service.HeadPublisher;
+import kestrel.node.service.KeeperList;
 import kestrel.node.service.PairService;
 import kestrel.node.service.PeerService;
 import kestrel.node.service.PoolService;
@@ -111,6 +113,8 @@ final class NodeWiring {
     addresses = new SavedAddresses(config.data(), threads.executor(NodeThread.FILES));
     engine.restore(addresses.read());
     RecentBlocks recent = new RecentBlocks(chain.store(), chain.importer());
+    Header genesis = chain.store().genesis();
+    CopyNeeds copyNeeds = new CopyNeeds(genesis.params(), threads, loop::post);
     transactions =
         new PoolService(
             chain,
@@ -120,8 +124,16 @@ final class NodeWiring {
             threads,
             clock,
             activity,
+            copyNeeds,
             loop::post);
-    copies = new CopyService(chain.store().genesis().params(), threads, loop::post);
+    KeeperList keepers =
+        new KeeperList(
+            world.keepers(),
+            KeeperList.fileName(genesis.hash(), config.data()),
+            world.transactions(),
+            config.name(),
+            config.rpc().keepers());
+    copies = new CopyService(copyNeeds, keepers, transactions, config.pool(), threads, loop::post);
     launch.follow(chain.store().finalized());
     disk =
         new DiskService(

@@ -45,6 +45,13 @@ final class Errors {
         "a payment of this account waits on a block that may yet win or lose; ask again once more is final");
   }
 
+  static RpcError recalling(String keepers) {
+    return new RpcError(
+        4005,
+        "behind",
+        "this node's data may be old, and it waits for its keepers " + keepers + "; ask again");
+  }
+
   static RpcError indexBehind() {
     return new RpcError(
         4005, "behind", "that nonce is used, in a block that this node has yet to read; ask again");

@@ -70,7 +70,7 @@ final class Acceptance {
     }
     if (answer.validity() instanceof Validity.Valid valid) {
       if (!request.takesNew) {
-        return new SubmitResult.Full("this node has no vetted peer to keep a second copy");
+        return new SubmitResult.Full("this node has no peer to keep a second copy");
       }
       Claim claim = new Claim(valid.sender(), valid.nonce());
       SavedTransaction saved = savedAs(request, claim, valid.lastBlock(), valid.priority());

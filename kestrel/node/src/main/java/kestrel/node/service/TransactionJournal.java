@@ -3,6 +3,7 @@ package kestrel.node.service;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
@@ -29,15 +30,17 @@ public final class TransactionJournal implements Journal {
   /** A write that took much longer was one during which the whole process stood still. */
   private static final long MAX_REST_MILLIS = 1000;
 
+  private record Batch(CompletableFuture<Boolean> synced, @Nullable BooleanSupplier afterwards) {}
+
   private final JournalFile file;
   private final TransactionPool pool;
   private final Threads threads;
   private final Clock clock;
-  private final boolean wasWhole;
 
   // Guarded by this. All who ask while one sync runs share the next.
   private @Nullable CompletableFuture<Boolean> nextSynced;
   private CompletableFuture<Boolean> lastSynced = CompletableFuture.completedFuture(true);
+  private @Nullable BooleanSupplier afterwards;
   private boolean isBusy;
 
   /**
@@ -52,18 +55,11 @@ public final class TransactionJournal implements Journal {
     this.pool = pool;
     this.threads = threads;
     this.clock = clock;
-    JournalFile.Contents contents = file.read();
-    this.wasWhole = contents.isWhole();
-    pool.restore(contents.kept());
+    pool.restore(file.read());
     if (pool.acceptedBytes() > 0) {
       // Some may have only one intact record left.
       save();
     }
-  }
-
-  /** False if damage that was found at the start may have cost a transaction. */
-  public boolean wasWhole() {
-    return wasWhole;
   }
 
   @Override
@@ -83,9 +79,19 @@ public final class TransactionJournal implements Journal {
     return lastSynced;
   }
 
+  /**
+   * Saves, and then makes one more write on the journal's thread, and gives its result. A later
+   * call may put its own write in this one's place.
+   */
+  synchronized CompletableFuture<Boolean> saveAndThen(BooleanSupplier write) {
+    afterwards = write;
+    save();
+    return lastSynced;
+  }
+
   private void saveBatch() {
-    CompletableFuture<Boolean> synced = closeBatch();
-    if (synced == null) {
+    Batch batch = closeBatch();
+    if (batch == null) {
       return;
     }
     long beganMillis = clock.timerMillis();
@@ -94,16 +100,18 @@ public final class TransactionJournal implements Journal {
     } catch (IOException e) {
       throw new LocalFault("cannot save clients' transactions in " + file.disk() + ": " + e, e);
     }
+    boolean result = batch.afterwards == null || batch.afterwards.getAsBoolean();
     long restMillis = Math.min(REST_FACTOR * (clock.timerMillis() - beganMillis), MAX_REST_MILLIS);
     threads.after(NodeThread.JOURNAL, restMillis, this::saveBatch);
-    synced.complete(true);
+    batch.synced.complete(result);
   }
 
-  private synchronized @Nullable CompletableFuture<Boolean> closeBatch() {
-    CompletableFuture<Boolean> synced = nextSynced;
+  private synchronized @Nullable Batch closeBatch() {
+    Batch batch = nextSynced == null ? null : new Batch(nextSynced, afterwards);
     nextSynced = null;
-    isBusy = synced != null;
-    return synced;
+    afterwards = null;
+    isBusy = batch != null;
+    return batch;
   }
 
   private void write(List<SavedTransaction> changes) throws IOException {
