@@ -1,5 +1,8 @@
 package lab;
 
+import java.util.Set;
+import java.util.HashSet;
+import lab.network.Build;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,6 +105,7 @@ final class RunCommand implements Callable<Integer> {
           "Bodies are kept on hosts %s, and votes on %s.%n", plan.bodyHosts(), plan.voteHosts());
       return 0;
     }
+    buildCommits(scenario, actions);
     Path data =
         Files.createDirectories(
                 folder != null ? folder : Repository.path("runs", scenario.name() + "-" + seed))
@@ -113,6 +117,16 @@ final class RunCommand implements Callable<Integer> {
     }
     runAll(tree, plan, actions, data, record);
     return new Judge(List.of(record), data.resolve("judged")).judge(report) ? 0 : 1;
+  }
+
+  private static void buildCommits(Scenario scenario, Map<String, Action> actions)
+      throws IOException {
+    Set<Build> builds = new HashSet<>(List.of(scenario.chain().build()));
+    scenario.groups().forEach(group -> builds.add(group.build()));
+    actions.values().forEach(action -> builds.addAll(action.builds()));
+    for (Build build : builds) {
+      build.ensure();
+    }
   }
 
   private void runShare(

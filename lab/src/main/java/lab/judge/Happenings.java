@@ -52,6 +52,24 @@ final class Happenings {
             lag(history).values().stream().mapToLong(lag -> lag).max().orElse(0));
   }
 
+  /** The longest time in the period, in slots, for which no node finalized a new block. */
+  static double longestPause(History history, Period period) {
+    long highest = 0;
+    long sinceMillis = period.fromMillis();
+    long longestMillis = 0;
+    for (JsonNode line : history.lines("finalized")) {
+      if (line.get("number").asLong() > highest) {
+        highest = line.get("number").asLong();
+        if (period.holds(History.time(line))) {
+          longestMillis = Math.max(longestMillis, History.time(line) - sinceMillis);
+          sinceMillis = History.time(line);
+        }
+      }
+    }
+    longestMillis = Math.max(longestMillis, period.untilMillis() - sinceMillis);
+    return (double) longestMillis / history.params().slotMillis();
+  }
+
   /** How many transactions a second were finalized in the period, whenever they were sent. */
   static double throughput(History history, Period period) {
     long finalized =

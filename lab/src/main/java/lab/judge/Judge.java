@@ -86,7 +86,7 @@ public final class Judge {
     }
     Files.createDirectories(record);
     History history =
-        new History(plan, plan.genesis(info.genesisMillis()).write(record.resolve("genesis.bin")));
+        new History(plan, plan.writeGenesis(record.resolve("genesis.bin"), info.genesisMillis()));
     // A host's folder may have been fetched twice; the longer copy of a file is the later.
     Map<Path, Path> files = new HashMap<>();
     for (Path folder : hostFolders) {
@@ -134,7 +134,7 @@ public final class Judge {
     ObjectNode figures = latency.during(List.of(measured));
     figures.set("resumption_s", Latency.json(latency.resumption()));
     figures.set("transactions", Happenings.transactions(history));
-    figures.set("chain", Happenings.chain(history));
+    figures.set("chain", Happenings.chain(history).put("longest_pause_slots", Happenings.longestPause(history, measured)));
     ObjectNode steps = figures.putObject("steps").setAll(Happenings.steps(history));
     // So that a scenario can demand that what a step waits for never happens.
     for (Step step : plan.scenario().steps()) {

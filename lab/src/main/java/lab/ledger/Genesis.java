@@ -153,9 +153,17 @@ public final class Genesis {
   /** Writes the genesis file, and says that its network is new (S2), whatever was there before. */
   public Header launch(Path file) throws IOException {
     Header header = write(file);
-    Folders.delete(file.resolveSibling(file.getFileName() + ".launch"));
-    new Launch(file).declare();
+    declareLaunch(file);
     return header;
+  }
+
+  public static void declareLaunch(Path file) throws IOException {
+    Folders.delete(launchFolder(file));
+    new Launch(file).declare();
+  }
+
+  public static Path launchFolder(Path file) {
+    return file.resolveSibling(file.getFileName() + ".launch");
   }
 
   /** Writes the genesis file, and returns its header. */

@@ -13,7 +13,7 @@ public enum Client {
   ORDO;
 
   public Path command() {
-    return Repository.path("bin", toString());
+    return Build.CURRENT.script(toString());
   }
 
   /** Starts one of its commands, whose output includes its errors. */

@@ -76,11 +76,22 @@ public final class NodeProcess {
       Path folder,
       Map<String, String> environment,
       String... command) {
+    return startUnder(launcher, Build.CURRENT, client, folder, environment, command);
+  }
+
+  /** The same, for any build. */
+  public static NodeProcess startUnder(
+      List<String> launcher,
+      Build build,
+      Client client,
+      Path folder,
+      Map<String, String> environment,
+      String... command) {
     List<String> line = new ArrayList<>(launcher);
     if (Files.isExecutable(SETPRIV)) {
       line.addAll(List.of(SETPRIV.toString(), "--pdeathsig", "KILL"));
     }
-    line.add(client.command().toString());
+    line.add(build.script(client.toString()).toString());
     line.addAll(List.of(command));
     line.addAll(List.of("--config", folder.resolve("node.toml").toString()));
     Path log = folder.resolve("node.log");

@@ -53,6 +53,10 @@ public record SignerPlan(
   }
 
   public NodeProcess start() {
-    return NodeProcess.start(Client.KESTREL, folder, SMALL, "signer");
+    return start(Build.CURRENT);
+  }
+
+  public NodeProcess start(Build build) {
+    return NodeProcess.startUnder(List.of(), build, Client.KESTREL, folder, SMALL, "signer");
   }
 }

@@ -1,5 +1,6 @@
 package lab.run;
 
+import lab.network.Build;
 import java.io.IOException;
 import java.util.List;
 import lab.record.Recorder;
@@ -73,6 +74,11 @@ public interface Action {
       lost.forEach(line.putArray("lost")::add);
       host.record().write(line);
     }
+  }
+
+  /** Those that it starts, which must be built before the run. */
+  default List<Build> builds() {
+    return List.of();
   }
 
   /** For each node that a turn will concern, before its first start. */

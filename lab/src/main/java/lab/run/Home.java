@@ -1,5 +1,6 @@
 package lab.run;
 
+import lab.network.Build;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.Objects.requireNonNull;
@@ -45,6 +46,7 @@ public final class Home {
   private final Map<String, Object> settings;
   private final Map<String, String> environment = new ConcurrentHashMap<>(NodeProcess.SHARING);
   private volatile Client client;
+  private volatile Build build;
 
   /** Once set, where the secrets are is the business of {@code kestrel switch} alone. */
   private volatile boolean keysMayMove;
@@ -54,6 +56,7 @@ public final class Home {
     this.member = member;
     this.settings = firstSettings(member);
     this.client = member.client();
+    this.build = member.group().build();
     member.group().environment().forEach((name, value) -> environment.put(name, value.toString()));
   }
 
@@ -109,6 +112,11 @@ public final class Home {
     settings.putAll(changes);
   }
 
+  /** From the next command on. */
+  public void install(Build newBuild) {
+    build = newBuild;
+  }
+
   public void addEnvironment(Map<String, String> more) {
     environment.putAll(more);
   }
@@ -151,9 +159,8 @@ public final class Home {
       all.merge("KESTREL_OPTS", " -XX:AOTMode=off", String::concat);
     }
     String cores = member.group().cores();
-    return cores.isEmpty()
-        ? NodeProcess.start(client, folder(), all, command)
-        : NodeProcess.startOn(cores, client, folder(), all, command);
+    List<String> launcher = cores.isEmpty() ? List.of() : List.of("taskset", "-c", cores);
+    return NodeProcess.startUnder(launcher, build, client, folder(), all, command);
   }
 
   NodePlan plan() {

@@ -1,5 +1,6 @@
 package lab.run;
 
+import lab.network.Build;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -37,6 +38,7 @@ public final class LiveSigner {
   private final Set<LiveNode> cutOff = ConcurrentHashMap.newKeySet();
   private final HttpClient http = HttpClient.newHttpClient();
   private volatile @Nullable NodeProcess process;
+  private volatile Build build;
   private String lastStatus = "";
 
   LiveSigner(Site site, List<LiveNode> nodes, Recorder record, Activities activities) {
@@ -45,6 +47,7 @@ public final class LiveSigner {
     this.record = record;
     this.activities = activities;
     Member first = nodes.getFirst().member();
+    this.build = first.group().build();
     this.plan =
         new SignerPlan(
             site.folder().resolve("nodes").resolve(first.signer()),
@@ -74,8 +77,13 @@ public final class LiveSigner {
     plan.write(site.genesisFile(), askings);
   }
 
+  /** From the next start on. */
+  public void install(Build newBuild) {
+    build = newBuild;
+  }
+
   public void start() {
-    NodeProcess started = plan.start();
+    NodeProcess started = plan.start(build);
     process = started;
     var _ =
         started
@@ -137,7 +145,7 @@ public final class LiveSigner {
     }
   }
 
-  void shutDown() {
+  public void shutDown() {
     if (process instanceof NodeProcess last) {
       process = null;
       NodeProcess.stopAll(List.of(last));

@@ -1,5 +1,6 @@
 package lab.run;
 
+import lab.ledger.Genesis;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.IOException;
@@ -25,7 +26,8 @@ final class Preparation {
       return Header.decode(Files.readAllBytes(done));
     }
     Folders.delete(site.folder().resolve("nodes"));
-    Header genesis = site.plan().genesis(site.genesisMillis()).launch(site.genesisFile());
+    Header genesis = site.plan().writeGenesis(site.genesisFile(), site.genesisMillis());
+    Genesis.declareLaunch(site.genesisFile());
     if (site.scenario().state().accounts() >= MANY_ACCOUNTS) {
       Activities.onAll(
           site.members().stream().collect(groupingBy(Member::client)).values(),

@@ -1,5 +1,6 @@
 package lab.scenario;
 
+import lab.network.Build;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -16,6 +17,7 @@ public record Group(
     String name,
     int count,
     int kestrels,
+    Build build,
     Pairing pairing,
     boolean ordoDrafts,
     Role role,
@@ -75,6 +77,7 @@ public record Group(
         name,
         count,
         kestrels,
+        Scenario.build(in),
         pairing,
         in.flag("ordo_drafts", false),
         role,

@@ -1,5 +1,12 @@
 package lab.scenario;
 
+import lab.Folders;
+import kestrel.store.GenesisFile;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import java.nio.file.Path;
+import java.io.IOException;
+import lab.network.Build;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingInt;
 
@@ -137,7 +144,42 @@ public final class Plan {
     return hostsOr(scenario.recording().votes(), List.of(hosts / 2));
   }
 
-  public Genesis genesis(long genesisMillis) {
+  public Header writeGenesis(Path file, long genesisMillis) throws IOException {
+    Scenario.Chain chain = scenario.chain();
+    if (chain.build().equals(Build.CURRENT)) {
+      return genesis(genesisMillis).write(file);
+    }
+    if (keysDealt.containsKey(Group.Role.CANDIDATE)
+        || !chain.params().equals(ChainParams.preset(0, scenario.slotMillis()))) {
+      throw new OperatorError(
+          "with chain.commit, a scenario can have no candidates, and only the preset's limits");
+    }
+    Scenario.State state = scenario.state();
+    chain.build().ensure();
+    chain
+        .build()
+        .run(
+            "lab",
+            "genesis",
+            file.toString(),
+            "--seed=" + seed,
+            "--genesis-millis=" + genesisMillis,
+            "--slot-millis=" + scenario.slotMillis(),
+            "--validators=" + seats(),
+            "--seats=" + (seats() + chain.spareSeats()),
+            "--epoch-blocks=" + chain.terms().epochBlocks(),
+            "--lock-slots=" + chain.terms().lockSlots(),
+            "--notice-blocks=" + chain.noticeBlocks(),
+            "--accounts=" + state.users(),
+            "--fillers=" + state.fillers(),
+            "--owners=" + state.owners(),
+            "--items=" + state.items(),
+            "--item-bytes=" + state.itemBytes());
+    Folders.delete(Genesis.launchFolder(file));
+    return GenesisFile.header(file);
+  }
+
+  private Genesis genesis(long genesisMillis) {
     Scenario.State state = scenario.state();
     Genesis genesis =
         new Genesis(seed, scenario.chain().startingAt(genesisMillis), seats(), state.users())

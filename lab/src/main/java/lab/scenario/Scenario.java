@@ -1,5 +1,6 @@
 package lab.scenario;
 
+import lab.network.Build;
 import static java.util.stream.Collectors.toMap;
 
 import java.util.List;
@@ -49,7 +50,11 @@ public record Scenario(
     }
   }
 
-  public record Chain(ChainParams params, Terms terms, int spareSeats, int noticeBlocks) {
+  /**
+   * @param build that makes the genesis, and whose program is in it
+   */
+  public record Chain(
+      ChainParams params, Terms terms, int spareSeats, int noticeBlocks, Build build) {
     static Chain read(Section in) {
       ChainParams preset = ChainParams.preset(0, in.count("slot_millis", DEFAULT_SLOT_MILLIS));
       int ranks = in.count("ranks", preset.ranks());
@@ -69,7 +74,7 @@ public record Scenario(
               (long) in.number("block_fuel", (double) preset.blockFuel()));
       int epoch = in.count("epoch_blocks", 0);
       Terms terms = new Terms(epoch, in.count("lock_slots", Terms.FULL_LOCK_SLOTS));
-      return new Chain(params, terms, in.count("spare_seats", 0), in.count("notice_blocks", 0));
+      return new Chain(params, terms, in.count("spare_seats", 0), in.count("notice_blocks", 0), build(in));
     }
 
     ChainParams startingAt(long genesisMillis) {
@@ -160,6 +165,15 @@ public record Scenario(
         in.each("windows", Window::read),
         Pass.read(in),
         in);
+  }
+
+  /** Reads a table's {@code commit}. */
+  public static Build build(Section in) {
+    String commit = in.text("commit", "");
+    if (!commit.matches("([0-9a-f]{7,40})?")) {
+      throw in.wrong("commit", "must be a commit's hash, or empty for this checkout");
+    }
+    return new Build(commit);
   }
 
   public long slotMillis() {

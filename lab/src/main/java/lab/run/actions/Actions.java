@@ -34,6 +34,7 @@ public final class Actions {
               Map.entry("snapshot", _ -> new Snapshot()),
               Map.entry("start", Start::new),
               Map.entry("stop", step -> new Outage(LiveNode::stop, step)),
+              Map.entry("swap", Swap::new),
               Map.entry("switch", Switch::new),
               Map.entry("unbond", Staking::unbond),
               Map.entry("upgrade", Upgrade::new),
