@@ -1,5 +1,6 @@
 package lab;
 
+import lab.samples.SampleCommand;
 import kestrel.cli.PlainErrors;
 import kestrel.protocol.Version;
 import lab.bench.BenchCommand;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       JudgeCommand.class,
       MutantsCommand.class,
       RunCommand.class,
+      SampleCommand.class,
       UpCommand.class,
       ScriptsCommand.class,
       SimCommand.class,

@@ -1,5 +1,6 @@
 package lab.bench;
 
+import kestrel.crypto.Hex;
 import static java.util.stream.Collectors.toConcurrentMap;
 
 import java.io.BufferedOutputStream;
@@ -104,8 +105,16 @@ final class BlockMaker implements AutoCloseable {
       throws IOException {
     BuildResult.Draft draft = draft(parent, slot, candidates);
     List<Receipt> receipts = draft.verdict().receipts();
-    if (receipts.isEmpty() || receipts.stream().anyMatch(each -> each.outcome() != meant)) {
-      throw new IllegalStateException("a call did not end as meant in the block after " + parent);
+    if (receipts.isEmpty()) {
+      throw new IllegalStateException("no call was admitted: " + draft.leftOut().getFirst());
+    }
+    for (Receipt receipt : receipts) {
+      if (receipt.outcome() != meant) {
+        throw new IllegalStateException(
+            "call %d of the block after %s did not end as meant: %s, with the output %s"
+                .formatted(
+                    receipts.indexOf(receipt), parent, receipt.outcome(), Hex.encode(receipt.output())));
+      }
     }
     return keep(draft);
   }

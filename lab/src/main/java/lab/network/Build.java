@@ -22,9 +22,13 @@ public record Build(String commit) {
     }
   }
 
+  /** A file of its checkout. */
+  public Path path(String name) {
+    return equals(CURRENT) ? Repository.path(name) : Repository.path("target/commits", commit, name);
+  }
+
   public Path script(String name) {
-    return (equals(CURRENT) ? Repository.path("bin") : Repository.path("target/commits", commit, "bin"))
-        .resolve(name);
+    return path("bin/" + name);
   }
 
   /** Runs one of its scripts, which must succeed, with the lab's own output. */

@@ -87,6 +87,11 @@ public final class Host implements AutoCloseable {
     return Preparation.leadMillis(plan);
   }
 
+  /** Has a host take up the genesis file and the nodes' folders that are there. */
+  public static void keepFolders(Site site) throws IOException {
+    Preparation.markDone(site);
+  }
+
   public Site site() {
     return site;
   }
@@ -149,9 +154,13 @@ public final class Host implements AutoCloseable {
         "%6.1f s  %s%n", (System.currentTimeMillis() - site.genesisMillis()) / 1e3, text);
   }
 
-  public void startNodes(Map<String, Action> actions) throws IOException, InterruptedException {
+  public void startSigners() throws IOException, InterruptedException {
     Activities.onAll(signers, LiveSigner::introduce);
     signers.forEach(LiveSigner::start);
+  }
+
+  public void startNodes(Map<String, Action> actions) throws IOException, InterruptedException {
+    startSigners();
     for (Step step : site.scenario().steps()) {
       for (int turn = 0; turn < step.times(); turn++) {
         for (LiveNode node : nodesAmong(site.plan().targetOf(step, turn))) {

@@ -1,5 +1,6 @@
 package lab.run;
 
+import kestrel.store.GenesisFile;
 import lab.ledger.Genesis;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -21,7 +22,7 @@ final class Preparation {
 
   /** The header is written last, so it is there only if all the rest is, even after a power cut. */
   static Header prepare(Site site) throws IOException, InterruptedException {
-    Path done = site.folder().resolve("prepared-for-" + site.genesisMillis());
+    Path done = doneFile(site);
     if (Files.exists(done) && Files.size(done) > 0) {
       return Header.decode(Files.readAllBytes(done));
     }
@@ -34,12 +35,15 @@ final class Preparation {
           like -> loadOnce(site, like));
     }
     if (site.isTimed()) {
-
       sync();
-      Files.write(done, genesis.encode());
+      markDone(site);
       sync();
     }
     return genesis;
+  }
+
+  static void markDone(Site site) throws IOException {
+    Files.write(doneFile(site), GenesisFile.header(site.genesisFile()).encode());
   }
 
   /** A guess at how long it takes until every node answers. */
@@ -52,6 +56,10 @@ final class Preparation {
         + (hasMutants ? 10_000 : 0)
         + 3_000L * plan.members().size() / cores
         + plan.scenario().state().accounts() / 20;
+  }
+
+  private static Path doneFile(Site site) {
+    return site.folder().resolve("prepared-for-" + site.genesisMillis());
   }
 
   private static void loadOnce(Site site, List<Member> sameClient) throws IOException {

@@ -92,7 +92,7 @@ public final class Watcher {
   }
 
   /** Notices after this are left out, so that the record can end on a justified block. */
-  void stop() {
+  public void stop() {
     stopped = true;
   }
 

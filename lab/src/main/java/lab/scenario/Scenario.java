@@ -74,7 +74,7 @@ public record Scenario(
               (long) in.number("block_fuel", (double) preset.blockFuel()));
       int epoch = in.count("epoch_blocks", 0);
       Terms terms = new Terms(epoch, in.count("lock_slots", Terms.FULL_LOCK_SLOTS));
-      return new Chain(params, terms, in.count("spare_seats", 0), in.count("notice_blocks", 0), build(in));
+      return new Chain(params, terms, in.count("spare_seats", 0), in.count("notice_blocks", 0), Scenario.build(in));
     }
 
     ChainParams startingAt(long genesisMillis) {
