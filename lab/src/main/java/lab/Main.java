@@ -1,6 +1,5 @@
 package lab;
 
-import lab.samples.SampleCommand;
 import kestrel.cli.PlainErrors;
 import kestrel.protocol.Version;
 import lab.bench.BenchCommand;
@@ -8,6 +7,7 @@ import lab.diff.DiffCommand;
 import lab.judge.JudgeCommand;
 import lab.ledger.GenesisCommand;
 import lab.mutants.MutantsCommand;
+import lab.samples.SampleCommand;
 import lab.scripts.ScriptsCommand;
 import lab.sim.SimCommand;
 import lab.up.UpCommand;

@@ -1,18 +1,18 @@
 package lab;
 
-import java.util.Set;
-import java.util.HashSet;
-import lab.network.Build;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import kestrel.conformance.Json;
 import kestrel.protocol.OperatorError;
 import lab.judge.Judge;
+import lab.network.Build;
 import lab.record.Lines;
 import lab.record.RunInfo;
 import lab.run.Action;

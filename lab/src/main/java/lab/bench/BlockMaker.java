@@ -1,6 +1,5 @@
 package lab.bench;
 
-import kestrel.crypto.Hex;
 import static java.util.stream.Collectors.toConcurrentMap;
 
 import java.io.BufferedOutputStream;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import kestrel.chain.BlockImporter;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.crypto.SigningKey;
 import kestrel.execution.BuildResult;
@@ -113,7 +113,10 @@ final class BlockMaker implements AutoCloseable {
         throw new IllegalStateException(
             "call %d of the block after %s did not end as meant: %s, with the output %s"
                 .formatted(
-                    receipts.indexOf(receipt), parent, receipt.outcome(), Hex.encode(receipt.output())));
+                    receipts.indexOf(receipt),
+                    parent,
+                    receipt.outcome(),
+                    Hex.encode(receipt.output())));
       }
     }
     return keep(draft);

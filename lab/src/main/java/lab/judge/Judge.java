@@ -134,7 +134,10 @@ public final class Judge {
     ObjectNode figures = latency.during(List.of(measured));
     figures.set("resumption_s", Latency.json(latency.resumption()));
     figures.set("transactions", Happenings.transactions(history));
-    figures.set("chain", Happenings.chain(history).put("longest_pause_slots", Happenings.longestPause(history, measured)));
+    figures.set(
+        "chain",
+        Happenings.chain(history)
+            .put("longest_pause_slots", Happenings.longestPause(history, measured)));
     ObjectNode steps = figures.putObject("steps").setAll(Happenings.steps(history));
     // So that a scenario can demand that what a step waits for never happens.
     for (Step step : plan.scenario().steps()) {

@@ -24,7 +24,9 @@ public record Build(String commit) {
 
   /** A file of its checkout. */
   public Path path(String name) {
-    return equals(CURRENT) ? Repository.path(name) : Repository.path("target/commits", commit, name);
+    return equals(CURRENT)
+        ? Repository.path(name)
+        : Repository.path("target/commits", commit, name);
   }
 
   public Path script(String name) {

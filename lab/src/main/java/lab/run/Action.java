@@ -1,8 +1,8 @@
 package lab.run;
 
-import lab.network.Build;
 import java.io.IOException;
 import java.util.List;
+import lab.network.Build;
 import lab.record.Recorder;
 import lab.scenario.Member;
 import lab.scenario.Step;

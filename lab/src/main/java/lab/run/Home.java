@@ -1,6 +1,5 @@
 package lab.run;
 
-import lab.network.Build;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.Objects.requireNonNull;
@@ -18,6 +17,7 @@ import kestrel.protocol.OperatorError;
 import kestrel.store.GenesisFile;
 import lab.hooks.KestrelMutants;
 import lab.ledger.Terms;
+import lab.network.Build;
 import lab.network.Client;
 import lab.network.NodePlan;
 import lab.network.NodeProcess;

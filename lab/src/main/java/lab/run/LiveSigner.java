@@ -1,6 +1,5 @@
 package lab.run;
 
-import lab.network.Build;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -18,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import kestrel.conformance.Json;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.wire.Address;
+import lab.network.Build;
 import lab.network.NodeProcess;
 import lab.network.SignerPlan;
 import lab.record.Recorder;

@@ -1,7 +1,5 @@
 package lab.run;
 
-import kestrel.store.GenesisFile;
-import lab.ledger.Genesis;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.IOException;
@@ -9,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import kestrel.protocol.block.Header;
+import kestrel.store.GenesisFile;
 import lab.Folders;
+import lab.ledger.Genesis;
 import lab.scenario.Member;
 import lab.scenario.Plan;
 

@@ -1,9 +1,9 @@
 package lab.scenario;
 
-import lab.network.Build;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import lab.network.Build;
 
 /**
  * Like nodes, named {@code NAME-0} and up. The first {@code kestrels} of them run Kestrel.

@@ -1,15 +1,10 @@
 package lab.scenario;
 
-import lab.Folders;
-import kestrel.store.GenesisFile;
-import kestrel.protocol.block.ChainParams;
-import kestrel.protocol.block.Header;
-import java.nio.file.Path;
-import java.io.IOException;
-import lab.network.Build;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingInt;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,10 +18,15 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.store.GenesisFile;
+import lab.Folders;
 import lab.ledger.Accounts;
 import lab.ledger.Genesis;
+import lab.network.Build;
 import lab.network.Client;
 
 /** Every node of a scenario, where it runs, and which of them each target means. */

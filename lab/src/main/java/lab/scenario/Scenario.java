@@ -1,6 +1,5 @@
 package lab.scenario;
 
-import lab.network.Build;
 import static java.util.stream.Collectors.toMap;
 
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import kestrel.protocol.block.ChainParams;
 import lab.ledger.Terms;
+import lab.network.Build;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -74,7 +74,12 @@ public record Scenario(
               (long) in.number("block_fuel", (double) preset.blockFuel()));
       int epoch = in.count("epoch_blocks", 0);
       Terms terms = new Terms(epoch, in.count("lock_slots", Terms.FULL_LOCK_SLOTS));
-      return new Chain(params, terms, in.count("spare_seats", 0), in.count("notice_blocks", 0), Scenario.build(in));
+      return new Chain(
+          params,
+          terms,
+          in.count("spare_seats", 0),
+          in.count("notice_blocks", 0),
+          Scenario.build(in));
     }
 
     ChainParams startingAt(long genesisMillis) {

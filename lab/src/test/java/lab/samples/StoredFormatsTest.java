@@ -20,7 +20,8 @@ class StoredFormatsTest {
   @ValueSource(strings = {"eb5758e0", "25bae47e"})
   void theFoldersOpenWholeAndTheirChainGoesOn(
       String commit, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
-    JsonNode expected = Json.parse(Files.readString(SampleNetwork.SAMPLES.resolve(commit + ".json")));
+    JsonNode expected =
+        Json.parse(Files.readString(SampleNetwork.SAMPLES.resolve(commit + ".json")));
     Path archive = SampleNetwork.SAMPLES.resolve(commit + ".tar.gz");
     SampleNetwork.tar("--extract", "--file=" + archive, "--directory=" + folder);
     List<JsonNode> pending = expected.get("pending").valueStream().toList();
@@ -57,7 +58,9 @@ class StoredFormatsTest {
     List<JsonNode> all = new ArrayList<>();
     for (long number = 1; number <= finalized; number++) {
       String hash = SampleNetwork.call(node, "chain_getBlockHash", number).asString();
-      SampleNetwork.call(node, "chain_getBlock", hash).requiredAt("/block/extrinsics").forEach(all::add);
+      SampleNetwork.call(node, "chain_getBlock", hash)
+          .requiredAt("/block/extrinsics")
+          .forEach(all::add);
     }
     return all;
   }
