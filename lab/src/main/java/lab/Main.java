@@ -7,6 +7,7 @@ import lab.diff.DiffCommand;
 import lab.judge.JudgeCommand;
 import lab.ledger.GenesisCommand;
 import lab.mutants.MutantsCommand;
+import lab.samples.SampleCommand;
 import lab.scripts.ScriptsCommand;
 import lab.sim.SimCommand;
 import lab.up.UpCommand;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       JudgeCommand.class,
       MutantsCommand.class,
       RunCommand.class,
+      SampleCommand.class,
       UpCommand.class,
       ScriptsCommand.class,
       SimCommand.class,
