@@ -6,7 +6,8 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { ApiPromise } from "@polkadot/api";
 import type { SignerOptions, SubmittableExtrinsic } from "@polkadot/api/types";
-import { stringToHex } from "@polkadot/util";
+import { hexToU8a, stringToHex } from "@polkadot/util";
+import { getTxCreator } from "polkadot-api/tx-creator";
 import { createWsClient, type WebSocketClass } from "polkadot-api/ws";
 import { WebSocket } from "ws";
 import { Network, type Node } from "./network.js";
@@ -16,8 +17,6 @@ import { eventually } from "./shell.js";
 import { account, type Person, person } from "./wallet.js";
 
 const TIP = 10n ** 9n;
-/** polkadot-api sends again every 5 s. */
-const TWO_RESENDINGS_MILLIS = 12_000;
 
 const exportName = (name: string) => stringToHex(name).slice(2);
 const PROGRAMS: Record<string, Hex> = {
@@ -85,15 +84,27 @@ const STORIES: Record<string, (t: TestContext, node: Node, sender: Person) => Pr
 
   async "polkadot-api's own resending is no error"(t, node, sender) {
     const api = await connect(t, node);
-    const websocketClass = WebSocket as unknown as WebSocketClass;
-    const client = createWsClient(node.url, { websocketClass });
+    let sendings = 0;
+    class Counting extends WebSocket {
+      override send(data: string): void {
+        sendings += Number(data.includes("author_submit"));
+        super.send(data);
+      }
+    }
+    const client = createWsClient(node.url, {
+      websocketClass: Counting as unknown as WebSocketClass,
+    });
     t.after(() => client.destroy());
-    const signed = await pay(api).signAsync(sender.pair, { nonce: 1 });
-    const finalized = client.submit(signed.toU8a());
-    await Promise.race([finalized, sleep(TWO_RESENDINGS_MILLIS)]);
+    const signer = getTxCreator(hexToU8a(sender.id), "Ed25519", sender.sign);
+    const dest = { type: "Id", value: shop.pair.address };
+    const papi: any = client.getUnsafeApi();
+    const transfer = papi.tx.Balances.transfer_keep_alive({ dest, value: AMOUNT });
+    const finalized = transfer.createAndSubmit(signer, { nonce: 1 });
+    await Promise.race([finalized, eventually("it is sent thrice", async () => sendings >= 3)]);
     await sendUntilFinal(sender, pay(api), { nonce: 0 });
     const { ok, txHash } = await finalized;
-    assert.deepEqual({ ok, txHash }, { ok: true, txHash: signed.hash.toHex() });
+    const { transaction } = await node.rpc("tessera_nonceFate", sender.id, 1);
+    assert.deepEqual({ ok, txHash }, { ok: true, txHash: transaction });
   },
 };
 

@@ -10,7 +10,8 @@ import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.execution.host.ProgramCache;
 import kestrel.protocol.block.Transaction;
-import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.HaveTransactions;
+import kestrel.protocol.wire.Transactions;
 import kestrel.sandbox.NonceProgram;
 import kestrel.trie.KeyValue;
 import org.junit.jupiter.api.AfterEach;
@@ -122,11 +123,12 @@ class SendingAgainTest {
     network.runSlots(4);
     var first =
         full.rpc().subscribe("author_submitAndWatchExtrinsic", Hex.encode(PAYMENT.encode()));
+    network.settle();
     // No author hears of the replacement.
-    full.wires()
-        .lose(message ->
-            message instanceof Message.Transactions || message instanceof Message.HaveTransactions);
-    List.of(node, other, rest).forEach(each -> each.wires().confirmFalsely(true));
+    for (TestNode author : List.of(node, other, rest)) {
+      author.wires().lose(each -> each instanceof Transactions || each instanceof HaveTransactions);
+      author.wires().confirmFalsely(true);
+    }
     var second = full.rpc().begin("author_submitAndWatchExtrinsic", RIVAL);
     network.runUntil(() -> second.isDone() && first.get().getLast().has("finalized"));
     JsonNode watch = second.join().required("result");

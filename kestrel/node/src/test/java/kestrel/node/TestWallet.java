@@ -34,12 +34,20 @@ final class TestWallet {
   private static final String SOUND_WATCH =
       "(ready |future |inBlock(\\S+) retracted\\2 )*(inBlock(\\S+) (finalized\\4 )?|invalid |usurped\\S+ )?";
 
-  private record Watch(TestNode node, DirectClient client, JsonNode id, String hash, long nonce) {}
+  /** {@code ofLife} is the node's usual connection at the time, which a restart replaces. */
+  private record Watch(
+      TestNode node,
+      DirectClient ofLife,
+      DirectClient client,
+      JsonNode id,
+      String hash,
+      long nonce) {}
 
   private final byte[] key = new byte[Key.BYTES];
   private final List<Watch> watches = new ArrayList<>();
   private final Set<Long> contested = new HashSet<>();
   private final Set<Integer> lateErrors = new HashSet<>();
+  private final Set<Transaction> sent = new HashSet<>();
   private long accepted;
 
   TestWallet(int index) {
@@ -103,7 +111,7 @@ final class TestWallet {
       } else if (told.contains("usurped")) {
         assertThat(contested).contains(watch.nonce);
       } else {
-        assertThat(watch.client).as("the client of an open watch").isNotSameAs(watch.node.rpc());
+        assertThat(watch.ofLife).as("the client of an open watch").isNotSameAs(watch.node.rpc());
       }
     }
   }
@@ -111,7 +119,9 @@ final class TestWallet {
   private boolean submit(TestNode node, long nonce, long priority, boolean isWatched) {
     Transaction transaction = transaction(nonce, priority);
     String method = isWatched ? "author_submitAndWatchExtrinsic" : "author_submitExtrinsic";
-    DirectClient client = node.rpc();
+    DirectClient ofLife = node.rpc();
+    // The same bytes succeed again only on another connection (R2.2).
+    DirectClient client = sent.add(transaction) ? ofLife : node.newConnection();
     CompletableFuture<JsonNode> answer = client.begin(method, Hex.encode(transaction.encode()));
     if (answer.isDone() && answer.join().has("error")) {
       int code = answer.join().at("/error/code").asInt();
@@ -130,7 +140,8 @@ final class TestWallet {
         lateErrors.add(late.at("/error/code").asInt());
       } else if (isWatched) {
         watches.add(
-            new Watch(node, client, late.get("result"), transaction.hash().toString(), nonce));
+            new Watch(
+                node, ofLife, client, late.get("result"), transaction.hash().toString(), nonce));
       }
     });
     return true;

@@ -47,7 +47,7 @@ class JournalFileTest {
     disk.write("journal", Hex.decode(FORMAT_1));
     assertThat(file.lines())
         .containsExactly("0x080101 " + SENDER + " 7 18446744073709551615 0", "0x080201");
-    assertThat(file.read().isWhole()).isTrue();
+    assertThat(disk.names()).noneMatch(name -> name.endsWith(".damaged"));
   }
 
   @Test
@@ -55,8 +55,8 @@ class JournalFileTest {
     disk.write("journal", FORMAT_2.getBytes(US_ASCII));
     disk.write("journal.copy", FORMAT_2.getBytes(US_ASCII));
     assertThat(file.lines()).containsExactlyElementsOf(EXPORT_2);
-    assertThat(file.read().kept()).allMatch(saved -> saved.owners().equals(SavedTransaction.OWN));
-    assertThat(file.read().isWhole()).isTrue();
+    assertThat(file.read()).allMatch(saved -> saved.owners().equals(SavedTransaction.OWN));
+    assertThat(disk.names()).noneMatch(name -> name.endsWith(".damaged"));
   }
 
   @Test
@@ -69,7 +69,8 @@ class JournalFileTest {
   void aDamagedFileIsNeverTakenForFormat1() throws IOException {
     disk.write("journal", Hex.decode(FORMAT_1));
     disk.write("journal.copy", Hex.decode(FORMAT_1));
-    assertThat(file.read()).isEqualTo(new JournalFile.Contents(List.of(), false));
+    assertThat(file.read()).isEmpty();
+    assertThat(disk.names()).contains("journal.damaged", "journal.copy.damaged");
   }
 
   /** An array ends at 2 GiB, and a journal does not. */
@@ -97,7 +98,7 @@ class JournalFileTest {
     large.replace(all.subList(0, 20));
     large.append(all.subList(20, 40));
     disk.append("journal", new byte[3 << 20]);
-    assertThat(large.read().kept()).isEqualTo(all);
+    assertThat(large.read()).isEqualTo(all);
     assertThat(disk.names()).contains("journal.damaged");
   }
 }
