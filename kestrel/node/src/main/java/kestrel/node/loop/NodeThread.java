@@ -27,9 +27,9 @@ public enum NodeThread {
   POOL_FOLLOW(Priority.SERVICE, 1, Wait.DISK, Wait.POOL),
   /** Tells the engine what has entered and left the pool. */
   POOL_NEWS(Priority.SERVICE, 1),
-  /** Validates peers' transactions. */
+  /** Validates peers' transactions, and gives their copies back. */
   ADMIT(Priority.SERVICE, Size.perTwoCores(1, 8), Wait.DISK, Wait.PROGRAM, Wait.POOL),
-  /** Saves clients' transactions, and then lets their answers go. */
+  /** Saves clients' transactions and the list of their keepers, and then lets their answers go. */
   JOURNAL(Priority.SERVICE, 1, Wait.DISK, Wait.POOL),
   /** Lets clients' answers go once a peer keeps their transactions too, or it is too late. */
   COPIES(Priority.SERVICE, 1, Wait.POOL),
