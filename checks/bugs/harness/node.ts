@@ -46,11 +46,12 @@ export class Node {
       "network.discovery": false,
       "rpc.listen": `${host}:${Port.Rpc}`,
       "http.listen": `${host}:${Port.Status}`,
-      ...(keys.length > 0 && { "validator.seed_file": "seeds.txt", "validator.mirror": "mirror" }),
+      "validator.mirror": "mirror",
+      ...(keys.length > 0 && { "validator.seed_file": "seeds.txt" }),
     };
     fs.mkdirSync(home);
     const seeds = keys.map(({ seed }) => `${seed}\n`).join("");
-    fs.writeFileSync(`${home}/seeds.txt`, seeds, { mode: 0o600 });
+    if (seeds) fs.writeFileSync(`${home}/seeds.txt`, seeds, { mode: 0o600 });
     this.configure(settings);
   }
 
@@ -62,7 +63,7 @@ export class Node {
     const log = fs.openSync(`${this.home}/node.log`, "a");
     this.process = spawn(launcher(this.client), ["run", "--config", this.config], {
       stdio: ["ignore", log, log],
-      env: { KESTREL_OPTS, ...process.env, XDG_STATE_HOME: `${this.home}/state` },
+      env: { KESTREL_OPTS, ...process.env },
     });
     fs.closeSync(log);
     return this;

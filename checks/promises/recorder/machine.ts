@@ -67,7 +67,8 @@ export class Machine {
       genesis: "../genesis.bin",
       data: "data",
       "http.listen": `${host}:${Port.Status}`,
-      ...(signs && { "validator.seed_file": "seeds.txt", "validator.mirror": "mirror" }),
+      "validator.mirror": "mirror",
+      ...(signs && { "validator.seed_file": "seeds.txt" }),
     };
   }
 
@@ -77,7 +78,7 @@ export class Machine {
 
   furnish(seeds: string): void {
     fs.mkdirSync(this.home);
-    fs.writeFileSync(`${this.home}/seeds.txt`, seeds, { mode: 0o600 });
+    if (seeds) fs.writeFileSync(`${this.home}/seeds.txt`, seeds, { mode: 0o600 });
     this.setPlant(undefined);
     this.setClock(0);
     this.configure();
@@ -119,8 +120,7 @@ export class Machine {
     const KESTREL_OPTS = `${ENVIRONMENT.KESTREL_OPTS}${plant ? " -XX:AOTMode=off" : ""}`;
     this.process = spawn(launcher(client), words, {
       stdio: ["ignore", log, log],
-      // A node with no key keeps its list of keepers in the default mirror (spec R5.4).
-      env: { ...ENVIRONMENT, KESTREL_HOOKS, KESTREL_OPTS, XDG_STATE_HOME: `${this.home}/mirror` },
+      env: { ...ENVIRONMENT, KESTREL_HOOKS, KESTREL_OPTS },
     });
     fs.closeSync(log);
     this.process.on("exit", (code, signal) => {
