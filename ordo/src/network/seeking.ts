@@ -1,6 +1,6 @@
 /** Having a peer keep each of the node's own transactions too (R5.3, N15.1). */
 
-import type { Hash } from "../codec/block.js";
+import type { Hash, Key } from "../codec/block.js";
 import type { Node } from "../node/node.js";
 import { isSmall } from "../pool/arrivals.js";
 import type { Keeper } from "../pool/keepers.js";
@@ -86,7 +86,14 @@ export class Seeking {
   }
 
   private isCandidate({ isVetted, identity }: Peer): boolean {
-    return this.named.length > 0 ? this.named.some((it) => it.identity === identity) : isVetted;
+    return this.named.length > 0 ? !!this.namedAs(identity) : isVetted;
+  }
+
+  /** It may call before this run has reached it. The list says whom an earlier run's dial reached. */
+  private namedAs(identity: Key): Contact | undefined {
+    const listed = (address: string) =>
+      this.node.keepers.atStart.findLast((it) => it.address === address);
+    return this.named.find((it) => (it.identity ?? listed(it.address)?.identity) === identity);
   }
 
   /** For one that has just been taken. Gives false if it is not in two places in time. */
@@ -189,7 +196,7 @@ export class Seeking {
   }
 
   private asKeeper({ identity, dialled, greeting, remote }: Peer): Keeper {
-    const named = this.named.find((it) => it.identity === identity);
+    const named = this.namedAs(identity);
     const claimed = greeting!.address;
     const isBarred = !remote.isPrivate && isPrivate(parseAddress(claimed)?.host ?? "");
     const address = named?.address ?? dialled ?? (isBarred ? "" : claimed);
