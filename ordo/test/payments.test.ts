@@ -120,7 +120,7 @@ test("a query runs the program, and the nonce's counts what waits unless a block
   const nonceAt = (block?: string) =>
     node.call("state_call", "AccountNonceApi_account_nonce", payer.key, block);
   assert.deepEqual([await nonceAt(), await nonceAt(at)], ["0x01000000", "0x00000000"]);
-  const versions = await node.call("state_call", "Metadata_metadata_versions", "0x");
+  const versions = await node.call("state_call", "Metadata_metadata_versions", "");
   assert.equal(versions, toHex(Buffer.of(8, 14, 0, 0, 0, 15, 0, 0, 0)));
   assert.equal(await node.call("state_call", "Metadata_metadata_at_version", "0x63000000"), "0x00");
   for (const name of ["none", "Tessera_begin", "AccountNonceApi_account_nonce", 7]) {

@@ -168,8 +168,9 @@ export function methods(node: Node): Methods {
     state_getMetadata: (at) =>
       hexOrNull(node.chain.customSection(withState(at), "tessera_metadata")),
     state_getRuntimeVersion: (at) => runtimeVersion(node, withState(at)),
+    // polkadot-api sends no data as an empty string.
     state_call: (name, data, at) =>
-      query(node, name, asBytes(data), withState(at), at === undefined),
+      query(node, name, asBytes(data === "" ? "0x" : data), withState(at), at === undefined),
     system_accountNextIndex: (account) => nextNonce(node, account),
     system_chainType: () => "Live",
     system_chain: () => "Tessera",
