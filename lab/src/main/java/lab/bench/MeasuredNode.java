@@ -76,6 +76,9 @@ final class MeasuredNode implements AutoCloseable {
             List.of(launch.peer),
             settings);
     plan.writeTo(home, home.resolve("genesis.bin"));
+    if (!launch.seeds.isEmpty() && !Files.exists(home.resolve("data/signing"))) {
+      trustNewKey(home);
+    }
     rpc = new RpcClient(plan.rpcUri());
     startedNanos = System.nanoTime();
     process =
@@ -85,6 +88,14 @@ final class MeasuredNode implements AutoCloseable {
             home,
             Map.of("KESTREL_OPTS", run.javaOptions().replace("%STAGE", launch.stage)),
             "run");
+  }
+
+  /** Without a log it would count as a key whose log was lost, and make no block for long (S5). */
+  private static void trustNewKey(Path home) {
+    NodeProcess command = NodeProcess.start(Client.KESTREL, home, Map.of(), "history", "trust");
+    if (command.exit().join() != 0) {
+      throw new IllegalStateException("the node's key was not trusted. See " + command.log());
+    }
   }
 
   long startedNanos() {
