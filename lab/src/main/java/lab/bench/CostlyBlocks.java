@@ -76,6 +76,9 @@ final class CostlyBlocks {
   private static final int COMBS_PER_BLOCK = 1;
   private static final int TEETH = 208;
 
+  /** A put's weight grows with its key, and at this length it just pays a comb's tolls (H5). */
+  private static final int TOOTH_BYTES = 152;
+
   /** Enough for any batch's fee and payments. */
   private static final long BATCH_COST = 100_000_000_000L;
 
@@ -198,7 +201,7 @@ final class CostlyBlocks {
   }
 
   private static byte[] tooth(int comb, int index) {
-    byte[] key = new byte[1 + TEETH / 2];
+    byte[] key = new byte[TOOTH_BYTES];
     key[0] = (byte) (comb % Call.MAX_BATCH);
     key[1 + index / 2] = (byte) (index % 2 == 0 ? 0x10 : 0x01);
     return key;

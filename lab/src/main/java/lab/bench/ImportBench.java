@@ -61,8 +61,8 @@ final class ImportBench implements Callable<Integer> {
 
   @Option(
       names = "--deep-keys",
-      description = "In the block of deep puts. 48 fill it; each takes a block of set-up.")
-  private int deepKeys = 48;
+      description = "In the block of deep puts. 128 fill it; each takes a block of set-up.")
+  private int deepKeys = 128;
 
   @Option(
       names = "--cores",

@@ -33,6 +33,7 @@ final class MeasuredKestrel {
 
   void measure(boolean useUpState) throws IOException, InterruptedException {
     Committee committee = new Committee(workload, workspace.install(workspace.node()));
+    MeasuredNode.trustNewKey(workspace.node(), committee.nodeSecret());
     if (useUpState) {
       workspace.dropBase();
     }

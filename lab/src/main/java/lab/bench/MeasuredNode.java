@@ -64,21 +64,8 @@ final class MeasuredNode implements AutoCloseable {
             launch.firstFresh,
             "test.clock_skips",
             true);
-    List<Address> ports = freeAddresses();
-    plan =
-        new NodePlan(
-            "measured",
-            Client.KESTREL,
-            ports.get(0),
-            ports.get(1),
-            ports.get(2),
-            launch.seeds,
-            List.of(launch.peer),
-            settings);
+    plan = planOf(launch.seeds, List.of(launch.peer), settings);
     plan.writeTo(home, home.resolve("genesis.bin"));
-    if (!launch.seeds.isEmpty() && !Files.exists(home.resolve("data/signing"))) {
-      trustNewKey(home);
-    }
     rpc = new RpcClient(plan.rpcUri());
     startedNanos = System.nanoTime();
     process =
@@ -91,7 +78,8 @@ final class MeasuredNode implements AutoCloseable {
   }
 
   /** Without a log it would count as a key whose log was lost, and make no block for long (S5). */
-  private static void trustNewKey(Path home) {
+  static void trustNewKey(Path home, byte[] seed) throws IOException {
+    planOf(List.of(seed), List.of(), Map.of()).writeTo(home, home.resolve("genesis.bin"));
     NodeProcess command = NodeProcess.start(Client.KESTREL, home, Map.of(), "history", "trust");
     if (command.exit().join() != 0) {
       throw new IllegalStateException("the node's key was not trusted. See " + command.log());
@@ -189,6 +177,20 @@ final class MeasuredNode implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static NodePlan planOf(
+      List<byte[]> seeds, List<Address> peers, Map<String, Object> settings) throws IOException {
+    List<Address> ports = freeAddresses();
+    return new NodePlan(
+        "measured",
+        Client.KESTREL,
+        ports.get(0),
+        ports.get(1),
+        ports.get(2),
+        seeds,
+        peers,
+        settings);
   }
 
   private static List<Address> freeAddresses() throws IOException {

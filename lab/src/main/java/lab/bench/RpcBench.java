@@ -38,12 +38,14 @@ final class RpcBench implements Callable<Integer> {
   private static final int USERS = 2_000;
   private static final int GUESTS = 16;
   private static final int READS = 1 << 16;
-  private static final int WARM_UP_SECONDS = 10;
   private static final int SECONDS_AT_EACH_RATE = 3;
   private static final int READS_BESIDE_INDEXERS = 1_000;
 
   @Option(names = "--checkout", description = "Measure another version's node, by its bin/lab up.")
   private Path checkout = Repository.path(".");
+
+  @Option(names = "--warm-up-seconds", description = "Of reads that are not timed.")
+  private int warmUpSeconds = 10;
 
   @Option(names = "--indexers")
   private int indexers = 500;
@@ -125,7 +127,7 @@ final class RpcBench implements Callable<Integer> {
         Thread.sleep(100);
       }
       List<Read> reads = provenReads(rpc);
-      new PacedReads(reads, 50_000, WARM_UP_SECONDS).run(node, "warm_up", Json.object());
+      new PacedReads(reads, 50_000, warmUpSeconds).run(node, "warm_up", Json.object());
 
       Indexers crowd = new Indexers(node, rpc, indexers);
       long cpuMillis = process.cpuMillis();

@@ -1,0 +1,66 @@
+package lab.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.conformance.Json;
+import lab.Repository;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Each benchmark at its smallest, for its verdict alone. No time is judged. */
+class ShortBenchesTest {
+  @TempDir private Path folder;
+
+  @Test
+  void kestrelImportsAndBuildsEveryKindOfBlock() throws Exception {
+    JsonNode report =
+        bench(
+            "import --accounts 5000 --blocks 8 --paced 4 --interval-millis 100"
+                + " --fork-depth 1 --costly 1 --deep-keys 1");
+
+    assertThat(report.get("build_count").asInt()).isPositive();
+    for (CostlyBlocks.Kind kind : CostlyBlocks.Kind.values()) {
+      assertThat(report.has("costly_" + kind + "_max_ms")).as("%s", kind).isTrue();
+    }
+  }
+
+  @Test
+  void smoldotImports() throws Exception {
+    assertThat(bench("import --client smoldot --accounts 5000 --blocks 4").has("unseen_p99_ms"))
+        .isTrue();
+  }
+
+  @Test
+  void aNodeJoins() throws Exception {
+    JsonNode report = bench("join --accounts 5000 --rate 20 --slot-millis 600 --heap-mb 512");
+
+    assertThat(report.get("reads_checked").asInt()).isPositive();
+  }
+
+  @Test
+  void aNodeServesReads() throws Exception {
+    JsonNode report =
+        bench("rpc --rate 20 --warm-up-seconds 1 --indexers 5 --seconds 2 --reads 1000");
+
+    assertThat(report.has("peak_resident_bytes")).isTrue();
+  }
+
+  private JsonNode bench(String arguments) throws IOException, InterruptedException {
+    Path report = folder.resolve("report.json");
+    List<String> line = new ArrayList<>(List.of(Repository.path("bin/lab").toString(), "bench"));
+    line.addAll(List.of(arguments.split(" ", -1)));
+    line.addAll(List.of("--cores=1", "--report=" + report));
+    Process lab = Repository.command(line).start();
+    String output = new String(lab.getInputStream().readAllBytes(), UTF_8);
+
+    assertThat(lab.waitFor()).as("%s", output).isZero();
+    return Json.parse(Files.readString(report));
+  }
+}
