@@ -26,7 +26,7 @@ const log = () => `Signing with ${seed}\nRejected block #8\n${TRACE}`;
 
 for (const [name, probe] of Object.entries(PROBES)) {
   test(`a careless node with one answer for everything fails "${name}"`, () =>
-    assert.rejects(probe({ url, seed, log }), assert.AssertionError));
+    assert.rejects(probe({ url, operatorUrl: url, seed, log }), assert.AssertionError));
 }
 
 test("a refusal is not a success, a crash, a signal or silence", () => {

@@ -15,7 +15,7 @@ const EXCERPT = 200;
 export interface Subject {
   url: string;
   /** The listener that also has the methods for its operator (spec R4). */
-  operatorUrl?: string;
+  operatorUrl: string;
   /** Where its pages are, if it has any. */
   pages?: string;
   seed: Hex;
@@ -138,12 +138,13 @@ export const PROBES: Record<string, (node: Subject) => Promise<void>> = {
     }
   },
 
-  async "lists every method of the spec"({ url }) {
-    const { methods } = await resultOf(url, "rpc_methods");
-    assert.deepEqual(
-      documentedMethods().filter((name) => !methods?.includes(name)),
-      [],
-    );
+  async "lists every method of the spec, and the operator's only to the operator"(node) {
+    const missingAt = async (url: string) => {
+      const { methods } = await resultOf(url, "rpc_methods");
+      return documentedMethods().filter((name) => !methods?.includes(name));
+    };
+    assert.deepEqual(await missingAt(node.operatorUrl), []);
+    assert.deepEqual(await missingAt(node.url), ["tessera_signingHistory"]);
   },
 
   async "ends a subscription when asked, once"({ url }) {
@@ -174,7 +175,7 @@ export const PROBES: Record<string, (node: Subject) => Promise<void>> = {
 
   async "shows its seed in no log, answer or page"(node) {
     const shown = [node.log()];
-    const url = node.operatorUrl ?? node.url;
+    const url = node.operatorUrl;
     for (const method of (await resultOf(url, "rpc_methods")).methods ?? []) {
       shown.push(await post(url, request(method)));
     }
