@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import kestrel.protocol.block.Header;
+import kestrel.store.GenesisFile;
 import lab.Folders;
+import lab.ledger.Genesis;
 import lab.scenario.Member;
 import lab.scenario.Plan;
 
@@ -20,24 +22,28 @@ final class Preparation {
 
   /** The header is written last, so it is there only if all the rest is, even after a power cut. */
   static Header prepare(Site site) throws IOException, InterruptedException {
-    Path done = site.folder().resolve("prepared-for-" + site.genesisMillis());
+    Path done = doneFile(site);
     if (Files.exists(done) && Files.size(done) > 0) {
       return Header.decode(Files.readAllBytes(done));
     }
     Folders.delete(site.folder().resolve("nodes"));
-    Header genesis = site.plan().genesis(site.genesisMillis()).launch(site.genesisFile());
+    Header genesis = site.plan().writeGenesis(site.genesisFile(), site.genesisMillis());
+    Genesis.declareLaunch(site.genesisFile());
     if (site.scenario().state().accounts() >= MANY_ACCOUNTS) {
       Activities.onAll(
           site.members().stream().collect(groupingBy(Member::client)).values(),
           like -> loadOnce(site, like));
     }
     if (site.isTimed()) {
-
       sync();
-      Files.write(done, genesis.encode());
+      markDone(site);
       sync();
     }
     return genesis;
+  }
+
+  static void markDone(Site site) throws IOException {
+    Files.write(doneFile(site), GenesisFile.header(site.genesisFile()).encode());
   }
 
   /** A guess at how long it takes until every node answers. */
@@ -50,6 +56,10 @@ final class Preparation {
         + (hasMutants ? 10_000 : 0)
         + 3_000L * plan.members().size() / cores
         + plan.scenario().state().accounts() / 20;
+  }
+
+  private static Path doneFile(Site site) {
+    return site.folder().resolve("prepared-for-" + site.genesisMillis());
   }
 
   private static void loadOnce(Site site, List<Member> sameClient) throws IOException {
