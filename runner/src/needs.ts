@@ -41,7 +41,7 @@ const ROWS: [RegExp, Partial<Needs>][] = [
 
   [/^lab\//, { seconds: 20, uses: ["programs"] }],
   [/^lab\/.*\/(operating|scripts)\//, { seconds: 55, isSplit: true }],
-  [/^lab\/.*\/(bench|formats)\//, { cores: 4, seconds: 90, isSplit: true }],
+  [/^lab\/.*\/(bench|samples)\//, { cores: 4, seconds: 90, isSplit: true }],
   [/^lab\/.*\/sim\//, { cores: 1, seconds: 50, uses: [], isSplit: true }],
   [/\/SimulatorTest.java#everyPromise/, { cores: 4, seconds: 70 }],
   [/\/DiffTest/, { seconds: 130 }],
