@@ -3,6 +3,7 @@ package lab.scenario;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import lab.network.Build;
 
 /**
  * Like nodes, named {@code NAME-0} and up. The first {@code kestrels} of them run Kestrel.
@@ -16,6 +17,7 @@ public record Group(
     String name,
     int count,
     int kestrels,
+    Build build,
     Pairing pairing,
     boolean ordoDrafts,
     Role role,
@@ -75,6 +77,7 @@ public record Group(
         name,
         count,
         kestrels,
+        Scenario.build(in),
         pairing,
         in.flag("ordo_drafts", false),
         role,
