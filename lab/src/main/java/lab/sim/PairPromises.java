@@ -318,7 +318,9 @@ final class PairPromises {
     world.count("votes of signers");
     Ballot ballot = vote.ballot();
     lastVoted = ballot.position();
-    Promises.require(!Madness.isFar(ballot.position()), "no lie locks the key", signer, vote);
+    boolean hasSetEnded = world.promises.set(ballot.position().setId() + 1) != null;
+    Promises.require(
+        hasSetEnded || !Madness.isFar(ballot.position()), "no lie locks the key", signer, vote);
     world.promises.voted(signer, vote);
     Wish wish = new Wish.ToVote(ballot, List.of(vote.voter()));
     if (isOld) {
