@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "d24eb9a8ae6c1117d58a602c80591df3bec3aa0e6349c72f067a66e58cf95376",
-  "a74f6cf3aec894bd36acb8d5b384c6984ae17c300b02e8f76ebbee8eaa70303b",
+  "f0f14e17fcfce122850cfdcfb8df561cdd4af87bb6ef13f6ec541a71d9c35c00",
+  "6af05141f773f5e428838bed51afb0dce1af69de5aedd3d76379b42b2dbd7dd6",
 ];
 
 test("the build gives the same bytes on every machine", () => {

@@ -107,13 +107,16 @@ test("an upgrade needs a higher version, and metadata", () => {
   }
 });
 
-test("the metadata offers only the signatures that can spend", () => {
+test("the metadata names ECDSA, as polkadot-api demands, but gives it no value", () => {
   const { chain } = story();
   const { type } = chain.registry.lookup.types.find(
     ({ type }) => type.path.at(-1)?.toString() === "MultiSignature",
   )!;
-  const schemes = type.def.asVariant.variants.map(({ name }) => name.toString());
-  assert.deepEqual(schemes, ["Ed25519", "Sr25519"]);
+  const schemes = type.def.asVariant.variants.map(({ name, fields }) => {
+    const { def } = chain.registry.lookup.getSiType(fields[0].type);
+    return `${name}: ${def.isVariant ? `${def.asVariant.variants.length} values` : "bytes"}`;
+  });
+  assert.deepEqual(schemes, ["Ed25519: bytes", "Sr25519: bytes", "Ecdsa: 0 values"]);
 });
 
 test("two upgrades lose no fees from the totals", () => {
