@@ -99,12 +99,15 @@ const STORIES: Record<string, (t: TestContext, node: Node, sender: Person) => Pr
     const dest = { type: "Id", value: shop.pair.address };
     const papi: any = client.getUnsafeApi();
     const transfer = papi.tx.Balances.transfer_keep_alive({ dest, value: AMOUNT });
-    const finalized = transfer.createAndSubmit(signer, { nonce: 1 });
-    await Promise.race([finalized, eventually("it is sent thrice", async () => sendings >= 3)]);
+    // It sends again only after an error, which the second of these gets.
+    const submit = () =>
+      transfer.createAndSubmit(signer, { nonce: 1, mortality: { mortal: false } });
+    const finalized = Promise.all([submit(), submit()]);
+    await Promise.race([finalized, eventually("it is sent again", async () => sendings >= 3)]);
     await sendUntilFinal(sender, pay(api), { nonce: 0 });
-    const { ok, txHash } = await finalized;
+    const results = (await finalized).map(({ ok, txHash }) => ok && txHash);
     const { transaction } = await node.rpc("tessera_nonceFate", sender.id, 1);
-    assert.deepEqual({ ok, txHash }, { ok: true, txHash: transaction });
+    assert.deepEqual(results, [transaction, transaction]);
   },
 };
 
