@@ -18,13 +18,17 @@ const ENDED = "<ended>";
 const DEADLINE_MILLIS = 300_000;
 const RETRY_MILLIS = 500;
 
-/** The `sh` blocks of one Markdown page. */
+/** The blocks of one Markdown page that are in one language. */
 export class Guide {
   private readonly blocks: string[];
   private readonly taken = new Set<string>();
 
-  constructor(readonly page: string) {
-    const fenced = readFileSync(`${ROOT}${page}`, "utf8").matchAll(/^( *)```sh\n(.*?)^\1```$/gms);
+  constructor(
+    readonly page: string,
+    language = "sh",
+  ) {
+    const fence = new RegExp(`^( *)\`\`\`${language}\\n(.*?)^\\1\`\`\`$`, "gms");
+    const fenced = readFileSync(`${ROOT}${page}`, "utf8").matchAll(fence);
     this.blocks = [...fenced].map(([, indent, text]) =>
       text.replace(new RegExp(`^${indent}`, "gm"), ""),
     );

@@ -27,6 +27,9 @@ export const NO_EXPIRY = 0;
 export interface Library {
   /** An era of `NO_EXPIRY` blocks never ends. By default the library chooses. */
   pay(sender: Person, recipient: Person, amount: bigint, eraBlocks?: number): Promise<Payment>;
+  /** An unsigned transfer, and what the library signs it with. */
+  draft(sender: Person, recipient: Person, amount: bigint): [transfer: unknown, signer: unknown];
+  rpc(method: string, params: unknown[]): Promise<any>;
   balance(owner: Person): Promise<bigint>;
   /** Of an item that only version 2 has. */
   feesCollected(): Promise<bigint>;
@@ -41,9 +44,13 @@ export const LIBRARIES: Record<string, (t: TestContext, node: Node) => Promise<L
 
 async function polkadotJs(t: TestContext, node: Node): Promise<Library> {
   const api = await connect(t, node);
+  const transferOf = ({ pair }: Person, amount: bigint) =>
+    api.tx.balances.transferKeepAlive(pair.address, amount);
   return {
+    draft: (sender, recipient, amount) => [transferOf(recipient, amount), sender.pair],
+    rpc: (method, params) => api.rpc(method, ...params),
     async pay(sender, recipient, amount, eraBlocks) {
-      const transfer = api.tx.balances.transferKeepAlive(recipient.pair.address, amount);
+      const transfer = transferOf(recipient, amount);
       // Its types ask for an era, but its guide gives a number.
       const options: any = eraBlocks === undefined ? {} : { era: eraBlocks };
       const { partialFee } = await transfer.paymentInfo(sender.pair.address, options);
@@ -76,12 +83,19 @@ async function polkadotApi(t: TestContext, node: Node): Promise<Library> {
   });
   t.after(() => client.destroy());
   const api: any = client.getUnsafeApi();
+  const draft = (sender: Person, recipient: Person, value: bigint): [any, unknown] => {
+    const scheme = sender.pair.type === "sr25519" ? "Sr25519" : "Ed25519";
+    const dest = { type: "Id", value: recipient.pair.address };
+    return [
+      api.tx.Balances.transfer_keep_alive({ dest, value }),
+      getTxCreator(hexToU8a(sender.id), scheme, sender.sign),
+    ];
+  };
   return {
+    draft,
+    rpc: (method, params) => client._request(method, params),
     async pay(sender, recipient, value, eraBlocks) {
-      const scheme = sender.pair.type === "sr25519" ? "Sr25519" : "Ed25519";
-      const signer = getTxCreator(hexToU8a(sender.id), scheme, sender.sign);
-      const dest = { type: "Id", value: recipient.pair.address };
-      const transfer = api.tx.Balances.transfer_keep_alive({ dest, value });
+      const [transfer, signer] = draft(sender, recipient, value);
       const mortality = { mortal: eraBlocks !== NO_EXPIRY, period: eraBlocks };
       const options = eraBlocks === undefined ? {} : { mortality };
       const quoted = await transfer.getEstimatedFees(signer, options);
@@ -109,9 +123,13 @@ async function polkadotApi(t: TestContext, node: Node): Promise<Library> {
 async function dedot(t: TestContext, node: Node): Promise<Library> {
   const client = await DedotClient.legacy(new WsProvider(node.url));
   t.after(() => client.disconnect());
+  const transferOf = ({ pair }: Person, amount: bigint) =>
+    client.tx.balances.transferKeepAlive(pair.address, amount);
   return {
+    draft: (sender, recipient, amount) => [transferOf(recipient, amount), sender.pair],
+    rpc: (method, params) => client.provider.send(method, params),
     async pay(sender, recipient, amount, eraBlocks) {
-      const transfer = client.tx.balances.transferKeepAlive(recipient.pair.address, amount);
+      const transfer = transferOf(recipient, amount);
       const type = eraBlocks === NO_EXPIRY ? ("Immortal" as const) : ("Mortal" as const);
       const options = eraBlocks === undefined ? {} : { mortality: { type, period: eraBlocks } };
       const { partialFee } = await transfer.paymentInfo(sender.pair.address, options);

@@ -9,7 +9,7 @@ import { type Client, type Hex, launcher } from "./repository.js";
 import { type Person, person } from "./wallet.js";
 import { temporaryFolder } from "./folders.js";
 
-const SLOT_MILLIS = 1000;
+export const SLOT_MILLIS = 1000;
 /** Nodes with new logs vote only if they were up before slot 0 (spec S2), even on a busy machine. */
 const LEAD_MILLIS = 25_000;
 const DEADLINE_MILLIS = 120_000;
