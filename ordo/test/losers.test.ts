@@ -12,6 +12,7 @@ import { hashOf } from "../src/crypto.js";
 import { readConfig } from "../src/node/config.js";
 import { Node } from "../src/node/node.js";
 import { Journal } from "../src/pool/journal.js";
+import { KeeperList } from "../src/pool/keepers.js";
 import { finish } from "../src/steps.js";
 import { digest, HASH_BYTES } from "../src/trie/node.js";
 import { Nodes, Trie } from "../src/trie/trie.js";
@@ -32,7 +33,8 @@ async function start(context: TestContext) {
     await Promise.all([store.database.close(), authors.database.close(), journal.close()]);
     await net.close();
   });
-  const node = new Node(config, store, undefined, undefined, journal);
+  const keepers = await KeeperList.open(config, store.genesis.hash, journal);
+  const node = new Node(config, store, undefined, undefined, journal, keepers);
   let slot = 0;
 
   /** Its one payment, and so its state, differs by the tip. */

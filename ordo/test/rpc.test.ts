@@ -10,7 +10,7 @@ import { ZERO_HASH } from "../src/codec/block.js";
 import { fromHex, toHex } from "../src/codec/scale.js";
 import { hashOf } from "../src/crypto.js";
 import type { Node } from "../src/node/node.js";
-import { invalid } from "../src/rpc/methods.js";
+import { invalid } from "../src/rpc/payments.js";
 import { parseAddress } from "../src/network/addresses.js";
 import { provenTrie } from "../src/trie/proof.js";
 import type { Json } from "./process.js";
@@ -101,6 +101,8 @@ test("a client follows a transfer to finality, and can prove its effect", async 
 
   const at = await until("it is final", () => updates.at(-1).finalized);
   assert.deepEqual(updates, ["future", "ready", { inBlock: at }, { finalized: at }]);
+  assert.deepEqual(cheap, ["future"]);
+  await until("the rival is told", () => cheap.length > 1);
   assert.deepEqual(cheap, ["future", { usurped: hashOf(fromHex(dear)) }]);
   assert.equal((await submit(dear)).result, hashOf(fromHex(dear)));
   const refusal = await until("it is not behind", async () => {
@@ -271,11 +273,8 @@ test("web pages and foreign names are refused, unless the operator allows them",
     const got = [await ask(node.rpcAddress, headers), await ask(open.rpcAddress, headers)];
     assert.deepEqual(got, expected, JSON.stringify(headers));
   }
-  assert.equal(await ask(node.rpcAddress, {}, "tessera_signingHistory"), "served");
-  assert.equal(
-    await ask(node.rpcAddress, { origin: "http://localhost" }, "tessera_signingHistory"),
-    -32601,
-  );
+  assert.equal(await ask(node.rpcAddress, {}, "tessera_signingHistory"), -32601);
+  assert.ok(!(await node.call("rpc_methods")).methods.includes("tessera_signingHistory"));
   const asOperator = (headers = {}) => ask(open.operatorAddress, headers, "tessera_signingHistory");
   assert.equal(await asOperator(), "served");
   assert.equal(await ask(open.operatorAddress, {}), "served");

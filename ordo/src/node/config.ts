@@ -1,6 +1,6 @@
 /** The file that docs/configuration.md describes. Settings that Ordo does not use are ignored. */
 
-import { readFileSync, statSync } from "node:fs";
+import { existsSync, readFileSync, statSync } from "node:fs";
 import { homedir } from "node:os";
 import { dirname, resolve, sep } from "node:path";
 import { parse, TomlError } from "smol-toml";
@@ -60,6 +60,12 @@ export function readConfig(file: string) {
     if (!parsed) throw new Error(`${file}: ${name} must be host:port`);
     return parsed;
   }
+  function addresses(name: string): string[] {
+    const all = setting<string[]>(name, []);
+    if (all.every((it) => typeof it === "string" && parseAddress(it)?.port))
+      return [...new Set(all)];
+    throw new Error(`${file}: each of ${name} must be host:port`);
+  }
 
   function signer() {
     const identity = setting("validator.signer_identity", "").toLowerCase();
@@ -69,8 +75,12 @@ export function readConfig(file: string) {
     return { ...address("validator.signer", ""), identity };
   }
 
+  const seedFile = () => path("validator.seed_file", "seeds.txt");
   const hasSigner = !!(toml.validator?.signer ?? toml.validator?.signer_identity);
-  const hasKeys = !!toml.validator && !hasSigner;
+  // A full node may say where its list of keepers goes (R5.4).
+  const namesOnlyMirror = Object.keys(toml.validator ?? {}).join() === "mirror";
+  const isFull = !toml.validator || (namesOnlyMirror && !existsSync(seedFile()));
+  const hasKeys = !isFull && !hasSigner;
   const data = path("data");
   const mirror = path("validator.mirror", "~/.local/state/ordo/mirror");
   if (hasKeys && (mirror + sep).startsWith(data + sep)) {
@@ -91,6 +101,7 @@ export function readConfig(file: string) {
     validatorPeers: count("network.validator_peers", 10),
     discovery: setting("network.discovery", true),
     rpc: address("rpc.listen", "127.0.0.1:9944"),
+    keepers: addresses("rpc.keepers"),
     operatorRpc: address("rpc.operator_listen", "127.0.0.1:0"),
     // These two let web pages call the node, and clients call it by a name. They gain no speed. Off,
     // since any page that the operator opens could then make it work (R4): list only the pages and
@@ -98,7 +109,7 @@ export function readConfig(file: string) {
     rpcOrigins: setting<string[]>("rpc.origins", []),
     rpcHosts: setting<string[]>("rpc.hosts", []),
     signer: hasSigner ? signer() : undefined,
-    pairs: hasKeys ? readSeeds(path("validator.seed_file", "seeds.txt")) : [],
+    pairs: hasKeys ? readSeeds(seedFile()) : [],
     mirror,
     autoResume: setting("validator.auto_resume", true),
     // These three let a test stage a wrong clock or a bug, as `--plant` does too. They gain nothing

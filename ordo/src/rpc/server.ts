@@ -5,6 +5,7 @@ import { createServer, IncomingMessage, type ServerResponse } from "node:http";
 import { isIP, type AddressInfo } from "node:net";
 import { join } from "node:path";
 import { WebSocketServer } from "ws";
+import type { Hash } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
 import { DiskFault, replaceFile } from "../disk.js";
 import { formatAddress, isLoopback } from "../network/addresses.js";
@@ -13,8 +14,9 @@ import type { Node } from "../node/node.js";
 import { report } from "../report.js";
 import { Clients, type Client, type Work } from "./clients.js";
 import { answerTo, isId, parseKeepingIds } from "./ids.js";
-import { MAX_ANSWER_BYTES, methods, operatorMethods, submit, type Methods } from "./methods.js";
+import { MAX_ANSWER_BYTES, methods, operatorMethods, type Methods } from "./methods.js";
 import { RpcError } from "./params.js";
+import { submit, type Connection } from "./payments.js";
 import { Reply } from "./reply.js";
 import { resultOf, Session } from "./session.js";
 import { topics } from "./subscriptions.js";
@@ -30,8 +32,8 @@ const ITEM_BYTES = 64;
 const EXCHANGE_BYTES = 4096;
 
 interface Caller {
-  request: IncomingMessage;
   client: Client;
+  connection: Connection;
   session?: Session;
 }
 
@@ -89,9 +91,7 @@ export class RpcServer {
   constructor(private readonly node: Node) {
     const common = handlersOf(node);
     const reserved = Object.entries(operatorMethods(node)).map(asHandler);
-    this.open = new Listener(this.clients, [...common, ...reserved], (it) =>
-      isAllowed(it, node.config),
-    );
+    this.open = new Listener(this.clients, common, (it) => isAllowed(it, node.config));
     this.operators = new Listener(
       this.clients,
       [...common, ...reserved],
@@ -119,7 +119,10 @@ function asHandler([name, method]: [string, Methods[string]]): [string, Handler]
 
 function handlersOf(node: Node): Map<string, Handler> {
   const handlers = new Map(Object.entries(methods(node)).map(asHandler));
-  handlers.set("author_submitExtrinsic", ([it], { client }) => submit(node, client, it).confirmed);
+  handlers.set(
+    "author_submitExtrinsic",
+    ([it], { connection }) => submit(node, connection, it).confirmed,
+  );
   for (const [name, topic] of Object.entries(topics(node))) {
     const unsubscribe = topic.unsubscribe ?? name.replace("subscribe", "unsubscribe");
     handlers.set(name, (params, { session }, reply) =>
@@ -162,12 +165,16 @@ class Listener {
       this.sockets.handleUpgrade(request, stream, head, (socket) => {
         const client = this.clients.get(request.socket);
         if (!client) return socket.terminate();
-        const session = new Session(socket, client);
+        const connection = {
+          origin: client.origin,
+          submitted: (client.submitted = new Set<Hash>()),
+        };
+        const session = new Session(socket, client, connection);
         const send = (answer?: string) => answer && socket.send(answer);
         socket.on("message", (data: Buffer) => {
           client.takeRequest(
             data.length,
-            this.answering([data], send, { request, client, session }),
+            this.answering([data], send, { client, connection, session }),
           );
         });
       });
@@ -203,7 +210,8 @@ class Listener {
       const { rawHeaders, url = "" } = request;
       bytes += EXCHANGE_BYTES + ITEM_BYTES * rawHeaders.length + byteLength([url, ...rawHeaders]);
       const send = (answer?: string) => respond(client, response, answer);
-      client.takeRequest(bytes, this.answering(chunks, send, { request, client }));
+      const connection = { origin: client.origin, submitted: new Set<Hash>() };
+      client.takeRequest(bytes, this.answering(chunks, send, { client, connection }));
     });
   }
 
@@ -264,9 +272,6 @@ class Listener {
     try {
       const handler = this.handlers.get(method);
       if (!handler) throw new RpcError("method");
-      if (method === "tessera_signingHistory" && !isOperator(caller)) {
-        throw new RpcError("method", "it is served only on loopback, and not to web pages");
-      }
       const list = params ?? [];
       if (!Array.isArray(list)) throw new RpcError("params", "expected a list");
       const given = list.map((param) => param ?? undefined);
@@ -289,10 +294,6 @@ function countItems(text: string): number {
   let count = 0;
   while (count <= MAX_ITEMS && marks.test(text)) count++;
   return count;
-}
-
-function isOperator({ request, client }: Caller): boolean {
-  return request.headers.origin === undefined && isLoopback(client.socket.remoteAddress ?? "");
 }
 
 function needs(session?: Session): Session {

@@ -106,6 +106,7 @@ public final class KestrelNode {
             linkToSigner(identity, chain.store().genesis()),
             new FileDisk(config.signingFolder()),
             journal.disk(),
+            new FileDisk(config.keepersFolder()),
             identity.key(),
             surroundings.challenge(),
             new SplittableRandom());

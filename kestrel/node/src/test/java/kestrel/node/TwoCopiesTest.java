@@ -10,7 +10,7 @@ import kestrel.crypto.Hex;
 import kestrel.execution.Scribe;
 import kestrel.node.loop.NodeThread;
 import kestrel.protocol.block.Transaction;
-import kestrel.protocol.wire.Keep;
+import kestrel.protocol.wire.KeepFor;
 import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.Transactions;
 import org.junit.jupiter.api.AfterEach;
@@ -116,13 +116,13 @@ class TwoCopiesTest {
 
   @Test
   void finalityAnswersAClientWhoseKeepersAreSilent() {
-    validator.wires().lose(Keep.class::isInstance);
+    validator.wires().lose(KeepFor.class::isInstance);
     var fates = full.rpc().subscribe(WATCH, HEX);
     assertThat(fates.get().getLast().has("finalized")).isTrue();
     network.settle();
-    int asks = full.wires().sent(Keep.class).size();
+    int asks = full.wires().sent(KeepFor.class).size();
     network.runSlots(2);
-    assertThat(full.wires().sent(Keep.class)).hasSize(asks);
+    assertThat(full.wires().sent(KeepFor.class)).hasSize(asks);
   }
 
   @Test
@@ -132,7 +132,9 @@ class TwoCopiesTest {
     validator.threads().stick(NodeThread.POOL_NEWS);
     CompletableFuture<JsonNode> answer = full.rpc().begin(SUBMIT, HEX);
     network.settle();
-    assertThat(full.wires().sent(Keep.class)).containsExactly(new Keep(List.of(PAYMENT)));
+    assertThat(full.wires().sent(KeepFor.class))
+        .extracting(KeepFor::transactions)
+        .containsExactly(List.of(PAYMENT));
     assertThat(validator.wires().sent(Kept.class)).isEmpty();
     assertThat(answer).isNotDone();
   }
