@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { chmodSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { chmodSync, mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
@@ -20,6 +20,14 @@ test("a setting that would defeat a protection is refused by name", () => {
   assert.throws(() => read('validator.mirror = "data/mirror"'), /mirror must be outside/);
   assert.throws(() => read("network.max_peers = -1"), /max_peers must be/);
   assert.ok(read('validator = { mirror = "data-mirror", keys = "keys" }\npool.mib = 1'));
+});
+
+test("a full node may name a mirror, and its keepers must be addresses", () => {
+  mkdirSync(join(folder, "full"));
+  const file = join(folder, "full/node.toml");
+  writeFileSync(file, 'genesis = "genesis.bin"\ndata = "data"\nvalidator.mirror = "here"');
+  assert.deepEqual([readConfig(file).pairs, readConfig(file).mirror], [[], join(folder, "full/here")]);
+  assert.throws(() => read('rpc.keepers = ["host"]'), /rpc.keepers must be host:port/);
 });
 
 test("a signer needs its identity, and takes the place of seeds", () => {

@@ -13,6 +13,7 @@ import { readConfig } from "../src/node/config.js";
 import { Node } from "../src/node/node.js";
 import { Journal } from "../src/pool/journal.js";
 import { KeeperList } from "../src/pool/keepers.js";
+import { methods } from "../src/rpc/methods.js";
 import { finish } from "../src/steps.js";
 import { digest, HASH_BYTES } from "../src/trie/node.js";
 import { Nodes, Trie } from "../src/trie/trie.js";
@@ -93,6 +94,17 @@ async function start(context: TestContext) {
   while (chain.length <= 3) chain.push(await give(build(chain.at(-1)!, 0)));
   return { node, store, chain, build, bare, give, fork, valid, entriesOf, storedEntries };
 }
+
+test("a block that the head has left is never denied, once it is dropped (R2.1)", async (context) => {
+  const { node, store, chain, build } = await start(context);
+  const { chain_getBlock, state_getStorage } = methods(node);
+  const [lost, unknown] = [1, 2].map((tip) => build(chain[1], tip).header);
+  node.consensus.caughtUp = true;
+  node.emit("head", { head: chain[1], retracted: [lost], enacted: [] });
+  assert.throws(() => chain_getBlock(lost.hash), /Pruned/);
+  assert.throws(() => state_getStorage("0x00", lost.hash), /Pruned/);
+  assert.equal(chain_getBlock(unknown.hash), null);
+});
 
 test("forks that lead only by headers are within the budget, and leave nothing on disk", async (context) => {
   const { node, store, chain, fork, valid, entriesOf, storedEntries } = await start(context);
