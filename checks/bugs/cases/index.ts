@@ -6,6 +6,7 @@ import { lostCopy, lostDisk } from "./lost-disk-gives-out-nonce.js";
 import { oneCopy } from "./one-copy.js";
 import { joinedNode, refusedForFunds } from "./pays-twice.js";
 import { prunedPeers } from "./pruned-peers.js";
+import { spreadNonces } from "./spread-nonces-trickle.js";
 import { subsquidDates } from "./subsquid-dates-1970.js";
 import { surrounded } from "./surrounded.js";
 import { unseenRollback } from "./unseen-rollback.js";
@@ -22,6 +23,7 @@ export const CASES: Case[] = [
   lostCopy,
   lostDisk,
   oneCopy,
+  spreadNonces,
   joinedNode,
   refusedForFunds,
   subsquidDates,
