@@ -26,7 +26,10 @@ test("a full node may name a mirror, and its keepers must be addresses", () => {
   mkdirSync(join(folder, "full"));
   const file = join(folder, "full/node.toml");
   writeFileSync(file, 'genesis = "genesis.bin"\ndata = "data"\nvalidator.mirror = "here"');
-  assert.deepEqual([readConfig(file).pairs, readConfig(file).mirror], [[], join(folder, "full/here")]);
+  assert.deepEqual(
+    [readConfig(file).pairs, readConfig(file).mirror],
+    [[], join(folder, "full/here")],
+  );
   assert.throws(() => read('rpc.keepers = ["host"]'), /rpc.keepers must be host:port/);
 });
 
