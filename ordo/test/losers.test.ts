@@ -96,7 +96,7 @@ async function start(context: TestContext) {
 }
 
 test("a block that the head has left is never denied, once it is dropped (R2.1)", async (context) => {
-  const { node, store, chain, build } = await start(context);
+  const { node, chain, build } = await start(context);
   const { chain_getBlock, state_getStorage } = methods(node);
   const [lost, unknown] = [1, 2].map((tip) => build(chain[1], tip).header);
   node.consensus.caughtUp = true;
