@@ -26,4 +26,7 @@ The reason for refusing those settings did not hold. We already drop synced writ
 So both settings are on, the last row of the table. A sound database opens after a power cut. A synced log that was cut short later is still refused, unless its manifest has lost its end too.
 `RocksFiles` needed no change, since it judges a record's type only when the checksum fails. RocksDB calls the first setting experimental, so the serial numbers stay. The cost is one small record at the start of each log, and one in the manifest when a log is closed. It was not measured.
 
+We missed at first that the setting also refuses a database with no log at all, which a power cut in the first start can leave. A test that deletes the logs showed it.
+Such a database has no gap, so it is opened once without tracking, which gives it a log.
+
 The test is now an ordinary one, and also asserts that the synced write is there.

@@ -1,7 +1,5 @@
 package kestrel.store.disk;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,13 +78,12 @@ public final class RocksDatabase implements AutoCloseable {
     this.path = path;
     this.synced = options.synced();
     inspectFiles();
-    this.tuning = new RocksOptions(options);
-    List<ColumnFamilyDescriptor> families =
-        List.of(
-            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.records),
-            new ColumnFamilyDescriptor("bulk".getBytes(US_ASCII), tuning.bulk));
+    this.tuning = new RocksOptions(options, true);
     try {
-      rocks = open(families);
+      if (RocksFiles.lacksLogs(path)) {
+        beginLog(options);
+      }
+      rocks = open(tuning.families());
     } catch (RocksDBException e) {
       tuning.close();
       if (String.valueOf(e.getMessage()).matches("(?s).*(While lock file|lock hold by).*")) {
@@ -136,6 +133,18 @@ public final class RocksDatabase implements AutoCloseable {
       throw corrupt("it has lost some earlier writes, so its MANIFEST or a log is damaged");
     }
     return ends.getLast();
+  }
+
+  /**
+   * While it tracks its logs, RocksDB refuses a database that has none, as after a power cut in its
+   * first start. Such a one has no gap, and is at worst an older one.
+   */
+  private void beginLog(StoreOptions options) throws RocksDBException {
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    try (RocksOptions plain = new RocksOptions(options, false);
+        RocksDB _ = RocksDB.open(plain.database, path.toString(), plain.families(), handles)) {
+      handles.forEach(ColumnFamilyHandle::close);
+    }
   }
 
   /** By default RocksDB drops its log from the first bad record on, and tells nobody. */

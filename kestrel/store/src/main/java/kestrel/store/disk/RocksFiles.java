@@ -58,6 +58,12 @@ final class RocksFiles {
     return Optional.empty();
   }
 
+  /** Whether there is a database, and it has not one log. */
+  static boolean lacksLogs(Path folder) {
+    String[] logs = folder.toFile().list((_, name) -> name.endsWith(".log"));
+    return logs != null && logs.length == 0 && Files.exists(folder.resolve("CURRENT"));
+  }
+
   /** Says whether a damaged length makes a whole record look like a write that was cut short. */
   private static boolean walk(Path file) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {

@@ -1,5 +1,6 @@
 package kestrel.store.disk;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -9,22 +10,24 @@ import kestrel.store.api.StoreOptions;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.RocksDB;
 
 /** RocksDB's settings, and the native objects that hold them. */
 final class RocksOptions implements AutoCloseable {
   private final List<AbstractNativeReference> owned = new ArrayList<>();
   final DBOptions database;
-  final ColumnFamilyOptions records;
-  final ColumnFamilyOptions bulk;
+  private final ColumnFamilyOptions records;
+  private final ColumnFamilyOptions bulk;
 
-  RocksOptions(StoreOptions options) {
+  RocksOptions(StoreOptions options, boolean tracksLogs) {
     long bufferBytes = options.bufferBytes();
     database =
-        own(trackingLogs())
+        own(tracksLogs ? trackingLogs() : new DBOptions())
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
             .setUseDirectReads(options.directReads())
@@ -54,6 +57,12 @@ final class RocksOptions implements AutoCloseable {
     settings.setProperty("track_and_verify_wals", "true");
     settings.setProperty("track_and_verify_wals_in_manifest", "true");
     return requireNonNull(DBOptions.getDBOptionsFromProps(settings));
+  }
+
+  List<ColumnFamilyDescriptor> families() {
+    return List.of(
+        new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, records),
+        new ColumnFamilyDescriptor("bulk".getBytes(US_ASCII), bulk));
   }
 
   /** Rows are cached on the heap, so a block cache would only hold them twice. */

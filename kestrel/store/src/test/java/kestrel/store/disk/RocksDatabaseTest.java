@@ -109,6 +109,14 @@ class RocksDatabaseTest {
     }
   }
 
+  @Test
+  void aDatabaseWithNoLogOpensAsItWasBeforeThatLog() throws IOException {
+    Files.delete(file(".log"));
+    try (RocksDatabase database = open()) {
+      assertThat(numbersIn(database)).hasSize(WRITES - 1);
+    }
+  }
+
   private RocksDatabase open() {
     return new RocksDatabase(folder, TestChain.SMALL);
   }
