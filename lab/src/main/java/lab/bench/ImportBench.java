@@ -94,10 +94,6 @@ final class ImportBench implements Callable<Integer> {
       description = "Have Kestrel bypass the page cache, which by default it does not.")
   private boolean directReads;
 
-  /** It is now the default, and stays for scripts that give it. */
-  @Option(names = "--page-cache", hidden = true)
-  private boolean pageCache;
-
   @Option(names = "--row-bytes", description = "The largest subtree in one row; 0 for one node.")
   private int rowBytes = StoreOptions.defaults().rowBytes();
 
@@ -170,7 +166,7 @@ final class ImportBench implements Callable<Integer> {
         intervalMillis,
         new Aftermath.Shape(forkDepth, costly, deepKeys),
         rowBytes,
-        directReads && !pageCache,
+        directReads,
         "-XX:MaxRAM=%dm %s".formatted(memoryMb, javaOptions));
   }
 }
