@@ -20,6 +20,9 @@ final class ChainRun {
   private static final long POOL_PATIENCE_MILLIS = 1500;
   private static final long MAX_SLOTS_SKIPPED = 6;
 
+  /** After such a skip the node takes itself to have been frozen, and first listens (S6.2). */
+  private static final long FROZEN_SLOTS = 3;
+
   private final Stage stage;
   private final MeasuredNode node;
   private final LabPeer peer;
@@ -74,10 +77,12 @@ final class ChainRun {
     }
   }
 
+  /** A key resumes only some way into a slot (S8), so half of each of these passes. */
   void rejoin(List<Header> blocks) {
     for (Header block : blocks) {
-      courier.deliver(courier.prepare(block));
+      courier.deliver(beginSlotOf(block));
       peer.finalizeBehind(block);
+      node.skipTo(params.slotStartMillis(block.slot()) + params.slotMillis() / 2);
       progress.accept(block.number());
     }
     courier.followHeads();
@@ -93,7 +98,7 @@ final class ChainRun {
     boolean poolsNext = true;
     for (Header block : blocks) {
       long cpuBeforeMillis = node.proc().cpuMillis();
-      Announce announcement = courier.prepare(block);
+      Announce announcement = beginSlotOf(block);
       peer.finalizeBehind(stage.library().ancestor(block, 1));
       if (followsALongSkip(block)) {
         courier.deliver(announcement);
@@ -128,6 +133,16 @@ final class ChainRun {
     all.forEach(timings -> timings.list(report));
   }
 
+  /**
+   * Prepared blocks cannot answer the node's key, and their finality lags. So the key makes blocks
+   * only as long as it hears a quorum's heartbeats (S4, S8).
+   */
+  private Announce beginSlotOf(Header block) {
+    Announce announcement = courier.prepare(block);
+    peer.beat(block.slot());
+    return announcement;
+  }
+
   /** The node may have authored on top of the block before it told of it. */
   private boolean hasReached(Header block) {
     return peer.headNanos(block) != null || peer.heard().head().number() > block.number();
@@ -138,11 +153,16 @@ final class ChainRun {
    * (N3). The node then drops it and dials again, which is no part of importing.
    */
   private boolean followsALongSkip(Header block) {
-    return block.slot() - stage.library().ancestor(block, 1).slot() > MAX_SLOTS_SKIPPED;
+    return slotsSinceParent(block) > MAX_SLOTS_SKIPPED;
+  }
+
+  private long slotsSinceParent(Header block) {
+    return block.slot() - stage.library().ancestor(block, 1).slot();
   }
 
   private boolean canBuildInPlaceOf(Header block) {
     return stage.committee().isNodeFirstBackup(block.slot())
+        && slotsSinceParent(block) < FROZEN_SLOTS
         && node.clockMillis() < backupMillis(block);
   }
 

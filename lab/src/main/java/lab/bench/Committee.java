@@ -2,17 +2,24 @@ package lab.bench;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.crypto.Key;
+import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Beat;
+import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Heartbeats;
 import kestrel.protocol.wire.Votes;
 import lab.ledger.Accounts;
 
@@ -79,6 +86,13 @@ final class Committee {
         votes.stream().map(Vote::signature).toList());
   }
 
+  Heartbeats heartbeats(Position position, long slot, BlockId head) {
+    Beat beat = new Beat(position, slot, head.hash(), new Challenge(0, 0), Beat.Standing.VOTING);
+    byte[] message = beat.message(genesis.hash());
+    return new Heartbeats(
+        others().map(key -> new Heartbeat(beat, key.key(), key.sign(message))).toList());
+  }
+
   Justification justify(BlockId target) {
     List<Justification.Precommit> precommits =
         cast(VoteKind.PRECOMMIT, target).stream().map(Justification.Precommit::of).toList();
@@ -97,10 +111,10 @@ final class Committee {
 
   private List<Vote> cast(VoteKind kind, BlockId target) {
     Ballot ballot = new Ballot(positionOf(target), kind, target);
-    return set.members().stream()
-        .skip(NODE + 1)
-        .map(
-            key -> new Vote(ballot, key, validators.signer(set.indexOf(key)).sign(ballot.encode())))
-        .toList();
+    return others().map(key -> new Vote(ballot, key.key(), key.sign(ballot.encode()))).toList();
+  }
+
+  private Stream<SigningKey> others() {
+    return IntStream.range(NODE + 1, set.size()).mapToObj(validators::signer);
   }
 }

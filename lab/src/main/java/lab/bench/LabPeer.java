@@ -103,6 +103,11 @@ final class LabPeer implements AutoCloseable {
     }
   }
 
+  /** Has the other validators say that they are running, and are where the node is. */
+  synchronized void beat(long slot) {
+    send(committee.heartbeats(heard.position(), slot, own.head()));
+  }
+
   void finalizeBehind(Header head) {
     finalizeBlock(library.ancestor(head, Plan.FINALITY_LAG_BLOCKS));
   }

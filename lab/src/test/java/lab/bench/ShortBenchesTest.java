@@ -22,7 +22,7 @@ class ShortBenchesTest {
   void kestrelImportsAndBuildsEveryKindOfBlock() throws Exception {
     JsonNode report =
         bench(
-            "import --accounts 5000 --blocks 8 --paced 4 --interval-millis 100"
+            "import --accounts 5000 --blocks 18 --paced 16 --interval-millis 100"
                 + " --fork-depth 1 --costly 1 --deep-keys 1");
 
     assertThat(report.get("build_count").asInt()).isPositive();
