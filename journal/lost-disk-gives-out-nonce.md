@@ -1,17 +1,63 @@
-# `lost-disk-gives-out-nonce`: a node that lost its disk gives out a nonce that it had accepted (open)
+# `lost-disk-gives-out-nonce`: keepers give a node's copies back
 
-**Found by** a tester of clients, on real nodes of both. Rank 2; it breaks P33 and P34.
+**Found by** a tester of clients, on real nodes of both. It broke P33 and P34.
 
-**How it showed.** A wallet had 2,570 accepted transactions waiting when its node lost its data folder. Once that had caught up, it gave 52 as the next nonce. A transfer took it, and the accepted put of that nonce never ran. With 60 waiting, gossip had refilled the pool in time.
+**How it showed.** A wallet had 2,570 accepted transactions waiting when its node lost its data folder. Once that had caught up, it gave 52 as the next nonce. A transfer took it, and the accepted put of that nonce never ran.
+It needs no backlog: one payment that waits for funds is offered by no pool, so gossip never brings it back.
 
-**Cause.** A peer keeps the second copy ([`one-copy`](one-copy.md)), but never hands it back. The node counts only what gossip has brought.
+**Cause.** A peer kept the second copy ([`one-copy`](one-copy.md)), but it could be any peer, and it never handed the copy back. Nor was a copy made again when the peer lost it.
 
-**Why it is left.** The node would have to ask for its copies, and learn when it has them all, which takes new messages. Even then it cannot know who its keepers were, or whether one is away. That was not built.
+## The design
 
-**What was tried.** A Kestrel that started on a running chain answered 4005 for every nonce until F was five slots past its start. The tester's case then passed, in the one run that was made.
-It was not kept. It only gives gossip time, so by reading it misses a longer queue, a slower link, and a payment that waits for funds, which its keeper does not offer.
-And a new node cannot be told from one that lost its disk, so every new node would refuse all wallets at first. R1.1, both checkers and Ordo would have to change with it. The other tests were not run against it.
+It is in [spec/copies.md](../spec/copies.md). Each transaction still has one keeper. Before the answer, the node writes that keeper's name in a list outside its data folder, with a new random stamp that it has first saved beside the journal.
+Data that lacks the list's stamp is old, and only then does the node ask its listed keepers, all of them. A keeper leaves the list when nothing open relies on it. When a keeper's connection ends, all that it held is sent to a keeper again, which covers a restart, a lost disk and a keeper that is gone for good with one rule.
 
-**To avoid it,** a wallet does not reuse the nonce of an accepted payment until it knows how that ended. [The guide](../docs/applications.md) says so.
+## What else was considered
 
-**Test.** `LostDiskNonceTest` is expected to fail. A new node stands for the one that lost its disk.
+Only the first was built. The shares are arithmetic, for 30% of nodes down at random.
+
+| Option | For | Against |
+|---|---|---|
+| Answer 4005 for five slots after a start | No new message. The tester's case passed, in one run | It only gives gossip time, so it misses a payment that waits for funds. Every new node refuses wallets at first |
+| Three fixed keepers. Write to two, and read from two at every start | No stamp. It also covers a machine that is rolled back whole | Three times the copies. Two of three are down for 22% of nodes, which then answer only at finality, and give no nonce after a plain restart. Replacing a keeper means moving the whole backlog first, and one refused transaction blocks that. A node whose keepers left while it was off needs an operator, though its disk is sound |
+| Write to all of three, read from any | A restart is blocked for only 2.7% | Each answer waits for the slowest, and the same backlog must be moved before a keeper counts |
+| Keepers chosen by the sender's address | Any node could answer for any account | Dials to every validator, and a handover at each election |
+| A second journal outside the data folder, and no messages | By far the simplest, and it waits for nobody | Clients' bytes, without a small bound, on the disk of the signing mirror. Nothing is left if the machine is lost, and a keeper's lost copy is not made again |
+| One keeper for each, read from all listed, and only if the data is old (chosen) | Still two copies. A plain restart asks nobody, and any peer can take over at once | Two more syncs for each batch of answers. A node that loses its data while a listed keeper is away waits for it, as it must: that holds the only copy |
+
+Wrong turns, before any code:
+
+- **A counter in place of the stamp.** A crash between the two writes, and then two restores, can make different histories reach the same count. A random stamp, saved with the one before it, cannot be mistaken.
+- **A stamp that changes only each second, or is not synced.** That misses a backup taken just before the last payment, which is the very case that a test stages.
+- **Asking a keeper for all that it keeps,** so that no name is needed. Transactions that wait for ever would spread to one more node at each loss.
+- **Pages by sender and nonce, with each claim attached.** Once a record kept all its rivals, nothing vanished between two pages, so hashes and bare bytes do. A keeper is then trusted for nothing but completeness.
+
+The author of Ordo's side found two holes in the first text. A recall with no list left nobody listed, so a second loss asked nobody. And damage to the journal was forgotten if the node restarted during the recall, so the stamps are now erased when it is found.
+
+## Smaller decisions
+
+- **A keeper is its identity or its address.** One that loses its data folder has a new identity, and would otherwise be awaited for ever.
+- **The node's name is not its identity,** for the same reason. With named keepers it comes from the settings, so that a new machine needs nothing else.
+- **A keeper takes a payment that waits for funds,** which it would refuse from a client. Otherwise the one case that needs a copy most could never get a second. Such a copy costs its sender nothing, so it gets only the room for nonce gaps.
+- **Full nodes come first,** so that validators do not journal others' payments beside their signing logs, nor boot nodes the whole network's. The cost is that a dialled stranger is likelier to lie than a member. Named keepers are the cure.
+- **The list lives in the mirror's folder.** The packaged service cannot write in its home, but already names a mirror, so it needs no new setting. A list that cannot be written stops nothing: clients are then answered at finality.
+- **Older peers** get the plain Keep, and only while no newer peer is connected. If their word counted beside a silent keeper, the promise would lapse unseen.
+- **What nobody waits for backs off as a whole.** A keeper stops reading a peer that it refuses 500 times a second, so a backlog that it has no room for would have kept new payments from their copies.
+- **The recall has no deadline.** Noting the highest `last_block` would end it once all had expired, but not for a transaction with no era, so an operator's way out is needed anyway.
+
+## Cost
+
+`node checks/dist/bench/acceptance.js 1000`, on 32 cores of an AMD EPYC that other tenants also used, three runs of each in turn. Before is `f91039d7`, which has the new records and the old copies. After is `6a3ea399`.
+
+| | Before | After |
+|---|---|---|
+| Time to the answer, median | 12.5, 33.3, 8.5 ms | 26.1, 18.6, 15.4 ms |
+| The same, p99 | 82, 130, 68 ms | 119, 72, 81 ms |
+| The node's CPU for each payment | 1,541, 1,557, 1,420 µs | 1,523, 1,583, 1,449 µs |
+| The keeper's | 959, 913, 966 µs | 991, 1,004, 995 µs |
+
+So the answer probably comes about 7 ms later, which is inside the noise of these runs, and the keeper's CPU rose by about 4%. Gossip does not wait for the answer. A slow disk was not measured: a batch now takes four syncs where it took two.
+
+## Tests
+
+`LostDiskNonceTest` and `KeepersTest` have a case for each rule. `KeepersUnderFaultsTest` runs whole nodes, one task at a time, under cuts of power and links, with old and lost data. `checks/bugs/cases/lost-disk-gives-out-nonce.ts` plays a lost disk and a lost copy on both clients, each with the other as keeper.
