@@ -161,6 +161,10 @@ final class TestNode {
     return Key.fromBytes(Hash.of(Arrays.copyOf(new byte[] {(byte) index}, 1 + losses)).toBytes());
   }
 
+  DirectClient newConnection() {
+    return new DirectClient(life().wiring().rpc(), network::step);
+  }
+
   DirectClient operatorsRpc() {
     return new DirectClient(life().wiring().operatorsRpc(), network::step);
   }
