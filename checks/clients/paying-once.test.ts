@@ -2,36 +2,15 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { u8aToHex } from "@polkadot/util";
 import { blake2AsHex } from "@polkadot/util-crypto";
-import { Guide } from "./guide.js";
 import { LIBRARIES, type Library } from "./libraries.js";
-import { Network, type Node, SLOT_MILLIS } from "./network.js";
+import { Network, type Node } from "./network.js";
 import { AMOUNT } from "./payments.js";
+import { recipe } from "./recipe.js";
 import { CLIENTS, type Hex } from "./repository.js";
 import { account, type Person, person, sr25519Person } from "./wallet.js";
 
 const NONCES = [0, 1, 2];
-
-type Sign = (nonce: number) => Promise<Hex | null>;
-
-interface Recipe {
-  payOnce(
-    rpc: Library["rpc"],
-    account: string,
-    nonce: number,
-    sign: Sign,
-    hashes: Set<Hex>,
-  ): Promise<{ block: { hash: Hex }; index: number } | null>;
-  signers: Record<string, (transfer: unknown, signer: unknown) => Sign>;
-}
-
-const imports = { sleep, SLOT_MILLIS, blake2AsHex, u8aToHex };
-const code = new Guide("docs/applications.md", "js").block("payOnce");
-const recipe: Recipe = new Function(...Object.keys(imports), `${code} return { payOnce, signers }`)(
-  ...Object.values(imports),
-);
 
 /** Ed25519 signs equal payments as equal bytes, and sr25519 never does. */
 const sendersOf = (library: string, client: string) => [

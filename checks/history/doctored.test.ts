@@ -541,9 +541,9 @@ const LIES: Record<string, Record<string, Doctor>> = {
     "a watch says so before its transaction has expired": (story) =>
       accept(story, { transaction: mortal, t: time(3), updates: ["ready", "invalid"] }),
     "a receipt does": ({ lines }) => (lines.transaction[0].outcome = "invalid"),
-    "a node says so before it has finalized the rival": ({ lines }) =>
-      Object.assign(lines.watch[1], { sent: time(-4), t: time(-3), updates: ["ready", "invalid"] }),
-    "or after, though the rival may be the same payment": ({ lines }) =>
+    "a node says usurped before it has finalized the rival": ({ lines }) =>
+      Object.assign(lines.watch[1], { sent: time(-4), t: time(-3) }),
+    "it says invalid afterwards, though the rival may be the same payment": ({ lines }) =>
       (lines.watch[1].updates = ["ready", "invalid"]),
     "it has expired, but its node keeps a rival that has not": (story) => {
       const node = "ordo-2";
@@ -885,15 +885,15 @@ test("true histories pass, and between them give every check evidence", () => {
     giveSoundPartner(story);
     plant(story, "ordo-3");
   };
-  const reports = [check(expire), check((story) => story.diverge()), check(pairWithABug)];
+  const reports = [check(() => {}), check((story) => story.diverge()), check(pairWithABug)];
   reports.forEach((report) => assert.ok(report.passed, describeReport(report)));
   const untested = reports.map(({ checks }) =>
     checks.filter(({ verdict }) => verdict !== "held").map(({ name }) => name),
   );
   assert.deepEqual(untested, [
     ["divergence-stops-the-node", "pairs-sign-nothing-invalid"],
-    ["invalid-is-final", "pairs-sign-nothing-invalid"],
-    ["divergence-stops-the-node", "invalid-is-final"],
+    ["pairs-sign-nothing-invalid"],
+    ["divergence-stops-the-node"],
   ]);
 
   const detailsOf = (name: string) => reports[0].checks.find((one) => one.name === name)!.details;

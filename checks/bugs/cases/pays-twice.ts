@@ -1,12 +1,11 @@
 // A wallet loses the answer to a payment, and does what docs/applications.md says and nothing more.
-// It knows a piece of that advice only while the guide has its words, and without any one it pays twice.
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import { accountKey, call, readAccount, TSR } from "../../attacks/protocol/transactions.js";
-import { CLIENTS, type Hex, launcher, ROOT } from "../../clients/repository.js";
+import { recipe } from "../../clients/recipe.js";
+import { CLIENTS, type Hex, launcher } from "../../clients/repository.js";
 import { concat } from "../../history/scale.js";
 import { Code } from "../../promises/common/answers.js";
 import { command } from "../../promises/common/layout.js";
@@ -18,63 +17,42 @@ import { staged } from "../harness/staging.js";
 
 const PRICE = 100n * TSR;
 const KEEP_ALIVE = "0x01";
-
-const GUIDE = readFileSync(`${ROOT}docs/applications.md`, "utf8")
-  .replaceAll("*", "")
-  .replace(/\s+/g, " ");
-const ADVICE = {
-  keepsTheNonce: GUIDE.includes("give the new one the same nonce"),
-  looksUpEvery: GUIDE.includes("look up every payment that you have signed with that nonce"),
-  checksTheRange: GUIDE.includes("`searchedFrom` is at most one above the finalized number"),
-  beginsAgain: GUIDE.includes("send the same bytes to another, and begin again there"),
-};
+const CALLS_WHILE_CUT = 7;
 
 /** Gives the reason of a 1010, or nothing for success. */
-async function sendUntilDecided(node: Node, payment: Hex, onOtherError = () => {}) {
+async function sendUntilDecided(node: Node, payment: Hex) {
   const { reason } = await staged("success or 1010", async () => {
     const error = await node.submit(payment);
     if (!error || error.code === Code.Invalid) return { reason: error?.data };
-    onOtherError();
   });
   return reason;
 }
 
 /** One purchase by the site's first payer. */
 class Order {
-  private readonly signed: Hex[] = [];
+  private readonly hashes = new Set<Hex>();
 
-  /** `seen` is the finalized number before the first sending. */
-  constructor(
-    private readonly site: Site,
-    private readonly seen: number,
-  ) {}
+  constructor(private readonly site: Site) {}
 
   /** Each differs from those before by its tip. */
   sign(nonce: number): Hex {
     const { genesis, payers, keys } = this.site;
-    const [action, tip] = [call.transfer(keys[0].id, PRICE), BigInt(this.signed.length)];
-    this.signed.push(payers[0].transaction(genesis, nonce, action, tip));
-    return this.signed.at(-1)!;
+    const [action, tip] = [call.transfer(keys[0].id, PRICE), BigInt(this.hashes.size)];
+    const payment = payers[0].transaction(genesis, nonce, action, tip);
+    this.hashes.add(hashOf(payment));
+    return payment;
   }
 
-  /** What a node's search tells the wallet. */
-  async search(node: Node): Promise<"paid" | "unpaid" | "cannot tell"> {
-    const answers = [];
-    for (const payment of ADVICE.looksUpEvery ? this.signed : this.signed.slice(-1)) {
-      const find = () => node.ask("tessera_findTransaction", hashOf(payment));
-      answers.push(await staged("a search", find));
-    }
-    if (answers.some(({ found }) => found)) return "paid";
-    const isWhole = answers.every(({ searchedFrom }) => searchedFrom <= this.seen + 1);
-    return isWhole || !ADVICE.checksTheRange ? "unpaid" : "cannot tell";
-  }
-
-  async payAgain(node: Node): Promise<void> {
-    const [payer] = this.site.payers;
-    const ask = () => node.ask("system_accountNextIndex", payer.id);
-    const nonce = await staged("a next nonce", ask);
-    await sendUntilDecided(node, this.sign(nonce));
-    await this.awaitNonce(node, nonce + 1);
+  /** Follows the recipe to its end, and takes a new nonce if that says to. */
+  async pay(nonce: number, nextNode: () => Node): Promise<void> {
+    const rpc = async (method: string, params: unknown[]) => {
+      const { result, error } = await nextNode().call(method, params);
+      if (error) throw new Error(error.message);
+      return result;
+    };
+    const [{ id }] = this.site.payers;
+    const sign = async (nonce: number) => this.sign(nonce);
+    while (!(await recipe.payOnce(rpc, id, nonce, sign, this.hashes))) nonce++;
   }
 
   async awaitNonce(node: Node, nonce: number): Promise<void> {
@@ -86,7 +64,7 @@ class Order {
   async assertPaidOnce(node: Node): Promise<void> {
     const read = () => node.ask("state_getStorage", accountKey(this.site.keys[0].id));
     const times = readAccount(await staged("the shop's account", read)).free / PRICE;
-    assert.equal(times, 1n, `the wallet paid ${times} times, by ${JSON.stringify(ADVICE)}`);
+    assert.equal(times, 1n, `the wallet paid ${times} times`);
   }
 }
 
@@ -100,7 +78,7 @@ export const refusedForFunds: Case = {
     const [payer, treasury] = site.payers;
     const keeper = site.add(client, { keys: site.keys }).start();
     await keeper.reach(1);
-    const order = new Order(site, await keeper.finalized());
+    const order = new Order(site);
 
     // The order waits behind a gap, and the payment that fills it leaves too little for its fee.
     const first = order.sign(1);
@@ -111,15 +89,12 @@ export const refusedForFunds: Case = {
     const node = site.add("kestrel", { peers: [keeper] }).start();
     await node.reach(await keeper.finalized());
     await staged("1010 for funds", async () => (await sendUntilDecided(node, first)) === "fee", 1);
-    await staged("an empty search", async () => (await order.search(node)) === "unpaid", 1);
 
+    const paid = order.pay(1, () => node);
+    await node.reach((await node.finalized()) + 2);
     const funds = call.transfer(payer.id, 10n * PRICE);
     await sendUntilDecided(node, treasury.transaction(site.genesis, 0, funds));
-    await order.awaitNonce(node, 2);
-    if (!ADVICE.keepsTheNonce) await order.payAgain(node);
-    else if ((await sendUntilDecided(node, order.sign(1))) === "stale") {
-      if ((await order.search(node)) === "unpaid") await order.payAgain(node);
-    }
+    await paid;
     await order.assertPaidOnce(node);
   },
 };
@@ -156,7 +131,7 @@ export const joinedNode: Case = {
     const laggard = site.add(client, { settings }).start();
     await laggard.reach(1);
     cable.cut();
-    const order = new Order(site, await validator.finalized());
+    const order = new Order(site);
     const payment = order.sign(0);
     await sendUntilDecided(validator, payment);
     await order.awaitNonce(validator, 1);
@@ -169,14 +144,16 @@ export const joinedNode: Case = {
     await joined.start().reach(0);
     await staged("stale", async () => (await sendUntilDecided(joined, payment)) === "stale", 1);
 
-    let verdict = await order.search(joined);
-    await staged("the joined node finds nothing", () => verdict !== "paid", 1);
-    if (verdict === "cannot tell") {
-      const mend = () => (cable.isCut = false);
-      const isAccepted = ADVICE.beginsAgain && !(await sendUntilDecided(laggard, payment, mend));
-      verdict = isAccepted ? "paid" : await order.search(laggard);
-    }
-    if (verdict === "unpaid") await order.payAgain(joined);
+    const { error } = await joined.call("tessera_nonceFate", [site.payers[0].id, 0]);
+    assert.equal(error?.code, Code.Pruned, "the joined node must say that it cannot tell");
+
+    // The laggard calls the nonce unused, and is sent the payment anew, before it catches up.
+    let calls = 0;
+    await order.pay(0, () => {
+      cable.isCut = ++calls < CALLS_WHILE_CUT;
+      return calls % 3 === 1 ? joined : laggard;
+    });
+    await joined.reach((await joined.finalized()) + 3);
     await order.assertPaidOnce(joined);
   },
 };

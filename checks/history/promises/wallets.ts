@@ -26,46 +26,64 @@ function storyOf(updates: Update[]): string {
   return updates.map((one) => `${word(one)} `).join("");
 }
 
+/** A node's word that a transaction will never run. */
+type Verdict = Answer & { hash: Hex; word: string };
+
 export const invalidIsFinal: Check = {
   name: "invalid-is-final",
-  unit: "times that a node called a transaction invalid",
+  unit: "times that a node called a transaction invalid or usurped",
   run(history, findings) {
-    const { lines, timeline, manifest } = history;
-    const spending = spendingIn(history);
-    const claims: (Answer & { hash: Hex })[] = [
-      ...lines.watch.filter(({ updates }) => updates.includes("invalid")),
-      ...lines.transaction.filter(({ outcome }) => outcome === "invalid"),
+    const { watch, transaction } = history.lines;
+    const wordOf = (one: Update) => (typeof one === "string" ? one : Object.keys(one)[0]);
+    const verdicts: Verdict[] = [
+      ...watch.flatMap((line) =>
+        line.updates
+          .map(wordOf)
+          .filter(isNever)
+          .map((word) => ({ ...line, word })),
+      ),
+      ...transaction
+        .filter(({ outcome }) => isNever(outcome))
+        .map((line) => ({ ...line, word: line.outcome })),
     ];
-    for (const { node, t, hash } of distinctBy(
-      history.honest(claims),
-      ({ node, hash }) => node + hash,
-    )) {
-      const claim = `${node} at ${t} called ${hash} invalid`;
-      const block = history.finalIn.get(hash);
-      findings.expect(!block, () => `${claim}, but it is final in ${label(block!)}`);
-
-      const spend = spending.of(hash);
-      if (block || !spend) continue;
-      const use = spending.useOf(spend);
-      if (use && use.block.number <= spending.deadFrom(spend)) {
-        findings.violation(`${claim}, but a rival had used its nonce, in ${label(use.block)}`);
-        continue;
-      }
-
-      // Otherwise a claim that was too early would be caught only if its transaction went on to win.
-      const heardBy = t + manifest.deadlines.finality_millis;
-      if (heardBy > timeline.end || !timeline.isUndisturbed(node, t, heardBy)) continue;
-      const kept = spending
-        .watchesOfNonce(spend)
-        .filter((rival) => rival.node === node && wasKeptAt(history, rival, t))
-        .map((rival) => spending.of(rival.hash)!);
-      const { highest } = history.finalizedBefore(node, heardBy);
-      if ([spend, ...kept].some((signed) => spending.deadFrom(signed) > highest)) {
-        findings.violation(`${claim}, but it, or a rival that it kept, could still run`);
-      }
+    const key = ({ node, hash, word }: Verdict) => node + hash + word;
+    for (const verdict of distinctBy(history.honest(verdicts), key)) {
+      const { node, t, hash, word } = verdict;
+      const flaw = flawInVerdict(history, verdict);
+      findings.expect(!flaw, () => `${node} at ${t} called ${hash} ${word}, but ${flaw}`);
     }
   },
 };
+
+function isNever(word: string): boolean {
+  return word === "invalid" || word === "usurped";
+}
+
+function flawInVerdict(history: History, { node, t, hash, word }: Verdict): string | undefined {
+  const { timeline, manifest } = history;
+  const spending = spendingIn(history);
+  const [block, spend] = [history.finalIn.get(hash), spending.of(hash)];
+  if (block) return `it is final in ${label(block)}`;
+  if (!spend) return undefined;
+  const use = spending.useOf(spend);
+  if (word === "invalid" && use && use.block.number <= spending.deadFrom(spend)) {
+    return `a rival had used its nonce, in ${label(use.block)}`;
+  }
+
+  // Otherwise a claim that was too early would be caught only if its transaction went on to win.
+  const heardBy = t + manifest.deadlines.finality_millis;
+  if (heardBy > timeline.end || !timeline.isUndisturbed(node, t, heardBy)) return undefined;
+  const { highest } = history.finalizedBefore(node, heardBy);
+  if (word === "usurped") {
+    return (use?.block.number ?? Infinity) > highest ? "had finalized no rival" : undefined;
+  }
+  const kept = spending
+    .watchesOfNonce(spend)
+    .filter((rival) => rival.node === node && wasKeptAt(history, rival, t))
+    .map((rival) => spending.of(rival.hash)!);
+  const mayRun = [spend, ...kept].some((signed) => spending.deadFrom(signed) > highest);
+  return mayRun ? "it, or a rival that it kept, could still run" : undefined;
+}
 
 /** Whether this run of its node had surely accepted it by then. A record has no time for the answer. */
 function wasKeptAt({ timeline, manifest }: History, watch: Watch, t: number): boolean {
