@@ -3,7 +3,7 @@
 // into a block, a reorg could still finalize the watched one. An exchange that heard "invalid" and
 // paid again would then pay twice.
 //
-// Must hold: no watch ends with "invalid" until a rival is finalized (spec R2).
+// Must hold: no watch ends with "invalid", nor with "usurped" until a rival is finalized (spec R2.1).
 
 import type { Node } from "../harness/node.js";
 import type { Peer } from "../harness/peer.js";
@@ -37,7 +37,7 @@ export const falseInvalid: Attack = {
 
     // Neither node would keep a copy of the other's rival, so a member says that it does (spec R5.3).
     const onMessage = (message: Buffer, peer: Peer) => {
-      if (message[0] === Tag.Keep) peer.send(keptAll(message));
+      if (message[0] === Tag.KeepFor) peer.send(keptAll(message));
     };
     for (const node of [target, other]) {
       await scene.mustConnect({ prove: network.spareKey, onMessage }, node);
@@ -55,14 +55,15 @@ export const falseInvalid: Attack = {
     await scene.sleepSlots(4);
     const misled = [];
     for (const { sender, notices } of watches) {
-      const isInvalid = notices.includes("invalid");
-      if (isInvalid && (await target.finalizedAccount(sender.id)).nonce === 0) misled.push(sender);
+      const isUsurped = notices.some((notice: any) => notice.usurped);
+      const isEarly = isUsurped && (await target.finalizedAccount(sender.id)).nonce === 0;
+      if (isEarly || notices.includes("invalid")) misled.push(sender);
     }
     scene.resumeFinality();
 
     scene.mustHold(
       misled.length === 0,
-      `said "invalid" ${misled.length} times with no rival finalized`,
+      `ended ${misled.length} watches with "invalid", or with no rival finalized`,
     );
     scene.mustHappen(outrun.length > 0, "no rival of a watched transaction got into a block");
     const isSettled = async () => (await target.finalizedAccount(outrun[0].sender.id)).nonce > 0;

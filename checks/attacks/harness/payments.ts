@@ -36,6 +36,7 @@ export class Payments {
     this.sent.push(payment);
     const follow = async (notice: any) => {
       if (notice === "invalid" || notice === "dropped") payment.fate = notice;
+      if (notice.usurped) payment.fate = "usurped";
       if (!notice.finalized) return;
       const read = await session.call("state_getStorage", [
         accountKey(recipient),
