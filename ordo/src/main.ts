@@ -3,7 +3,15 @@
 import { parseArgs } from "node:util";
 import { conform } from "./conform/target.js";
 import { DiskFault } from "./disk.js";
-import { init, moveAccepted, printIdentity, run, skipRounds, withLogs } from "./node/commands.js";
+import {
+  init,
+  moveAccepted,
+  printIdentity,
+  run,
+  skipRounds,
+  trustLogs,
+  withLogs,
+} from "./node/commands.js";
 import { readConfig } from "./node/config.js";
 
 const USAGE = `Usage: ordo COMMAND
@@ -68,7 +76,7 @@ async function main(): Promise<void> {
     case "history import":
       return withLogs(config(), (logs) => logs.importFrom(required("file")));
     case "history trust":
-      return withLogs(config(), (logs) => logs.setTrust(true));
+      return withLogs(config(), (logs) => trustLogs(config(), logs));
     case "history skip":
       return skipRounds(config(), required("round"));
     case "accepted export":

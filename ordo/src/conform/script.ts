@@ -27,6 +27,7 @@ export interface Script {
   logs?: LogJson[];
   auto_resume?: boolean;
   launch?: boolean;
+  admitted?: boolean;
   lock?: number;
   checkpoint?: string;
   challenge: Hex;
@@ -115,6 +116,7 @@ class ScriptedNode {
       wallMillis: this.wall,
       challenge: decode(Challenge, fromHex(challenge)),
       isLaunch,
+      isAdmitted: this.script.admitted === true,
       trust: {
         lockOf: () => lock,
         isFinal: (hash: Hash) => this.final.has(hash),
@@ -148,6 +150,8 @@ class ScriptedNode {
       caught_up: node.caughtUp,
       diverged: node.diverged,
       voting: node.signers.filter(({ voting }) => voting).map(({ key }) => key),
+      admitted: node.signers.filter(({ admitted }) => admitted).map(({ key }) => key),
+      claims: node.claimants.flatMap(({ claim }) => claim ?? []),
       contested: node.signers.filter(({ contested }) => contested).map(({ key }) => key),
       signed,
     };

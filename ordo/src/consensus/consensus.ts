@@ -8,6 +8,7 @@ import { heartbeatMessage, PRECOMMIT, voteMessage } from "../codec/votes.js";
 import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
 import { verify } from "../crypto.js";
 import type { Signer } from "../signing/signer.js";
+import { Claimant } from "./claimant.js";
 import { Clock, STALL_AGE } from "./clock.js";
 import { Expiry, type Trust } from "./expiry.js";
 import { Heartbeats } from "./heartbeats.js";
@@ -24,6 +25,8 @@ export interface Start {
   wallMillis: number;
   challenge: Challenge;
   isLaunch: boolean;
+  /** C5: its keys are admitted by the launch, and not merely resumed. */
+  isAdmitted?: boolean;
   /** Without it, F never expires. */
   trust?: Trust;
 }
@@ -88,6 +91,9 @@ export class Consensus {
   /** F6 */
   heights = { h0: 0, h1: -1, h2: -1 };
   wakeTimer?: number;
+  /** S13.2: since when it has heard t members, and the keys whose votes it has heard until then. */
+  heardAtTimer?: number;
+  private readonly voters = new Set<Key>();
   /** When the node came to its position. */
   private enteredAtTimer = 0;
   duty?: Duty;
@@ -127,11 +133,13 @@ export class Consensus {
     this.justifications = chain.justifications;
     this.heartbeats = new Heartbeats(this.clock, chain.set, (key) => this.isIncoming(key));
     this.lease.renew();
+    for (const signer of signers) signer.claimant = new Claimant(this, signer);
     this.startKeys(start.isLaunch);
+    for (const signer of signers) if (start.isAdmitted && signer.voting) signer.admit();
     for (const { key, pair, log } of start.isLaunch ? [] : signers) {
       if (pair && log.hasYielded) this.lease.beginYielding(key);
     }
-    this.tree.freshValues.add(start.challenge);
+    this.tree.beginRun(start.challenge);
     for (const { header, status } of chain.blocks) this.reload(header, status);
     for (const { header, isWhole } of savedRounds?.blocks ?? []) {
       this.reload(header, isWhole ? "whole" : "header");
@@ -150,7 +158,10 @@ export class Consensus {
     if (!isLaunch) return;
     // S6.1 may have doubted a key already, since a running node settles its launch last.
     const signers = this.signers.filter(({ unknownVotes }) => unknownVotes.length === 0);
-    for (const { log } of signers) log.trusted = true;
+    for (const { log, claimant } of signers) {
+      log.trusted = true;
+      claimant?.noteLaunch();
+    }
     this.logsChanged = true;
     if (this.slot >= 0) return;
     this.caughtUp = this.isLaunched = true;
@@ -162,18 +173,19 @@ export class Consensus {
 
   /** G8: a signer has started, and nothing made before is fresh. */
   beginRun(signers: Signer[], challenge: Challenge): void {
-    const { tree } = this;
     this.signers = signers.toSorted(byKey);
     this.challenge = challenge;
     this.isLaunched = false;
     this.duty = undefined;
-    tree.freshValues.clear();
-    tree.freshValues.add(challenge);
-    for (const block of [tree.finalized, ...tree.live.values()]) block.isFresh = false;
+    this.tree.beginRun(challenge);
   }
 
   signer(key: Key): Signer | undefined {
     return this.signers.find((signer) => signer.key === key);
+  }
+
+  get claimants(): Claimant[] {
+    return this.signers.flatMap(({ claimant }) => claimant ?? []);
   }
 
   /** Whether the key passes at the node's position (S4.1, S8.1). */
@@ -288,14 +300,23 @@ export class Consensus {
   }
 
   /** For a vote whose signature is known to be good. */
-  hold(vote: Vote): void {
+  hold(vote: Vote, isFromDisk = false): void {
     if (!this.rounds.wants(vote)) return;
+    if (!isFromDisk) this.voters.add(vote.key);
     this.rounds.hold(vote);
     if (vote.targetNumber > this.votedNumber && !this.tree.mayReach(vote.targetNumber)) {
       const reached = this.rounds.poll(vote.round, vote.kind).numberReachedBy(this.set.f + 1);
       this.votedNumber = Math.max(this.votedNumber, reached);
     }
     if (this.signer(vote.key)?.notice(vote)) this.logsChanged = true;
+  }
+
+  /** S13.2 */
+  noteHearing(): void {
+    const { clock, heartbeats, set, voters } = this;
+    if (this.heardAtTimer !== undefined) return;
+    const heard = set.keys.filter((key) => voters.has(key) || heartbeats.everHeld.has(key));
+    if (heard.length >= set.t) this.heardAtTimer = clock.timer;
   }
 
   /** S6.2: the node has been away. */
@@ -327,7 +348,7 @@ export class Consensus {
     this.lease.noteEnd(mark, block.header, !!block.header.announcement);
   }
 
-  /** The rule Finalize, with what follows from it by S5 and S9. */
+  /** The rule Finalize, with what follows from it by S5, S9 and S14. */
   finalize(block: TreeBlock): void {
     const { announcement } = block.header;
     const justification = this.tree.marks.get(block)!;
@@ -336,11 +357,11 @@ export class Consensus {
     this.listenIfMissed(block.header);
     if (announcement && this.endsLate(block.header)) this.listenAgain();
     const hasFollowed =
-      !this.caughtUp ||
       mark.round < this.rounds.current ||
       this.rounds.poll(mark.round, PRECOMMIT).byMember.size >= this.set.t;
     this.tree.finalize(block);
-    if (hasFollowed) this.lease.renew();
+    if (hasFollowed || !this.caughtUp) this.lease.renew();
+    for (const claimant of this.claimants) claimant.noteMove(mark, hasFollowed);
     this.lease.noteFinality();
     this.caughtUp ||= block.isFresh;
     const anchor = { ...mark, atTimer: this.clock.timer };
@@ -370,6 +391,7 @@ export class Consensus {
       // An earlier run may have voted in the new set (S8.1).
       if (signer.resumed?.isCleared === false) signer.fallSilent();
       if (!next.has(signer.key) || !this.set.has(signer.key)) signer.beginAgain(joined);
+      if (next.has(signer.key) && !this.set.has(signer.key)) signer.claimant?.noteJoining();
     }
     this.rounds = new Rounds(this.tree, next, 1);
     this.heartbeats.changeSet(next);
@@ -381,12 +403,14 @@ export class Consensus {
     this.heights = { h0: this.tree.finalized.header.number, h1: -1, h2: -1 };
     this.wakeTimer = undefined;
     this.enteredAtTimer = this.clock.timer;
-    for (const vote of this.savedRounds?.votes ?? []) this.hold(vote);
+    for (const vote of this.savedRounds?.votes ?? []) this.hold(vote, true);
     for (const signer of this.signers) {
       const ballots = signer.log.votes.filter(({ setId, round }) => {
         return setId === this.set.id && round > 0;
       });
-      for (const ballot of ballots) this.hold(signer.pair ? signer.sign(ballot) : (ballot as Vote));
+      for (const ballot of ballots) {
+        this.hold(signer.pair ? signer.sign(ballot) : (ballot as Vote), true);
+      }
     }
   }
 }

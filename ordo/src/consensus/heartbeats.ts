@@ -18,6 +18,8 @@ export class Heartbeats {
   readonly byMember = new Map<Key, Held[]>();
   /** S6.4: those of incoming keys. They only let twins hear each other, and so are kept apart. */
   private readonly callsByKey = new Map<Key, Held[]>();
+  /** The members that have had one held, in this process (S13.2). */
+  readonly everHeld = new Set<Key>();
   /** Since when t members have agreed on the time, while they do (S4). */
   agreedAtTimer?: number;
 
@@ -63,6 +65,7 @@ export class Heartbeats {
 
   hold(beat: Heartbeat): void {
     if (!this.wants(beat)) return;
+    if (this.set.has(beat.key)) this.everHeld.add(beat.key);
     const kept = this.of(beat.key).filter((held) => {
       return held.slot >= beat.slot || (this.agrees(held) && !this.agrees(beat));
     });

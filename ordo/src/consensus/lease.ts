@@ -161,18 +161,24 @@ export class Lease {
     return clock.slotsSince(tree.headAtTimer) >= STALL_AGE && this.isBacked(key);
   }
 
-  /** A change block may be final elsewhere, and the next set may not need those who are here. */
-  private isBacked(key: Key): boolean {
-    const { heartbeats, position, rounds, set, tree } = this.node;
+  /** How many members back the key (S4). */
+  backers(key: Key): number {
+    const { heartbeats, position, set } = this.node;
     const backs = (beat: Heartbeat) =>
       heartbeats.agrees(beat) &&
       beat.standing !== UNTRUSTED &&
       (set.has(key) ? comparePositions(beat, position) <= 0 : beat.setId <= set.id);
+    return heartbeats.members(backs);
+  }
+
+  /** A change block may be final elsewhere, and the next set may not need those who are here. */
+  isBacked(key: Key): boolean {
+    const { position, rounds, set, tree } = this.node;
     const isChangeInSight = [
       rounds.estimate(position.round - 1),
       rounds.ghost(position.round),
     ].some((block) => block !== tree.finalized && block?.header.announcement);
-    return heartbeats.members(backs) >= (isChangeInSight ? set.t : set.f + 1);
+    return this.backers(key) >= (isChangeInSight ? set.t : set.f + 1);
   }
 
   private passFrom(key: Key, { setId, round }: Position): void {

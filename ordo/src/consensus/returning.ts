@@ -1,4 +1,4 @@
-/** The rules of F9 by which a silent key comes back, or learns that it must not (S5 to S8). */
+/** The rules of F9 by which a silent key comes back, or learns that it must not (S5 to S8, S18). */
 
 import { ZERO_CHALLENGE, type Challenge } from "../codec/block.js";
 import { UNTRUSTED, VOTING, type Heartbeat } from "../codec/votes.js";
@@ -6,12 +6,12 @@ import type { Signer } from "../signing/signer.js";
 import { CLOCK_SPREAD_MILLIS, STALL_AGE } from "./clock.js";
 import type { Consensus } from "./consensus.js";
 import type { Firing } from "./rules.js";
-import { comparePositions } from "./set.js";
+import { comparePositions, type Position } from "./set.js";
 
 /** How far past the confirmed clock a key that has lost its log seals nothing. */
 const LOST_LOG_SLOTS = 32;
-/** How far past F every key beats, which lets the others go on sealing (S4). */
-const RENEW_SLOTS = 12;
+/** How far past F every key beats, which lets the others go on sealing (S4, S17). */
+const RENEW_UNITS = 4;
 
 /** S6.3 */
 export function contest(node: Consensus): Firing | undefined {
@@ -46,28 +46,47 @@ export function contest(node: Consensus): Firing | undefined {
   return due.map(({ key }) => ({ type: "contested", key }));
 }
 
-/** S5 */
+/** S5. A key with an untrusted log may be a standby, and the process that it replaces may be alive. */
+export function hasRejoinWaitEnded({ position, lease }: Consensus, { anchor, log }: Signer) {
+  if (!anchor || comparePositions(position, anchor) <= 0) return false;
+  return log.trusted || lease.hasStoodBy(anchor.atTimer);
+}
+
+/** What S5 and S14 both do, once the rounds are saved. */
+export function rejoinNow(node: Consensus, signer: Signer, { setId, round }: Position): void {
+  const { log } = signer;
+  log.raiseFloor({ setId, round });
+  if (!log.trusted) {
+    log.recordSlots([], node.slots.at(node.clock.confirmed) + LOST_LOG_SLOTS);
+    node.lease.noteTakeover(signer.key);
+  }
+  signer.hasRejoined ||= !signer.voting;
+  signer.admit();
+  node.logsChanged = true;
+}
+
+/** F9's rule 6, which takes one step with each key (S18). */
+export function claim(node: Consensus): Firing | undefined {
+  const { claimants, rounds } = node;
+  if (claimants.length === 0) return undefined;
+  node.noteHearing();
+  function dueSteps() {
+    const estimate = rounds.estimate(rounds.current - 1);
+    return claimants.flatMap((it) => it.dueStep(estimate) ?? []);
+  }
+  function* firing(): Firing {
+    if (claimants.some((it) => it.isAdmissionDue)) yield { type: "saveRounds" };
+    for (const step of dueSteps()) step();
+  }
+  return dueSteps().length > 0 ? firing() : undefined;
+}
+
+/** S5, for a key that has no claims (S18). */
 export function rejoin(node: Consensus): Firing | undefined {
-  const { clock, lease } = node;
-  // A key with an untrusted log may be a standby, and the process that it replaces may be alive.
-  const isDue = ({ anchor, log }: Signer) =>
-    !!anchor &&
-    comparePositions(node.position, anchor) > 0 &&
-    (log.trusted || lease.hasStoodBy(anchor.atTimer));
+  const isDue = (signer: Signer) => !signer.claimant && hasRejoinWaitEnded(node, signer);
   function* firing(): Firing {
     yield { type: "saveRounds" };
-    for (const signer of node.signers.filter(isDue)) {
-      const { log } = signer;
-      const { setId, round } = signer.anchor!;
-      log.raiseFloor({ setId, round });
-      if (!log.trusted) {
-        log.recordSlots([], node.slots.at(clock.confirmed) + LOST_LOG_SLOTS);
-        lease.noteTakeover(signer.key);
-      }
-      signer.hasRejoined = true;
-      signer.startVoting();
-    }
-    node.logsChanged = true;
+    for (const signer of node.signers.filter(isDue)) rejoinNow(node, signer, signer.anchor!);
   }
   return node.signers.some(isDue) ? firing() : undefined;
 }
@@ -90,14 +109,17 @@ function challengeToSend(node: Consensus, signer: Signer): Challenge | undefined
   if (signer.lastBeatSlot === slotToBeatFor(node, signer)) return undefined;
   if (signer.joined && clock.timer < signer.joined.atTimer + slots.T) return undefined;
   // One that came at the end of every slot would never be echoed.
-  if (signer.fold && slots.millis - clock.millisIntoSlot > slots.T) return signer.fold;
-  if (slot === 0 && signer.isShownByLaunch) return node.challenge;
-  if (heartbeats.of(signer.key).some((held) => signer.isOthers(held))) return node.challenge;
+  if (signer.toCarry && slots.millis - clock.millisIntoSlot > slots.T) return signer.toCarry;
+  const own = signer.claimant?.value ?? node.challenge;
+  if (slot === 0 && signer.isShownByLaunch) return own;
+  if (heartbeats.of(signer.key).some((held) => signer.isOthers(held))) return own;
   const mayNameBlock = tree.head.header.slot === slot || clock.millisIntoSlot >= slots.half;
   if (signer.lastBeatSlot !== undefined && !mayNameBlock) return undefined;
-  if (!signer.voting || signer.shownAtTimer === undefined || node.needsEcho) return node.challenge;
+  const isAdmitted = signer.claimant ? signer.admitted : signer.voting;
+  if (!isAdmitted || signer.shownAtTimer === undefined || node.needsEcho) return own;
   if (clock.isAheadOfConfirmed) return ZERO_CHALLENGE;
-  if (slot >= tree.finalized.header.slot + RENEW_SLOTS) return ZERO_CHALLENGE;
+  const lagSlots = Math.max(slot - tree.finalized.header.slot, clock.finalityAge);
+  if (lagSlots >= slots.inSlots(RENEW_UNITS)) return ZERO_CHALLENGE;
   if (clock.finalityAge < STALL_AGE) return undefined;
   const isWanted =
     clock.isLed ||
@@ -142,8 +164,10 @@ export function beat(node: Consensus): Firing | undefined {
 
 /** S8 */
 export function resume(node: Consensus): Firing | undefined {
-  const { clock, tree, position } = node;
-  const due = node.returning.filter(({ log }) => log.trusted);
+  const { clock, tree, position, rounds } = node;
+  const due = node.returning.filter(({ log, claimant }) => {
+    return log.trusted && !claimant?.isFenced(rounds.estimate(position.round - 1));
+  });
   if (due.length === 0 || clock.millisIntoSlot < 2 * clock.slots.T) return undefined;
   const reassures = (beat: Heartbeat) =>
     beat.standing !== UNTRUSTED && tree.isFresh(beat.head) && comparePositions(beat, position) <= 0;

@@ -12,7 +12,7 @@ import type { Signer } from "../signing/signer.js";
 import { AHEAD_SLOTS, CLOCK_SPREAD_MILLIS, STALL_AGE } from "./clock.js";
 import type { Consensus, Duty } from "./consensus.js";
 import { justify } from "./justification.js";
-import { beat, clear, contest, rejoin, resume, tellRejoined } from "./returning.js";
+import { beat, claim, clear, contest, rejoin, resume, tellRejoined } from "./returning.js";
 import { comparePositions } from "./set.js";
 import { LEASE_SLOTS } from "./slots.js";
 import type { TreeBlock } from "./tree.js";
@@ -50,7 +50,7 @@ const MAX_ECHOED = 2000;
 const FIRED: Firing = [];
 /** Rules 1 to 4. No other fires while F has expired (F12). */
 const FINALITY: Rule[] = [contest, confirm, mark, diverge, finalize];
-const COMING_BACK: Rule[] = [rejoin, tellRejoined, beat, resume, clear];
+const COMING_BACK: Rule[] = [claim, rejoin, tellRejoined, beat, resume, clear];
 const RULES = [...FINALITY, jump, ...COMING_BACK, author, wake, propose, prevote, precommit, leave];
 
 /** Fires the first rule that applies, again and again, until none does. */
@@ -127,8 +127,9 @@ function finalize(node: Consensus): Firing | undefined {
 }
 
 function* moveFinalized(node: Consensus, block: TreeBlock): Firing {
-  // Once F is saved, a restart could not tell that a key was passed over (S4.1). The waits may
-  // be long, so `finalize` judges that again.
+  // Once F is saved, a restart could not tell that a key was replaced (S15) or passed over (S4.1).
+  // The waits may be long, so `finalize` judges the latter again.
+  for (const claimant of node.claimants) claimant.giveWayIfDue(block);
   node.noteEndBy(block);
   if (node.logsChanged) yield* saveLogs(node);
   yield { type: "saveFinalized", block, justification: node.tree.marks.get(block)! };
@@ -177,6 +178,7 @@ function mayAuthor(node: Consensus, duty: Duty): boolean {
   return (
     head.slot < duty.slot &&
     maySeal(node, duty) &&
+    (duty.signer.claimant?.allowsSeal(duty.parent) ?? true) &&
     isTurnOf(node, duty) &&
     ![...tree.unexecuted].some(isRival)
   );
@@ -245,7 +247,7 @@ function mayAwaitNextSet({ clock, tree: { head, finalized } }: Consensus): boole
 function* seal(node: Consensus, duty: Duty): Firing {
   const { signer, parent } = duty;
   node.duty = undefined;
-  if (!mayAuthor(node, duty) || !node.tree.get(parent.header.hash)) return;
+  if (node.tree.get(parent.header.hash) !== parent || !mayAuthor(node, duty)) return;
   if (!signer.pair) {
     node.duty = { ...duty, built: null, isWished: true };
     return yield { type: "wishSeal", key: signer.key, header: withEcho(node, duty) };

@@ -8,17 +8,30 @@ export const STALL_SLOTS = 5;
 /** For how long after F a key may seal with nobody on its side (S4). */
 export const LEASE_SLOTS = 16;
 
+const WINDOW_UNITS = 64;
+
 export class Slots {
   readonly millis: number;
   readonly half: number;
   readonly width: number;
   readonly T: number;
+  /** The unit of the waits that go with claims (S13). */
+  readonly U: number;
+  /** S13's `WINDOW`, in blocks. */
+  readonly claimWindow: number;
 
   constructor(private readonly params: Params) {
     this.millis = params.slotMillis;
     this.half = Math.floor(this.millis / 2);
     this.width = Math.floor(this.millis / Math.max(params.ranks, 3));
     this.T = Math.floor(this.millis / 6);
+    this.U = Math.max(this.millis, 2 * this.T);
+    this.claimWindow = this.inSlots(WINDOW_UNITS);
+  }
+
+  /** So many U, rounded up. */
+  inSlots(units: number): number {
+    return Math.ceil((units * this.U) / this.millis);
   }
 
   start(slot: number): number {

@@ -2,7 +2,9 @@
 
 import { authorIfPasses, authors } from "../chain/schedule.js";
 import type { Challenge, Hash, Header, Key } from "../codec/block.js";
+import type { Hex } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
+import { runFor, runOf } from "../signing/claim.js";
 import type { Clock } from "./clock.js";
 import type { Turns } from "./turns.js";
 
@@ -110,6 +112,8 @@ export class BlockTree {
   readonly reloaded = new Set<Hash>();
   /** The process's challenge, and the values that fold it (S2). */
   readonly freshValues = new Set<Challenge>();
+  /** The process's run. Any value that has it is fresh too (S13). */
+  run: Hex = "";
   /** Who sealed the fresh blocks that have come from elsewhere, until S6 has looked. */
   readonly freshAuthors = new Set<Key>();
   /** The blocks that have become live, until S4.1 has looked. */
@@ -144,6 +148,14 @@ export class BlockTree {
   /** F or a live block. */
   get(hash: Hash): TreeBlock | undefined {
     return hash === this.finalized.header.hash ? this.finalized : this.live.get(hash);
+  }
+
+  /** S2: nothing that was made before this challenge is fresh. */
+  beginRun(challenge: Challenge): void {
+    this.run = runFor(challenge);
+    this.freshValues.clear();
+    this.freshValues.add(challenge);
+    for (const block of [this.finalized, ...this.live.values()]) block.isFresh = false;
   }
 
   isFresh(hash: Hash): boolean {
@@ -271,7 +283,8 @@ export class BlockTree {
     // One that was saved as dead will be so again, once F is as high as it was (S3.2).
     if (!block.author) return !this.reloaded.has(header.hash);
     if (!this.admits(block, parent)) return true;
-    const isEchoed = parent.isFresh || !!header.echo?.some((value) => this.freshValues.has(value));
+    const isNew = (value: Challenge) => this.freshValues.has(value) || runOf(value) === this.run;
+    const isEchoed = parent.isFresh || !!header.echo?.some(isNew);
     block.isFresh = isEchoed && !this.reloaded.has(header.hash);
     if (block.isFresh && !block.isOwn) this.freshAuthors.add(block.author);
     this.newSeals.push(block);

@@ -4,7 +4,7 @@ const BITS = { claims: 0n, keepers: 1n };
 export type Feature = keyof typeof BITS;
 
 /** Those of this node. */
-const OWN: Feature[] = [];
+const OWN: Feature[] = ["claims"];
 
 export function withFeatures(client: string, features = OWN): Buffer {
   const bits = features.reduce((sum, feature) => sum | (1n << BITS[feature]), 0n);

@@ -22,6 +22,13 @@ function foldOf(list: Challenge[]): Challenge {
   return toHex(blake2b(encode(FoldedList, list)).subarray(0, 16));
 }
 
+/** The few that are asked to carry a value: members first, and then vetted peers. */
+export function chooseCarriers(peers: Peer[]): Peer[] {
+  const shuffled = sample(peers, peers.length);
+  shuffled.sort((a, b) => +b.isMember - +a.isMember || +b.isVetted - +a.isVetted);
+  return shuffled.slice(0, ASKED_PEERS);
+}
+
 /** A fold that was sent on, the folds that came back for it, and who waits for them. */
 interface Route {
   readonly atTimer: number;
@@ -62,7 +69,7 @@ export class Folding {
     }
     this.hasFolded = false;
     this.fold();
-    this.ask(this.choosePeers());
+    this.ask(chooseCarriers([...this.peers.connected]));
     this.askingSlots = this.wantsEcho && clock.slot >= 0 ? this.askingSlots + 1 : 0;
   }
 
@@ -97,12 +104,6 @@ export class Folding {
     for (const peer of peers) peer.send({ type: "challenge", challenge, hops: MAX_HOPS });
   }
 
-  private choosePeers(): Peer[] {
-    const shuffled = sample(this.peers.connected, this.peers.connected.size);
-    shuffled.sort((a, b) => +b.isMember - +a.isMember || +b.isVetted - +a.isVetted);
-    return shuffled.slice(0, ASKED_PEERS);
-  }
-
   private learn(fold: Challenge): void {
     this.learnt.set(fold, this.node.consensus.clock.timer);
     this.node.tree.freshValues.add(fold);
@@ -132,7 +133,7 @@ export class Folding {
       this.node.wake();
     } else if (hops >= 0) {
       const asked = new Map(
-        this.choosePeers().map((peer) => [
+        chooseCarriers([...this.peers.connected]).map((peer) => [
           peer,
           peer.isVetted ? MAX_PASSED_LISTS : MAX_STRANGERS_LISTS,
         ]),

@@ -35,6 +35,7 @@ export const MAX_JUSTIFICATIONS = 64;
 export const MAX_ADDRESSES = 128;
 export const MAX_HOPS = 4;
 export const MAX_FOLDED = 256;
+export const MAX_CLAIMS = 16;
 const MAX_LIST = 65_535;
 /** Past this many items, the rest of an answer is left unread, as if it had been cut short (N10). */
 const ENOUGH_ITEMS = 2 ** 15;
@@ -63,6 +64,7 @@ const ShortId = fixedHex(8);
 const Entry = either(fixedHex(10), Transaction, isHex);
 const Members = bytes(125);
 const Address = bytes(128);
+const Carried = struct({ challenge: Challenge, hops: ranged(u8, 0, MAX_HOPS) });
 export const FoldedList = nonEmpty(vec(Challenge, MAX_FOLDED));
 
 /** The parts that hold blocks. */
@@ -141,20 +143,21 @@ const FIELDS = {
   state: struct({ id: u32, nodes: vec(bytes(), MAX_LIST) }),
   getWitness: struct({ id: u32, block: Hash }),
   witness: struct({ id: u32, witness: option(Witness) }),
-  challenge: struct({ challenge: Challenge, hops: ranged(u8, 0, MAX_HOPS) }),
+  challenge: Carried,
   folded: struct({ list: FoldedList }),
   wants: struct({ entries: bool, offers: bool, leastPriority: option(Priority), members: Members }),
   wantVotes: struct({ setId: SetId, round: Round, kind: Kind, members: Members }),
   wantEntries: struct({ block: Hash }),
   keep: struct({ transactions: vec(Transaction, MAX_TRANSACTIONS) }),
   kept: struct({ hashes: vec(Hash, MAX_TRANSACTIONS) }),
+  claims: struct({ values: nonEmpty(vec(Carried, MAX_CLAIMS)) }),
 };
 
 export type MessageType = keyof typeof FIELDS;
 export type Message<T extends MessageType = MessageType> = Tagged<typeof FIELDS, T>;
 
 /** Each tag follows the one before, except where a feature's begin (N3.1). */
-const FIRST_TAGS: Partial<Record<MessageType, number>> = {};
+const FIRST_TAGS: Partial<Record<MessageType, number>> = { claims: 32 };
 const TYPES: MessageType[] = [];
 for (const type of Object.keys(FIELDS) as MessageType[])
   TYPES[FIRST_TAGS[type] ?? TYPES.length] = type;

@@ -6,6 +6,7 @@ import type { Node } from "../node/node.js";
 import { SHARES } from "../steps.js";
 import { Announces } from "./announces.js";
 import { Answerer } from "./answers.js";
+import { ClaimGossip } from "./claims.js";
 import { Folding } from "./folding.js";
 import type { Identity } from "./identity.js";
 import { Keeping } from "./keeping.js";
@@ -51,6 +52,7 @@ export class Network {
     new Wants(node, peers);
     const offers = new Offers(node, peers, transactions);
     new Announces(node, peers, transactions, this.sync);
+    new ClaimGossip(node, peers);
     const folding = new Folding(node, peers);
     peers.on("slot", () => {
       peers.isIgnored = folding.askingSlots >= STALL_SLOTS || offers.overdue().length > 0;

@@ -16,6 +16,7 @@ import { Pairing } from "../pairing/pairing.js";
 import { exportAccepted, importAccepted, takeOverDatabase } from "../pool/imported.js";
 import { Journal } from "../pool/journal.js";
 import { RpcServer } from "../rpc/server.js";
+import { termAbove } from "../signing/claim.js";
 import { SigningFolder } from "../signing/folder.js";
 import { endLaunch, launchIfStated } from "../signing/launch.js";
 import { RoundsStore } from "../signing/rounds.js";
@@ -115,6 +116,21 @@ export async function withLogs(config: Config, action: (logs: SigningFolder) => 
     report(`${key}: ${trusted ? "trusted" : "untrusted"}${retired ? ", retired" : ""}`);
   }
   await signing.close();
+}
+
+/** S10 */
+export async function trustLogs(config: Config, logs: SigningFolder): Promise<void> {
+  const number = existsSync(join(config.data, "chain")) ? await highestStored(config) : 0;
+  for (const log of number > 0 ? logs.own : []) log.raiseTerm(termAbove(number));
+  await logs.setTrust(true);
+}
+
+async function highestStored(config: Config): Promise<number> {
+  const store = await openStore(config);
+  const rounds = await openRounds(config, store);
+  const blocks = [...new Records(store).load().blocks, ...(rounds?.loaded?.blocks ?? [])];
+  await Promise.all([rounds?.close(), store.database.close()]);
+  return blocks.reduce((most, { header }) => Math.max(most, header.number), store.finalized.number);
 }
 
 /** R5.2 */

@@ -85,6 +85,7 @@ export class Node extends EventEmitter<Events> {
 
   /** What listeners were last told. */
   readonly told: { head: Header; finalized: Header; voting: number; alarm: boolean };
+  private readonly trustedKeys = new Set<Key>();
   private state: "new" | "running" | "stopped" = "new";
   private firing?: Promise<void>;
   private hasInput = false;
@@ -321,6 +322,15 @@ export class Node extends EventEmitter<Events> {
   private reportChanges(): void {
     const { signers, rounds } = this.consensus;
     const { alarm } = rounds;
+    for (const { key, log } of signers) {
+      if (log.trusted) this.trustedKeys.add(key);
+      else if (this.trustedKeys.delete(key) && !this.pairing) {
+        report(
+          `KEY IN USE ELSEWHERE: another process has signed with ${key}, or claimed it, so its ` +
+            `log here is untrusted. Run the key on one machine only`,
+        );
+      }
+    }
     const voting = signers.filter((signer) => signer.voting).length;
     if (voting !== this.told.voting) report(`${voting} of ${signers.length} keys are voting`);
     if (alarm && !this.told.alarm) report("ALARM: honest members vote for a block rejected here");

@@ -1,9 +1,10 @@
 /** What one key has signed (S1, S3), in memory and in the exchange format (S11). */
 
-import { hashIn, type Hash, type Key } from "../codec/block.js";
-import { natural } from "../codec/scale.js";
+import { Challenge, hashIn, ZERO_CHALLENGE, type Hash, type Key } from "../codec/block.js";
+import { decode, fromHex, natural } from "../codec/scale.js";
 import { KINDS, stageOf, type Ballot } from "../codec/votes.js";
 import { comparePositions, type Position } from "../consensus/set.js";
+import { compareClaims, runOf } from "./claim.js";
 
 export interface LogJson {
   key: Key;
@@ -11,6 +12,8 @@ export interface LogJson {
   retired: boolean;
   last_slot: number;
   slots?: number[];
+  term?: Challenge;
+  claims?: Challenge[];
   floor: { set: number; round: number };
   votes: { set: number; round: number; kind: number; hash: Hash; number: number }[];
 }
@@ -23,6 +26,10 @@ export class SigningLog {
   slots: number[] = [];
   floor: Position = { setId: 0, round: 0 };
   votes: Ballot[] = [];
+  /** The claim by which the key was last admitted (S13). */
+  term = ZERO_CHALLENGE;
+  /** Each run's greatest, while it exceeds the term. Ascending. */
+  claims: Challenge[] = [];
 
   constructor(readonly key: Key) {}
 
@@ -71,6 +78,26 @@ export class SigningLog {
     this.slots = [...all].filter((it) => it > this.slotFloor).sort((a, b) => a - b);
   }
 
+  exceedsTerm(claim: Challenge): boolean {
+    return compareClaims(claim, this.term) > 0;
+  }
+
+  knows(claim: Challenge): boolean {
+    return this.claims.some((own) => runOf(own) === runOf(claim) && compareClaims(own, claim) >= 0);
+  }
+
+  recordClaims(claims: Challenge[]): void {
+    const all = [...this.claims, ...claims]
+      .filter((it) => this.exceedsTerm(it))
+      .sort(compareClaims);
+    this.claims = [...new Map(all.map((it) => [runOf(it), it])).values()].sort(compareClaims);
+  }
+
+  raiseTerm(term: Challenge): void {
+    if (this.exceedsTerm(term)) this.term = term;
+    this.recordClaims([]);
+  }
+
   /** S4.1: whether the key has yielded since its last seal, which would be above the floor. */
   get hasYielded(): boolean {
     return this.slotFloor > 0 && this.slots.length === 0;
@@ -100,11 +127,13 @@ export class SigningLog {
     return other.votes.find((vote) => this.find(vote) && !this.holds(vote));
   }
 
-  /** Takes the higher of each floor, and the votes and slots of both (S10, S11). */
+  /** Takes the higher of each floor and term, and the votes, slots and claims of both (S10, S11). */
   absorb(other: SigningLog): void {
     this.recordSlots(other.slots, other.slotFloor);
     this.votes.push(...other.votes.filter((vote) => !this.find(vote)));
     this.raiseFloor(other.floor);
+    this.raiseTerm(other.term);
+    this.recordClaims(other.claims);
   }
 
   toJSON(): LogJson {
@@ -114,6 +143,8 @@ export class SigningLog {
       retired: this.retired,
       last_slot: this.slotFloor,
       slots: this.slots,
+      term: this.term,
+      claims: this.claims,
       floor: { set: this.floor.setId, round: this.floor.round },
       votes: this.votes.map(({ setId, round, kind, targetHash, targetNumber }) => {
         return { set: setId, round, kind, hash: targetHash, number: targetNumber };
@@ -134,6 +165,8 @@ export class SigningLog {
       targetNumber: natural(vote.number, 2 ** 32),
     }));
     log.raiseFloor(position(json.floor));
+    log.raiseTerm(claimIn(json.term ?? ZERO_CHALLENGE));
+    log.recordClaims((json.claims ?? []).map(claimIn));
     return log;
   }
 }
@@ -150,6 +183,8 @@ export class ToldLog extends SigningLog {
     this.votes = [...this.votes, vote].slice(-TOLD_VOTES);
   }
 }
+
+const claimIn = (text: string) => decode(Challenge, fromHex(text));
 
 function position({ set, round }: LogJson["floor"]): Position {
   return { setId: natural(set, 2 ** 49), round: natural(round, 2 ** 48) };

@@ -11,6 +11,7 @@ import {
   voteMessage,
 } from "../codec/votes.js";
 import type { Ballot, Beat, Heartbeat, Vote } from "../codec/votes.js";
+import type { Claimant } from "../consensus/claimant.js";
 import type { Clock } from "../consensus/clock.js";
 import type { Position } from "../consensus/set.js";
 import type { KeyPair } from "../crypto.js";
@@ -20,9 +21,16 @@ const REMEMBERED_BEATS = 64;
 
 export class Signer {
   readonly key: Key;
+  /** It is admitted, or has resumed (S2). */
   voting = false;
+  admitted = false;
+  /** In this process. */
+  wasVoting = false;
+  wasAdmitted = false;
+  /** Its part in S13 to S17. A pair's key has none. */
+  claimant?: Claimant;
   contested = false;
-  /** S5 has made it voting in this process. */
+  /** It was admitted while silent, in this process. */
   hasRejoined = false;
   anchor?: Position & { atTimer: number };
   /** Where S8 made it voting. It is cleared once no earlier run can have been in a later set. */
@@ -39,8 +47,11 @@ export class Signer {
   joined?: { setId: number; atTimer: number };
   /** S6.4: since when it has been calling, and its first and last call since then. */
   calling?: { sinceTimer: number; calledAtTimer?: number; lastSlot?: number };
-  /** For its next heartbeat to carry (N12). */
+  /** For its heartbeats to carry: a fold (N12), and another key's claim (N12.1). */
   fold?: Challenge;
+  carried?: Challenge;
+  /** Which of those its last heartbeat had. */
+  private lastCarried?: "fold" | "carried";
   /** Held votes of this key that its log did not know. */
   unknownVotes: Vote[] = [];
   /** What this process's heartbeats said, oldest first. */
@@ -78,10 +89,17 @@ export class Signer {
     return { ...beat, key: this.key, signature: this.pair!.sign(heartbeatMessage(genesis, beat)) };
   }
 
+  /** S7.1: what it carries for others takes turns, also with its own claim. */
+  get toCarry(): Challenge | undefined {
+    if (this.lastCarried && this.claimant?.value) return undefined;
+    return this.lastCarried === "fold" ? (this.carried ?? this.fold) : (this.fold ?? this.carried);
+  }
+
   /** For each heartbeat that it signs, or asks a signer for. */
   noteBeat(beat: Beat, isHeadFresh: boolean, timer: number): void {
     this.lastBeatSlot = beat.slot;
-    if (beat.challenge === this.fold) this.fold = undefined;
+    this.lastCarried = (["fold", "carried"] as const).find((it) => this[it] === beat.challenge);
+    if (this.lastCarried) this[this.lastCarried] = undefined;
     if ((isHeadFresh || this.isLaunched) && this.shownAtTimer === undefined) {
       this.shownAtTimer = timer;
       this.showing = { slot: beat.slot, beats: new Set(), latestSlot: beat.slot };
@@ -177,8 +195,15 @@ export class Signer {
 
   startVoting(): void {
     this.log.trusted = true;
-    this.voting = true;
+    this.voting = this.wasVoting = true;
     this.anchor = undefined;
+  }
+
+  /** S14 */
+  admit(): void {
+    this.startVoting();
+    this.admitted = this.wasAdmitted = true;
+    this.resumed = undefined;
   }
 
   /** S6.1: a vote of this key that the log does not know shows that the log is old. */
@@ -192,16 +217,19 @@ export class Signer {
 
   contest(): void {
     this.contested = true;
+    this.claimant?.dropClaim();
     this.doubt();
   }
 
   /** Its log stays as it is. */
   fallSilent(): void {
-    this.voting = false;
+    this.voting = this.admitted = false;
     this.anchor = this.resumed = undefined;
+    this.claimant?.noteSilence();
   }
 
-  private doubt(): void {
+  /** Another process has used the key. */
+  doubt(): void {
     if (this.pair) this.log.trusted = false;
     this.fallSilent();
   }

@@ -84,6 +84,8 @@ interface Opening {
   /** By default just before genesis, and then as a launch, so that every key votes at once (S2). */
   now?: number;
   launch?: boolean;
+  /** A launch admits the keys, unless this is false: most stories are not about claims (C5). */
+  admitted?: boolean;
   /** For every own key. By default trusted, and with its slots used up, so that it never authors. */
   log?: Log | null;
   autoResume?: boolean;
@@ -347,6 +349,7 @@ export class Story {
       genesis: this.genesis.bytes,
       ...node,
       launch,
+      admitted: launch && (this.opening.admitted ?? true),
       lock: this.opening.lock,
       checkpoint: block && `${this.firstSetId + set}:${toHex(block.hash)}:${slot}`,
       challenge: FIRST,
