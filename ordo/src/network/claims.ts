@@ -31,12 +31,13 @@ export class ClaimGossip {
 
   private carry(): void {
     const { beaters, clock, slots } = this.node.consensus;
+    const carriers = beaters.filter(({ admitted }) => admitted);
     for (const [peer, { atTimer }] of this.kept) {
       const isOld = clock.timer >= atTimer + KEPT_UNITS * slots.U;
       if (isOld || peer.closedBy) this.kept.delete(peer);
     }
-    for (const signer of beaters) signer.carried ??= this.take()?.challenge;
-    if (clock.timer >= this.sentAtTimer + slots.U) this.send(beaters.length === 0);
+    for (const signer of carriers) signer.carried ??= this.take()?.challenge;
+    if (clock.timer >= this.sentAtTimer + slots.U) this.send(carriers.length === 0);
   }
 
   private send(passesOn: boolean): void {

@@ -1,7 +1,7 @@
 /** Scripts about early blocks, wrong clocks and the slots that a key may seal (B1, B4, S4, S7). */
 
 import { authored, authorOnly, byKey, FIRST, SECOND, SLOT, Story, T, tell } from "./story.js";
-import { sealedIn, SKEW, timeOf, TRUSTED, UNTRUSTED } from "./story.js";
+import { lateLaunch, NO_TERM, sealedIn, SKEW, timeOf, TRUSTED, UNTRUSTED } from "./story.js";
 import type { Block, Log, Stories } from "./story.js";
 import { ERROR, H, range, type Vector } from "./vector.js";
 
@@ -44,40 +44,44 @@ function silentAuthor(log: Log, isAllowed: boolean, beforeMillis = SKEW): Storie
     const [first, second] = ALL.filter((member) => member !== own);
     const standing = log.trusted === false ? UNTRUSTED : TRUSTED;
     const signed = s.asks([own], 0, { standing });
-    s.start({ own: [own], now: timeOf(1, -beforeMillis), log }, { signed });
+    const opening = lateLaunch([own], timeOf(1, -beforeMillis), log);
+    s.start({ ...opening, launch: standing === TRUSTED }, { signed });
     s.tick(1, 3 * T, { signed: s.asks([own], 1, { standing }) });
     s.heartbeats(s.beats([first], 1));
     const sealed = authored(s.fresh(genesis, 1));
     const outcome = isAllowed ? { ...sealed, contested: [] } : {};
-    s.heartbeats(s.beats([second], 1, { standing: UNTRUSTED, round: 9 }));
+    s.heartbeats(s.beats([second], 1));
     return s.tick(1, 5 * T - 1).tick(1, 5 * T, outcome);
   };
 }
 
 /**
- * Key 1 takes a block of slot 2 as its anchor in slot 5. By slot 9 it has rejoined, and becomes the
- * only member. It first seals `slot`.
- * Unless an earlier F has set the confirmed clock running, that block takes it back to slot 2.
+ * Key 1 takes a block of slot 2 as its anchor in slot 5, and its claim is final in slot 6. By slot 9
+ * it is admitted, and becomes the only member. It first seals `slot`.
+ * Unless an earlier F has set the confirmed clock running, those blocks leave it 3 slots behind.
  */
 function rejoinedAuthor(trusted: boolean, isConfirmed: boolean, slot: number): Stories[string] {
   return () => {
     const s = new Story(1);
     const first = s.child(s.genesis, 1);
     const anchor = s.fresh(first, 2);
-    const head = s.child(anchor, 3, { announce: [1] });
-    const final = (block: Block) => s.justification(1, block, s.precommits([0], 1, block));
-    s.start({ own: [1], now: timeOf(1), log: { trusted, lastSlot: 0 } }).valid(first, anchor, head);
-    if (isConfirmed) s.justify(final(first));
-    s.tick(5).votes(s.both([0], 1, anchor), { voting: trusted ? [1] : [] });
-    s.tick(9, 0, { voting: [1] }).justify(final(head));
+    const claimed = s.claiming(anchor, 3, 1, trusted ? 0 : 2);
+    const head = s.child(claimed, 4, { announce: [1] });
+    const log = { trusted, lastSlot: 0, term: NO_TERM };
+    s.start({ own: [1], now: timeOf(1), log }).valid(first, anchor);
+    s.tick(isConfirmed ? 1 : 5).votes(s.both([0], 1, first));
+    s.tick(5).votes(s.both([0], 2, anchor));
+    s.tick(6)
+      .valid(claimed)
+      .votes(s.both([0], 3, claimed), { voting: trusted ? [1] : [] });
+    s.tick(9, 0, { voting: [1] }).valid(head);
+    s.justify(s.justification(4, head, s.precommits([0], 4, head)));
     s.tick(9, T, { signed: s.beats([1], 9, { head, set: 1, challenge: FIRST }) });
     const passes = [1, 2].flatMap((round) => s.passes([1], round, head, 1)); // It was passed over.
-    const beat = s.beats([1], slot - 1, { head, set: 1 });
-    if (!trusted) s.tick(slot - 1, 3 * T, { signed: [...beat, ...passes] });
-    const block = trusted ? s.fresh(head, slot) : s.child(head, slot);
-    const next = trusted ? passes : s.beats([1], slot, { head: block, set: 1, round: 3 });
-    const signed = [{ header: block.bytes }, ...next];
-    return s.tick(slot, 0, { signed });
+    s.tick(slot - 1, 3 * T, { signed: [...s.beats([1], slot - 1, { head, set: 1 }), ...passes] });
+    const block = s.child(head, slot);
+    const beat = s.beats([1], slot, { head: block, set: 1, round: 3 });
+    return s.tick(slot, 0, { signed: [{ header: block.bytes }, ...beat] });
   };
 }
 
@@ -90,15 +94,18 @@ function sittingOut(s: Story, a: Block, ...own: number[]): Story {
     .jump(601, 3 * T, { head: a });
 }
 
-/** The first author of a slot, by the chain clock, is alone since F moved to slot 100. */
-function ledAlone(slot: number, millis: number, seals: boolean): Stories[string] {
+/** The first author of a slot, by the chain clock, has heard nobody since F moved to slot 100. It hears one. */
+function ledAlone(slot: number, seals: boolean): Stories[string] {
   return (s, genesis) => {
     const [own, head] = [s.author(slot), s.child(genesis, 100)];
     const header = seals ? [{ header: s.child(head, slot).bytes }] : [];
     s.start(authorOnly(own))
       .valid(head)
       .votes(s.precommits(OTHERS, 1, head));
-    return s.tick(0, millis - 1, { signed: [...s.beats([own], slot, { head }), ...header] });
+    s.tick(0, (slot - 100) * LED_SLOT - 1, {
+      signed: [...s.beats([own], slot, { head }), ...header],
+    });
+    return s.heartbeats(s.beats([ALL.find((member) => member !== own)!], slot));
   };
 }
 
@@ -108,8 +115,9 @@ function atGenesis(slot: number, seals: boolean): Stories[string] {
     const own = s.author(slot);
     const other = ALL.find((member) => member !== own)!;
     s.start(authorOnly(own));
-    s.tick(slot, 0, { signed: s.beats([own], slot) });
-    return s.heartbeats(s.beats([other], slot), seals ? authored(s.child(genesis, slot)) : {});
+    const header = seals ? [{ header: s.child(genesis, slot).bytes }] : [];
+    s.tick(slot, 0, { signed: [...s.beats([own], slot), ...header] });
+    return s.heartbeats(s.beats([other], slot));
   };
 }
 
@@ -133,7 +141,7 @@ function afterForeignBeat(slot: number, seals: boolean): Stories[string] {
   return (s, genesis) => {
     const own = s.author(1);
     const others = ALL.filter((member) => member !== own);
-    s.start({ own: [own], now: timeOf(0), log: { lastSlot: 0 } }, { signed: s.asks([own], 0) });
+    s.start(lateLaunch([own], timeOf(0), { lastSlot: 0 }), { signed: s.asks([own], 0) });
     s.heartbeats([...s.beats([own], slot), ...s.beats(others, 0)]);
     s.tick(1, 0, { signed: s.asks([own], 1) }).tick(1, 2 * T - 1);
     return s.tick(1, 2 * T, seals ? authored(s.fresh(genesis, 1)) : {});
@@ -310,8 +318,10 @@ const LOCAL: Stories = {
     s.tick(10, 0, { signed: s.beats([own], 10) }).valid(a);
     s.heartbeats(s.beats([y, z], 8))
       .tick(11)
-      .finalize(a, 1);
-    return s.tick(12, 0, authored(s.child(a, 12)));
+      .finalize(a, 1)
+      .heartbeats(s.beats([y], 11));
+    const head = s.child(a, 12);
+    return s.tick(12, 0, { signed: [{ header: head.bytes }, ...s.beats([own], 12, { head })] });
   },
 
   "B1.3: t heartbeats that agree confirm the time, which outlasts them": (s, genesis) => {
@@ -320,13 +330,15 @@ const LOCAL: Stories = {
       .find(([first, second]) => s.author(first) === s.author(second))!;
     const own = s.author(slot);
     const [y, z] = ALL.filter((member) => member !== own);
-    const head = s.child(genesis, slot);
-    launchedSooner(s, own).jump(slot, 0, { signed: s.beats([own], slot) });
+    const a = s.child(genesis, 1, { rank: s.rankWithout([own], 1) });
+    const head = s.child(a, slot);
+    launchedSooner(s, own)
+      .valid(a)
+      .jump(slot, 0, { signed: s.beats([own], slot, { head: a }) });
     s.heartbeats([...s.beats([y], slot + 2), ...s.beats([z], slot - 3)]);
-    s.heartbeats(s.beats([z], slot - 2), authored(head));
-    const next = s.child(head, later);
-    const renewal = later >= 12 ? s.beats([own], later, { head: next }) : [];
-    return s.tick(later, 0, { signed: [{ header: next.bytes }, ...renewal] });
+    s.heartbeats(s.beats([z], slot - 2), authored(head)).finalize(a, 1);
+    s.tick(later, 3 * T, { signed: s.beats([own], later, { head }) });
+    return s.heartbeats(s.beats([y], later), authored(s.child(head, later)));
   },
 
   "B1.3: heartbeats that are near only by the wall clock do not agree": (s, _, a) => {
@@ -562,7 +574,8 @@ const SEALS: Stories = {
       .jump(600, 0, { signed: s.beats([own], 600) })
       .tick(601, -1)
       .jump(4);
-    return s.tick(4, 1, authored(s.child(genesis, 4)));
+    const head = s.child(genesis, 4);
+    return s.tick(4, 1, { signed: [{ header: head.bytes }, ...s.beats([own], 4, { head })] });
   },
 
   "S4: a sealed slot is not sealed again on another parent": (s, genesis, a) => {
@@ -596,13 +609,14 @@ const SEALS: Stories = {
   "S4: nor while it holds a foreign heartbeat": afterForeignBeat(1, false),
   "S4: but 2T after its answer has replaced that": afterForeignBeat(0, true),
 
-  "S4: a machine that is rolled back within a slot seals only the next": (s, genesis, a) => {
+  "S4: a machine that is rolled back within a slot seals only the next": (s, genesis) => {
     const beat = { challenge: SECOND };
-    s.start(authorOnly(...ALL)).tick(1, 0, authored(a));
+    const signed = [...s.beats(ALL, 7), { header: s.child(genesis, 7).bytes }];
+    s.start(authorOnly(...ALL)).tick(7, 0, { signed });
     const disk = { chain: "empty", log: { floor: 1, lastSlot: 0 } } as const;
-    s.restart(timeOf(1, T), disk, { head: genesis, signed: s.asks(ALL, 1, beat) }).tick(2, -1);
-    const head = s.child(genesis, 2, { echo: [SECOND] });
-    return s.tick(2, 0, { signed: [{ header: head.bytes }, ...s.asks(ALL, 2, { ...beat, head })] });
+    s.restart(timeOf(7, T), disk, { head: genesis, signed: s.asks(ALL, 7, beat) }).tick(8, -1);
+    const head = s.child(genesis, 8, { echo: [SECOND] });
+    return s.tick(8, 0, { signed: [{ header: head.bytes }, ...s.asks(ALL, 8, { ...beat, head })] });
   },
 
   "S4: a contested key seals nothing": (s, genesis) => {
@@ -632,11 +646,11 @@ const SEALS: Stories = {
     return s.tick(3, 0, { head, signed: [...callIn(3), { header: head.bytes }] });
   },
 
-  "S4: a led node seals alone for under 16 slots' time": ledAlone(114, 16 * SLOT - 1, true),
-  "S4: and then no longer": ledAlone(115, 16 * SLOT, false),
+  "S17: a led node seals alone up to 6 slots past F": ledAlone(106, true),
+  "S17: and then not even with more than f backers": ledAlone(107, false),
 
-  "S4: while F is genesis, a key seals without a quorum up to slot 16": atGenesis(16, true),
-  "S4: and in no later slot": atGenesis(17, false),
+  "S17: while F is genesis, a key seals without a quorum up to slot 6": atGenesis(6, true),
+  "S17: and in no later slot": atGenesis(7, false),
 
   "S7.2: a heartbeat from far ahead hides none that agrees": ledEcho([9000, 100], [FIRST, SECOND]),
   "S7.2: nor does it drop one": ledEcho([100, 9000], [FIRST, SECOND]),
@@ -668,7 +682,7 @@ const SEALS: Stories = {
     42,
   ),
   "S5: and not past the current slot": rejoinedAuthor(false, false, 39),
-  "S5: a trusted one keeps its slot floor": rejoinedAuthor(true, true, 10),
+  "S5: a trusted one keeps its slot floor": rejoinedAuthor(true, true, 12),
 
   "B7: with slots of 2,000 ms, an author echoes from one slot below its head": olderEcho(2000, [
     FIRST,

@@ -2,6 +2,7 @@
 
 import { calls } from "./calls.js";
 import { chains } from "./chains.js";
+import { claims } from "./claims.js";
 import { clocks } from "./clocks.js";
 import { encodings } from "./encodings.js";
 import { expiry } from "./expiry.js";
@@ -32,6 +33,7 @@ export const FILES: Record<string, () => Iterable<Vector>> = {
   forks,
   finality,
   restarts,
+  claims,
   clocks,
   expiry,
   turns,

@@ -1,6 +1,6 @@
 /** Scripts about a key that gives way to a standby which it cannot hear (S4.1). */
 
-import { authored, FIRST, sealedIn, SECOND, T, timeOf, UNTRUSTED } from "./story.js";
+import { authored, FIRST, NO_TERM, sealedIn, SECOND, T, timeOf, UNTRUSTED } from "./story.js";
 import type { Block, Log, Stories, Story } from "./story.js";
 
 const OTHERS = [1, 2, 3];
@@ -111,7 +111,7 @@ function nextOf(s: Story, own: number, after: number): number {
 function shownItsSeal(log: Log, yields: boolean): Stories[string] {
   return (s, _, head) => {
     const own = s.author(1);
-    const slot = nextOf(s, own, 1);
+    const slot = nextOf(s, own, 7);
     const opening = { own: [own], now: timeOf(1), log: { lastSlot: 0, ...log } };
     s.start(opening, { signed: s.asks([own], 1) }).valid(head);
     s.tick(slot, 3 * T, { signed: s.asks([own], slot, { head }) });
@@ -145,48 +145,44 @@ function restartedInWait(
   };
 }
 
-/** The first author of slot 7 starts so far into slot 1, and rejoins by a block of slot 6. */
+/** The first author of slot 8 starts so far into slot 2, and is admitted by a block of slot 1. */
 function rejoined(millis: number, seals: boolean): Stories[string] {
   return (s, genesis) => {
-    const own = s.author(7);
-    const head = s.fresh(genesis, 6, { rank: s.author(6) === own ? 1 : 0 });
-    const opening = { own: [own], now: timeOf(1, millis), log: sealedIn(6) };
-    s.start(opening, { signed: s.asks([own], 1) }).tick(6);
-    s.give(head, "valid", { signed: s.asks([own], 6, { head }) });
-    s.votes(s.both(othersThan(own), 1, head), { round: 2, voting: [own] });
-    const block = s.fresh(head, 7);
+    const own = s.author(8);
+    const others = othersThan(own);
+    const head = s.claiming(genesis, 1, own, 0);
+    const opening = { own: [own], now: timeOf(2, millis), log: { ...sealedIn(6), term: NO_TERM } };
+    s.start(opening, { signed: s.asks([own], 2) }).votes(s.prevotes(others, 1, head));
+    s.tick(2, 3 * T).valid(head);
+    s.votes(s.precommits(others, 1, head), { round: 2, voting: [own] });
+    s.tick(7, 3 * T, { signed: s.beats([own], 7, { head, round: 2, challenge: FIRST }) });
+    s.tick(8, 3 * T, { signed: s.beats([own], 8, { head, round: 2 }) });
+    const block = s.child(head, 8);
     const signed = [{ header: block.bytes }, ...s.prevotes([own], 2, block)];
-    return s.tick(7, 5 * T, { signed: seals ? signed : [] });
+    return s.heartbeats(s.beats([others[0]], 8), { signed: seals ? signed : [] });
   };
 }
 
-/** F moves in slot 2, in that way, and the first author of slot 17 then hears nobody. */
-function leasedBy(way: string, seals: boolean): Stories[string] {
+/** F moves in slot 2, in that way. Unless that set `lease_slot`, a move in slot 4 passes member 0 over. */
+function leasedBy(way: string, isLeased: boolean): Stories[string] {
   return (s, genesis) => {
-    const own = s.author(17);
-    const others = othersThan(own);
-    const head = s.child(genesis, 2);
-    const precommits = s.precommits(others, 1, head);
+    const [head, next] = s.chain(genesis, 2, 2);
+    const precommits = s.precommits(OTHERS, 1, head);
     const round = { leaving: 2, "having left": 2, jumping: 3, "having jumped": 3 }[way] ?? 1;
-    s.start({ own: [own], log: { floor: round, lastSlot: 16 } });
+    const showing = s.beats([0], 2, { head, round, challenge: FIRST });
+    s.start({ own: [0], log: { floor: round } });
     s.tick(2).valid(head);
     if (way === "few precommits") s.votes(precommits.slice(1));
     if (way === "precommits") s.votes(precommits);
-    if (way === "having left") s.votes(s.both(others, 1, genesis));
-    if (way === "having jumped") {
-      const signed = s.beats([own], 2, { head, round, challenge: FIRST });
-      s.votes(s.both(others, 2, genesis), { round, signed });
-    }
+    if (way === "having left") s.votes(s.both(OTHERS, 1, genesis));
+    if (way === "having jumped") s.votes(s.both(OTHERS, 2, genesis), { round, signed: showing });
     s.justify(s.justification(1, head, precommits), { finalized: head });
-    if (way === "leaving" || way === "jumping")
-      s.votes(s.both(others, round - 1, head), {
-        round,
-        signed: way === "jumping" ? s.beats([own], 2, { head, round, challenge: FIRST }) : [],
-      });
-    const block = s.child(head, 17);
-    return s.tick(17, 5 * T, {
-      signed: [...s.beats([own], 17, { head, round }), ...(seals ? [{ header: block.bytes }] : [])],
-    });
+    if (way === "leaving" || way === "jumping") {
+      s.votes(s.both(OTHERS, round - 1, head), { round, signed: way === "jumping" ? showing : [] });
+    }
+    s.tick(4).valid(next).finalize(next, round, { finalized: next });
+    const signed = isLeased ? [] : s.passedPrevotes([0], round + 1, next);
+    return s.votes(s.both(OTHERS, round, next), { round: round + 1, signed });
   };
 }
 
@@ -273,10 +269,13 @@ export const GIVING_WAY: Stories = {
   "S4.1: if its wall clock stood still too, each block counts for a slot": paused(3, true),
   "S4.1: and for no more": paused(2, false),
   "S4.1: a silent key is not passed over": (s, genesis) => {
-    const head = s.fresh(genesis, 3, { rank: s.author(3) === 0 ? 1 : 0 });
-    const next = s.child(head, 4, { rank: s.author(4) === 0 ? 1 : 0 });
-    s.start({ own: [0], now: timeOf(3) }, { signed: s.asks([0], 3) }).valid(head);
-    s.votes(s.both(OTHERS, 1, head), { round: 2, voting: [0] });
+    const head = s.claiming(genesis, 3, 0, 0);
+    const next = s.child(head, 4);
+    s.start({ own: [0], now: timeOf(3), log: { term: NO_TERM } }, { signed: s.asks([0], 3) });
+    s.votes(s.prevotes(OTHERS, 1, head))
+      .tick(3, 2 * T)
+      .valid(head);
+    s.votes(s.precommits(OTHERS, 1, head), { round: 2, voting: [0] });
     s.tick(4, 3 * T, { signed: s.beats([0], 4, { head, round: 2, challenge: FIRST }) });
     return s.tick(4, 5 * T).give(next, "valid", { signed: s.prevotes([0], 2, next) });
   },
@@ -284,15 +283,19 @@ export const GIVING_WAY: Stories = {
   "S4.1: a standby yields too, also once its slot floor is past": (s, genesis) => {
     const own = s.author(42);
     const others = othersThan(own);
-    const rankIn = (slot: number) => (s.author(slot) === own ? 1 : 0);
-    const a = s.fresh(genesis, 1, { rank: rankIn(1) });
-    const b = s.child(a, 39, { rank: rankIn(39) });
-    const beat = (slot: number, head: Block) => s.beats([own], slot, { head, round: 2 });
+    const first = s.fresh(genesis, 1);
+    const second = s.child(first, 2);
+    const a = s.claiming(second, 3, own, 2);
+    const b = s.child(a, 39);
+    const beat = (slot: number, head: Block) => s.beats([own], slot, { head, round: 4 });
+    const asking = { head: a, round: 3, challenge: s.claim(own, 2), standing: UNTRUSTED };
     const signed = s.asks([own], 1, { standing: UNTRUSTED });
-    s.start({ own: [own], now: timeOf(1), log: null }, { signed }).valid(a);
-    s.votes(s.both(others, 1, a), { round: 2 });
-    s.tick(5, 3 * T, { signed: s.beats([own], 5, { head: a, round: 2, challenge: FIRST }) });
-    s.tick(5, 5 * T, { signed: s.passedPrevotes([own], 2, a) });
+    s.start({ own: [own], now: timeOf(1), log: null }, { signed }).valid(first);
+    s.votes(s.both(others, 1, first))
+      .tick(3)
+      .valid(second);
+    s.votes(s.both(others, 2, second)).give(a, "valid", { signed: s.asks([own], 3, asking) });
+    s.votes(s.both(others, 3, a)).tick(5, 0, { signed: s.passedPrevotes([own], 4, a) });
     s.tick(39, 3 * T, { signed: beat(39, a) }).valid(b);
     s.tick(41, 3 * T, { signed: beat(41, b) }).tick(42, 3 * T - 1);
     s.heartbeats(s.beats(others, 42));
@@ -319,7 +322,7 @@ export const GIVING_WAY: Stories = {
   "S4.1: nor if it is at the slot floor": shownItsSeal({ lastSlot: 1, slots: [99] }, false),
   "S4.1: it does if the node loads the block from its disk": (s, _, a) => {
     const own = s.author(1);
-    const slot = nextOf(s, own, 1);
+    const slot = nextOf(s, own, 7);
     const asks = (slot: number) => s.asks([own], slot, { head: a, challenge: SECOND });
     s.start({ own: [own], log: { floor: 1, lastSlot: 0 } }).tick(1, 0, authored(a));
     s.restart(timeOf(1), { log: { lastSlot: 0 } }, { signed: asks(1) });
@@ -329,16 +332,16 @@ export const GIVING_WAY: Stories = {
 
   "S4.1: a restart does not end the wait of a key that has sealed nothing": restartedInWait(
     [],
-    18,
+    23,
     false,
   ),
-  "S4.1: nor of one that has": restartedInWait([2, 5], 18, false),
-  "S4.1: but it would with the log as it was before": restartedInWait([2, 5], 18, true, true),
+  "S4.1: nor of one that has": restartedInWait([2, 5], 23, false),
+  "S4.1: but it would with the log as it was before": restartedInWait([2, 5], 23, true, true),
   "S4.1: the slot floor rises to a slot that is LEASE above B": restartedInWait([32], 34, false),
   "S4.1: but to none that is later": restartedInWait([33], 34, true),
   "S4.1: nor does it end a wait for a seal that the log lacks": (s, _, a) => {
     const own = s.author(1);
-    const slot = nextOf(s, own, 1);
+    const slot = nextOf(s, own, 7);
     const opening = { own: [own], now: timeOf(1), log: { lastSlot: 0 } };
     s.start(opening, { signed: s.asks([own], 1) }).valid(a);
     return restartedFor(s, own, slot, s.genesis, false, { chain: "empty" });
@@ -353,22 +356,21 @@ export const GIVING_WAY: Stories = {
     s.start(opening, { signed: s.asks([own], 1) });
     s.tick(20, 3 * T, { signed: s.asks([own], 20) }).heartbeats(s.beats(othersThan(own), 20));
     s.tick(21).tick(21, 1, { signed: [...authored(head).signed, ...s.asks([own], 21, { head })] });
-    return restartedFor(s, own, nextOf(s, own, 21), head, true);
+    return restartedFor(s, own, nextOf(s, own, 27), head, true);
   },
 
   "S4: a key that has rejoined seals a slot that began RESTORED after the start": rejoined(0, true),
   "S4: but none that began sooner": rejoined(1, false),
 
-  "S4: a silent key needs no backers": (s, genesis) => {
+  "S17: a silent key needs t backers, even if t agree": (s, genesis) => {
     const own = s.author(17);
+    const [x, y] = othersThan(own);
+    const head = s.fresh(genesis, 17);
     s.start({ own: [own], now: timeOf(16), log: sealedIn(16) }, { signed: s.asks([own], 16) });
-    s.heartbeats(s.beats(othersThan(own), 16, { standing: UNTRUSTED }));
-    return s.tick(17, 0, {
-      signed: [
-        { header: s.fresh(genesis, 17).bytes },
-        ...s.asks([own], 17, { head: s.fresh(genesis, 17) }),
-      ],
-    });
+    s.heartbeats(s.beats([x, y], 14));
+    s.heartbeats(s.beats(othersThan(own), 16, { standing: UNTRUSTED })).tick(17);
+    const signed = [{ header: head.bytes }, ...s.asks([own], 17, { head })];
+    return s.heartbeats(s.beats([x], 17)).heartbeats(s.beats([y], 17), { signed });
   },
   "S4: a justification alone keeps up no lease": leasedBy("justification", false),
   "S4: nor with fewer than t precommits": leasedBy("few precommits", false),
@@ -377,38 +379,17 @@ export const GIVING_WAY: Stories = {
   "S4: or a jump": leasedBy("jumping", true),
   "S4: or having left it before": leasedBy("having left", true),
   "S4: also if its precommits are no longer held": leasedBy("having jumped", true),
-  "S4: at a start the lease counts from F": (s, genesis) => {
-    const own = s.author(25);
-    const others = othersThan(own);
-    const rankIn = (slot: number) => (s.author(slot) === own ? 1 : 0);
-    const a = s.child(genesis, 10, { rank: rankIn(10) });
-    const head = s.child(a, 20, { rank: rankIn(20), echo: [SECOND] });
-    const view = { head, challenge: SECOND };
-    s.start({ own: [own], now: timeOf(10), log: sealedIn(24) }, { signed: s.asks([own], 10) });
-    s.valid(a).justify(s.justification(1, a, s.precommits(others, 1, a)), { finalized: a });
-    s.restart(timeOf(19), {}, { signed: s.asks([own], 19, { ...view, head: a }) }).tick(20, 2 * T);
-    s.give(head, "valid", { signed: s.asks([own], 20, view) }).heartbeats(
-      s.beats(others, 20, view),
-    );
-    s.tick(20, 4 * T, { voting: [own], signed: s.passedPrevotes([own], 1, a) });
-    s.tick(24, 3 * T, { signed: s.beats([own], 24, { head }) });
-    s.heartbeats(s.beats(others, 24, { standing: UNTRUSTED }));
-    const block = s.child(head, 25);
-    const signed = [{ header: block.bytes }, ...s.beats([own], 25, { head: block })];
-    return s.tick(25, 0, { signed });
-  },
   "S4: a node that catches up by a justification has a lease": (s, genesis) => {
-    const own = s.author(17);
-    const rank = s.author(15) === own ? 1 : 0;
-    const head = s.fresh(genesis, 15, { rank, announce: genesis.set });
-    s.start({ own: [own], now: timeOf(1), log: sealedIn(16) }, { signed: s.asks([own], 1) });
-    s.tick(15, 3 * T, { signed: s.asks([own], 15) }).valid(head);
-    const proof = s.justification(1, head, s.precommits(othersThan(own), 1, head));
-    s.justify(proof, { set: 1, voting: [own] });
-    s.tick(16, 3 * T, { signed: s.beats([own], 16, { head, set: 1, challenge: FIRST }) });
-    const block = s.fresh(head, 17);
-    const signed = [{ header: block.bytes }, ...s.prevotes([own], 1, block, 1)];
-    return s.tick(17, 5 * T, { signed });
+    const head = s.claiming(genesis, 15, 0, 0, { announce: genesis.set });
+    const next = s.child(head, 16, { rank: s.rankWithout([0], 16) });
+    const last = s.child(next, 17);
+    s.start({ own: [0], now: timeOf(15), log: { term: NO_TERM } }, { signed: s.asks([0], 15) });
+    s.votes(s.prevotes(OTHERS, 1, head)).tick(15, 2 * T);
+    s.valid(head).finalize(head, 1, { set: 1, voting: [0] });
+    s.tick(16, 3 * T, { signed: s.beats([0], 16, { head, set: 1, challenge: FIRST }) });
+    s.valid(next).justify(s.justification(1, next, s.precommits(OTHERS, 1, next, 1)));
+    s.votes(s.both(OTHERS, 1, next, 1), { round: 2 }).tick(17);
+    return s.give(last, "valid", { signed: s.prevotes([0], 2, last, 1) });
   },
   "S4.1: justifications alone pass a key over, though F is recent": (s, _, a, b, c) => {
     s.start({ own: [0], log: { floor: 1 } });

@@ -4,14 +4,14 @@ import { FIRST, T, UNTRUSTED, type Block, type Stories, type Story } from "./sto
 
 const othersThan = (own: number) => [0, 1, 2, 3].filter((member) => member !== own);
 
-/** F is genesis when a voting member comes to slot 17 alone. Then it hears all others, and one again. */
+/** F is genesis when a voting member comes to slot 17 alone. Then it hears all others, and two again. */
 function hearing(beat: { round?: number; set?: number; standing?: number }): Stories[string] {
   return (s, genesis) => {
     const own = s.author(17);
     const [x, y, z] = othersThan(own);
     s.start({ own: [own], log: { floor: 1, lastSlot: 16 } });
     s.tick(17, 0, { signed: s.beats([own], 17) }).heartbeats(s.beats([x, y, z], 17, beat));
-    return s.heartbeats(s.beats([x], 17), { signed: [{ header: s.child(genesis, 17).bytes }] });
+    return s.heartbeats(s.beats([x, y], 17), { signed: [{ header: s.child(genesis, 17).bytes }] });
   };
 }
 

@@ -1,7 +1,7 @@
 /** Scripts about passes: how they count (F2), and when a key that has resumed casts them (S8.1). */
 
 import { byKey, FIRST, PASSED_PREVOTE, PREVOTE, SECOND, T, timeOf, UNTRUSTED } from "./story.js";
-import { Story, type Block, type Stories } from "./story.js";
+import { NO_TERM, Story, unknown, type Block, type Stories } from "./story.js";
 
 const OTHERS = [1, 2, 3];
 
@@ -109,19 +109,22 @@ export const PASSES: Stories = {
     const s = new Story(7);
     const [own, others] = [byKey([0, 1]), [2, 3, 4, 5, 6]];
     const [voter, passer] = own;
-    const a = s.fresh(s.genesis, 1);
-    const head = s.child(a, 2);
-    s.start({ own, now: timeOf(1) }, { signed: s.asks(own, 1) }).valid(a, head);
-    s.votes(s.prevotes([passer], 1, s.genesis));
-    s.justify(s.justification(1, a, s.precommits(others, 1, a)), { finalized: a });
-    const lost = s.asks([passer], 5, { head, standing: UNTRUSTED });
-    s.tick(5, 3 * T, { signed: [...s.asks([voter], 5, { head }), ...lost] });
-    s.heartbeats(s.beats(others, 5, { head }), { voting: [voter] });
-    s.votes(s.both(others, 1, a), { round: 2, voting: own });
-    s.tick(5, 5 * T, { signed: s.passedPrevotes(own, 2, a) });
-    const third = [...s.prevotes([voter], 3, head), ...s.passedPrevotes([passer], 3, a)];
-    const signed = [...s.passedPrecommits(own, 2, a), ...third];
-    return s.votes(s.both(others, 2, a), { round: 3, signed });
+    const rankIn = (slot: number) => ({ rank: s.rankWithout(own, slot) });
+    const a = s.fresh(s.genesis, 1, rankIn(1));
+    const b = s.child(a, 2, rankIn(2));
+    const c = s.claiming(b, 3, passer, 2, rankIn(3));
+    const lost = { standing: UNTRUSTED };
+    s.start({ own, log: { floor: 3, term: NO_TERM } }).tick(1);
+    s.votes(s.prevotes([passer], 4, unknown("lost")), { signed: s.asks([passer], 1, lost) });
+    s.valid(a).votes(s.both(others, 1, a), { voting: [voter] });
+    s.tick(3, 5 * T, { signed: s.asks([passer], 3, { ...lost, head: a, round: 2 }) });
+    s.valid(b).votes(s.both(others, 2, b));
+    s.valid(c).votes(s.both(others, 3, c));
+    s.tick(5, 0, { voting: own });
+    const signed = [...s.both([voter], 4, c), ...s.passedPrecommits([passer], 4, c)];
+    return s.votes(s.both(others, 4, c), {
+      signed: [...signed, ...s.passedPrevotes([passer], 5, c)],
+    });
   },
 
   "S8.1: a change of set silences a resumed key": changedAfter("nothing", false),

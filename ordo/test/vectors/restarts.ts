@@ -1,6 +1,6 @@
 /** Scripts about the signing log and coming back (S1 to S10). */
 
-import { authored, authorOnly, SKEW, SLOT } from "./story.js";
+import { authored, authorOnly, NO_TERM, SKEW, SLOT } from "./story.js";
 import { byKey, FIRST, PRECOMMIT, PREVOTE, SECOND, Story, T, tell, timeOf } from "./story.js";
 import { TRUSTED, unknown, UNTRUSTED, type Block, type Log, type Stories } from "./story.js";
 import { PASSES } from "./passes.js";
@@ -131,61 +131,80 @@ const STARTS: Stories = {
   },
 };
 
+/**
+ * Member 0 has been silent and untrusted since slot 1, and F has moved twice, last to this fresh block
+ * of slot 2. It claims, and is admitted `STANDBY` after that move. Returns F.
+ */
+function stoodBy(s: Story, fresh: Block): Block {
+  const claim = s.claim(0, 2);
+  const head = s.claiming(fresh, 3, 0, 2);
+  const asks = (slot: number, round: number) =>
+    s.asks([0], slot, { ...LOST, head, round, challenge: claim });
+  s.tick(3, 0, { claims: [claim] }).give(head, "valid", { signed: asks(3, 3) });
+  s.votes(s.both(OTHERS, 3, head), { ...SILENT, round: 4 });
+  s.tick(6, -1, { ...SILENT, signed: asks(5, 4) });
+  s.tick(6, 0, { ...VOTING, signed: s.passedPrevotes([0], 4, head) });
+  return head;
+}
+
 const REJOINING: Stories = {
-  "S5: a key with no log votes again after a fresh block, STANDBY and two passes": (s, _, a) => {
-    const head = s.fresh(a, 2);
-    const next = s.child(head, 3);
+  "S5: a key with no log votes again after its claim, STANDBY and two passes": (s, _, a) => {
+    const fresh = s.fresh(a, 2);
     silent(s, null).valid(a);
     s.votes(s.both(OTHERS, 1, a), { ...SILENT, finalized: a, round: 2, caught_up: false }).tick(2);
-    s.give(head, "valid", { signed: s.asks([0], 2, { ...LOST, head, round: 2 }) });
-    s.votes(s.both(OTHERS, 2, head), { ...SILENT, round: 3, caught_up: true });
-    s.tick(6, -1, { ...SILENT, signed: s.asks([0], 5, { ...LOST, head, round: 3 }) });
-    s.tick(6, 0, { ...VOTING, signed: s.passedPrevotes([0], 3, head) });
-    const signed = [...s.passedPrecommits([0], 3, head), ...s.passedPrevotes([0], 4, head)];
-    s.heartbeats(s.beats(OTHERS, 6)).votes(s.both(OTHERS, 3, head), { round: 4, signed });
-    s.votes(s.both(OTHERS, 4, head), { round: 5, signed: s.passedPrecommits([0], 4, head) });
-    return s.valid(next).tick(6, 2 * T, { signed: s.prevotes([0], 5, next) });
+    s.give(fresh, "valid", { signed: s.asks([0], 2, { ...LOST, head: fresh, round: 2 }) });
+    s.votes(s.both(OTHERS, 2, fresh), { ...SILENT, round: 3, caught_up: true });
+    const head = stoodBy(s, fresh);
+    const next = s.child(head, 4);
+    const signed = [...s.passedPrecommits([0], 4, head), ...s.passedPrevotes([0], 5, head)];
+    s.heartbeats(s.beats(OTHERS, 6)).votes(s.both(OTHERS, 4, head), { round: 5, signed });
+    s.votes(s.both(OTHERS, 5, head), { round: 6, signed: s.passedPrecommits([0], 5, head) });
+    return s.valid(next).tick(6, 2 * T, { signed: s.prevotes([0], 6, next) });
   },
 
   "S5: STANDBY counts from the first anchor, and grows with NEAR": () => {
     const s = new Story(4, { slot_millis: 500 });
     const a = s.fresh(s.genesis, 1);
     const b = s.child(a, 2);
+    const c = s.claiming(b, 3, 4, 2);
     s.start({ own: [4], now: timeOf(0, 1000), log: null }).valid(a, b);
-    s.votes(s.both(OTHERS, 1, a), { round: 2 })
-      .tick(0, 2000)
-      .votes(s.both(OTHERS, 2, b));
+    s.votes(s.both(OTHERS, 1, a), { round: 2 }).tick(0, 2000);
+    s.votes(s.both(OTHERS, 2, b)).valid(c);
+    s.votes(s.both(OTHERS, 3, c));
     return s.tick(0, 3999, SILENT).tick(0, 4000, { voting: [4] });
   },
 
-  "S5: the node's position must pass the first anchor": (s, genesis) => {
-    const a = s.fresh(genesis, 1);
+  "S14: the node's position must pass the claim's first anchor": (s, genesis) => {
+    const a = s.claiming(genesis, 1, 0, 0);
     const b = s.child(a, 2);
-    s.start({ own: [0], now: timeOf(2) }, { signed: s.asks([0], 2) }).valid(a, b);
+    s.start({ own: [0], now: timeOf(2), log: { term: NO_TERM } }, { signed: s.asks([0], 2) });
+    s.heartbeats(s.beats(OTHERS, 2))
+      .tick(2, 2 * T)
+      .valid(a, b);
     s.finalize(a, 7, { ...SILENT, caught_up: true, round: 1 }).finalize(b, 9, SILENT);
     s.votes(s.both(OTHERS, 6, a), { ...SILENT, round: 7 });
     return s.votes(s.both(OTHERS, 7, a), { ...VOTING, round: 8 });
   },
 
-  "S5: a fresh change block frees a key that was no member": (s, genesis) => {
-    const change = s.child(genesis, 1, { announce: [1, 2, 3, 4], echo: [FIRST] });
+  "S14: a change block that counts its claim admits a key that was no member": (s, genesis) => {
+    const change = s.claiming(genesis, 1, 4, 0, { announce: [1, 2, 3, 4] });
     const next = s.child(change, 2, { rank: s.author(2, 0, change.set) === 4 ? 1 : 0 });
-    s.start({ own: [4], now: timeOf(2, 2 * T) }).valid(change, next);
+    s.start({ own: [4], now: timeOf(2, 2 * T), log: { term: NO_TERM } }).valid(change, next);
     s.finalize(change, 5, { set: 1, voting: [4] });
     s.tick(2, 3 * T, { signed: s.beats([4], 2, { head: next, set: 1, challenge: FIRST }) });
     return s.tick(2, 5 * T, { signed: s.prevotes([4], 1, next, 1) });
   },
 
-  "S6: its own unknown vote silences a key, until a fresh block is final": (s, _, a) => {
+  "S6: its own unknown vote silences a key, until a new claim is final": (s, _, a) => {
     const head = s.fresh(a, 2);
-    s.start({ own: [0] }).tick(1);
+    s.start({ own: [0], log: { term: NO_TERM } }).tick(1);
     s.votes(s.prevotes([0], 1, unknown("lost")), { ...SILENT, signed: s.asks([0], 1, LOST) });
     s.valid(a)
       .votes(s.both(OTHERS, 1, a), { ...SILENT, finalized: a })
       .tick(2);
     s.give(head, "valid", { signed: s.asks([0], 2, { ...LOST, head, round: 2 }) });
-    s.votes(s.both(OTHERS, 2, head), SILENT);
-    return s.tick(6, 0, { ...VOTING, signed: s.passedPrevotes([0], 3, head) });
+    stoodBy(s.votes(s.both(OTHERS, 2, head), SILENT), head);
+    return s;
   },
 
   "S6: a vote in the log, or at the floor, is no surprise": (s, genesis, a) => {
@@ -253,16 +272,16 @@ const REJOINING: Stories = {
 
 const EMPTY = { chain: "empty" } as const;
 
-/** The backup author of slot 1 loses its chain, and has all that it needs to seal. */
+/** The backup author of slot 8 loses its chain, and has all that it needs to seal. */
 function backupAfterLoss(status: string, seals: boolean): Stories[string] {
-  return (s, genesis, a) => {
-    const own = s.author(1, 1);
+  return (s, genesis) => {
+    const own = s.author(8, 1);
     const others = [0, 1, 2, 3].filter((member) => member !== own);
-    s.start(authorOnly(own)).give(a, status);
+    s.start(authorOnly(own)).give(s.child(genesis, 8), status);
     const asks = (slot: number) => ({ signed: s.asks([own], slot, { challenge: SECOND }) });
-    s.restart(timeOf(0), EMPTY, asks(0)).tick(1, 3 * T, asks(1));
-    const block = s.child(genesis, 1, { rank: 1, echo: [SECOND] });
-    return s.heartbeats(s.beats(others, 1)).tick(1, 5 * T, seals ? authored(block) : {});
+    s.restart(timeOf(7), EMPTY, asks(7)).tick(8, 3 * T, asks(8));
+    const block = s.child(genesis, 8, { rank: 1, echo: [SECOND] });
+    return s.heartbeats(s.beats(others, 8)).tick(8, 5 * T, seals ? authored(block) : {});
   };
 }
 
@@ -415,10 +434,10 @@ const SAVED_ROUNDS: Stories = {
 
 /** Key 4 becomes voting as a candidate, joins the set as slot 2 starts, and shows itself. */
 function elected(s: Story) {
-  const a = s.fresh(s.genesis, 1);
+  const a = s.claiming(s.genesis, 1, 4, 0);
   const change = s.child(a, 2, { announce: [1, 2, 3, 4] });
   const beat = { head: change, set: 1 };
-  s.start({ own: [4], now: timeOf(1) }).valid(a);
+  s.start({ own: [4], now: timeOf(1), log: { term: NO_TERM } }).valid(a);
   s.votes(s.both(OTHERS, 1, a), { voting: [4] })
     .tick(2)
     .valid(change);
@@ -551,6 +570,7 @@ const BEATING: Stories = {
     s.start({ own: [0], log: { floor: 1 } })
       .tick(1, T)
       .valid(a)
+      .finalize(a, 1)
       .tick(4, T - 1);
     return s.tick(4, T, { signed: s.beats([0], 4, { head: a }) });
   },
@@ -601,12 +621,11 @@ const BEATING: Stories = {
     return s.heartbeats(s.asks([0], 4, { challenge: SECOND }), { signed }).tick(0, 1600);
   },
 
-  "S7: a key that resumed beats again if the fresh fork loses": (s, _, a, b) => {
+  "S7: a key that has resumed goes on beating, since it is not admitted": (s) => {
     const head = waiting(s, { floor: 1 });
-    s.heartbeats(s.beats(OTHERS, 1, { head }), VOTING);
-    s.tick(2, 3 * T, { signed: s.beats([0], 2, { head, challenge: FIRST }) });
-    s.tick(3, 3 * T).valid(a);
-    return s.give(b, "valid", { signed: s.beats([0], 3, { head: b, challenge: FIRST }) });
+    const beat = (slot: number) => ({ signed: s.beats([0], slot, { head, challenge: FIRST }) });
+    s.heartbeats(s.beats(OTHERS, 1, { head }), { ...VOTING, admitted: [] });
+    return s.tick(2, 3 * T, beat(2)).tick(3, 3 * T, beat(3));
   },
 
   "S7: a heartbeat is near within 2 slots, either way": (s, genesis) => {
@@ -689,31 +708,36 @@ const BEATING: Stories = {
 
   "S8: a set of one beats, echoes itself, beats on that block, and resumes": () => {
     const s = new Story(1);
-    const a = s.fresh(s.genesis, 2);
-    s.start({ own: [0], now: timeOf(1), log: { lastSlot: 0 } }, { signed: s.asks([0], 1) });
-    s.tick(1, 5 * T, SILENT);
-    s.tick(2, 0, { ...SILENT, signed: [{ header: a.bytes }, ...s.asks([0], 2, { head: a })] });
+    const a = s.fresh(s.genesis, 8);
+    s.start({ own: [0], now: timeOf(7), log: { lastSlot: 0 } }, { signed: s.asks([0], 7) });
+    s.tick(7, 5 * T, SILENT);
+    s.tick(8, 0, { ...SILENT, signed: [{ header: a.bytes }, ...s.asks([0], 8, { head: a })] });
     const passes = [1, 2].flatMap((round) => s.passes([0], round, s.genesis));
-    s.tick(2, 2 * T, { ...VOTING, round: 3, caught_up: false, signed: passes }).tick(2, 4 * T - 1);
-    return s.tick(2, 4 * T, { finalized: a, caught_up: true, signed: s.both([0], 3, a) });
+    s.tick(8, 2 * T, { ...VOTING, round: 3, caught_up: false, signed: passes }).tick(8, 4 * T - 1);
+    return s.tick(8, 4 * T, { finalized: a, caught_up: true, signed: s.both([0], 3, a) });
   },
 
   "S8: three of four restart together, seal, resume and finalize": (s, genesis) => {
     const own = byKey(OTHERS);
-    const a = s.fresh(genesis, 2);
-    s.start({ own, now: timeOf(1), log: { lastSlot: 0 } }, { signed: s.asks(own, 1) });
-    s.tick(2, 0, { ...SILENT, signed: [{ header: a.bytes }, ...s.asks(own, 2, { head: a })] });
+    const a = s.fresh(genesis, 8);
+    s.start({ own, now: timeOf(7), log: { lastSlot: 0 } }, { signed: s.asks(own, 7) });
+    s.tick(8, 0, { ...SILENT, signed: [{ header: a.bytes }, ...s.asks(own, 8, { head: a })] });
     const passes = [1, 2].flatMap((round) => s.passes(own, round, genesis));
-    s.tick(2, 2 * T - 1, SILENT).tick(2, 2 * T, { voting: own, round: 3, signed: passes });
-    return s.tick(2, 4 * T, { finalized: a, signed: s.both(own, 3, a) });
+    s.tick(8, 2 * T - 1, SILENT).tick(8, 2 * T, { voting: own, round: 3, signed: passes });
+    return s.tick(8, 4 * T, { finalized: a, signed: s.both(own, 3, a) });
   },
 
-  "S10: with auto_resume off, only a fresh block ends the silence": (s, genesis) => {
+  "S10: with auto_resume off, only a claim that is final ends the silence": (s, genesis) => {
     const head = s.child(genesis, 1, { echo: [SECOND] });
+    const b = s.child(head, 2);
+    const c = s.child(b, 3, { echo: [s.claim(0, 2, SECOND)] });
     const signed = s.asks([0], 1, { ...LOST, challenge: SECOND });
-    s.start({ own: [0], autoResume: false }, VOTING).restart(timeOf(1, 2 * T), {}, { signed });
+    s.start({ own: [0], autoResume: false, log: { term: NO_TERM } }, VOTING);
+    s.restart(timeOf(1, 2 * T), {}, { signed });
     s.valid(head).heartbeats(s.beats(OTHERS, 1, { head }), SILENT);
-    return s.votes(s.both(OTHERS, 1, head), SILENT).tick(5, 2 * T, VOTING);
+    s.votes(s.both(OTHERS, 1, head), SILENT).tick(5, 2 * T, SILENT);
+    s.valid(b).votes(s.both(OTHERS, 2, b), SILENT);
+    return s.valid(c).votes(s.both(OTHERS, 3, c), VOTING);
   },
 };
 

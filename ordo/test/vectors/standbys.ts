@@ -1,7 +1,15 @@
 /** Scripts about a node whose key may have been taken over, or which has lost ground (S4, S6, S7). */
 
 import { authored, authorOnly, byKey, FIRST, PREVOTE, SECOND, SLOT, T, timeOf } from "./story.js";
-import { sealedIn, unknown, type Block, type Log, type Stories, type Story } from "./story.js";
+import {
+  lateLaunch,
+  sealedIn,
+  unknown,
+  type Block,
+  type Log,
+  type Stories,
+  type Story,
+} from "./story.js";
 
 type Beats = ReturnType<Story["beats"]>;
 
@@ -17,18 +25,19 @@ function ahead(log: Log): Stories[string] {
   };
 }
 
-/** The first author of slot 2 has restarted, and asks in it. Returns the other members. */
+/** The first author of slot 2 is silent, and asks in it. Returns the other members. */
 function restarted(s: Story): number[] {
   const own = s.author(2);
-  s.start({ own: [own], now: timeOf(1), log: sealedIn(1) }, { signed: s.asks([own], 1) });
+  s.start(lateLaunch([own], timeOf(1), sealedIn(1)), { signed: s.asks([own], 1) });
   s.tick(2, 3 * T, { signed: s.asks([own], 2) });
   return othersThan(own);
 }
 
-/** Two of them agree on the time, at those positions. Its 2T then end. */
+/** Two of them agree on the time, at those positions, and the third is level with it. Its 2T then end. */
 function amid(first: object[], second: object[], seals: boolean): Stories[string] {
   return (s, genesis) => {
-    const [x, y] = restarted(s);
+    const [x, y, z] = restarted(s);
+    s.heartbeats(s.beats([z], 2));
     s.heartbeats(first.flatMap((beat) => s.beats([x], 2, beat)));
     s.heartbeats(second.flatMap((beat) => s.beats([y], 2, beat)));
     return s.tick(2, 5 * T, seals ? authored(s.fresh(genesis, 2)) : { head: genesis });
@@ -44,7 +53,7 @@ function waiting(length: number, inNextSet: number[], seals: boolean): Stories[s
     const change = s.child(genesis, 1, { announce: [4] });
     const blocks = [change, ...s.chain(change, 2, length - 1)];
     const [head, slot] = [blocks.at(-1)!, length + 16];
-    const skipped = OTHERS.filter((member) => !inNextSet.includes(member));
+    const skipped = genesis.set.filter((member) => !inNextSet.includes(member));
     s.start({ own: [4], now: timeOf(length), log: sealedIn(length) });
     s.tick(slot - 1).valid(...blocks);
     s.heartbeats([
@@ -58,9 +67,9 @@ function waiting(length: number, inNextSet: number[], seals: boolean): Stories[s
   };
 }
 
-/** The one key of the next set has restarted. As slot 2 starts it gets the change block, and calls. */
+/** The one key of the next set is silent. As slot 2 starts it gets the change block, and calls. */
 function incoming(s: Story, change: Block, members = OTHERS, earlier: Beats = []): Story {
-  s.start({ own: [4], now: timeOf(-4), log: sealedIn(1) }).tick(2);
+  s.start(lateLaunch([4], timeOf(0), sealedIn(1))).tick(2);
   s.heartbeats([...s.beats(members, 2), ...earlier]).valid(change);
   return s.tick(2, T - 1).tick(2, T, { signed: s.asks([4], 2, { head: change }) });
 }
@@ -104,7 +113,8 @@ function changedAt(soonerMillis: number, millis: number, listens: boolean): Stor
     const next = s.child(change, 2);
     const slot = Math.floor(millis / SLOT);
     s.start({ own: [0], now: timeOf(0, -soonerMillis), launch: true, log: { floor: 1 } });
-    s.valid(change, next).tick(0, millis);
+    const renewal = soonerMillis > SLOT ? s.beats([0], slot, { head: next }) : [];
+    s.valid(change, next).tick(0, millis, { signed: renewal });
     const prevote = s.prevotes([0], 1, next, 1);
     const showing = s.beats([0], slot, { head: next, set: 1, challenge: FIRST });
     s.finalize(change, 1, { set: 1, signed: listens ? showing : prevote });
@@ -121,34 +131,32 @@ function justifiedIn(slot: number, blockSlot: number, listens: boolean): Stories
     s.start({ own: [0], log: { floor: 1 } }).tick(slot, 0, { signed: s.beats([0], slot) });
     s.valid(head).finalize(head, 1, { finalized: head });
     const showing = s.beats([0], slot + 1, { head, challenge: FIRST });
-    const renewal = slot + 1 >= blockSlot + 12 ? s.beats([0], slot + 1, { head }) : [];
+    const renewal = slot + 1 >= blockSlot + 4 ? s.beats([0], slot + 1, { head }) : [];
     return s.tick(slot + 1, 3 * T, { signed: listens ? showing : renewal });
   };
 }
 
 /**
  * Launched member 0 enters round 2 so far into slot 1, and holds these heartbeats. As slot 4 starts,
- * the round ends on a block of that slot, which is not fresh. Returns the block.
+ * the round ends on F, which is of that slot and is not fresh. Returns F.
  */
 function ended(s: Story, { millis = 0, slot = 1, beats = [] as number[][] }, listens: boolean) {
   const head = s.child(s.genesis, slot);
   s.start({ own: [0], log: { floor: 2 } });
   s.tick(1, millis).votes(s.both(OTHERS, 1, s.genesis), { round: 2 });
-  s.tick(2).valid(head).tick(4);
+  s.tick(2).valid(head).finalize(head, 1).tick(4);
   s.heartbeats(beats.flatMap(([member, slot, round]) => s.beats([member], slot, { round })));
-  const pass = beats.length ? [] : s.passedPrevotes([0], 3, head); // It is passed over (S4.1).
-  const signed = listens ? s.beats([0], 4, { head, round: 3, challenge: FIRST }) : pass;
-  s.votes(s.both(OTHERS, 2, head), { round: 3, finalized: head, signed });
+  const signed = listens ? s.beats([0], 4, { head, round: 3, challenge: FIRST }) : [];
+  s.votes(s.both(OTHERS, 2, head), { round: 3, signed });
   return head;
 }
 
 function ending(how: Parameters<typeof ended>[1], listens: boolean): Stories[string] {
   return (s) => {
-    const head = ended(s, how, listens);
-    const next = s.child(head, 4);
-    const prevote = how.beats && !listens ? s.prevotes([0], 3, next) : [];
-    s.give(next, "valid", { signed: prevote }).tick(4, 2 * T - 1);
-    return s.tick(4, 2 * T, { signed: listens ? s.passedPrevotes([0], 3, head) : [] });
+    const next = s.child(ended(s, how, listens), 4);
+    const prevote = s.prevotes([0], 3, next);
+    s.give(next, "valid", { signed: listens ? [] : prevote }).tick(4, 2 * T - 1);
+    return s.tick(4, 2 * T, { signed: listens ? prevote : [] });
   };
 }
 
@@ -190,16 +198,16 @@ export const STANDBYS: Stories = {
     return s.tick(2, 5 * T, authored(s.child(genesis, 2)));
   },
 
-  "S4: a key seals alone up to 15 slots past F": (s, _, a) => cutOff(s, a, 16, true),
-  "S4: and then only with more than f members' heartbeats": (s, _, a) => {
-    const [other] = othersThan(s.author(17));
-    cutOff(s, a, 17, false).heartbeats(s.beats([other], 14));
-    return s.heartbeats(s.beats([other], 15), authored(s.child(a, 17)));
+  "S17: a key seals alone up to 6 slots past F": (s, _, a) => cutOff(s, a, 7, true),
+  "S17: and then only with more than f members' heartbeats": (s, _, a) => {
+    const [other] = othersThan(s.author(8));
+    cutOff(s, a, 8, false).heartbeats(s.beats([other], 5));
+    return s.heartbeats(s.beats([other], 6), authored(s.child(a, 8)));
   },
 
   "S4: a silent key that has listened seals only once t members agree": (s, genesis) => {
     const [own, head] = [s.author(2), s.fresh(genesis, 1)];
-    s.start({ own: [own], now: timeOf(0), log: sealedIn(1) }, { signed: s.asks([own], 0) });
+    s.start(lateLaunch([own], timeOf(0), sealedIn(1)), { signed: s.asks([own], 0) });
     s.valid(head).tick(1, 0, { signed: s.asks([own], 1, { head }) });
     const block = s.fresh(head, 2);
     const signed = [{ header: block.bytes }, ...s.asks([own], 2, { head: block })];
@@ -210,7 +218,7 @@ export const STANDBYS: Stories = {
     const own = s.author(4);
     const [x, y] = othersThan(own);
     const asks = (slot: number) => ({ signed: s.asks([own], slot) });
-    s.start({ own: [own], now: timeOf(3), log: sealedIn(3) }, asks(3));
+    s.start(lateLaunch([own], timeOf(3), sealedIn(3)), asks(3));
     s.heartbeats([...s.beats([x], 1), ...s.beats([y], 3)]).tick(4, 3 * T, asks(4));
     s.heartbeats(s.beats([x], 4)).tick(4, 5 * T - 1);
     return s.tick(4, 5 * T, authored(s.fresh(genesis, 4)));
@@ -231,12 +239,12 @@ export const STANDBYS: Stories = {
     return s.tick(3, 2 * T - 1).tick(3, 2 * T, seal(3));
   },
 
-  "S7.1: a key beats from 12 slots past F, though F has just moved": (s, _, a, b) => {
+  "S7.1: a key beats from 4 slots past F, though F has just moved": (s, _, a, b, c) => {
     s.start({ own: [0], log: { floor: 1 } });
     s.tick(1).valid(a).finalize(a, 1);
-    s.tick(11, 0, { signed: s.beats([0], 11, { head: a }) });
-    s.valid(b).tick(13).finalize(b, 2);
-    return s.tick(13, 3 * T).tick(14, 3 * T, { signed: s.beats([0], 14, { head: b }) });
+    s.tick(3).valid(b).finalize(b, 2);
+    s.tick(5).valid(c).finalize(c, 3);
+    return s.tick(7, -1).tick(7, 0, { signed: s.beats([0], 7, { head: c }) });
   },
 
   "S6.3: twins that are launched together hear each other in slot 0": (s) => {
@@ -298,14 +306,13 @@ export const STANDBYS: Stories = {
     const head = s.child(change, 2);
     s.start({ own: [0] }).tick(2);
     s.give(change, "valid", { signed: s.prevotes([0], 1, change) }).valid(head);
-    const signed = s.beats([0], 4, { head, set: 1, challenge: FIRST });
-    s.tick(4).finalize(change, 1, { set: 1, signed });
-    s.tick(4, 2 * T, { signed: s.prevotes([0], 1, head, 1) });
+    s.tick(4, 0, { signed: s.beats([0], 4, { head }) }).finalize(change, 1, { set: 1 });
+    s.tick(5, 3 * T, { signed: s.beats([0], 5, { head, set: 1, challenge: FIRST }) });
+    s.tick(5, 5 * T, { signed: s.prevotes([0], 1, head, 1) });
     // The new set's first round began with that change, and not with the process.
-    s.tick(5, 3 * T).votes(s.prevotes([1, 2], 1, head, 1), {
-      signed: s.precommits([0], 1, head, 1),
-    });
-    return s.votes(s.precommits([1, 2], 1, head, 1), { round: 2 });
+    s.votes(s.prevotes([1, 2], 1, head, 1), { signed: s.precommits([0], 1, head, 1) });
+    s.votes(s.precommits([1, 2], 1, head, 1), { round: 2 });
+    return s.tick(6, 3 * T, { signed: s.beats([0], 6, { head, set: 1, round: 2 }) });
   },
   "S6.2: but the wait for slot 0 is no stall": changedAt(9 * SLOT, 3 * SLOT - 1, false),
 
@@ -334,11 +341,11 @@ export const STANDBYS: Stories = {
   "S6.4: a change of set drops the calls, and the new member then shows itself": (s, genesis) => {
     const head = seating(s);
     incoming(s, head, []).heartbeats(twinsCall(s, genesis));
-    s.finalize(head, 1, { set: 1, voting: [4] }).tick(2, 2 * T - 1);
-    s.tick(2, 2 * T, { signed: s.beats([4], 2, { head, set: 1, challenge: FIRST }) });
-    const next = s.fresh(head, 2);
-    const signed = [{ header: next.bytes }, ...s.both([4], 1, next, 1)];
-    return s.tick(2, 4 * T - 1).tick(2, 4 * T, { signed, finalized: next });
+    s.finalize(head, 1, { set: 1 }).tick(2, 2 * T - 1);
+    s.tick(2, 2 * T, { voting: [4], signed: s.asks([4], 2, { head, set: 1 }) });
+    const passes = [1, 2].flatMap((round) => s.passes([4], round, head, 1));
+    const signed = [{ header: s.fresh(head, 2).bytes }, ...passes];
+    return s.tick(2, 4 * T - 1).tick(2, 4 * T, { signed });
   },
   "S6.4: a key that is caught up calls once finality is two slots old": (s, genesis) => {
     const head = s.child(genesis, 1, { announce: [4] });

@@ -10,6 +10,7 @@ import { KeyPair } from "../../src/crypto.js";
 import { announcement, compact, FULL_PRESET, H, header, join, paramsItem } from "./vector.js";
 import {
   echo,
+  filled,
   preDigest,
   range,
   seal,
@@ -30,6 +31,9 @@ export const [UNTRUSTED, TRUSTED, VOTING] = [0, 1, 2];
 
 /** The challenge of a story's first process, and of every later one. */
 export const [FIRST, SECOND] = ["first", "second"].map((label) => H(label).subarray(0, 16));
+
+/** The term of a key that has never been admitted. */
+export const NO_TERM = filled(16);
 
 /** Members are numbered, and the first set is 0 to n-1. */
 const seedOf = (member: number) => H("member", uint(member, 2));
@@ -67,7 +71,9 @@ export interface Outcome {
   caught_up?: boolean;
   diverged?: boolean;
   voting?: number[];
+  admitted?: number[];
   contested?: number[];
+  claims?: Buffer[];
   signed?: Signed[];
 }
 
@@ -76,6 +82,9 @@ export interface Log {
   lastSlot?: number;
   slots?: number[];
   floor?: number;
+  /** By default the greatest, so that the key draws no claim. */
+  term?: Buffer;
+  claims?: Buffer[];
   votes?: [kind: number, round: number, target: Named, set?: number][];
 }
 
@@ -108,6 +117,13 @@ interface Beat {
 export const authorOnly = (...own: number[]) => ({ own, log: { floor: 1, lastSlot: 0 } });
 /** A log that allows only later slots. With a floor alone, its key would yield at a start (S4.1). */
 export const sealedIn = (slot: number): Log => ({ lastSlot: slot - 1, slots: [slot] });
+/** A launch once slot 0 has started: its keys are silent, but they need not wait to seal (S16). */
+export const lateLaunch = (own: number[], now: number, log: Log) => ({
+  own,
+  now,
+  log,
+  launch: true,
+});
 export const authored = (block: Block) => ({ head: block, signed: [{ header: block.bytes }] });
 
 /** A signature with another nonce than RFC 8032's, which is as valid. */
@@ -193,9 +209,30 @@ export class Story {
     return this.child(parent, slot, { echo: [FIRST], ...odd });
   }
 
+  /** A child that echoes that member's claim of the first process. */
+  claiming(parent: Block, slot: number, member: number, base: number, odd: Oddities = {}): Block {
+    return this.child(parent, slot, { echo: [this.claim(member, base)], ...odd });
+  }
+
+  /** The first rank of that slot whose author is none of these members. */
+  rankWithout(members: number[], slot: number): number {
+    return range(3).find((rank) => !members.includes(this.author(slot, rank)))!;
+  }
+
   /** One block in each slot from `slot` on. */
   chain(parent: Block, slot: number, length: number, odd: Oddities = {}): Block[] {
     return range(length).map((index) => (parent = this.child(parent, slot + index, odd)));
+  }
+
+  /** S13, as drawn by the process with that challenge. */
+  claim(member: number, base: number, challenge = FIRST, kind = 0): Buffer {
+    const secret = H(pairOf(member).sign(join("tessera/claim", this.genesis.hash)));
+    const front = join(uint(base, 4), H(challenge).subarray(0, 6));
+    return join(front, H(secret, kind, front).subarray(0, 6));
+  }
+
+  withdrawal(member: number, base: number, challenge = FIRST): Buffer {
+    return this.claim(member, base, challenge, 1);
   }
 
   cast(kind: number, members: number[], round: number, target: Named, set = 0) {
@@ -311,12 +348,14 @@ export class Story {
     return this;
   }
 
-  private state({ head, finalized, set, voting, contested, signed = [], ...rest }: Outcome) {
+  private state({ head, finalized, set, signed = [], ...outcome }: Outcome) {
+    const { voting, admitted, contested, ...rest } = outcome;
     return {
       head: head?.hash,
       finalized: finalized?.hash,
       set: set === undefined ? undefined : this.firstSetId + set,
       voting: voting && byKey(voting).map(keyOf),
+      admitted: admitted && byKey(admitted).map(keyOf),
       contested: contested && byKey(contested).map(keyOf),
       ...rest,
       signed,
@@ -332,6 +371,8 @@ export class Story {
       retired: false,
       last_slot: log.lastSlot ?? 1_000_000,
       slots: log.slots,
+      term: log.term ?? filled(16, 255),
+      claims: log.claims,
       floor: log.floor ? { set, round: log.floor } : { set: 0, round: 0 },
       votes: (log.votes ?? []).map(([kind, round, { hash, number }, later = 0]) => {
         return { set: set + later, round, kind, hash: toHex(hash), number };
@@ -349,7 +390,7 @@ export class Story {
       genesis: this.genesis.bytes,
       ...node,
       launch,
-      admitted: launch && (this.opening.admitted ?? true),
+      admitted: (launch && now < timeOf(0) && (this.opening.admitted ?? true)) || undefined,
       lock: this.opening.lock,
       checkpoint: block && `${this.firstSetId + set}:${toHex(block.hash)}:${slot}`,
       challenge: FIRST,

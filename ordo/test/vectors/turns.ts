@@ -234,7 +234,7 @@ const STORIES: Record<string, Telling> = {
     s.start(sealing(3, s.author(3, 3)));
     s.tick(2)
       .valid(a, b)
-      .tick(3, SLOT - 1);
+      .tick(3, SLOT - 2);
     return s.justify(s.justification(1, a, precommits), authored(s.child(b, 3, { rank: 3 })));
   },
 };

@@ -1,0 +1,351 @@
+/** Scripts about a key that another process claims, and about the waits before a seal (S15 to S17). */
+
+import { authored, FIRST, NO_TERM, sealedIn, SECOND, T, timeOf, UNTRUSTED } from "./story.js";
+import type { Block, Log, Outcome, Stories, Story } from "./story.js";
+import { filled, join } from "./vector.js";
+
+const OTHERS = [1, 2, 3];
+const LOST = { standing: UNTRUSTED };
+const NONE = { claims: [] };
+
+/** A child of genesis in slot 1, which counts another process's claim of that key. */
+const claimed = (s: Story, member: number) =>
+  s.child(s.genesis, 1, { echo: [s.claim(member, 0, SECOND)] });
+
+/** Votes that end round 1 with that estimate, and finalize nothing. */
+function estimating(s: Story, block: Block) {
+  const split = [...s.precommits([1, 2], 1, block), ...s.precommits([3], 1, s.genesis)];
+  return [...s.prevotes(OTHERS, 1, block), ...split];
+}
+
+/** Key 4 is admitted, and no member. A block that echoes that value becomes E(r-1), and then F. */
+function meeting(
+  value: (s: Story) => Buffer,
+  isFenced: boolean,
+  log: (s: Story) => Log = () => ({}),
+) {
+  return (s: Story, genesis: Block) => {
+    const block = s.child(genesis, 1, { echo: [value(s)] });
+    const voting = isFenced ? [] : [4];
+    s.start({ own: [4], log: { term: NO_TERM, ...log(s) } }).tick(1);
+    s.give(block, "valid", { voting: [4] });
+    s.votes(estimating(s, block), { round: 2, voting, admitted: voting });
+    return s.finalize(block, 2, { voting, ...NONE });
+  };
+}
+
+/** Member 0 is admitted, and cannot vote in round 1. In slot 1 its estimate is fenced. */
+function fenced(s: Story): Block {
+  const head = claimed(s, 0);
+  s.start({ own: [0], log: { term: NO_TERM, floor: 1 } }).tick(1);
+  const signed = s.asks([0], 1, { head, round: 2 });
+  s.valid(head).votes(estimating(s, head), { round: 2, voting: [], signed });
+  return head;
+}
+
+/** Member 0 starts in slot 2, and F then moves past a claim of another process. */
+function passed(log: (s: Story) => Log, staysTrusted: boolean): Stories[string] {
+  return (s) => {
+    const block = claimed(s, 0);
+    const head = s.child(block, 2);
+    const opening = { own: [0], now: timeOf(2), log: { term: NO_TERM, ...log(s) } };
+    s.start(opening, { signed: s.asks([0], 2) });
+    s.valid(block, head).finalize(head, 1);
+    return s.tick(3, 3 * T, { signed: s.asks([0], 3, { head, ...(!staysTrusted && LOST) }) });
+  };
+}
+
+/** That key is replaced in slot 3, and F has moved twice by then. Returns F. */
+function replaced(s: Story, own: number): Block {
+  const block = claimed(s, own);
+  const head = s.child(block, 2);
+  const signed = own === 0 ? s.asks([0], 3, { ...LOST, head }) : [];
+  s.start({ own: [own], log: { term: NO_TERM, floor: 2 } });
+  s.tick(2).valid(block, head).tick(3);
+  s.votes(s.precommits(OTHERS, 1, block), { voting: [], signed });
+  s.votes(s.precommits(OTHERS, 2, head), { finalized: head, ...NONE });
+  return head;
+}
+
+const GIVING_WAY: Stories = {
+  "S15: a foreign claim silences a key once it is in the estimate": meeting(
+    (s) => s.claim(4, 0, SECOND),
+    true,
+  ),
+  "S13.1: a claim that is no greater than the term is not foreign": meeting(
+    (s) => s.claim(4, 0, SECOND),
+    false,
+    (s) => ({ term: s.claim(4, 0, SECOND) }),
+  ),
+  "S13.1: nor is one of the process's own run": meeting((s) => s.claim(4, 0), false),
+  "S13.1: nor another key's": meeting((s) => s.claim(5, 0, SECOND), false),
+  "S13.1: nor a withdrawal": meeting((s) => s.withdrawal(4, 0, SECOND), false),
+  "S13.1: nor one that the block does not count": meeting((s) => s.claim(4, 1, SECOND), false),
+  "S13.1: nor one whose tag is wrong in its last byte": meeting((s) => {
+    const claim = s.claim(4, 0, SECOND);
+    return join(claim.subarray(0, 15), claim[15] ^ 1);
+  }, false),
+
+  "S15: a key votes for a fenced block, until that is the estimate": (s) => {
+    const head = claimed(s, 0);
+    s.start({ own: [0], log: { term: NO_TERM } }).tick(1);
+    s.give(head, "valid", { signed: s.prevotes([0], 1, head) });
+    s.votes(s.prevotes(OTHERS, 1, head), { signed: s.precommits([0], 1, head) });
+    const split = [...s.precommits([1], 1, head), ...s.precommits([2], 1, s.genesis)];
+    s.votes(split, { round: 2, voting: [], signed: s.asks([0], 1, { head, round: 2 }) });
+    return s.tick(1, 5 * T);
+  },
+
+  "S13.1: a claim that the log knows silences an admitted key, which stays trusted": (s) => {
+    const block = claimed(s, 4);
+    s.start({ own: [4], log: { term: NO_TERM, claims: [s.claim(4, 0, SECOND)] } }).tick(1);
+    return s.valid(block).votes(s.both(OTHERS, 1, block), { voting: [], claims: [s.claim(4, 1)] });
+  },
+
+  "S15: F's passing a foreign claim makes the log untrusted": passed(() => ({}), false),
+  "S15: unless the log knows it": passed((s) => ({ claims: [s.claim(0, 0, SECOND)] }), true),
+  "S13: or a greater one of that run": passed((s) => ({ claims: [s.claim(0, 9, SECOND)] }), true),
+  "S13: one of another run does not do": passed(
+    (s) => ({ claims: [join(s.claim(0, 9).subarray(0, 4), filled(12, 1))] }),
+    false,
+  ),
+
+  "S13.2: a claim is logged, so the next process knows it": (s, genesis) => {
+    const block = s.claiming(genesis, 1, 4, 0);
+    const own = s.claim(4, 1, SECOND);
+    s.start({ own: [4], now: timeOf(1), log: { term: NO_TERM } }).valid(block);
+    return s.restart(timeOf(1), {}, { claims: [own] });
+  },
+  "S13.1: a process reads the blocks above F that come from its disk": (s, genesis) => {
+    s.start({ own: [4], now: timeOf(1), log: { term: NO_TERM } });
+    s.valid(s.claiming(genesis, 1, 4, 0));
+    return s.restart(timeOf(1), { log: { term: NO_TERM } }, NONE);
+  },
+  "S13.1: but not the F with which it starts": (s, genesis) => {
+    const block = s.claiming(genesis, 1, 4, 0);
+    s.start({ own: [4], now: timeOf(1), log: { term: NO_TERM } });
+    s.valid(block).finalize(block, 1);
+    return s.restart(timeOf(1), { log: { term: NO_TERM } }, { claims: [s.claim(4, 1, SECOND)] });
+  },
+
+  "S13.2: a member that was replaced draws only after ABSENCE": (s) => {
+    const head = replaced(s, 0);
+    s.tick(19, -1, { ...NONE, signed: s.asks([0], 18, { ...LOST, head }) });
+    return s.tick(19, 0, { claims: [s.claim(0, 2)] });
+  },
+  "S13.2: one that is no member draws none": (s) => {
+    replaced(s, 4);
+    return s.tick(99, 0, NONE);
+  },
+  "S13.2: and its quiet begins again when it joins": (s) => {
+    const change = s.child(replaced(s, 4), 3, { announce: [1, 2, 3, 4] });
+    const [a, b] = s.chain(change, 4, 2);
+    const asks = (slot: number) => s.asks([4], slot, { ...LOST, head: b, set: 1 });
+    s.tick(30).valid(change).finalize(change, 3, { set: 1 }).valid(a, b);
+    s.votes(s.precommits(OTHERS, 1, a, 1)).votes(s.precommits(OTHERS, 2, b, 1));
+    return s.tick(46, -1, { ...NONE, signed: asks(45) }).tick(46, 0, { claims: [s.claim(4, 5)] });
+  },
+  "S13.2: a key that was never admitted is not replaced": (s) => {
+    const block = claimed(s, 4);
+    const head = s.child(block, 2);
+    s.start({ own: [4], admitted: false, log: { term: NO_TERM } });
+    s.valid(block, head).tick(3, 0, { voting: [4], ...NONE });
+    s.votes(s.precommits(OTHERS, 1, block), { voting: [] }).votes(s.precommits(OTHERS, 2, head));
+    return s.tick(5, -1, NONE).tick(5, 0, { claims: [s.claim(4, 2)] });
+  },
+
+  "S8: a key whose estimate is fenced does not resume": (s) => {
+    const head = s.fresh(fenced(s), 2);
+    s.tick(2).give(head, "valid", { signed: s.asks([0], 2, { head, round: 2 }) });
+    return s.tick(2, 2 * T).heartbeats(s.beats(OTHERS, 2, { head }), { voting: [] });
+  },
+};
+
+/** Member 0 has no log. It draws in slot 4, with base 2. F last moved in slot 2, and is returned. */
+function standby(s: Story): Block {
+  const [a, b] = s.chain(s.genesis, 1, 2);
+  s.start({ own: [0], now: timeOf(2), log: null }, { signed: s.asks([0], 2, LOST) });
+  s.valid(a, b)
+    .votes(s.both(OTHERS, 1, a))
+    .votes(s.both(OTHERS, 2, b));
+  s.tick(4, 0, { claims: [s.claim(0, 2)] });
+  return b;
+}
+
+const asking = (s: Story, slot: number, head: Block, challenge: Buffer): Outcome => ({
+  signed: s.asks([0], slot, { ...LOST, head, round: 3, challenge }),
+});
+
+/** Member 0's estimate is fenced, and a member carries that value. A quorum then names a fresh head. */
+function carrying(value: (s: Story) => Buffer, resumes: boolean): Stories[string] {
+  return (s) => {
+    const head = s.fresh(fenced(s), 2);
+    s.tick(2).give(head, "valid", { signed: s.asks([0], 2, { head, round: 2 }) });
+    s.heartbeats(s.beats([1], 2, { ...LOST, challenge: value(s) }));
+    s.heartbeats(s.beats([2, 3], 2, { head }));
+    const signed = resumes ? s.passedPrevotes([0], 2, claimed(s, 0)) : [];
+    return s.tick(2, 2 * T, { voting: resumes ? [0] : [], signed });
+  };
+}
+
+const WITHDRAWING: Stories = {
+  "S15.1: a standby withdraws after ABSENCE with no finality, and beats with the withdrawal": (
+    s,
+  ) => {
+    const head = standby(s);
+    s.tick(18, -1, { claims: [s.claim(0, 2)], ...asking(s, 17, head, s.claim(0, 2)) });
+    return s.tick(18, 0, NONE).tick(18, 3 * T, asking(s, 18, head, s.withdrawal(0, 2)));
+  },
+
+  "S15.1: its claim then admits nobody, and it draws a greater one after its quiet": (s) => {
+    const echoing = s.claiming(standby(s), 3, 0, 2);
+    const head = s.child(echoing, 4);
+    s.tick(18, 0, NONE).valid(echoing, head);
+    s.votes(s.both(OTHERS, 3, echoing)).votes(s.both(OTHERS, 4, head), { voting: [], ...NONE });
+    const signed = s.asks([0], 20, { ...LOST, head, round: 5, challenge: s.claim(0, 4) });
+    return s.tick(20, 3 * T, { voting: [], claims: [s.claim(0, 4)], signed });
+  },
+
+  "S15.1: it never draws a claim that it has withdrawn": (s, _, a, b, c) => {
+    const d = s.child(c, 4);
+    s.start({ own: [4], now: timeOf(4), log: null }).valid(a, b, c, d);
+    s.votes(s.both(OTHERS, 1, a)).votes(s.both(OTHERS, 2, b));
+    s.tick(6, 0, { claims: [s.claim(4, 4)] }).tick(20, 0, NONE);
+    s.votes(s.both(OTHERS, 3, c))
+      .votes(s.both(OTHERS, 4, d))
+      .tick(30, 0, NONE);
+    return s.give(s.child(d, 5), "valid", { claims: [s.claim(4, 5)] });
+  },
+
+  "S15.1: it has the withdrawal only while a block could count the claim": (s) => {
+    const blocks = s.chain(standby(s), 3, 64);
+    const [last, head] = blocks.slice(-2);
+    s.tick(18, 0, NONE)
+      .tick(70)
+      .valid(...blocks.toReversed());
+    s.finalize(last, 3).tick(70, 3 * T, asking(s, 70, head, s.withdrawal(0, 2)));
+    return s.finalize(head, 4).tick(71, 3 * T, asking(s, 71, head, FIRST));
+  },
+
+  "S15.1: a key with a claim anchor withdraws nothing": (s) => {
+    const head = s.claiming(standby(s), 3, 0, 2);
+    return s
+      .valid(head)
+      .finalize(head, 9)
+      .tick(30, 0, { claims: [s.claim(0, 2)] });
+  },
+  "S15.1: nor does one whose log is trusted": (s) =>
+    s
+      .start({ own: [4], now: timeOf(1), log: { term: NO_TERM } })
+      .tick(30, 0, { claims: [s.claim(4, 0)] }),
+  "S15.1: nor one that has been voting": (s) => {
+    const block = claimed(s, 4);
+    const head = s.child(block, 2);
+    s.start({ own: [4], admitted: false, log: { term: NO_TERM } });
+    s.valid(block, head).tick(3);
+    s.votes(s.precommits(OTHERS, 1, block)).votes(s.precommits(OTHERS, 2, head));
+    return s.tick(5, 0, { claims: [s.claim(4, 2)] }).tick(30, 0, { claims: [s.claim(4, 2)] });
+  },
+  "S18: a key drops its claim as it is contested": (s) => {
+    const head = s.claiming(standby(s), 3, 0, 2);
+    s.valid(head).votes(s.prevotes([0], 3, head), { contested: [0], ...NONE });
+    return s.votes(s.both(OTHERS, 3, head)).tick(30, 3 * T, { voting: [], ...NONE });
+  },
+
+  "S15.1: a key takes back a withdrawn claim, and resumes": carrying(
+    (s) => s.withdrawal(0, 0, SECOND),
+    true,
+  ),
+  "S15.1: that of a greater claim of the same run does too": carrying(
+    (s) => s.withdrawal(0, 7, SECOND),
+    true,
+  ),
+  "S15.1: but not the claim itself": carrying((s) => s.claim(0, 0, SECOND), false),
+  "S15.1: nor another key's withdrawal": carrying((s) => s.withdrawal(1, 0, SECOND), false),
+
+  "S15.1: a claim that was taken back leaves the log trusted when it is final": (s) => {
+    const head = fenced(s);
+    s.heartbeats(s.beats([1], 1, { challenge: s.withdrawal(0, 0, SECOND) })).finalize(head, 2);
+    const signed = s.asks([0], 2, { head, round: 2, challenge: s.claim(0, 1) });
+    return s.tick(2, 3 * T, { signed });
+  },
+  "S15.1: a key that is not fenced takes nothing back": (s) => {
+    const block = claimed(s, 4);
+    s.start({ own: [4], log: { term: NO_TERM } }).tick(1);
+    s.heartbeats(s.beats([1], 1, { challenge: s.withdrawal(4, 0, SECOND) })).tick(5);
+    return s.valid(block).votes(s.both(OTHERS, 1, block), { voting: [], ...NONE });
+  },
+};
+
+/** The first author of slot 9 starts in slot 8 with a head of that slot, and is backed. */
+function backedWith(headSlot: number, seals: boolean): Stories[string] {
+  return (s, genesis) => {
+    const own = s.author(9);
+    const head = s.child(genesis, headSlot, { rank: s.rankWithout([own], headSlot) });
+    const others = genesis.set.filter((it) => it !== own);
+    s.start({ own: [own], now: timeOf(8), log: sealedIn(8) }, { signed: s.asks([own], 8) });
+    s.valid(head).heartbeats(s.beats(others, 8));
+    const block = s.fresh(head, 9);
+    const signed = [{ header: block.bytes }, ...s.asks([own], 9, { head: block })];
+    return s.tick(9, 0, { signed: seals ? signed : [] });
+  };
+}
+
+/** The first author of slot 2 is admitted, and a block of slot 1 counts that claim. */
+function sealing(s: Story) {
+  const own = s.author(2);
+  s.start({ own: [own], log: { term: NO_TERM, floor: 1, lastSlot: 1 } }).tick(1, 5 * T);
+  const fence = s.child(s.genesis, 1, { rank: 1, echo: [s.claim(own, 0, SECOND)] });
+  return { own, fence, others: s.genesis.set.filter((it) => it !== own) };
+}
+
+const SEALING: Stories = {
+  "S16: a key that is backed waits until the slot TERM_LEASE above the head's ends": backedWith(
+    2,
+    true,
+  ),
+  "S16: and so not in that slot": backedWith(3, false),
+
+  "S16: the wait is set once, and a later head does not lengthen it": (s, genesis) => {
+    const own = s.author(9);
+    const others = genesis.set.filter((it) => it !== own);
+    const head = s.child(genesis, 6);
+    s.start({ own: [own], now: timeOf(8), log: sealedIn(8) }, { signed: s.asks([own], 8) });
+    s.heartbeats(s.beats(others, 8)).valid(head);
+    const block = s.fresh(head, 9);
+    const signed = [{ header: block.bytes }, ...s.asks([own], 9, { head: block })];
+    return s.tick(9, 0, { signed });
+  },
+
+  "S16: a key that becomes silent waits anew, even after a launch": (s, genesis) => {
+    const own = s.author(2);
+    const others = genesis.set.filter((it) => it !== own);
+    const head = s.child(genesis, 1, { echo: [s.claim(own, 0, SECOND)] });
+    const log = { term: NO_TERM, floor: 1, lastSlot: 1, claims: [s.claim(own, 0, SECOND)] };
+    const view = { head, round: 2, challenge: s.claim(own, 1) };
+    s.start({ own: [own], log })
+      .tick(1)
+      .heartbeats(s.beats(others, 1))
+      .tick(1, 2 * T);
+    s.valid(head).votes(s.both(others, 1, head), {
+      voting: [],
+      signed: s.asks([own], 1, { ...view, round: 1 }),
+    });
+    return s.tick(2, 3 * T, { head, signed: s.asks([own], 2, view) });
+  },
+
+  "S17: a key seals nothing on a fenced parent": (s) => {
+    const { fence } = sealing(s);
+    s.valid(fence).tick(2, 0, { head: fence });
+    const better = s.child(s.genesis, 1);
+    return s.give(better, "valid", authored(s.child(better, 2)));
+  },
+
+  "S17: nor on any, while the ghost is fenced": (s, _, a) => {
+    const { fence, others } = sealing(s);
+    s.valid(a, fence).votes(s.prevotes(others, 1, fence));
+    return s.tick(2, 5 * T, { head: a });
+  },
+};
+
+export const FENCES: Stories = { ...GIVING_WAY, ...WITHDRAWING, ...SEALING };
