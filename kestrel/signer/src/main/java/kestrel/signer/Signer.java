@@ -1,5 +1,6 @@
 package kestrel.signer;
 
+import kestrel.protocol.signing.ClaimSecret;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -64,6 +65,15 @@ public final class Signer implements StatementSigner, AutoCloseable {
   /** The logs of the keys that may sign, for consensus to start from. */
   public List<SigningLog> logs() {
     return logs.active();
+  }
+
+  /** S13: for each key that may sign. They must not leave this process. */
+  public Map<Key, ClaimSecret> claimSecrets() {
+    Map<Key, ClaimSecret> byKey = new TreeMap<>();
+    for (SigningLog log : logs()) {
+      byKey.put(log.key(), ClaimSecret.of(requireNonNull(secrets.get(log.key())), genesisHash()));
+    }
+    return byKey;
   }
 
   /** Those that it holds, but that have been exported (S11). */
@@ -250,7 +260,7 @@ public final class Signer implements StatementSigner, AutoCloseable {
             sealed.add(header.seal(sign(key, header.sealMessage())));
         case SigningRequest.SignBeat(Key key, Beat beat) ->
             heartbeats.add(new Heartbeat(beat, key, sign(key, beat.message(logs.genesisHash()))));
-        case SigningRequest.Trust _, SigningRequest.Yield _, SigningRequest.Distrust _ -> {}
+        case SigningRequest.Trust _, SigningRequest.LogClaim _, SigningRequest.BeginTerm _, SigningRequest.Yield _, SigningRequest.Distrust _ -> {}
       }
     }
     return new SigningResult(cast, repeated, sealed, heartbeats);

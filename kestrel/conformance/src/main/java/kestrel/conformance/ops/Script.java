@@ -1,5 +1,8 @@
 package kestrel.conformance.ops;
 
+import kestrel.protocol.signing.Claim;
+import kestrel.engine.validator.Tenure;
+import kestrel.engine.validator.KeyState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -55,6 +58,9 @@ public final class Script {
                 wallMillis,
                 challenge(request),
                 request.has("launch") && request.get("launch").booleanValue()));
+    if (request.has("admitted") && request.get("admitted").booleanValue()) {
+      node.admitLaunchedKeys();
+    }
   }
 
   /**
@@ -143,6 +149,16 @@ public final class Script {
     status.keys().stream()
         .filter(key -> key.contested())
         .forEach(k -> contested.add(k.key().toString()));
+    ArrayNode admitted = state.putArray("admitted");
+    ArrayNode claims = state.putArray("claims");
+    for (KeyState key : status.keys()) {
+      if (key.tenure() == Tenure.ADMITTED) {
+        admitted.add(key.key().toString());
+      }
+      if (key.claim() instanceof Claim claim) {
+        claims.add(claim.toString());
+      }
+    }
     ArrayNode items = state.putArray("signed");
     signed.forEach(item -> items.addObject().put(nameOf(item), Hex.encode(item.encode())));
     return state;

@@ -92,6 +92,10 @@ final class ScriptedNode {
     return consensus.status();
   }
 
+  void admitLaunchedKeys() {
+    consensus.admitLaunchedKeys();
+  }
+
   SlotClock clock() {
     return consensus.clock();
   }
@@ -224,6 +228,7 @@ final class ScriptedNode {
                 proof,
                 savedRounds,
                 signer.logs(),
+ signer.claimSecrets(),
                 birth.wallMillis,
                 birth.challenge,
                 birth.launch),

@@ -1,5 +1,8 @@
 package kestrel.engine.api;
 
+import kestrel.protocol.signing.ClaimSecret;
+import kestrel.crypto.Key;
+import java.util.Map;
 import java.util.List;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rounds the last that were saved, which may be far ahead of a chain that was lost (S3.2)
  * @param logs those of the keys that may sign, after the signer has applied S10
+ * @param claimSecrets one for each log (S13)
  * @param startedMillis the wall clock as the process starts, which is also where its timer starts
  * @param challenge random, and drawn after the logs were locked (S2)
  * @param launch whether the operator has said that this start launches a new network (S2)
@@ -24,18 +28,20 @@ public record StartState(
     FinalityProof proof,
     @Nullable SavedRounds rounds,
     List<SigningLog> logs,
+    Map<Key, ClaimSecret> claimSecrets,
     long startedMillis,
     Challenge challenge,
     boolean launch) {
 
   /** A launch, for simulations and tests: its challenge is no secret. */
-  public static StartState atGenesis(Header genesis, List<SigningLog> logs, long startedMillis) {
+  public static StartState atGenesis(Header genesis, List<SigningLog> logs, Map<Key, ClaimSecret> claimSecrets, long startedMillis) {
     return new StartState(
         genesis,
         Checkpoint.genesis(genesis),
         FinalityProof.GENESIS,
         null,
         logs,
+        claimSecrets,
         startedMillis,
         new Challenge(1, 1),
         true);

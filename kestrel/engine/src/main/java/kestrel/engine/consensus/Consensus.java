@@ -1,5 +1,7 @@
 package kestrel.engine.consensus;
 
+import kestrel.engine.validator.ClaimRules;
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -87,6 +89,7 @@ public final class Consensus {
   private final SavedHeaders savedHeaders;
   private final WriteSequencer writes;
   private final LocalValidators keys;
+  private final ClaimRules claims;
   private final ShadowVoter shadow;
   private final BlockAuthor authoring;
   private final Finalizer finalizing;
@@ -119,8 +122,9 @@ public final class Consensus {
     writes = new WriteSequencer(votes, savedHeaders, outbox);
     keys = new LocalValidators(start, clock, tree, progress, votes, heartbeats, writes);
     beating = new HeartbeatSender(start, clock, freshness, tree, progress, votes, heartbeats, keys);
+    claims = new ClaimRules(genesis.params(), clock, tree, progress, votes, heartbeats, keys);
     shadow = new ShadowVoter(votes);
-    authoring = new BlockAuthor(genesis, tree, turns, keys, heartbeats, outbox);
+    authoring = new BlockAuthor(genesis, tree, turns, keys, claims, heartbeats, outbox);
     expiry = new Expiry(tree, clock);
     finalizing = new Finalizer(checkpoint, tree, votes, expiry, outbox);
     budget = new LiveHeaderBudget(genesis, limits, tree, clock, this::isNeeded, outbox);
@@ -172,6 +176,11 @@ public final class Consensus {
     progress.restore(saved);
   }
 
+  /** C5's {@code admitted}, for scripts and tests alone: before any other input. */
+  public void admitLaunchedKeys() {
+    claims.admitLaunchedKeys();
+  }
+
   /** Give the timer before other inputs. It never goes back. */
   public void tick(long timerMillis) {
     clock.tick(timerMillis);
@@ -205,6 +214,11 @@ public final class Consensus {
       beating.carry(fold);
     }
     return hasMember;
+  }
+
+  /** N12.1: where admitted member keys get the claims that they carry for peers. */
+  public void carryFrom(Supplier<@Nullable Challenge> peersClaims) {
+    beating.carryFrom(peersClaims);
   }
 
   public void header(Header header) {
@@ -244,7 +258,11 @@ public final class Consensus {
   }
 
   public void heartbeats(List<Heartbeat> batch) {
-    batch.forEach(heartbeats::hold);
+    for (Heartbeat heartbeat : batch) {
+      if (heartbeats.hold(heartbeat)) {
+        claims.noteVoiceOf(heartbeat.member());
+      }
+    }
   }
 
   /** F8: it is ignored unless its target is live, so give it again once that is so. */
@@ -355,11 +373,13 @@ public final class Consensus {
       keys.noteRoundEnded(block);
     }
     clock.follow(block);
-    if (!progress.isCaughtUp() || votes.hasFollowed(mark.round())) {
+    boolean hasFollowedRound = votes.hasFollowed(mark.round());
+    if (!progress.isCaughtUp() || hasFollowedRound) {
       progress.noteInStep();
     }
     progress.noteFinalized();
     keys.noteMark(marked);
+    claims.noteMark(marked, hasFollowedRound);
     votes.noteFinalized(mark);
     if (block.announcement() != null) {
       ValidatorSet before = votes.set();
@@ -435,6 +455,7 @@ public final class Consensus {
   /** Rules 5 to 14. */
   private boolean takePart() {
     return voting.jump()
+        || claims.fire()
         || keys.rejoin()
         || beating.beat()
         || keys.resume()
@@ -485,6 +506,7 @@ public final class Consensus {
    */
   private void hear(List<Vote> held) {
     for (Vote vote : held) {
+      claims.noteVoiceOf(vote.voter());
       if (vote.ballot().position().round() <= position().round() + 1) {
         turns.noteVoteOf(vote.voter());
       }
@@ -531,7 +553,7 @@ public final class Consensus {
             upcoming(authoring.nextWindowMillis(clock.nowMillis())),
             Math.min(upcoming(keys.resumeMillis()), upcoming(beating.patienceMillis())));
     long timersMillis =
-        Math.min(keys.nextWaitMillis(), voting.nextTimerMillis(clock.timerMillis()));
+        Math.min(Math.min(keys.nextWaitMillis(), claims.nextWaitMillis()), voting.nextTimerMillis(clock.timerMillis()));
     return Math.min(Math.min(blocksMillis, dutiesMillis), timersMillis);
   }
 
@@ -561,6 +583,21 @@ public final class Consensus {
    */
   public boolean needsEcho() {
     return progress.needsEcho() || (!tree.head().isFresh && !keys.isEmpty());
+  }
+
+  /** N12.1: what this node's keys need a member to carry into a block. */
+  public List<Challenge> unechoedClaims() {
+    return isDiverged() || expiry.hasExpired() ? List.of() : claims.unechoed();
+  }
+
+  /** N12.1: whether a key of this node beats with its peers' claims. */
+  public boolean carriesClaims() {
+    return keys.hasAdmittedMember();
+  }
+
+  /** N12.1: whether a held heartbeat carries this value, or the head echoes it. */
+  public boolean isCarried(Challenge value) {
+    return heartbeats.anyCarries(value) || head().echo().contains(value);
   }
 
   public Header genesis() {
@@ -743,10 +780,10 @@ public final class Consensus {
   }
 
   private boolean beginFinalizing() {
-    Effect.Finalize write = finalizing.begin();
-    if (write != null) {
-      writes.beginFinalizing(write);
+    LiveBlock next = finalizing.next();
+    if (next != null && !claims.giveWayBefore(next)) {
+      writes.beginFinalizing(finalizing.begin(next));
     }
-    return write != null;
+    return next != null;
   }
 }

@@ -1,5 +1,6 @@
 package kestrel.engine.forkchoice;
 
+import kestrel.protocol.signing.Claim;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +24,9 @@ public final class Freshness {
 
   private Challenge challenge;
 
+  /** S13: it follows from the challenge, so each of this process's claims is as good as that. */
+  private long run;
+
   /** By the peer that told of them, so that none can push out another's. */
   private final Map<PeerId, Set<Challenge>> told = new HashMap<>();
 
@@ -34,6 +38,7 @@ public final class Freshness {
 
   public Freshness(Challenge challenge) {
     this.challenge = challenge;
+    this.run = Claim.runOf(challenge);
   }
 
   public Challenge challenge() {
@@ -41,8 +46,9 @@ public final class Freshness {
   }
 
   /** G8: a value that nobody knew before both this process and that run of its signer began. */
-  void renew(Challenge run) {
-    challenge = Challenge.fold(List.of(challenge, run));
+  void renew(Challenge signersRun) {
+    challenge = Challenge.fold(List.of(challenge, signersRun));
+    run = Claim.runOf(challenge);
     told.clear();
     toldByFormerPeers.clear();
     made.clear();
@@ -88,6 +94,7 @@ public final class Freshness {
     return values.stream()
         .anyMatch(value ->
             value.equals(challenge)
+ || Claim.of(value).run() == run
                 || made.contains(value)
                 || Stream.concat(told.values().stream(), toldByFormerPeers.values().stream())
                     .anyMatch(folds -> folds.contains(value)));

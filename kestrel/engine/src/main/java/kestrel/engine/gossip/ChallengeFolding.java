@@ -1,5 +1,6 @@
 package kestrel.engine.gossip;
 
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -136,19 +137,24 @@ public final class ChallengeFolding {
     return new AskEcho(freshness.challenge(), AskEcho.MAX_HOPS);
   }
 
+  /** Returns the peers that it has asked. */
+  private List<Peer> ask(AskEcho ask) {
+    List<Peer> asked = carriersAmong(context.peers(), context);
+    asked.forEach(peer -> context.send(peer, ask));
+    return asked;
+  }
+
   /**
-   * Asks random peers, members first, and returns them. Vetted ones come next, or strangers could
+   * Chooses random peers, members first. Vetted ones come next, or strangers could
    * soak up every ask (N14). The last place is open to all, since the vetted may be liars too.
    */
-  private List<Peer> ask(AskEcho ask) {
-    List<Peer> peers = new ArrayList<>(context.peers());
+  static List<Peer> carriersAmong(Collection<Peer> able, PeerContext context) {
+    List<Peer> peers = new ArrayList<>(able);
     Collections.shuffle(peers, context.random);
     List<Peer> vetted = peers.stream().filter(Peer::isVetted).limit(PEERS_ASKED - 1).toList();
     peers.sort(Comparator.comparing(peer -> !vetted.contains(peer)));
     peers.sort(Comparator.comparing(peer -> !peer.isMemberOf(context.currentSet())));
-    List<Peer> asked = peers.stream().limit(PEERS_ASKED).toList();
-    asked.forEach(peer -> context.send(peer, ask));
-    return asked;
+    return peers.stream().limit(PEERS_ASKED).toList();
   }
 
   private void tell(List<PeerId> askers, Folded folded) {

@@ -194,13 +194,17 @@ public final class Finalizer {
   }
 
   /** The first half of rule 4. F moves in {@link #finish}, once the disk has it (F11). */
-  public Effect.@Nullable Finalize begin() {
-    for (Map.Entry<LiveBlock, Justification> mark : marks.entrySet()) {
-      LiveBlock block = mark.getKey();
+  public Effect.Finalize begin(LiveBlock block) {
+    pending = block;
+    return new Effect.Finalize(
+        checkpoint.movedTo(block.header), block.chain(), requireNonNull(marks.get(block)), checkpoint.setId());
+  }
+
+  /** The block that F may move to now, if any. */
+  public @Nullable LiveBlock next() {
+    for (LiveBlock block : marks.keySet()) {
       if (block.isValid() && expiry.allows(block)) {
-        pending = block;
-        return new Effect.Finalize(
-            checkpoint.movedTo(block.header), block.chain(), mark.getValue(), checkpoint.setId());
+        return block;
       }
     }
     return null;

@@ -92,8 +92,10 @@ public final class HeartbeatPool {
     return isNew ? null : Drop.HEARTBEAT_SURPLUS;
   }
 
-  public void hold(Heartbeat heartbeat) {
-    if (wouldHold(heartbeat)) {
+  /** Says whether it is newly held. */
+  public boolean hold(Heartbeat heartbeat) {
+    boolean isNew = wouldHold(heartbeat);
+    if (isNew) {
       List<Held> held =
           placeOf(heartbeat.member()).computeIfAbsent(heartbeat.member(), _ -> new ArrayList<>());
       Beat beat = heartbeat.beat();
@@ -103,6 +105,7 @@ public final class HeartbeatPool {
       held.add(new Held(heartbeat, clock.timerMillis()));
       outbox.tell(new News.HeartbeatHeld(heartbeat));
     }
+    return isNew;
   }
 
   /** S6.4: whether the key may author a child of the head, though it is no member yet. */
@@ -222,6 +225,11 @@ public final class HeartbeatPool {
 
   boolean showsSilentMember() {
     return beats().anyMatch(beat -> beat.standing() != Beat.Standing.VOTING);
+  }
+
+  /** N12.1. */
+  public boolean anyCarries(Challenge value) {
+    return beats().anyMatch(beat -> beat.challenge().equals(value));
   }
 
   /** B7: what a child of this block echoes. */

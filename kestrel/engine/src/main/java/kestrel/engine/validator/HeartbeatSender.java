@@ -1,5 +1,7 @@
 package kestrel.engine.validator;
 
+import static java.util.Objects.requireNonNullElse;
+import java.util.function.Supplier;
 import java.util.List;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.BlockTree;
@@ -15,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** S7: when this node's keys sign heartbeats, and what those say. */
 public final class HeartbeatSender {
-  /** From so far past F every member beats, in time to keep up the others' leases (S4). */
-  private static final int RENEW_SLOTS = 12;
+  /** From so far past F every member beats, in time to keep up the others' leases (S17). */
+  private static final int RENEW_UNITS = 4;
 
   private final ChainParams params;
   private final SlotClock clock;
@@ -29,6 +31,11 @@ public final class HeartbeatSender {
 
   /** N12: what the next heartbeat of the lowest key carries for peers. */
   private @Nullable Challenge fold;
+
+  /** N12.1: gives the next of the peers' claims, which any admitted key may carry. */
+  private Supplier<@Nullable Challenge> peersClaims = () -> null;
+
+  private boolean hasCarriedFoldLast;
 
   public HeartbeatSender(
       StartState start,
@@ -53,6 +60,10 @@ public final class HeartbeatSender {
     fold = newFold;
   }
 
+  public void carryFrom(Supplier<@Nullable Challenge> claims) {
+    peersClaims = claims;
+  }
+
   /** F9's Beat. */
   public boolean beat() {
     if (clock.slot() < 0) {
@@ -68,8 +79,13 @@ public final class HeartbeatSender {
 
   private boolean beat(LocalValidator own, LocalValidator lowest) {
     long slot = slotFor(own);
-    Challenge carried = own.lastBeatSlot == slot ? null : dueChallenge(own, lowest);
+    if (own.lastBeatSlot == slot || clock.timerMillis() < own.twins.mayBeatMillis()) {
+      return false;
+    }
+    Challenge forPeers = takeForPeers(own, lowest);
+    Challenge carried = forPeers == null ? dueChallenge(own) : forPeers;
     if (carried != null) {
+      own.hasJustCarried = forPeers != null;
       own.twins.noteBeat(sign(own, slot, carried), tree.head().isFresh, clock.timerMillis());
     }
     return carried != null;
@@ -110,37 +126,54 @@ public final class HeartbeatSender {
     return slot;
   }
 
-  /** Null if the key is not to beat now. */
-  private @Nullable Challenge dueChallenge(LocalValidator own, LocalValidator lowest) {
-    if (clock.timerMillis() < own.twins.mayBeatMillis()) {
-      return null;
-    }
+  /** N12: a fold or a peer's claim. Those and the key's own claim take turns. */
+  private @Nullable Challenge takeForPeers(LocalValidator own, LocalValidator lowest) {
     // A later one could miss the next block, and would be too old for the one after (B7).
     boolean isInTime =
         clock.nowMillis() < params.slotStartMillis(clock.slot() + 1) - params.gossipMillis();
-    if (own == lowest && isInTime && fold instanceof Challenge carried) {
-      fold = null;
-      return carried;
+    if (!isInTime || (own.hasJustCarried && own.claimMessage(tree.finalized()) != null)) {
+      return null;
     }
+    boolean hasFold = own == lowest && fold != null;
+    if (own.isAdmitted() && (!hasFold || hasCarriedFoldLast) && peersClaims.get() instanceof Challenge claim) {
+      hasCarriedFoldLast &= !hasFold;
+      return claim;
+    }
+    if (!hasFold) {
+      return null;
+    }
+    Challenge carried = fold;
+    fold = null;
+    hasCarriedFoldLast = true;
+    return carried;
+  }
+
+  private Challenge challengeOf(LocalValidator own) {
+    return requireNonNullElse(own.claimMessage(tree.finalized()), freshness.challenge());
+  }
+
+  /** Null if the key is not to beat now. */
+  private @Nullable Challenge dueChallenge(LocalValidator own) {
     if (clock.slot() == 0 && own.twins.isLaunched()) {
-      return freshness.challenge();
+      return challengeOf(own);
     }
     if (heartbeats.of(own.key).stream().anyMatch(own::mustAnswer)) {
-      return freshness.challenge();
+      return challengeOf(own);
     }
     if (own.lastBeatSlot >= 0
         && tree.head().header.slot() != clock.slot()
         && clock.nowMillis() < patienceMillis()) {
       return null;
     }
-    if (!own.voting || !own.twins.hasShownItself() || progress.needsEcho()) {
-      return freshness.challenge();
+    if (!own.isAdmitted() || !own.twins.hasShownItself() || progress.needsEcho()) {
+      return challengeOf(own);
     }
     if (!keys.isBorneOut(clock.slot())) {
       // Or a member that seals only past slots could keep finality going, and all others waiting.
       return Challenge.NONE;
     }
-    if (clock.slot() >= clock.finalizedSlot() + RENEW_SLOTS) {
+    long renewSlots = params.slotsIn(RENEW_UNITS);
+    if (clock.slot() >= clock.finalizedSlot() + renewSlots || progress.slotsSinceFinality() >= renewSlots) {
       return Challenge.NONE;
     }
     boolean isWanted =

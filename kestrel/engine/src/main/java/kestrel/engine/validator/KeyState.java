@@ -1,7 +1,19 @@
 package kestrel.engine.validator;
 
 import kestrel.crypto.Key;
+import kestrel.protocol.signing.Claim;
+import org.jspecify.annotations.Nullable;
 
-/** Where one of the node's own keys stands (S2, S5, S6). */
+/**
+ * Where one of the node's own keys stands (S2, S6, S13).
+ *
+ * @param claim the one that it is making
+ */
 public record KeyState(
-    Key key, boolean member, boolean trusted, boolean voting, boolean contested) {}
+    Key key,
+    boolean member,
+    boolean trusted,
+    boolean voting,
+    boolean contested,
+    Tenure tenure,
+    @Nullable Claim claim) {}

@@ -1,5 +1,7 @@
 package kestrel.engine.validator;
 
+import kestrel.protocol.block.Challenge;
+import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.signing.SigningLog;
@@ -17,8 +19,14 @@ public sealed class LocalValidator permits SharedValidator {
   final IncomingWatch calls;
   final StandbyWatch standby = new StandbyWatch();
 
+  /** Null for a key that makes no claims (S18). */
+  final @Nullable Claimant claimant;
+
   SigningLog log;
   boolean voting;
+
+  /** S15: another process's claim has cost the log its trust, which it has yet to regain. */
+  boolean isOvertaken;
 
   /** S6: it is in use elsewhere. */
   boolean contested;
@@ -41,7 +49,11 @@ public sealed class LocalValidator permits SharedValidator {
   /** Negative until its first heartbeat. */
   long lastBeatSlot = -1;
 
-  LocalValidator(SigningLog log, ChainParams params) {
+  /** Whether the last value that it carried for peers was in its last heartbeat. */
+  boolean hasJustCarried;
+
+  LocalValidator(SigningLog log, ChainParams params, @Nullable Claimant claimant) {
+    this.claimant = claimant;
     this.key = log.key();
     this.log = log;
     this.twins = new TwinWatch(params);
@@ -64,6 +76,23 @@ public sealed class LocalValidator permits SharedValidator {
     anchor = null;
     resumedAt = null;
     mayHaveLeftSet = false;
+    if (nowVoting && claimant != null) {
+      claimant.noteVoting();
+    }
+  }
+
+  boolean isAdmitted() {
+    return voting && (claimant == null || claimant.isAdmitted());
+  }
+
+  /** S13.1. */
+  boolean isFenced(LiveBlock block) {
+    return claimant != null && claimant.isFenced(block, log.term());
+  }
+
+  /** S7.1: its claim or its withdrawal, if it has one. */
+  @Nullable Challenge claimMessage(LiveBlock finalized) {
+    return claimant == null ? null : claimant.message(finalized, log.term());
   }
 
   /** S8. */

@@ -1,5 +1,7 @@
 package kestrel.engine.validator;
 
+import kestrel.protocol.signing.ClaimSecret;
+import kestrel.protocol.signing.Claim;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -79,7 +81,12 @@ public final class LocalValidators {
     this.heartbeats = heartbeats;
     this.writes = writes;
     this.startedMillis = clock.timerMillis();
-    start.logs().forEach(log -> keys.put(log.key(), new LocalValidator(log, params)));
+    long run = Claim.runOf(start.challenge());
+    for (SigningLog log : start.logs()) {
+      ClaimSecret secret = requireNonNull(start.claimSecrets().get(log.key()));
+      Claimant claimant = new Claimant(secret, run, params, startedMillis);
+      keys.put(log.key(), new LocalValidator(log, params, claimant));
+    }
     if (start.launch()) {
       keys.values().forEach(this::launch);
     } else {
@@ -216,7 +223,7 @@ public final class LocalValidators {
    * S4: more than f keep the rest of this set from going on with a standby. But if they have
    * precommitted a change block, the next set may be going on without them.
    */
-  private int backersNeeded() {
+  int backersNeeded() {
     long round = votes.position().round();
     boolean mayHaveHandedOver =
         endsSet(votes.view(round - 1).estimate()) || endsSet(votes.view(round).ghost());
@@ -315,7 +322,10 @@ public final class LocalValidators {
     for (LocalValidator own : keys.values()) {
       own.calls.stop();
       if (own.mayHaveLeftSet) {
-        own.setVoting(false);
+        silence(own);
+      }
+      if (own.claimant != null && !before.contains(own.key) && isMember(own)) {
+        own.claimant.quiet.noteJoinedSet(clock.timerMillis());
       }
       if (!before.contains(own.key) || !isMember(own)) {
         own.twins.startOver(votes.position().setId(), clock.timerMillis());
@@ -379,7 +389,7 @@ public final class LocalValidators {
     return next;
   }
 
-  private long upcoming(long timerMillis) {
+  long upcoming(long timerMillis) {
     return timerMillis > clock.timerMillis() ? timerMillis : Long.MAX_VALUE;
   }
 
@@ -397,25 +407,42 @@ public final class LocalValidators {
     }
   }
 
-  /** S5. */
+  /** S5, for the keys that make no claims. */
   public boolean rejoin() {
     boolean any = false;
     for (LocalValidator own : active()) {
-      if (own.anchor != null
-          && votes.position().isAfter(own.anchor)
-          && (own.log.trusted() || clock.timerMillis() >= standbyMillis(own))) {
-        long slotFloor = own.log.trusted() ? 0 : confirmedSlot() + SigningLog.LOST_LOG_SLOTS;
-        if (!own.log.trusted()) {
-          own.standby.passFrom(votes.position());
-          beginYielding(own);
-        }
-        order(own, new SigningRequest.Trust(own.key, own.anchor, slotFloor));
-        own.setVoting(true);
-        own.hasRejoined = true;
+      if (own.claimant == null && mayRejoin(own)) {
+        rejoin(own, requireNonNull(own.anchor));
         any = true;
       }
     }
     return any;
+  }
+
+  /** S5's conditions. */
+  boolean mayRejoin(LocalValidator own) {
+    return own.anchor != null
+        && votes.position().isAfter(own.anchor)
+        && (own.log.trusted() || clock.timerMillis() >= standbyMillis(own));
+  }
+
+  /** S5's steps, which S14 shares. */
+  void rejoin(LocalValidator own, Position floor) {
+    long slotFloor = own.log.trusted() ? 0 : confirmedSlot() + SigningLog.LOST_LOG_SLOTS;
+    if (!own.log.trusted()) {
+      own.standby.passFrom(votes.position());
+      beginYielding(own);
+    }
+    order(own, new SigningRequest.Trust(own.key, floor, slotFloor));
+    own.hasRejoined |= !own.voting;
+    own.setVoting(true);
+  }
+
+  void silence(LocalValidator own) {
+    own.setVoting(false);
+    if (own.claimant != null) {
+      own.claimant.noteSilent(clock.timerMillis());
+    }
   }
 
   /** S5: by then a process that it replaces has answered, or knows that it has been away. */
@@ -432,7 +459,7 @@ public final class LocalValidators {
     LocalValidator own = keys.get(vote.voter());
     if (own != null && !failed && own.log.misses(vote.ballot())) {
       order(own, new SigningRequest.Distrust(own.key, vote.ballot()));
-      own.setVoting(false);
+      silence(own);
       own.twins.noteUnknown(vote.ballot());
     }
   }
@@ -463,8 +490,11 @@ public final class LocalValidators {
               .anyMatch(held -> tree.isFresh(held.head()) || own.twins.needsNoFreshHead(held));
       if (voted || sealed || beat) {
         order(own, new SigningRequest.Distrust(own.key, null));
-        own.setVoting(false);
+        silence(own);
         own.contested = true;
+        if (own.claimant != null) {
+          own.claimant.drop();
+        }
       }
     }
   }
@@ -483,7 +513,7 @@ public final class LocalValidators {
     }
     boolean any = false;
     for (LocalValidator own : active()) {
-      if (!own.voting && own.log.trusted() && heartbeats.hasQuorum(this::vouches)) {
+      if (!own.voting && own.log.trusted() && heartbeats.hasQuorum(this::vouches) && !own.isFenced(estimate())) {
         own.resume(votes.position());
         any = true;
       }
@@ -545,8 +575,28 @@ public final class LocalValidators {
   public List<KeyState> states() {
     return keys.values().stream()
         .map(own ->
-            new KeyState(own.key, isMember(own), own.log.trusted(), own.voting, own.contested))
+            new KeyState(own.key, isMember(own), own.log.trusted(), own.voting, own.contested, tenureOf(own), own.claimant == null ? null : own.claimant.claim()))
         .toList();
+  }
+
+  private Tenure tenureOf(LocalValidator own) {
+    if (own.isAdmitted()) {
+      return Tenure.ADMITTED;
+    }
+    if (own.isOvertaken) {
+      return Tenure.OVERTAKEN;
+    }
+    return own.log.trusted() && own.isFenced(estimate()) ? Tenure.FENCED : Tenure.UNADMITTED;
+  }
+
+  /** N12.1. */
+  public boolean hasAdmittedMember() {
+    return active().stream().anyMatch(own -> own.isAdmitted() && isMember(own));
+  }
+
+  /** E(r-1). */
+  LiveBlock estimate() {
+    return votes.view(votes.position().round() - 1).estimate();
   }
 
   /** G8: these are the keys that a signer says it holds. */
@@ -561,6 +611,7 @@ public final class LocalValidators {
       order(own, new SigningRequest.Trust(own.key, Position.ZERO, 0));
     }
     own.setVoting(progress.isCaughtUp());
+    requireNonNull(own.claimant).lease.skipWait();
     if (own.voting && isMember(own)) {
       own.twins.skipListening();
     }
@@ -584,12 +635,21 @@ public final class LocalValidators {
     return tree.finalized().header.slot();
   }
 
-  private boolean isMember(LocalValidator own) {
+  boolean isMember(LocalValidator own) {
     return votes.set().contains(own.key);
   }
 
+  LocalValidator get(Key key) {
+    return requireNonNull(keys.get(key));
+  }
+
+  /** With the contested ones. */
+  Collection<LocalValidator> all() {
+    return failed ? List.of() : keys.values();
+  }
+
   /** In ascending order, as F9 signs. */
-  private Collection<LocalValidator> active() {
+  Collection<LocalValidator> active() {
     return failed ? List.of() : keys.values().stream().filter(own -> !own.contested).toList();
   }
 

@@ -38,7 +38,7 @@ public final class SharedValidator extends LocalValidator {
   private long unservedSinceMillis = Long.MAX_VALUE;
 
   public SharedValidator(Key key, ChainParams params, Predicate<Beat> isStrangers) {
-    super(SigningLog.empty(key, false), params);
+    super(SigningLog.empty(key, false), params, null);
     this.isStrangers = isStrangers;
     this.slotMillis = params.slotMillis();
   }

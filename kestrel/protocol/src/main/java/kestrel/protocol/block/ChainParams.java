@@ -84,6 +84,16 @@ public record ChainParams(
     return slotMillis / 6;
   }
 
+  /** S13's U, in which the waits of a key are given: a slot, but no less than a round's gossip. */
+  public long unitMillis() {
+    return Math.max(slotMillis, 2 * gossipMillis());
+  }
+
+  /** So many U, rounded up to whole slots. */
+  public long slotsIn(int units) {
+    return Math.ceilDiv(units * unitMillis(), slotMillis);
+  }
+
   private static long within(long value, long least, long most, String name) {
     if (value < least || value > most) {
       throw new DecodeException(name + " must be from " + least + " to " + most);

@@ -23,7 +23,8 @@ public record SigningLog(
     long slotFloor,
     List<Long> slots,
     Position floor,
-    List<Ballot> votes) {
+    List<Ballot> votes,
+    Term term) {
   /** S5: how far past the confirmed time a key whose log was lost may have sealed, with slack. */
   public static final int LOST_LOG_SLOTS = 32;
 
@@ -33,7 +34,7 @@ public record SigningLog(
   }
 
   public static SigningLog empty(Key key, boolean trusted) {
-    return new SigningLog(key, trusted, 0, List.of(), Position.ZERO, List.of());
+    return new SigningLog(key, trusted, 0, List.of(), Position.ZERO, List.of(), Term.NONE);
   }
 
   /** S3: the highest floor that leaves this round and the last open. */
@@ -95,6 +96,8 @@ public record SigningLog(
           withSlots(finalizedSlot, List.of(header.slot()));
       case SigningRequest.Trust(_, Position least, long leastSlot) ->
           withFloor(least).withSlots(leastSlot, List.of()).withTrust(true);
+      case SigningRequest.LogClaim(_, Claim claim) -> withTerm(term.logging(claim));
+      case SigningRequest.BeginTerm(_, Claim claim) -> withTerm(term.raisedTo(claim));
       case SigningRequest.Yield _ -> withSlots(yieldingFloor(), List.of());
       case SigningRequest.Distrust(_, Ballot seen) ->
           (seen == null ? this : recording(seen)).withTrust(false);
@@ -103,28 +106,32 @@ public record SigningLog(
   }
 
   public SigningLog withTrust(boolean nowTrusted) {
-    return new SigningLog(key, nowTrusted, slotFloor, slots, floor, votes);
+    return new SigningLog(key, nowTrusted, slotFloor, slots, floor, votes, term);
+  }
+
+  public SigningLog withTerm(Term newTerm) {
+    return new SigningLog(key, trusted, slotFloor, slots, floor, votes, newTerm);
   }
 
   /** A floor never goes down. */
   public SigningLog withFloor(Position least) {
     return least.isAfter(floor)
-        ? new SigningLog(key, trusted, slotFloor, slots, least, votes)
+        ? new SigningLog(key, trusted, slotFloor, slots, least, votes, term)
         : this;
   }
 
   /** Raises the slot floor to at least this, and records these slots as sealed. */
   public SigningLog withSlots(long leastFloor, List<Long> sealed) {
     List<Long> all = Stream.concat(slots.stream(), sealed.stream()).toList();
-    return new SigningLog(key, trusted, Math.max(slotFloor, leastFloor), all, floor, votes);
+    return new SigningLog(key, trusted, Math.max(slotFloor, leastFloor), all, floor, votes, term);
   }
 
-  /** S10: with the other's floors, votes and slots too. Its own votes and its own trust stay. */
+  /** S10: with the other's floors, votes, slots and claims too. Its own votes and its own trust stay. */
   public SigningLog joining(SigningLog other) {
     Stream<Ballot> lacking =
         other.votes.stream().filter(vote -> !has(vote.position(), vote.kind()));
     List<Ballot> all = Stream.concat(votes.stream(), lacking).toList();
-    return new SigningLog(key, trusted, slotFloor, slots, floor, all)
+    return new SigningLog(key, trusted, slotFloor, slots, floor, all, term.joining(other.term))
         .withFloor(other.floor)
         .withSlots(other.slotFloor, other.slots);
   }
@@ -144,7 +151,7 @@ public record SigningLog(
     }
     List<Ballot> more = new ArrayList<>(votes);
     more.add(vote);
-    return new SigningLog(key, trusted, slotFloor, slots, floor, more)
+    return new SigningLog(key, trusted, slotFloor, slots, floor, more, term)
         .withFloor(floorUnder(position));
   }
 }

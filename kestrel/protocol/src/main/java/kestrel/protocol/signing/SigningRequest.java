@@ -26,9 +26,15 @@ public sealed interface SigningRequest {
   /** Raise the floors to at least these, and mark the log trusted (S2, S5). */
   record Trust(Key key, Position floor, long slotFloor) implements SigningRequest {}
 
+  /** Record a claim that this process has drawn (S13.2), or one that was withdrawn (S15.1). */
+  record LogClaim(Key key, Claim claim) implements SigningRequest {}
+
+  /** Make this claim the term. It goes in one batch with a {@link Trust} (S14). */
+  record BeginTerm(Key key, Claim claim) implements SigningRequest {}
+
   /** Raise the slot floor to the last sealed slot, so that the next run yields too (S4.1). */
   record Yield(Key key) implements SigningRequest {}
 
-  /** Record any vote that the key signed elsewhere, and mark the log untrusted (S6). */
+  /** Record any vote that the key signed elsewhere, and mark the log untrusted (S6, S15). */
   record Distrust(Key key, @Nullable Ballot seen) implements SigningRequest {}
 }

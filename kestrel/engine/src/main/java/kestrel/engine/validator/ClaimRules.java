@@ -1,0 +1,281 @@
+package kestrel.engine.validator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import kestrel.crypto.Key;
+import kestrel.engine.forkchoice.BlockTree;
+import kestrel.engine.forkchoice.LiveBlock;
+import kestrel.engine.forkchoice.SlotClock;
+import kestrel.engine.grandpa.VotePool;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.signing.Claim;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Heartbeat;
+import kestrel.protocol.vote.Position;
+
+/**
+ * Lets the chain say which process holds a key (S13 to S17).
+ *
+ * <p>A process has a claim finalized, and votes from the next round. Every honest estimate of that
+ * round includes the claim, so the process before it has read the claim, and stopped.
+ */
+public final class ClaimRules {
+  private final ChainParams params;
+  private final SlotClock clock;
+  private final BlockTree tree;
+  private final ChainProgress progress;
+  private final VotePool votes;
+  private final HeartbeatPool heartbeats;
+  private final LocalValidators keys;
+
+  /** The members that this process has heard, until they are a quorum. */
+  private final Set<Key> voices = new HashSet<>();
+
+  /** By then, on the timer, a vote of a key that is at work elsewhere would have come too. */
+  private long heardOutMillis = Long.MAX_VALUE;
+
+  public ClaimRules(
+      ChainParams params,
+      SlotClock clock,
+      BlockTree tree,
+      ChainProgress progress,
+      VotePool votes,
+      HeartbeatPool heartbeats,
+      LocalValidators keys) {
+    this.params = params;
+    this.clock = clock;
+    this.tree = tree;
+    this.progress = progress;
+    this.votes = votes;
+    this.heartbeats = heartbeats;
+    this.keys = keys;
+  }
+
+  /** A heartbeat of this key has come to be held, or a vote that is not from the node's disk. */
+  public void noteVoiceOf(Key member) {
+    if (heardOutMillis == Long.MAX_VALUE && votes.set().contains(member)) {
+      voices.add(member);
+    }
+  }
+
+  /** C5: the keys that a launch has resumed are admitted instead. */
+  public void admitLaunchedKeys() {
+    for (LocalValidator own : keys.active()) {
+      if (own.voting && own.claimant instanceof Claimant claimant) {
+        claimant.admit();
+      }
+    }
+  }
+
+  /** S15: F is about to move to this block. Says whether a log must first be written. */
+  public boolean giveWayBefore(LiveBlock next) {
+    boolean mustWrite = false;
+    for (LocalValidator own : keys.active()) {
+      if (own.claimant instanceof Claimant claimant
+          && claimant.isOvertakenBy(next, own.log.term())) {
+        if (own.log.trusted()) {
+          keys.order(own, new SigningRequest.Distrust(own.key, null));
+          own.isOvertaken = true;
+          mustWrite = true;
+        }
+        claimant.noteOvertaken();
+        keys.silence(own);
+      }
+    }
+    return mustWrite;
+  }
+
+  /** F has moved to a block that was marked at this position. */
+  public void noteMark(Position mark, boolean hasFollowedRound) {
+    for (LocalValidator own : keys.active()) {
+      if (own.claimant instanceof Claimant claimant) {
+        claimant.noteFinalized(tree.finalized(), mark);
+        if (hasFollowedRound) {
+          claimant.quiet.noteMove();
+        }
+      }
+    }
+  }
+
+  /** F9's Claim. */
+  public boolean fire() {
+    noteQuorumHeard();
+    boolean any = false;
+    for (LocalValidator own : keys.all()) {
+      if (own.claimant instanceof Claimant claimant) {
+        any |= own.contested ? withdraw(own, claimant) : fire(own, claimant);
+      }
+    }
+    return any;
+  }
+
+  private boolean fire(LocalValidator own, Claimant claimant) {
+    return stopAtFence(own)
+        || admit(own, claimant)
+        || drop(claimant)
+        || (hasLongStalled() && withdraw(own, claimant))
+        || takeBack(own, claimant)
+        || draw(own, claimant)
+        || beginWait(own, claimant.lease);
+  }
+
+  private void noteQuorumHeard() {
+    if (voices.size() >= votes.set().threshold()
+        && voices.stream().filter(votes.set()::contains).count() >= votes.set().threshold()) {
+      heardOutMillis = clock.timerMillis() + 2 * params.gossipMillis();
+      voices.clear();
+    }
+  }
+
+  /** S15. */
+  private boolean stopAtFence(LocalValidator own) {
+    boolean mustStop = own.voting && own.isFenced(keys.estimate());
+    if (mustStop) {
+      keys.silence(own);
+    }
+    return mustStop;
+  }
+
+  /** S14. */
+  private boolean admit(LocalValidator own, Claimant claimant) {
+    Position floor = claimant.admissibleAt(votes.position(), tree.finalized());
+    if (floor == null || !(own.voting || keys.mayRejoin(own))) {
+      return false;
+    }
+    if (!own.voting) {
+      claimant.lease.waitAfterAdmission(clock.finalizedSlot(), clock.timerMillis());
+    }
+    keys.order(own, new SigningRequest.BeginTerm(own.key, requireNonNull(claimant.claim())));
+    keys.rejoin(own, floor);
+    claimant.admit();
+    own.isOvertaken = false;
+    return true;
+  }
+
+  /** S13.2. */
+  private boolean drop(Claimant claimant) {
+    if (claimant.claim() == null) {
+      return false;
+    }
+    LiveBlock head = tree.head();
+    if (claimant.isBeatenIn(head)) {
+      claimant.quiet.beginAgain(clock.timerMillis());
+    } else if (!claimant.hasLapsedAt(head)) {
+      return false;
+    }
+    claimant.drop();
+    return true;
+  }
+
+  private boolean hasLongStalled() {
+    return progress.slotsSinceFinality() >= params.slotsIn(QuietWatch.ABSENCE_UNITS);
+  }
+
+  /** S15.1. A key with a trusted log has no need to, since it can resume. */
+  private boolean withdraw(LocalValidator own, Claimant claimant) {
+    return !own.log.trusted() && claimant.withdraw(own.log.term(), clock.timerMillis());
+  }
+
+  /** S15.1. */
+  private boolean takeBack(LocalValidator own, Claimant claimant) {
+    if (!own.isFenced(tree.head()) && !own.isFenced(keys.estimate())) {
+      return false;
+    }
+    boolean any = false;
+    for (Heartbeat held : heartbeats.all()) {
+      if (claimant.secret.withdrawnBy(held.beat().challenge()) instanceof Claim claim
+          && own.log.term().isOvertakenBy(claim)) {
+        keys.order(own, new SigningRequest.LogClaim(own.key, claim));
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  /** S13.2. */
+  private boolean draw(LocalValidator own, Claimant claimant) {
+    boolean isDue = clock.slot() >= 0 && clock.timerMillis() >= drawMillis(own, claimant);
+    if (isDue) {
+      keys.order(own, new SigningRequest.LogClaim(own.key, claimant.drawOn(tree.head())));
+    }
+    return isDue;
+  }
+
+  private long drawMillis(LocalValidator own, Claimant claimant) {
+    if (claimant.isAdmitted() || !claimant.couldDrawOn(tree.head(), own.log.term())) {
+      return Long.MAX_VALUE;
+    }
+    if (own.log.trusted() && !own.isFenced(tree.head())) {
+      return own.voting || !keys.isMember(own) ? Long.MIN_VALUE : heardOutMillis;
+    }
+    return claimant.quiet.endMillis(keys.isMember(own));
+  }
+
+  /** S16. */
+  private boolean beginWait(LocalValidator own, Lease lease) {
+    boolean begins =
+        !lease.hasBegunWait()
+            && own.log.trusted()
+            && (own.voting || backers(own) >= votes.set().threshold());
+    if (begins) {
+      lease.waitInStall(tree.head().header.slot(), clock.nowMillis(), clock.timerMillis());
+    }
+    return begins;
+  }
+
+  /** S17, for the current slot. */
+  boolean mayAuthor(Key key, long slot, LiveBlock parent) {
+    if (!keys.mayAuthor(key, slot)) {
+      return false;
+    }
+    LocalValidator own = keys.get(key);
+    if (!(own.claimant instanceof Claimant claimant)) {
+      return true;
+    }
+    LiveBlock ghost = votes.view(votes.position().round()).ghost();
+    if (!claimant.lease.isWaitedOut(slot, clock.timerMillis())
+        || own.isFenced(parent)
+        || (ghost != null && own.isFenced(ghost))) {
+      return false;
+    }
+    if (own.voting && slot <= claimant.lease.lastSlot(clock.finalizedSlot())) {
+      return true;
+    }
+    boolean needsQuorum = !own.voting || clock.isLed() || tree.finalized().number() == 0;
+    return backers(own) >= (needsQuorum ? votes.set().threshold() : keys.backersNeeded());
+  }
+
+  private long backers(LocalValidator own) {
+    return heartbeats.countBackers(keys.isMember(own));
+  }
+
+  /** N12.1: the claims that the head's chain has yet to count, and the withdrawals. */
+  public List<Challenge> unechoed() {
+    List<Challenge> values = new ArrayList<>();
+    for (LocalValidator own : keys.all()) {
+      if (own.claimant instanceof Claimant claimant
+          && claimant.message(tree.finalized(), own.log.term()) instanceof Challenge value
+          && !claimant.isCountedIn(tree.head())) {
+        values.add(value);
+      }
+    }
+    return values;
+  }
+
+  /** When, on the timer, a key may next draw a claim, or stop waiting to seal. */
+  public long nextWaitMillis() {
+    long next = Long.MAX_VALUE;
+    for (LocalValidator own : keys.active()) {
+      if (own.claimant instanceof Claimant claimant) {
+        next = Math.min(next, keys.upcoming(drawMillis(own, claimant)));
+        next = Math.min(next, keys.upcoming(claimant.lease.waitUntilMillis()));
+      }
+    }
+    return next;
+  }
+}

@@ -1,0 +1,57 @@
+package kestrel.engine.validator;
+
+import kestrel.protocol.block.ChainParams;
+
+/**
+ * A key seals on its own word only a few slots past F. So a process that takes the key over waits
+ * for as many, and the one before it has then stopped (S14, S16, S17). Times are on the timer.
+ */
+final class Lease {
+  private static final int UNITS = 6;
+  private static final long NONE = Long.MAX_VALUE;
+
+  private final ChainParams params;
+  private long waitUntilMillis = NONE;
+  private long barredToSlot;
+
+  Lease(ChainParams params) {
+    this.params = params;
+  }
+
+  /** The last slot that a process with this F may seal with nobody's backing. */
+  long lastSlot(long finalizedSlot) {
+    return finalizedSlot + params.slotsIn(UNITS);
+  }
+
+  /** No process came before a launch. */
+  void skipWait() {
+    waitUntilMillis = Long.MIN_VALUE;
+  }
+
+  void forgetWait() {
+    waitUntilMillis = NONE;
+  }
+
+  boolean hasBegunWait() {
+    return waitUntilMillis != NONE;
+  }
+
+  /** S14: the last holder's F stays below the block that admitted this one. */
+  void waitAfterAdmission(long finalizedSlot, long timerMillis) {
+    waitUntilMillis = timerMillis + UNITS * params.unitMillis();
+    barredToSlot = lastSlot(finalizedSlot);
+  }
+
+  /** S16: the log may be a copy, and its original's F as high as this head. */
+  void waitInStall(long headSlot, long nowMillis, long timerMillis) {
+    waitUntilMillis = timerMillis + params.slotStartMillis(lastSlot(headSlot) + 1) - nowMillis;
+  }
+
+  long waitUntilMillis() {
+    return waitUntilMillis;
+  }
+
+  boolean isWaitedOut(long slot, long timerMillis) {
+    return timerMillis >= waitUntilMillis && slot > barredToSlot;
+  }
+}

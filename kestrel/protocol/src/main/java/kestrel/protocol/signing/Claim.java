@@ -1,0 +1,88 @@
+package kestrel.protocol.signing;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.scale.Encodable;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
+
+/**
+ * A process's request for a key, which a block echoes like any challenge (S13).
+ *
+ * @param base the number of the head when it was drawn
+ * @param run the process, as 48 bits in the order of their bytes
+ * @param tag 48 bits that only the key's holders can make or check
+ */
+public record Claim(long base, long run, long tag) implements Encodable {
+  /** The term of a key that has never been admitted. */
+  public static final Claim ZERO = new Claim(0, 0, 0);
+
+  public static final Comparator<Claim> ORDER =
+      Comparator.comparingLong(Claim::base).thenComparingLong(Claim::run);
+
+  private static final int WINDOW_UNITS = 64;
+  private static final long SIX_BYTES = (1L << 48) - 1;
+
+  /** Any challenge can be read so. Only a {@link ClaimSecret} can tell whether it is a claim. */
+  public static Claim of(Challenge value) {
+    long base = Integer.toUnsignedLong(Integer.reverseBytes((int) (value.high() >>> 32)));
+    long run = (value.high() << 16 | value.low() >>> 48) & SIX_BYTES;
+    return new Claim(base, run, value.low() & SIX_BYTES);
+  }
+
+  /** The run of the process that started with this challenge. */
+  public static long runOf(Challenge challenge) {
+    return firstSixBytes(Hash.of(challenge.encode()));
+  }
+
+  /** No block of this number, or of a lower one, counts a greater claim. */
+  public static Claim aboveAllIn(long number) {
+    return number == 0 ? ZERO : new Claim(number - 1, SIX_BYTES, SIX_BYTES);
+  }
+
+  /** The greatest of each run, in ascending order. */
+  public static List<Claim> greatestOfEachRun(Collection<Claim> claims) {
+    Map<Long, Claim> byRun = new HashMap<>();
+    claims.forEach(claim -> byRun.merge(claim.run, claim, BinaryOperator.maxBy(ORDER)));
+    return byRun.values().stream().sorted(ORDER).toList();
+  }
+
+  public static Claim read(ScaleReader in) {
+    return of(Challenge.read(in));
+  }
+
+  static long firstSixBytes(Hash hash) {
+    return Challenge.read(new ScaleReader(hash.toBytes())).high() >>> 16;
+  }
+
+  public Challenge toChallenge() {
+    return new Challenge((long) Integer.reverseBytes((int) base) << 32 | run >>> 16, run << 48 | tag);
+  }
+
+  public boolean isGreaterThan(Claim other) {
+    return ORDER.compare(this, other) > 0;
+  }
+
+  /** Whether a block of this number that echoes it counts it. */
+  public boolean mayCountIn(long number, ChainParams params) {
+    return number > base && number <= base + params.slotsIn(WINDOW_UNITS);
+  }
+
+  @Override
+  public void write(ScaleWriter out) {
+    out.put(toChallenge());
+  }
+
+  @Override
+  public String toString() {
+    return Hex.encode(encode());
+  }
+}

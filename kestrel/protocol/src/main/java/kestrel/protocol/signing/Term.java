@@ -1,0 +1,47 @@
+package kestrel.protocol.signing;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a signing log knows of who has held its key (S13).
+ *
+ * @param claim the one by which the key was last admitted
+ * @param later the greater ones that were drawn with this log, or taken back (S15.1). The greatest
+ *     of a run stands for all of that run, so there is at most one for each start
+ */
+public record Term(Claim claim, List<Claim> later) {
+  public static final Term NONE = new Term(Claim.ZERO, List.of());
+
+  public Term {
+    later = Claim.greatestOfEachRun(later).stream().filter(c -> c.isGreaterThan(claim)).toList();
+  }
+
+  /** The greatest logged claim of this run, or null. */
+  public @Nullable Claim latestOf(long run) {
+    return later.stream().filter(logged -> logged.run() == run).findAny().orElse(null);
+  }
+
+  /** Whether it shows that some process has asked for the key without this log. */
+  public boolean isOvertakenBy(Claim other) {
+    return other.isGreaterThan(claim)
+        && !(latestOf(other.run()) instanceof Claim logged && logged.base() >= other.base());
+  }
+
+  public Term logging(Claim drawn) {
+    return joining(new Term(Claim.ZERO, List.of(drawn)));
+  }
+
+  /** A term never goes down. */
+  public Term raisedTo(Claim least) {
+    return joining(new Term(least, List.of()));
+  }
+
+  /** S10, S11: the greater term, and the claims of both. */
+  public Term joining(Term other) {
+    return new Term(
+        other.claim.isGreaterThan(claim) ? other.claim : claim,
+        Stream.concat(later.stream(), other.later.stream()).toList());
+  }
+}
