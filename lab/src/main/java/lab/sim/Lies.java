@@ -29,6 +29,7 @@ import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.AskEcho;
 import kestrel.protocol.wire.Blocks;
+import kestrel.protocol.wire.Claims;
 import kestrel.protocol.wire.Folded;
 import kestrel.protocol.wire.GetBlocks;
 import kestrel.protocol.wire.GetJustifications;
@@ -122,6 +123,9 @@ final class Lies {
       case GetMissing get -> new GetMissing(get.id(), get.block(), List.of(0, 65_535));
       case GetJustifications get -> new GetJustifications(get.id(), get.setId() + 1);
       case AskEcho _ -> new AskEcho(Challenge.draw(dice), dice.nextInt(AskEcho.MAX_HOPS + 1));
+      case Claims(List<AskEcho> asks) ->
+          new Claims(
+              asks.stream().map(_ -> new AskEcho(Challenge.draw(dice), AskEcho.MAX_HOPS)).toList());
       case Folded(List<Challenge> folded) ->
           new Folded(
               Stream.concat(folded.stream().limit(200), Stream.of(Challenge.draw(dice))).toList());

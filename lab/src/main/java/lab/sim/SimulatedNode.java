@@ -106,7 +106,7 @@ final class SimulatedNode {
             chain.finalityProof(),
             rounds.rounds(),
             logs,
- signer.claimSecrets(),
+            signer.claimSecrets(),
             timer(),
             new Challenge(world.dice.hash().w0(), 1),
             wasLaunched);

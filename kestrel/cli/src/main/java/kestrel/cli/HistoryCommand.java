@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import kestrel.node.config.Config;
 import kestrel.node.keys.ValidatorKeys;
 import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.vote.Ballot;
@@ -68,7 +69,7 @@ final class HistoryCommand {
   void trust(@Mixin ConfigOptions options) throws SignerException {
     Config config = options.read();
     try (SlashingProtection logs = ValidatorKeys.openLogs(config)) {
-      logs.trust(ValidatorKeys.keys(config));
+      logs.trust(ValidatorKeys.keys(config), highestBlockNumber(config));
       describe(logs);
     }
   }
@@ -110,6 +111,18 @@ final class HistoryCommand {
           List.of(),
           _ -> null);
       System.out.printf("This node will go on from %s, at %s.%n", store.finalized(), target);
+    }
+  }
+
+  /** A signer has no chain, and nor has a node that has never run. */
+  private static long highestBlockNumber(Config config) {
+    if (!Files.isDirectory(config.chainFolder())) {
+      return 0;
+    }
+    try (Store store = DbCommand.openExisting(config)) {
+      return store.blocks().unfinalized().stream()
+          .mapToLong(Header::number)
+          .reduce(store.finalized().number(), Math::max);
     }
   }
 

@@ -15,6 +15,7 @@ import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.consensus.Consensus;
 import kestrel.engine.gossip.AdmissionQueue;
 import kestrel.engine.gossip.ChallengeFolding;
+import kestrel.engine.gossip.ClaimGossip;
 import kestrel.engine.gossip.CopyKeeper;
 import kestrel.engine.gossip.CopySeeker;
 import kestrel.engine.gossip.HeartbeatGossip;
@@ -45,6 +46,7 @@ import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Answer;
 import kestrel.protocol.wire.AskEcho;
+import kestrel.protocol.wire.Claims;
 import kestrel.protocol.wire.Folded;
 import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.GetPeers;
@@ -78,6 +80,7 @@ public final class MessageRouter {
   private final VoteFetch voteFetch;
   private final HeartbeatGossip heartbeats;
   private final ChallengeFolding folding;
+  private final ClaimGossip claims;
   private final TransactionGossip transactionGossip;
   private final TransactionFetch transactionFetch;
   private final AdmissionQueue admission;
@@ -96,6 +99,7 @@ public final class MessageRouter {
     this.voteFetch = new VoteFetch(context, voteSources);
     this.heartbeats = new HeartbeatGossip(context);
     this.folding = new ChallengeFolding(context);
+    this.claims = new ClaimGossip(context);
     this.transactionGossip = new TransactionGossip(context, recent);
     this.admission = new AdmissionQueue(context, recent);
     this.transactionFetch = new TransactionFetch(context, recent, admission);
@@ -123,6 +127,7 @@ public final class MessageRouter {
     roster.advance();
     sync.advance();
     folding.advance();
+    claims.advance();
     consensus.takeNews().forEach(this::spread);
     beacon.advance();
     context.load.advance();
@@ -324,6 +329,7 @@ public final class MessageRouter {
       case WantVotes want -> votes.receive(peer, want);
       case Heartbeats batch -> heartbeats.receive(peer, batch);
       case AskEcho ask -> folding.receive(peer, ask);
+      case Claims asked -> claims.receive(peer, asked);
       case Folded folded -> folding.receive(peer, folded);
       case HaveTransactions offer -> transactionFetch.receive(peer, offer);
       case WantTransactions want -> transactionGossip.receive(peer, want);
@@ -416,6 +422,7 @@ public final class MessageRouter {
     wants.reconsider();
     transactionGossip.forget(peer);
     folding.forget(peer);
+    claims.forget(peer);
     transactionFetch.forget(peer);
     seeker.forget(peer);
     keeper.forget(peer);

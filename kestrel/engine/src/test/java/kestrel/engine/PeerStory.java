@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,7 +63,7 @@ public final class PeerStory {
   }
 
   PeerStory(int maxPeers, Address... bootNodes) {
-    StartState start = StartState.atGenesis(genesis, List.of(), 0);
+    StartState start = StartState.atGenesis(genesis, List.of(), Map.of(), 0);
     engine = new Engine(start, settings(maxPeers, List.of(bootNodes)), new SplittableRandom(1));
   }
 

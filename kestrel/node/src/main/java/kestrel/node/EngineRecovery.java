@@ -50,7 +50,7 @@ final class EngineRecovery {
             world.chain().store().blocks().finalityProof(),
             rounds.rounds(),
             world.signer().logs(),
- world.signer().claimSecrets(),
+            world.signer().claimSecrets(),
             world.clock().timerMillis(),
             world.challenge(),
             isLaunch);

@@ -1,6 +1,7 @@
 package kestrel.node;
 
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -37,6 +38,7 @@ public final class Engines {
             FinalityProof.GENESIS,
             null,
             List.of(),
+            Map.of(),
             0,
             new Challenge(1, 1),
             false),

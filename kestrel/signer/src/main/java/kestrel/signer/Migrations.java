@@ -1,5 +1,7 @@
 package kestrel.signer;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,8 +21,8 @@ import kestrel.protocol.vote.VoteKind;
  * Rewrites the files of earlier formats when their folder is opened, so that no other class reads
  * them. Each file is replaced atomically, so a crash only has the next start do it again.
  *
- * <p>Format 1 is that of commit eb5758e0, and format 2 that of 25bae47e. Their files name no
- * format, so they are told apart by which one decodes: a checksum has already ruled out damage.
+ * <p>Format 1 is that of commit eb5758e0, and format 2 that of 25bae47e. Files that name no format
+ * are told apart by which one decodes: a checksum has already ruled out damage.
  */
 final class Migrations {
   /** All that a mirror of format 1 knew of a key: its highest vote, and its highest sealed slot. */
@@ -48,7 +50,25 @@ final class Migrations {
     }
   }
 
+  /** How a stored history began in formats 1 and 2, which had no terms. */
+  private static final String HISTORY_BEFORE_TERMS = "kestrel-signing-log-2";
+
   private Migrations() {}
+
+  /**
+   * Reads a record of a log or a mirror. Opening them writes both anew, so this process meets its
+   * own old records once. It goes on meeting those of others that share the mirror's folder.
+   */
+  static SigningHistory readHistory(ScaleReader in) {
+    String format = new String(in.raw(SigningHistory.STORED_FORMAT.length()), US_ASCII);
+    return switch (format) {
+      case SigningHistory.STORED_FORMAT ->
+          new SigningHistory(in.hash(), in.list(SigningHistory.Entry::read));
+      case HISTORY_BEFORE_TERMS ->
+          new SigningHistory(in.hash(), in.list(SigningHistory.Entry::readBeforeTerm));
+      default -> throw new DecodeException("expected " + SigningHistory.STORED_FORMAT);
+    };
+  }
 
   /**
    * Makes whole copies for the keys that have only marks of format 1, and says whether there were

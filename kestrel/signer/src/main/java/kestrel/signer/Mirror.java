@@ -34,7 +34,7 @@ final class Mirror {
    */
   private record Change(long generation, SigningHistory history) implements Encodable {
     static Change read(ScaleReader in) {
-      return new Change(in.u64(), SigningHistory.read(in));
+      return new Change(in.u64(), Migrations.readHistory(in));
     }
 
     @Override

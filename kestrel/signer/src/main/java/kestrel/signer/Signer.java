@@ -1,6 +1,5 @@
 package kestrel.signer;
 
-import kestrel.protocol.signing.ClaimSecret;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.signing.SigningResult;
@@ -260,7 +260,11 @@ public final class Signer implements StatementSigner, AutoCloseable {
             sealed.add(header.seal(sign(key, header.sealMessage())));
         case SigningRequest.SignBeat(Key key, Beat beat) ->
             heartbeats.add(new Heartbeat(beat, key, sign(key, beat.message(logs.genesisHash()))));
-        case SigningRequest.Trust _, SigningRequest.LogClaim _, SigningRequest.BeginTerm _, SigningRequest.Yield _, SigningRequest.Distrust _ -> {}
+        case SigningRequest.Trust _,
+            SigningRequest.LogClaim _,
+            SigningRequest.BeginTerm _,
+            SigningRequest.Yield _,
+            SigningRequest.Distrust _ -> {}
       }
     }
     return new SigningResult(cast, repeated, sealed, heartbeats);

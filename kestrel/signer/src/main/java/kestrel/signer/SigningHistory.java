@@ -3,13 +3,16 @@ package kestrel.signer;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.Term;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.VoteKind;
@@ -23,11 +26,15 @@ import tools.jackson.databind.node.ObjectNode;
 /** Logs as they are stored, and as they move between nodes in S11's file. */
 public record SigningHistory(Hash genesisHash, List<Entry> logs) implements Encodable {
   private static final String FORMAT = "tessera-history-1";
-  private static final String STORED_FORMAT = "kestrel-signing-log-2";
+  static final String STORED_FORMAT = "kestrel-signing-log-3";
 
   /** A log, and whether it was exported, after which its node signs nothing with the key. */
   public record Entry(SigningLog log, boolean retired) implements Encodable {
     static Entry read(ScaleReader in) {
+      return readBeforeTerm(in).withTerm(new Term(Claim.read(in), in.list(Claim::read)));
+    }
+
+    static Entry readBeforeTerm(ScaleReader in) {
       SigningLog log =
           new SigningLog(
               in.key(),
@@ -35,8 +42,13 @@ public record SigningHistory(Hash genesisHash, List<Entry> logs) implements Enco
               in.u64(),
               in.list(ScaleReader::u64),
               new Position(in.u64(), in.u64()),
-              in.list(Ballot::read));
+              in.list(Ballot::read),
+              Term.NONE);
       return new Entry(log, in.bool());
+    }
+
+    Entry withTerm(Term term) {
+      return new Entry(log.withTerm(term), retired);
     }
 
     @Override
@@ -47,6 +59,7 @@ public record SigningHistory(Hash genesisHash, List<Entry> logs) implements Enco
           .list(log.slots(), ScaleWriter::u64)
           .put(log.floor());
       out.list(log.votes(), ScaleWriter::put).bool(retired);
+      out.put(log.term().claim()).list(log.term().later(), ScaleWriter::put);
     }
 
     /**
@@ -61,7 +74,8 @@ public record SigningHistory(Hash genesisHash, List<Entry> logs) implements Enco
                 number(json, "last_slot", 0, 48),
                 slots(json),
                 position(json.required("floor"), 0),
-                items(json, "votes").map(Entry::ballot).toList());
+                items(json, "votes").map(Entry::ballot).toList(),
+                term(json));
         return new Entry(log, json.path("retired").booleanValue(false));
       } catch (JacksonException | DecodeException e) {
         throw new IllegalArgumentException("a log is malformed: " + e.getMessage(), e);
@@ -73,6 +87,8 @@ public record SigningHistory(Hash genesisHash, List<Entry> logs) implements Enco
       json.put("trusted", log.trusted()).put("retired", retired).put("last_slot", log.slotFloor());
       log.slots().forEach(json.putArray("slots")::add);
       put(json.putObject("floor"), log.floor());
+      json.put("term", log.term().claim().toString());
+      log.term().later().stream().map(Claim::toString).forEach(json.putArray("claims")::add);
       ArrayNode votes = json.putArray("votes");
       for (Ballot vote : log.votes()) {
         put(votes.addObject(), vote.position())
@@ -87,6 +103,16 @@ public record SigningHistory(Hash genesisHash, List<Entry> logs) implements Enco
       return json.has("slots")
           ? items(json, "slots").map(slot -> within(slot.longValue(), "slot", 0, 48)).toList()
           : List.of();
+    }
+
+    private static Term term(JsonNode json) {
+      return new Term(
+          json.has("term") ? claim(json.get("term")) : Claim.ZERO,
+          json.has("claims") ? items(json, "claims").map(Entry::claim).toList() : List.of());
+    }
+
+    private static Claim claim(JsonNode hex) {
+      return ScaleReader.decode(Hex.decode(hex.stringValue()), Claim::read);
     }
 
     private static Ballot ballot(JsonNode json) {
@@ -115,11 +141,6 @@ public record SigningHistory(Hash genesisHash, List<Entry> logs) implements Enco
       }
       return value;
     }
-  }
-
-  static SigningHistory read(ScaleReader in) {
-    in.expect(new ScaleWriter().ascii(STORED_FORMAT).toBytes(), STORED_FORMAT);
-    return new SigningHistory(in.hash(), in.list(Entry::read));
   }
 
   @Override

@@ -15,7 +15,9 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.Term;
 import kestrel.protocol.vote.Ballot;
 import org.jspecify.annotations.Nullable;
 
@@ -127,14 +129,21 @@ public final class SlashingProtection implements AutoCloseable {
     replace(merged.values());
   }
 
-  /**
-   * S10's explicit command, which can cause double signing; it is also how a key that was just
-   * generated gets its trusted log (S1).
-   */
+  /** S1: keys that were just generated get trusted logs. */
   public void trust(Collection<Key> trusted) throws SignerException {
+    trust(trusted, 0);
+  }
+
+  /**
+   * S10's explicit command, which can cause double signing. The operator's word outweighs the
+   * claims in the node's blocks, which would otherwise fence the keys or take the trust away again.
+   */
+  public void trust(Collection<Key> trusted, long highestBlockNumber) throws SignerException {
     List<SigningHistory.Entry> changed = new ArrayList<>();
     for (Key key : trusted) {
-      changed.add(new SigningHistory.Entry(entry(key).log().withTrust(true), entry(key).retired()));
+      SigningLog log = entry(key).log().withTrust(true);
+      Term term = log.term().raisedTo(Claim.aboveAllIn(highestBlockNumber));
+      changed.add(new SigningHistory.Entry(log.withTerm(term), entry(key).retired()));
     }
     replace(changed);
   }
@@ -162,7 +171,8 @@ public final class SlashingProtection implements AutoCloseable {
   boolean hasEverSigned() {
     return own()
         .map(SigningHistory.Entry::log)
-        .anyMatch(log -> !log.equals(SigningLog.empty(log.key(), log.trusted())));
+        .anyMatch(
+            log -> !log.withTerm(Term.NONE).equals(SigningLog.empty(log.key(), log.trusted())));
   }
 
   Hash genesisHash() {
@@ -196,7 +206,7 @@ public final class SlashingProtection implements AutoCloseable {
         throw new DecodeException("a checksum is wrong");
       }
       for (byte[] record : contents.records()) {
-        SigningHistory history = ScaleReader.decode(record, SigningHistory::read);
+        SigningHistory history = ScaleReader.decode(record, Migrations::readHistory);
         if (!history.genesisHash().equals(genesisHash)) {
           throw new SignerException(file + " belongs to another chain, " + history.genesisHash());
         }

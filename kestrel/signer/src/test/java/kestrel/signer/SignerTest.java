@@ -19,6 +19,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.signing.Term;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
@@ -111,7 +112,8 @@ class SignerTest {
 
     signer.carryOut(List.of(new SigningRequest.Trust(KEY, new Position(7, 8), 0)));
     assertThat(machine.logAtStart())
-        .isEqualTo(new SigningLog(KEY, true, 0, List.of(), new Position(7, 8), List.of()));
+        .isEqualTo(
+            new SigningLog(KEY, true, 0, List.of(), new Position(7, 8), List.of(), Term.NONE));
   }
 
   @Test

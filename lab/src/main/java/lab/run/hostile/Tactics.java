@@ -91,7 +91,7 @@ final class Tactics {
     long sentBytes = (long) rogue.ticks() * FRAMES_PER_TICK * MAX_FRAME_BYTES;
     if (sentBytes < 2L * Lane.BULK.maxMessageBytes()) {
       byte[] filler = new byte[MAX_FRAME_BYTES];
-      filler[0] = (byte) tag.ordinal();
+      filler[0] = (byte) tag.number();
       for (int i = 0; i < FRAMES_PER_TICK; i++) {
         rogue.sendUnframed(frame(tag.lane().ordinal(), filler));
       }

@@ -95,7 +95,7 @@ final class TimedNode {
                 FinalityProof.GENESIS,
                 null,
                 signer.logs(),
- signer.claimSecrets(),
+                signer.claimSecrets(),
                 0,
                 new Challenge(dice.hash().w0(), 1),
                 true),

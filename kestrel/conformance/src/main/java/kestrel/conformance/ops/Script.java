@@ -1,8 +1,5 @@
 package kestrel.conformance.ops;
 
-import kestrel.protocol.signing.Claim;
-import kestrel.engine.validator.Tenure;
-import kestrel.engine.validator.KeyState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -12,11 +9,14 @@ import kestrel.crypto.Hex;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.consensus.ConsensusStatus;
 import kestrel.engine.forkchoice.SlotClock;
+import kestrel.engine.validator.KeyState;
+import kestrel.engine.validator.Tenure;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.Heartbeat;

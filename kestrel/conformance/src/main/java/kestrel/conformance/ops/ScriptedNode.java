@@ -228,7 +228,7 @@ final class ScriptedNode {
                 proof,
                 savedRounds,
                 signer.logs(),
- signer.claimSecrets(),
+                signer.claimSecrets(),
                 birth.wallMillis,
                 birth.challenge,
                 birth.launch),

@@ -40,7 +40,7 @@ final class Seeds {
     for (Tag tag : Tag.values()) {
       for (byte second = 0; second < 8; second++) {
         for (int length = 1; length < 200; length++) {
-          blanks.add(Arrays.copyOf(new byte[] {(byte) tag.ordinal(), second}, length));
+          blanks.add(Arrays.copyOf(new byte[] {(byte) tag.number(), second}, length));
         }
       }
     }

@@ -1,11 +1,11 @@
 package kestrel.engine.api;
 
-import kestrel.protocol.signing.ClaimSecret;
-import kestrel.crypto.Key;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import kestrel.crypto.Key;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.vote.Checkpoint;
@@ -34,7 +34,11 @@ public record StartState(
     boolean launch) {
 
   /** A launch, for simulations and tests: its challenge is no secret. */
-  public static StartState atGenesis(Header genesis, List<SigningLog> logs, Map<Key, ClaimSecret> claimSecrets, long startedMillis) {
+  public static StartState atGenesis(
+      Header genesis,
+      List<SigningLog> logs,
+      Map<Key, ClaimSecret> claimSecrets,
+      long startedMillis) {
     return new StartState(
         genesis,
         Checkpoint.genesis(genesis),

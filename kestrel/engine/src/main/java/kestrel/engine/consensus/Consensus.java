@@ -1,11 +1,10 @@
 package kestrel.engine.consensus;
 
-import kestrel.engine.validator.ClaimRules;
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
@@ -35,6 +34,7 @@ import kestrel.engine.grandpa.TargetVotes;
 import kestrel.engine.grandpa.VotePool;
 import kestrel.engine.validator.BlockAuthor;
 import kestrel.engine.validator.ChainProgress;
+import kestrel.engine.validator.ClaimRules;
 import kestrel.engine.validator.HeartbeatPool;
 import kestrel.engine.validator.HeartbeatSender;
 import kestrel.engine.validator.KeyHolder;
@@ -553,7 +553,9 @@ public final class Consensus {
             upcoming(authoring.nextWindowMillis(clock.nowMillis())),
             Math.min(upcoming(keys.resumeMillis()), upcoming(beating.patienceMillis())));
     long timersMillis =
-        Math.min(Math.min(keys.nextWaitMillis(), claims.nextWaitMillis()), voting.nextTimerMillis(clock.timerMillis()));
+        Math.min(
+            Math.min(keys.nextWaitMillis(), claims.nextWaitMillis()),
+            voting.nextTimerMillis(clock.timerMillis()));
     return Math.min(Math.min(blocksMillis, dutiesMillis), timersMillis);
   }
 

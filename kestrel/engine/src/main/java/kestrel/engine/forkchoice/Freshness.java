@@ -1,6 +1,5 @@
 package kestrel.engine.forkchoice;
 
-import kestrel.protocol.signing.Claim;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +10,7 @@ import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.Folded;
 import kestrel.protocol.wire.PeerId;
@@ -94,7 +94,7 @@ public final class Freshness {
     return values.stream()
         .anyMatch(value ->
             value.equals(challenge)
- || Claim.of(value).run() == run
+                || Claim.of(value).run() == run
                 || made.contains(value)
                 || Stream.concat(told.values().stream(), toldByFormerPeers.values().stream())
                     .anyMatch(folds -> folds.contains(value)));

@@ -1,9 +1,9 @@
 package kestrel.engine.gossip;
 
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -145,8 +145,8 @@ public final class ChallengeFolding {
   }
 
   /**
-   * Chooses random peers, members first. Vetted ones come next, or strangers could
-   * soak up every ask (N14). The last place is open to all, since the vetted may be liars too.
+   * Chooses random peers, members first. Vetted ones come next, or strangers could soak up every
+   * ask (N14). The last place is open to all, since the vetted may be liars too.
    */
   static List<Peer> carriersAmong(Collection<Peer> able, PeerContext context) {
     List<Peer> peers = new ArrayList<>(able);

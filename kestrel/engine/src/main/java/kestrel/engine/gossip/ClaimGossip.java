@@ -43,6 +43,9 @@ public final class ClaimGossip {
   public void receive(Peer peer, Claims claims) {
     long untilMillis = context.now() + KEPT_UNITS * unitMillis;
     waiting.put(peer, new Waiting(new ArrayDeque<>(claims.asks()), untilMillis));
+    if (context.consensus.carriesClaims()) {
+      context.settle();
+    }
   }
 
   public void forget(Peer peer) {
@@ -67,7 +70,10 @@ public final class ClaimGossip {
       if (!own.isEmpty()) {
         asks.add(new AskEcho(own.removeLast(), AskEcho.MAX_HOPS));
       }
-      if (passesOn && asks.size() < Claims.MAX_ASKS && take() instanceof AskEcho ask && ask.hops() > 0) {
+      if (passesOn
+          && asks.size() < Claims.MAX_ASKS
+          && take() instanceof AskEcho ask
+          && ask.hops() > 0) {
         asks.add(new AskEcho(ask.challenge(), ask.hops() - 1));
       }
     }

@@ -197,7 +197,10 @@ public final class Finalizer {
   public Effect.Finalize begin(LiveBlock block) {
     pending = block;
     return new Effect.Finalize(
-        checkpoint.movedTo(block.header), block.chain(), requireNonNull(marks.get(block)), checkpoint.setId());
+        checkpoint.movedTo(block.header),
+        block.chain(),
+        requireNonNull(marks.get(block)),
+        checkpoint.setId());
   }
 
   /** The block that F may move to now, if any. */

@@ -5,6 +5,7 @@ import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.AskEcho;
 import kestrel.protocol.wire.Blocks;
+import kestrel.protocol.wire.Claims;
 import kestrel.protocol.wire.Folded;
 import kestrel.protocol.wire.GetBlocks;
 import kestrel.protocol.wire.GetJustifications;
@@ -97,6 +98,7 @@ public final class Prices {
       case Announce announce -> announce.entries() == null ? 0 : announce.entries().size();
       case Votes votes -> votes.signatures().size();
       case Heartbeats batch -> batch.heartbeats().size();
+      case Claims claims -> 100L * claims.asks().size();
       case Folded folded -> 10L * folded.challenges().size();
       case HaveTransactions offer -> offer.shortIds().size();
       case WantTransactions want -> want.shortIds().size();

@@ -144,7 +144,9 @@ final class Claimant {
     return true;
   }
 
-  /** What it has for a heartbeat to carry: its claim, or else a withdrawal that may still matter. */
+  /**
+   * What it has for a heartbeat to carry: its claim, or else a withdrawal that may still matter.
+   */
   @Nullable Challenge message(LiveBlock finalized, Term term) {
     if (claim != null) {
       return claim.toChallenge();

@@ -1,8 +1,9 @@
 package kestrel.engine.validator;
 
 import static java.util.Objects.requireNonNullElse;
-import java.util.function.Supplier;
+
 import java.util.List;
+import java.util.function.Supplier;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.Freshness;
@@ -135,7 +136,9 @@ public final class HeartbeatSender {
       return null;
     }
     boolean hasFold = own == lowest && fold != null;
-    if (own.isAdmitted() && (!hasFold || hasCarriedFoldLast) && peersClaims.get() instanceof Challenge claim) {
+    if (own.isAdmitted()
+        && (!hasFold || hasCarriedFoldLast)
+        && peersClaims.get() instanceof Challenge claim) {
       hasCarriedFoldLast &= !hasFold;
       return claim;
     }
@@ -173,7 +176,8 @@ public final class HeartbeatSender {
       return Challenge.NONE;
     }
     long renewSlots = params.slotsIn(RENEW_UNITS);
-    if (clock.slot() >= clock.finalizedSlot() + renewSlots || progress.slotsSinceFinality() >= renewSlots) {
+    if (clock.slot() >= clock.finalizedSlot() + renewSlots
+        || progress.slotsSinceFinality() >= renewSlots) {
       return Challenge.NONE;
     }
     boolean isWanted =

@@ -16,4 +16,13 @@ public record KeyState(
     boolean voting,
     boolean contested,
     Tenure tenure,
-    @Nullable Claim claim) {}
+    @Nullable Claim claim) {
+
+  /**
+   * X12: whether it tells the program that it could take a seat. A candidate does not wait to be
+   * admitted, since among peers that carry no claims only a member can be (N12.1).
+   */
+  public boolean isPresent(boolean isCaughtUp) {
+    return voting || (!member && claim != null && isCaughtUp);
+  }
+}

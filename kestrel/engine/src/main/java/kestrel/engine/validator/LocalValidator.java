@@ -1,9 +1,9 @@
 package kestrel.engine.validator;
 
-import kestrel.protocol.block.Challenge;
-import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.crypto.Key;
+import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Challenge;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;

@@ -1,7 +1,5 @@
 package kestrel.engine.validator;
 
-import kestrel.protocol.signing.ClaimSecret;
-import kestrel.protocol.signing.Claim;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -25,6 +23,8 @@ import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.signing.Claim;
+import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
@@ -513,7 +513,10 @@ public final class LocalValidators {
     }
     boolean any = false;
     for (LocalValidator own : active()) {
-      if (!own.voting && own.log.trusted() && heartbeats.hasQuorum(this::vouches) && !own.isFenced(estimate())) {
+      if (!own.voting
+          && own.log.trusted()
+          && heartbeats.hasQuorum(this::vouches)
+          && !own.isFenced(estimate())) {
         own.resume(votes.position());
         any = true;
       }
@@ -575,7 +578,14 @@ public final class LocalValidators {
   public List<KeyState> states() {
     return keys.values().stream()
         .map(own ->
-            new KeyState(own.key, isMember(own), own.log.trusted(), own.voting, own.contested, tenureOf(own), own.claimant == null ? null : own.claimant.claim()))
+            new KeyState(
+                own.key,
+                isMember(own),
+                own.log.trusted(),
+                own.voting,
+                own.contested,
+                tenureOf(own),
+                own.claimant == null ? null : own.claimant.claim()))
         .toList();
   }
 

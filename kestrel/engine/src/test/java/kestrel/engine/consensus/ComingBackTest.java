@@ -13,6 +13,7 @@ import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.validator.KeyState;
+import kestrel.engine.validator.Tenure;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SavedRounds;
@@ -374,7 +375,8 @@ class ComingBackTest {
 
     story.precommit(block, 0);
     assertThat(story.node.status().keys().getFirst())
-        .isEqualTo(new KeyState(story.set.member(0), true, false, false, false));
+        .isEqualTo(
+            new KeyState(story.set.member(0), true, false, false, false, Tenure.UNADMITTED, null));
   }
 
   @Test

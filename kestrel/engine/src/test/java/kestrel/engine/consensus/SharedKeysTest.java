@@ -74,7 +74,9 @@ class SharedKeysTest {
     List<SigningLog> logs = List.of(SigningLog.empty(story.set.member(0), true));
     Consensus node =
         new Consensus(
-            StartState.atGenesis(story.genesis, logs, story.now), EngineLimits.NODE, _ -> holder);
+            StartState.atGenesis(story.genesis, logs, story.claimSecrets(), story.now),
+            EngineLimits.NODE,
+            _ -> holder);
     long dueMillis = Story.PARAMS.slotStartMillis(story.slotWhere(0, 0, 0));
 
     assertThat(node.settle(dueMillis)).isEmpty();

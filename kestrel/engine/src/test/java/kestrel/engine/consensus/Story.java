@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
@@ -37,6 +38,7 @@ import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
@@ -110,7 +112,8 @@ final class Story {
     Arrays.stream(own)
         .mapToObj(set::member)
         .forEach(key -> logs.put(key, SigningLog.empty(key, true)));
-    start(StartState.atGenesis(genesis, List.copyOf(logs.values()), now));
+    start(StartState.atGenesis(genesis, List.copyOf(logs.values()), claimSecrets(), now));
+    node.admitLaunchedKeys();
     settle();
   }
 
@@ -124,6 +127,7 @@ final class Story {
             node.allHeldRounds().proof(),
             saved,
             kept,
+            claimSecrets(),
             now,
             newChallenge(),
             false));
@@ -148,6 +152,7 @@ final class Story {
             FinalityProof.GENESIS,
             rounds,
             List.copyOf(logs.values()),
+            claimSecrets(),
             now,
             newChallenge(),
             false));
@@ -210,6 +215,17 @@ final class Story {
     challenge = new Challenge(2, challenge.low() + 1);
     echo = List.of(challenge);
     return challenge;
+  }
+
+  Map<Key, ClaimSecret> claimSecrets() {
+    Map<Key, ClaimSecret> byKey = new HashMap<>();
+    secrets.forEach((key, secret) -> byKey.put(key, ClaimSecret.of(secret, genesis.hash())));
+    return byKey;
+  }
+
+  /** The members are honest, so a block also echoes the claims that the node is making. */
+  private List<Challenge> nextEcho() {
+    return Stream.concat(echo.stream(), node.unechoedClaims().stream()).sorted().toList();
   }
 
   /** Makes headers heavy, by 16 bytes for each. */
@@ -276,7 +292,7 @@ final class Story {
             root,
             slot,
             rank,
-            echo,
+            nextEcho(),
             null,
             null,
             null,

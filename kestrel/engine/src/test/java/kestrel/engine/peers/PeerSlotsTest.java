@@ -3,6 +3,7 @@ package kestrel.engine.peers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import kestrel.crypto.Hash;
@@ -85,6 +86,7 @@ class PeerSlotsTest {
                 FinalityProof.GENESIS,
                 null,
                 List.of(),
+                Map.of(),
                 0,
                 new Challenge(1, 1),
                 false),

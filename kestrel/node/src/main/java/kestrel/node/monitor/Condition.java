@@ -18,6 +18,12 @@ public enum Condition {
   CONTESTED(
       false,
       "Another process signs with one of this node's keys. Find it, and stop one of the two."),
+  TAKEN_OVER(
+      false,
+      "Another process has claimed one of this node's keys, so this one has stopped signing with it. Stop the one that you do not want. If this node is left, it takes the key back by itself."),
+  HANDOVER_STALLED(
+      false,
+      "Finality stopped while another process was claiming one of this node's keys. Keep both running and connected, and it gives the key back within 16 slots. If it is gone for good and never signed, stop this node and run kestrel history trust. See docs/operating.md."),
   DISPUTE(
       true,
       "This node and its partner disagree, so one client has a bug. If finality has stopped, choose one with kestrel signer --choose."),

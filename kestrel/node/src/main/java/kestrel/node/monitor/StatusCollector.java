@@ -18,6 +18,7 @@ import kestrel.engine.consensus.Consensus;
 import kestrel.engine.consensus.ConsensusStatus;
 import kestrel.engine.forkchoice.Expiry;
 import kestrel.engine.validator.KeyState;
+import kestrel.engine.validator.Tenure;
 import kestrel.node.config.Config;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.EventLoop;
@@ -169,6 +170,14 @@ public record StatusCollector(
         Condition.NOT_VOTING,
         signer != null && !hasLostSigner() && status.keys().isEmpty());
     note(holding, Condition.CONTESTED, status.keys().stream().anyMatch(KeyState::contested));
+    boolean isFenced = anyKeyIs(Tenure.FENCED, status);
+    boolean hasStalled =
+        status.slot() - status.finalized().header().slot() >= Condition.STALL_SLOTS;
+    note(
+        holding,
+        Condition.TAKEN_OVER,
+        anyKeyIs(Tenure.OVERTAKEN, status) || (isFenced && !hasStalled));
+    note(holding, Condition.HANDOVER_STALLED, isFenced && hasStalled);
     note(holding, Condition.DISPUTE, pair() instanceof PairReport pair && pair.dispute() != null);
     if (conditionOf(status.expiry()) instanceof Condition expired) {
       holding.add(expired);
@@ -242,6 +251,10 @@ public record StatusCollector(
             .filter(peer -> peer.status().finalized().number() > finalized.number())
             .count();
     return 2 * ahead > peers.size() ? Condition.BEHIND : Condition.STALLED;
+  }
+
+  private static boolean anyKeyIs(Tenure tenure, ConsensusStatus status) {
+    return status.keys().stream().anyMatch(key -> key.tenure() == tenure);
   }
 
   private List<Overview.Duty> duties(ConsensusStatus status, long slot) {

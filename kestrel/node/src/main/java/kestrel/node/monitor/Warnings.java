@@ -11,6 +11,7 @@ import kestrel.engine.api.Event;
 import kestrel.engine.api.PeerSummary;
 import kestrel.engine.consensus.ConsensusStatus;
 import kestrel.engine.validator.KeyState;
+import kestrel.engine.validator.Tenure;
 import kestrel.node.loop.Clock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ public final class Warnings {
 
   private final Clock clock;
   private final Set<Key> contested = new HashSet<>();
+  private final Set<Key> overtaken = new HashSet<>();
   private volatile ClockReport report = new ClockReport(0, 0, 0, 0);
   private final HistoryGap gap = new HistoryGap();
   private volatile boolean mustJoin;
@@ -130,6 +132,13 @@ public final class Warnings {
     if (key.contested() && contested.add(key.key())) {
       log.error(
           "KEY IN USE ELSEWHERE: another process signs with {}, so this one has stopped using it. Find that process and stop one of the two; restart this node only if it is the one to keep",
+          key.key());
+    }
+    if (key.tenure() != Tenure.OVERTAKEN) {
+      overtaken.remove(key.key());
+    } else if (overtaken.add(key.key()) && !key.contested()) {
+      log.error(
+          "KEY IN USE ELSEWHERE: the chain shows that another process has claimed {}, so this one has stopped using it. It takes the key back by itself once that process has stopped voting",
           key.key());
     }
   }

@@ -51,7 +51,10 @@ public final class StakeWatch {
     }
     nextLookMillis = timerMillis + consensus.genesis().params().gossipMillis();
     Set<Key> voting =
-        consensus.keyStates().stream().filter(KeyState::voting).map(KeyState::key).collect(toSet());
+        consensus.keyStates().stream()
+            .filter(key -> key.isPresent(consensus.isCaughtUp()))
+            .map(KeyState::key)
+            .collect(toSet());
     Map<Key, Transaction> offences = new HashMap<>();
     for (Equivocation evidence : incomplete.values()) {
       if (reportOf(evidence, consensus) instanceof Transaction report) {

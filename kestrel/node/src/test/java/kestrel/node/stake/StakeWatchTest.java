@@ -15,12 +15,14 @@ import kestrel.chain.SmallChain;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
+import kestrel.crypto.SigningKey;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.StartState;
 import kestrel.engine.consensus.Consensus;
 import kestrel.node.Engines;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.stake.Reports;
 import kestrel.protocol.stake.StakeRules;
@@ -120,8 +122,10 @@ class StakeWatchTest {
   @ParameterizedTest
   @CsvSource({"-1, true", "600000, false"})
   void onlyAKeyThatVotesSaysThatItIsPresent(long startMillis, boolean votes) {
+    ClaimSecret secret = ClaimSecret.of(SigningKey.fromSeed(new byte[32]), GENESIS.hash());
     StartState start =
-        StartState.atGenesis(GENESIS, List.of(SigningLog.empty(KEY, false)), startMillis);
+        StartState.atGenesis(
+            GENESIS, List.of(SigningLog.empty(KEY, false)), Map.of(KEY, secret), startMillis);
 
     watch.handled(new Consensus(start, EngineLimits.NODE), Math.max(0, startMillis));
 

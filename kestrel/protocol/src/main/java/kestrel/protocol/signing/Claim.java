@@ -64,7 +64,8 @@ public record Claim(long base, long run, long tag) implements Encodable {
   }
 
   public Challenge toChallenge() {
-    return new Challenge((long) Integer.reverseBytes((int) base) << 32 | run >>> 16, run << 48 | tag);
+    return new Challenge(
+        (long) Integer.reverseBytes((int) base) << 32 | run >>> 16, run << 48 | tag);
   }
 
   public boolean isGreaterThan(Claim other) {

@@ -126,7 +126,10 @@ public record SigningLog(
     return new SigningLog(key, trusted, Math.max(slotFloor, leastFloor), all, floor, votes, term);
   }
 
-  /** S10: with the other's floors, votes, slots and claims too. Its own votes and its own trust stay. */
+  /**
+   * S10: with the other's floors, votes, slots and claims too. Its own votes and its own trust
+   * stay.
+   */
   public SigningLog joining(SigningLog other) {
     Stream<Ballot> lacking =
         other.votes.stream().filter(vote -> !has(vote.position(), vote.kind()));

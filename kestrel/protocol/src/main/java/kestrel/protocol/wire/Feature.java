@@ -17,7 +17,7 @@ public enum Feature {
   KEEPERS(1);
 
   /** Those that this version understands. */
-  public static final Set<Feature> OURS = Set.of();
+  public static final Set<Feature> OURS = Set.of(CLAIMS);
 
   private static final Pattern ENDING = Pattern.compile(" \\+([0-9a-f]{1,16})\\z");
 

@@ -15,6 +15,7 @@ public sealed interface Message extends Encodable
         Heartbeats,
         AskEcho,
         Folded,
+        Claims,
         Wants,
         WantVotes,
         WantEntries,
@@ -65,6 +66,6 @@ public sealed interface Message extends Encodable
 
   @Override
   default void write(ScaleWriter out) {
-    writeFields(out.u8(tag().ordinal()));
+    writeFields(out.u8(tag().number()));
   }
 }

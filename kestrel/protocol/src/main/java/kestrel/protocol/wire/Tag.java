@@ -1,45 +1,52 @@
 package kestrel.protocol.wire;
 
+import java.util.Arrays;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 
-/** The table of N2. A message's tag byte is its place in this list. */
+/** The table of N2. */
 public enum Tag {
-  HELLO(Lane.URGENT, Hello::read),
-  STATUS(Lane.URGENT, Status::read),
-  ANNOUNCE(Lane.URGENT, Announce::read),
-  VOTES(Lane.URGENT, Votes::read),
-  HEARTBEATS(Lane.URGENT, Heartbeats::read),
-  HAVE_TRANSACTIONS(Lane.BULK, HaveTransactions::read),
-  WANT_TRANSACTIONS(Lane.BULK, WantTransactions::read),
-  TRANSACTIONS(Lane.BULK, Transactions::read),
-  GET_PEERS(Lane.URGENT, _ -> new GetPeers()),
-  PEERS(Lane.BULK, Peers::read),
-  GET_BLOCKS(Lane.URGENT, GetBlocks::read),
-  BLOCKS(Lane.BULK, Blocks::read),
-  GET_MISSING(Lane.URGENT, GetMissing::read),
-  MISSING(Lane.BULK, Missing::read),
-  GET_JUSTIFICATIONS(Lane.URGENT, GetJustifications::read),
-  JUSTIFICATIONS(Lane.BULK, Justifications::read),
-  GET_STATE(Lane.URGENT, GetState::read),
-  STATE(Lane.BULK, StateNodes::read),
-  GET_WITNESS(Lane.URGENT, GetWitness::read),
-  WITNESS(Lane.BULK, WitnessAnswer::read),
-  CHALLENGE(Lane.URGENT, AskEcho::read),
-  FOLDED(Lane.URGENT, Folded::read),
-  WANTS(Lane.URGENT, Wants::read),
-  WANT_VOTES(Lane.URGENT, WantVotes::read),
-  WANT_ENTRIES(Lane.URGENT, WantEntries::read),
-  KEEP(Lane.BULK, Keep::read),
-  KEPT(Lane.BULK, Kept::read);
+  HELLO(0, Lane.URGENT, Hello::read),
+  STATUS(1, Lane.URGENT, Status::read),
+  ANNOUNCE(2, Lane.URGENT, Announce::read),
+  VOTES(3, Lane.URGENT, Votes::read),
+  HEARTBEATS(4, Lane.URGENT, Heartbeats::read),
+  HAVE_TRANSACTIONS(5, Lane.BULK, HaveTransactions::read),
+  WANT_TRANSACTIONS(6, Lane.BULK, WantTransactions::read),
+  TRANSACTIONS(7, Lane.BULK, Transactions::read),
+  GET_PEERS(8, Lane.URGENT, _ -> new GetPeers()),
+  PEERS(9, Lane.BULK, Peers::read),
+  GET_BLOCKS(10, Lane.URGENT, GetBlocks::read),
+  BLOCKS(11, Lane.BULK, Blocks::read),
+  GET_MISSING(12, Lane.URGENT, GetMissing::read),
+  MISSING(13, Lane.BULK, Missing::read),
+  GET_JUSTIFICATIONS(14, Lane.URGENT, GetJustifications::read),
+  JUSTIFICATIONS(15, Lane.BULK, Justifications::read),
+  GET_STATE(16, Lane.URGENT, GetState::read),
+  STATE(17, Lane.BULK, StateNodes::read),
+  GET_WITNESS(18, Lane.URGENT, GetWitness::read),
+  WITNESS(19, Lane.BULK, WitnessAnswer::read),
+  CHALLENGE(20, Lane.URGENT, AskEcho::read),
+  FOLDED(21, Lane.URGENT, Folded::read),
+  WANTS(22, Lane.URGENT, Wants::read),
+  WANT_VOTES(23, Lane.URGENT, WantVotes::read),
+  WANT_ENTRIES(24, Lane.URGENT, WantEntries::read),
+  KEEP(25, Lane.BULK, Keep::read),
+  KEPT(26, Lane.BULK, Kept::read),
+  CLAIMS(32, Lane.URGENT, Claims::read);
 
-  private static final Tag[] ALL = values();
+  private static final Map<Integer, Tag> BY_NUMBER =
+      Arrays.stream(values()).collect(Collectors.toUnmodifiableMap(Tag::number, tag -> tag));
 
+  private final int number;
   private final Lane lane;
   private final Function<ScaleReader, Message> fields;
 
-  Tag(Lane lane, Function<ScaleReader, Message> fields) {
+  Tag(int number, Lane lane, Function<ScaleReader, Message> fields) {
+    this.number = number;
     this.lane = lane;
     this.fields = fields;
   }
@@ -48,10 +55,16 @@ public enum Tag {
    * @throws DecodeException if no message has this tag byte
    */
   public static Tag of(int number) {
-    if (number >= ALL.length) {
+    Tag tag = BY_NUMBER.get(number);
+    if (tag == null) {
       throw new DecodeException("no message has tag " + number);
     }
-    return ALL[number];
+    return tag;
+  }
+
+  /** The message's first byte. */
+  public int number() {
+    return number;
   }
 
   public Lane lane() {
@@ -63,7 +76,7 @@ public enum Tag {
   }
 
   public boolean isAnswer() {
-    return ordinal() >= BLOCKS.ordinal() && ordinal() <= WITNESS.ordinal() && lane == Lane.BULK;
+    return number >= BLOCKS.number && number <= WITNESS.number && lane == Lane.BULK;
   }
 
   Message readFields(ScaleReader in) {
