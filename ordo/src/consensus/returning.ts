@@ -115,8 +115,7 @@ function challengeToSend(node: Consensus, signer: Signer): Challenge | undefined
   if (heartbeats.of(signer.key).some((held) => signer.isOthers(held))) return own;
   const mayNameBlock = tree.head.header.slot === slot || clock.millisIntoSlot >= slots.half;
   if (signer.lastBeatSlot !== undefined && !mayNameBlock) return undefined;
-  const isAdmitted = signer.claimant ? signer.admitted : signer.voting;
-  if (!isAdmitted || signer.shownAtTimer === undefined || node.needsEcho) return own;
+  if (!signer.countsAsAdmitted || signer.shownAtTimer === undefined || node.needsEcho) return own;
   if (clock.isAheadOfConfirmed) return ZERO_CHALLENGE;
   const lagSlots = Math.max(slot - tree.finalized.header.slot, clock.finalityAge);
   if (lagSlots >= slots.inSlots(RENEW_UNITS)) return ZERO_CHALLENGE;

@@ -39,7 +39,11 @@ export class Reports {
       !!period &&
       Math.floor((before - phase) / period) < Math.floor((header.number - phase) / period);
 
-    const voting = consensus.signers.filter((it) => it.voting && !consensus.expiry.hasExpired);
+    // Among peers that carry no claims, a candidate is admitted only once it has a seat.
+    const awaitsSeat = ({ key, claimant }: Signer) =>
+      !!claimant?.claim && consensus.caughtUp && !consensus.set.has(key);
+    const isPresent = (signer: Signer) => signer.voting || awaitsSeat(signer);
+    const voting = consensus.expiry.hasExpired ? [] : consensus.signers.filter(isPresent);
     for (const signer of period ? voting : []) {
       const isDue = !this.voting.includes(signer) || hasReached(fromHex(signer.key).readUInt32LE());
       if (isDue) void this.reportPresence(signer.key, header);

@@ -89,6 +89,11 @@ export class Signer {
     return { ...beat, key: this.key, signature: this.pair!.sign(heartbeatMessage(genesis, beat)) };
   }
 
+  /** S18 */
+  get countsAsAdmitted(): boolean {
+    return this.claimant ? this.admitted : this.voting;
+  }
+
   /** S7.1: what it carries for others takes turns, also with its own claim. */
   get toCarry(): Challenge | undefined {
     if (this.lastCarried && this.claimant?.value) return undefined;
