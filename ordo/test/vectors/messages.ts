@@ -109,6 +109,8 @@ const TYPICAL: Record<string, Buffer> = {
   Claims: join(32, vec([join(challenge, 0), join(filled(16), 4)])),
 };
 
+const claimsOf = (count: number, hops: number) => join(32, many(count, join(challenge, hops)));
+
 /** The last that decodes, and the first that does not. */
 const LIMITS: Record<string, [Buffer, Buffer]> = {
   "Hello's version": [hello(0, 0), join(0, 2, hello(0, 0).subarray(2))],
@@ -155,9 +157,9 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
   "WantVotes' kind": [wantVotes(1, 4), wantVotes(1, 5)],
   "WantVotes' members": [wantVotes(1, 0, 125), wantVotes(1, 0, 126)],
   "Keep's count": [join(25, many(4096, 0)), join(25, many(4097, 0))],
-  "Claims' hops": [join(32, vec([join(challenge, 4)])), join(32, vec([join(challenge, 5)]))],
-  "Claims' least count": [join(32, many(1, join(challenge, 0))), join(32, many(0, challenge))],
-  "Claims' greatest count": [16, 17].map((count) => join(32, many(count, join(challenge, 0)))),
+  "Claims' hops": [claimsOf(1, 4), claimsOf(1, 5)],
+  "Claims' least count": [claimsOf(1, 0), claimsOf(0, 0)],
+  "Claims' greatest count": [claimsOf(16, 0), claimsOf(17, 0)],
   "Kept's count": [join(26, many(4096, hash)), join(26, many(4097, hash))],
   "the tag": [join(26, 0), join(27, 0)],
 };
