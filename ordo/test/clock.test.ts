@@ -9,10 +9,12 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { ZERO_CHALLENGE } from "../src/codec/block.js";
 import { PREVOTE } from "../src/codec/votes.js";
+import { heartbeatMessage, TRUSTED } from "../src/codec/votes.js";
+import { Slots } from "../src/consensus/slots.js";
 import { parseAddress } from "../src/network/addresses.js";
 import type { Json } from "./process.js";
 import { dialler } from "./stranger.js";
-import { Testnet, until, type TestNode } from "./testnet.js";
+import { member, Testnet, until, type TestNode } from "./testnet.js";
 
 const HOUR = 3_600_000;
 
@@ -247,10 +249,18 @@ test("a key whose process was frozen shows itself again", async (context) => {
 test("an old log that lacks only a seal learns of that slot", async (context) => {
   const net = testnet(context, 4);
   const node = net.addTrusted([0, 1]);
-  net.add([2]).start();
   const [data, backup] = ["data", "backup"].map((name) => join(node.folder, name));
   cpSync(data, backup, { recursive: true });
-  await node.start().reaches("it has authored a few", ({ head }) => head.number > 8);
+  await node.start().reaches("it answers", () => true);
+  const { peer, status } = await dialler(net.genesis)(node);
+  // A third member backs its seals, but names no fresh head, so no key resumes and votes.
+  await node.reaches("it has authored a few", ({ head }) => {
+    const slot = new Slots(net.genesis.params!).at(Date.now());
+    const beat = { ...status, slot, challenge: ZERO_CHALLENGE, standing: TRUSTED };
+    const signature = member(2).sign(heartbeatMessage(net.genesis.hash, beat));
+    peer.send({ type: "heartbeats", heartbeats: [{ ...beat, key: member(2).key, signature }] });
+    return head.number > 8;
+  });
   await node.stop();
   rmSync(data, { recursive: true });
   cpSync(backup, data, { recursive: true });

@@ -13,11 +13,12 @@ import {
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { ZERO_HASH } from "../src/codec/block.js";
+import { ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
 import { toHex } from "../src/codec/scale.js";
 import { PASSED_PREVOTE, PRECOMMIT, PREVOTE, PROPOSAL } from "../src/codec/votes.js";
 import type { ChainStore } from "../src/chain/store.js";
 import type { Consensus } from "../src/consensus/consensus.js";
+import { ifIntact, withChecksum } from "../src/disk.js";
 import { RoundsStore } from "../src/signing/rounds.js";
 import { SigningFolder, type FolderOptions } from "../src/signing/folder.js";
 import type { SigningLog } from "../src/signing/log.js";
@@ -109,6 +110,39 @@ test("a mirror of format 1 vouches for nothing once damaged", async (context) =>
   const { run, mirror } = await machine(context);
   plantMirror(mirror, [FORMAT_1_MIRRORS.seal[0], FORMAT_1_MIRRORS.prevote[1]]);
   assert.equal((await run()).trusted, false);
+});
+
+const claim = (base: number, run: number) =>
+  toHex(Buffer.concat([Buffer.of(base, 0, 0, 0), Buffer.alloc(12, run)]));
+
+test("the mirror and an export keep the term, and each run's greatest claim above it", async (context) => {
+  const [old, heir] = [await machine(context), await machine(context)];
+  await old.change((log) => {
+    log.recordClaims([claim(9, 1), claim(7, 1), claim(3, 2), claim(8, 3)]);
+    log.raiseTerm(claim(5, 4));
+  });
+  old.restore();
+  await old.run((logs) => logs.exportTo(old.file));
+  await heir.change((log) => log.recordClaims([claim(4, 5), claim(6, 6)]));
+  const { term, claims, trusted } = await heir.run((logs) => logs.importFrom(old.file));
+  const kept = [claim(6, 6), claim(8, 3), claim(9, 1)];
+  assert.deepEqual([term, claims, trusted], [claim(5, 4), kept, true]);
+});
+
+test("a log and a mirror of format 2, which have no term, stay trusted", async (context) => {
+  const { run, folder, mirror } = await machine(context);
+  const files = {
+    "tessera-history-1": join(folder, "logs"),
+    [ZERO_HASH + key]: join(mirror, readdirSync(mirror)[0]),
+  };
+  for (const [name, file] of Object.entries(files)) {
+    const text = ifIntact(name, readFileSync(file))!.toString();
+    const older = text.replace(/"term":"0x0+","claims":\[\],/, "");
+    assert.notEqual(older, text);
+    writeFileSync(file, withChecksum(name, Buffer.from(older)));
+  }
+  const { term, votes, trusted } = await run();
+  assert.deepEqual([term, votes.length, trusted], [ZERO_CHALLENGE, 1, true]);
 });
 
 test("a backup that lacks any one signature takes it from its mirror, however often it is restored", async (context) => {

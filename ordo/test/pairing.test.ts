@@ -2,159 +2,35 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { once } from "node:events";
 import { writeFileSync } from "node:fs";
-import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { createServer } from "node:tls";
-import { isDeepStrictEqual } from "node:util";
 import { authors } from "../src/chain/schedule.js";
-import {
-  bodyRoot,
-  draftHeader,
-  sealHeader,
-  ZERO_CHALLENGE,
-  ZERO_HASH,
-} from "../src/codec/block.js";
-import type { Body, Hash, Header, UnsealedHeader } from "../src/codec/block.js";
-import { decode, encode, fromHex, toHex } from "../src/codec/scale.js";
+import { bodyRoot, sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
+import type { Body, Hash, Header } from "../src/codec/block.js";
+import { fromHex, toHex } from "../src/codec/scale.js";
 import { heartbeatMessage, PRECOMMIT, PREVOTE, PROPOSAL, TRUSTED } from "../src/codec/votes.js";
 import {
   PASSED_PRECOMMIT,
   PASSED_PREVOTE,
-  stageOf,
   UNTRUSTED,
   voteMessage,
-  type Ballot,
   type Beat,
 } from "../src/codec/votes.js";
 import { hashOf } from "../src/crypto.js";
-import { identityOf, newIdentityKey, remoteIdentity } from "../src/network/identity.js";
-import { inFrames, Link } from "../src/network/link.js";
-import { SignerMessage, type Answer } from "../src/pairing/messages.js";
+import { SignerMessage } from "../src/pairing/messages.js";
+import {
+  CONSENT,
+  hasKeys,
+  own,
+  refusal,
+  start,
+  voteFor,
+  waitFor,
+  type FakeSigner,
+} from "./fake-signer.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until, type TestNode } from "./testnet.js";
-
-const own = member(0);
-const voteFor = (ballot: Ballot) => {
-  return { ...ballot, key: own.key, signature: own.sign(voteMessage(ballot)) };
-};
-
-const hasKeys = ({ keys }: SignerMessage<"wishVote">) => [...keys].length > 0;
-
-const CONSENT: Answer = { type: "consent" };
-const refusal = (block: Hash, rule: string): Answer => ({ type: "refusal", block, rule });
-const waitFor = (what: "work" | "time" | "block" | "votes" | "better"): Answer => ({
-  type: "wait",
-  what,
-});
-
-/** It holds the first member's key. It answers Sign, and grants wishes while `isGranting`. */
-class FakeSigner {
-  readonly identity = identityOf(newIdentityKey());
-  heard: SignerMessage[] = [];
-  run = toHex(randomBytes(16));
-  keys = [own.key];
-  trusted = true;
-  isGranting = false;
-  grantsVotes = true;
-  drafts = true;
-  isDown = false;
-  caller?: string;
-  link!: Link;
-  private readonly granted = new Map<string, SignerMessage>();
-
-  constructor(private readonly net: Testnet) {}
-
-  private readonly tls = { ...this.identity.tls, ALPNProtocols: ["tessera-signer"] };
-
-  readonly server = createServer({ ...this.tls, requestCert: true }, (socket) => {
-    if (!socket.alpnProtocol || this.isDown) return void socket.destroy();
-    this.caller = remoteIdentity(socket);
-    const take = (bytes: Buffer) => this.take(decode(SignerMessage, bytes));
-    this.link = new Link(socket, take, () => 1);
-    const keys = this.keys.map((key) => ({ key, trusted: this.trusted }));
-    this.send({ type: "keys", genesisHash: this.net.genesis.hash, run: this.run, keys });
-    this.tell({});
-  });
-
-  send(message: SignerMessage): void {
-    this.link.send(inFrames(encode(SignerMessage, message), 1));
-  }
-
-  tell(pair: Partial<SignerMessage<"pair">>): void {
-    const { drafts } = this;
-    this.send({ type: "pair", presence: "both", drafts, bans: [], dispute: "", ...pair });
-  }
-
-  /** These two pass on a wish of the partner's, and give its id. */
-  wishVote(ballot: Ballot, keys = [own.key]): Hash {
-    this.send({ type: "wishVote", ballot, keys });
-    return hashOf(voteMessage(ballot));
-  }
-
-  wishSeal(unsealed: UnsealedHeader, body: Body = [], key = own.key): Hash {
-    const header = draftHeader(unsealed);
-    this.send({ type: "wishSeal", key, draft: { header, body } });
-    return header.hash;
-  }
-
-  answers(id: Hash, expected: Answer) {
-    return this.hears("answer", (it) => it.id === id && isDeepStrictEqual(it.answer, expected));
-  }
-
-  /** Once, when the node has asked for it. */
-  async show(header: Header, body: Body = []): Promise<void> {
-    await this.hears("ask", ({ lack }) => lack.type === "block" && lack.hash === header.hash);
-    this.send({ type: "show", shown: { type: "block", block: { header, body } } });
-  }
-
-  hears<T extends SignerMessage["type"]>(type: T, accepts = (_: SignerMessage<T>) => true) {
-    const all = () => this.heard.filter((it) => it.type === type) as unknown as SignerMessage<T>[];
-    return until(`it sends ${type}`, () => all().find(accepts));
-  }
-
-  private take(message: SignerMessage): void {
-    this.heard.push(message);
-    if (message.type === "sign") {
-      this.send({ type: "signed", id: message.id, signature: own.sign(message.message) });
-    } else if (this.isGranting && message.type === "wishVote" && hasKeys(message)) {
-      const { setId, round, kind } = message.ballot;
-      const vote = voteFor(message.ballot);
-      const place = `vote ${setId} ${round} ${stageOf(kind)}`;
-      if (this.grantsVotes) this.grant(place, { type: "voted", vote });
-    } else if (this.isGranting && message.type === "wishSeal") {
-      const header = sealHeader(message.draft.header, own);
-      this.grant(`seal ${header.slot}`, { type: "sealed", header });
-    }
-  }
-
-  /** A node may change its wish. To sign both would be an offence, and cost the key its seat. */
-  private grant(place: string, message: SignerMessage): void {
-    if (!this.granted.has(place)) this.granted.set(place, message);
-    this.send(this.granted.get(place)!);
-  }
-}
-
-async function start(context: TestContext, slotMillis: number, { members = 1, pinned = "" } = {}) {
-  const net = new Testnet(members, {
-    slotMillis,
-    ageMillis: slotMillis,
-    hasStake: slotMillis < 1000,
-  });
-  const signer = new FakeSigner(net);
-  await once(signer.server.listen(0, "127.0.0.1"), "listening");
-  context.after(() => net.close().then(() => signer.server.close()));
-  const address = `127.0.0.1:${(signer.server.address() as AddressInfo).port}`;
-  const node = net.add(
-    [],
-    {},
-    {},
-    { signer: address, signer_identity: pinned || signer.identity.key },
-  );
-  return { net, signer, node };
-}
 
 test("keys sign through a signer, and a new run silences them", async (context) => {
   const { signer, node } = await start(context, 300);

@@ -22,7 +22,7 @@ test("a key votes in a skipped round only once t members give that position", ()
   const signer = new Signer(members[0], new SigningLog(keys[0]));
   signer.log.slotFloor = 99;
   const wallMillis = FULL_PRESET.genesisMillis - 1;
-  const start = { wallMillis, challenge: ZERO_CHALLENGE, isLaunch: true };
+  const start = { wallMillis, challenge: ZERO_CHALLENGE, isLaunch: true, isAdmitted: true };
   const node = new Consensus(genesis, emptyChain(genesis), [signer], start, saved);
   node.clock.advance(node.slots.start(1), node.slots.millis);
   const author = members[keys.indexOf(node.tree.authorsOn(node.tree.head)[0])];

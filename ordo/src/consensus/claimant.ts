@@ -1,13 +1,14 @@
 /**
  * How one key asks the chain for its term, and gives way to another process (S13 to S17). A claim
  * that is final admits the key. Another's greater claim in the last estimate silences it.
+ * What takes the claim secret is left to a subclass, since a pair's node must ask its signer.
  */
 
 import type { Challenge } from "../codec/block.js";
-import { baseOf, ClaimSecret, compareClaims, runOf } from "../signing/claim.js";
+import { compareClaims, runOf } from "../signing/claim.js";
 import type { Signer } from "../signing/signer.js";
 import type { Consensus } from "./consensus.js";
-import { Counting } from "./counting.js";
+import { isInWindow, type Counted, type Move } from "./counting.js";
 import { hasRejoinWaitEnded, rejoinNow } from "./returning.js";
 import { comparePositions, type Position } from "./set.js";
 import type { TreeBlock } from "./tree.js";
@@ -19,46 +20,67 @@ const QUIET_UNITS = 2;
 const QUIET_MOVES = 2;
 
 /** One of the steps of F9's rule 6, ready to be taken. */
-type Step = () => void;
+export type Step = () => void;
 
-export class Claimant {
+export abstract class Claimant {
   claim?: Challenge;
   private claimAnchor?: Position;
-  /** The last claim that it withdrew. It has the withdrawal only until it draws again. */
-  private withdrawn?: { claim: Challenge; isLatest: boolean };
+  /** The base of the last claim that it withdrew. It has the withdrawal only until it draws again. */
+  protected withdrawnBase = -1;
+  protected withdrawal?: Challenge;
   private quiet = { sinceTimer: 0, moves: 0 };
   private isReplaced = false;
   private waitUntilTimer?: number;
   private barredToSlot = 0;
-  private readonly secret: ClaimSecret;
-  private readonly counting: Counting;
 
   constructor(
-    private readonly node: Consensus,
-    private readonly signer: Signer,
-  ) {
-    this.secret = new ClaimSecret(signer.pair!, node.genesis.hash);
-    const isClaim = (value: Challenge) => this.secret.isClaim(value);
-    this.counting = new Counting(node.slots, isClaim, node.tree.finalized);
+    protected readonly node: Consensus,
+    public signer: Signer,
+  ) {}
+
+  /** The base of the greatest claim of this run that it has drawn, or -1. */
+  protected abstract get drawnBase(): number;
+  /** Nothing if it cannot draw that claim. */
+  protected abstract drawingAt(base: number): Step | undefined;
+  protected abstract withdrawAt(base: number): void;
+  /** S15.1, given the claims that fence the head or E(r-1). */
+  protected abstract takingBack(fences: Challenge[]): Step | undefined;
+  protected abstract beginTerm(claim: Challenge): void;
+  /** F has passed that foreign claim, which the log does not know. */
+  protected abstract noteOvertaken(claim: Challenge): void;
+
+  /** What a foreign claim is greater than. */
+  protected get term(): Challenge {
+    return this.signer.log.term;
   }
 
   /** What it wants echoed: its claim, or else its withdrawal (S7.1, N12.1). */
   get value(): Challenge | undefined {
-    const { withdrawn, node } = this;
-    if (this.claim || !withdrawn?.isLatest) return this.claim;
-    const lastNumber = baseOf(withdrawn.claim) + node.slots.claimWindow;
-    const isOfUse = node.tree.finalized.header.number < lastNumber;
-    return isOfUse ? this.secret.withdrawal(withdrawn.claim) : undefined;
+    const { slots, tree } = this.node;
+    const isOfUse = tree.finalized.header.number < this.withdrawnBase + slots.claimWindow;
+    return this.claim ?? (isOfUse ? this.withdrawal : undefined);
   }
 
   /** S13.1 */
   isFenced(block: TreeBlock): boolean {
-    return this.counting.ofChain(block).some((claim) => this.isForeign(claim));
+    return this.fences(block).length > 0;
+  }
+
+  private fences(block: TreeBlock): Challenge[] {
+    return this.countedBy(block).filter((claim) => this.isForeign(claim));
+  }
+
+  private countedBy(block: TreeBlock): Challenge[] {
+    return this.ownAmong(this.node.counting!.ofChain(block)!);
+  }
+
+  private ownAmong(counted: Counted[]): Challenge[] {
+    return counted.filter(({ key }) => key === this.signer.key).map(({ claim }) => claim);
   }
 
   private isForeign(claim: Challenge): boolean {
     const { log, admitted } = this.signer;
-    const isOthers = runOf(claim) !== this.node.tree.run && log.exceedsTerm(claim);
+    const isOthers = runOf(claim) !== this.node.tree.run && compareClaims(claim, this.term) > 0;
     return isOthers && (admitted || !log.knows(claim));
   }
 
@@ -68,12 +90,16 @@ export class Claimant {
     const { key, voting } = this.signer;
     const finalized = tree.finalized.header;
     const ghost = rounds.ghost(rounds.current);
-    if (clock.timer < (this.waitUntilTimer ?? Infinity)) return false;
-    if (clock.slot <= this.barredToSlot) return false;
+    if (!this.hasWaitedToSeal()) return false;
     if (this.isFenced(parent) || (ghost && this.isFenced(ghost))) return false;
     if (voting && clock.slot <= finalized.slot + slots.inSlots(TERM_LEASE_UNITS)) return true;
     if (!voting || clock.isLed || finalized.number === 0) return lease.backers(key) >= set.t;
     return lease.isBacked(key);
+  }
+
+  protected hasWaitedToSeal(): boolean {
+    const { timer, slot } = this.node.clock;
+    return timer >= (this.waitUntilTimer ?? Infinity) && slot > this.barredToSlot;
   }
 
   /** S16: no run came before a launch. */
@@ -90,40 +116,40 @@ export class Claimant {
     if (this.isReplaced) this.beginQuiet();
   }
 
+  /** F has moved by a round that the node followed. */
+  noteFollowed(): void {
+    this.quiet.moves++;
+  }
+
   dropClaim(): void {
     this.claim = this.claimAnchor = undefined;
   }
 
-  /** S15, just before F moves to that block. */
-  giveWayIfDue(next: TreeBlock): void {
-    const { counting, signer } = this;
-    // This also reads the chain, which cannot be done once F has moved.
-    if (counting.ofChain(next).length === 0 || signer.contested) return;
-    const moved = [...next.chain()].slice(0, -1);
-    const counted = moved.flatMap(({ header }) => counting.ofBlock(header));
-    if (!counted.some((claim) => this.isForeign(claim) && !signer.log.knows(claim))) return;
+  /** S15's first case, and S14's claim anchor. */
+  takeMove({ mark, counted }: Move): void {
+    const { signer } = this;
+    const { log } = signer;
+    const claims = this.ownAmong(counted);
+    if (this.claim && claims.includes(this.claim)) this.claimAnchor ??= mark;
+    const unknown = claims.filter(
+      (it) => this.isForeign(it) && log.exceedsTerm(it) && !log.knows(it),
+    );
+    if (unknown.length === 0 || signer.contested) return;
     this.isReplaced = signer.wasAdmitted;
-    this.node.logsChanged ||= signer.log.trusted;
+    this.noteOvertaken(unknown.sort(compareClaims).at(-1)!);
     signer.doubt();
-  }
-
-  /** S13.2 and S14, when F has moved by a mark at that position. */
-  noteMove(mark: Position, hasFollowed: boolean): void {
-    if (hasFollowed) this.quiet.moves++;
-    const counted = this.counting.ofChain(this.node.tree.finalized);
-    if (this.claim && counted.includes(this.claim)) this.claimAnchor ??= mark;
   }
 
   /** The first that applies, in S18's order. */
   dueStep(estimate: TreeBlock): Step | undefined {
-    const { signer } = this;
+    const { node, signer } = this;
     if (signer.contested) return this.withdrawing();
     if (signer.voting && this.isFenced(estimate)) return () => signer.fallSilent();
     if (this.isAdmissionDue) return () => this.admit();
     return (
       this.dropping() ??
       this.withdrawing() ??
-      this.takingBack(estimate) ??
+      this.takingBack([...this.fences(node.tree.head), ...this.fences(estimate)]) ??
       this.drawing() ??
       this.waiting()
     );
@@ -133,9 +159,8 @@ export class Claimant {
   get isAdmissionDue(): boolean {
     const { claimAnchor, node, signer } = this;
     if (!claimAnchor || comparePositions(node.position, claimAnchor) <= 0) return false;
-    return (
-      !this.isOutbid(node.tree.finalized) && (signer.voting || hasRejoinWaitEnded(node, signer))
-    );
+    if (this.isOutbid(node.tree.finalized)) return false;
+    return signer.voting || hasRejoinWaitEnded(node, signer);
   }
 
   private admit(): void {
@@ -145,64 +170,52 @@ export class Claimant {
       this.waitUntilTimer = clock.timer + TERM_LEASE_UNITS * slots.U;
       this.barredToSlot = tree.finalized.header.slot + slots.inSlots(TERM_LEASE_UNITS);
     }
-    signer.log.raiseTerm(this.claim!);
+    this.beginTerm(this.claim!);
     rejoinNow(this.node, signer, this.claimAnchor!);
     this.isReplaced = false;
     this.dropClaim();
   }
 
   private isOutbid(block: TreeBlock): boolean {
-    return this.counting.ofChain(block).some((other) => compareClaims(other, this.claim!) > 0);
+    return this.countedBy(block).some((other) => compareClaims(other, this.claim!) > 0);
   }
 
   /** S13.2 */
   private dropping(): Step | undefined {
-    const { claim, counting } = this;
-    const { head } = this.node.tree;
+    const { claim } = this;
+    const { slots, tree } = this.node;
     if (!claim) return undefined;
-    if (this.isOutbid(head)) return () => this.standBack();
-    const mayCount =
-      counting.ofChain(head).includes(claim) || counting.isInWindow(claim, head.header.number + 1);
+    if (this.isOutbid(tree.head)) return () => this.standBack();
+    const isCounted = this.countedBy(tree.head).includes(claim);
+    const mayCount = isCounted || isInWindow(slots, claim, tree.head.header.number + 1);
     return mayCount ? undefined : () => this.dropClaim();
   }
 
   /** S15.1 */
   private withdrawing(): Step | undefined {
-    const { clock, slots, tree } = this.node;
+    const { clock, slots } = this.node;
     const { contested, log, wasVoting } = this.signer;
-    if (wasVoting || log.trusted || this.claimAnchor) return undefined;
-    const claim = log.claims.find((it) => runOf(it) === tree.run);
-    if (!claim || claim === this.withdrawn?.claim) return undefined;
+    const base = this.drawnBase;
+    if (wasVoting || log.trusted || this.claimAnchor || base <= this.withdrawnBase)
+      return undefined;
     if (!contested && clock.finalityAge < slots.inSlots(ABSENCE_UNITS)) return undefined;
     return () => {
-      this.withdrawn = { claim, isLatest: true };
+      this.withdrawnBase = base;
       this.standBack();
+      this.withdrawAt(base);
     };
-  }
-
-  /** S15.1 */
-  private takingBack(estimate: TreeBlock): Step | undefined {
-    const { heartbeats, tree } = this.node;
-    const { log } = this.signer;
-    if (!this.isFenced(tree.head) && !this.isFenced(estimate)) return undefined;
-    const claims = heartbeats.all
-      .flatMap(({ challenge }) => this.secret.withdrawnBy(challenge) ?? [])
-      .filter((claim) => log.exceedsTerm(claim) && !log.knows(claim));
-    return claims.length > 0 ? () => this.record(claims) : undefined;
   }
 
   /** S13.2 */
   private drawing(): Step | undefined {
-    const { signer, withdrawn } = this;
     const { slot, tree } = this.node;
-    if (signer.admitted || this.claim || slot < 0 || !this.hasWaitedToDraw()) return undefined;
-    const claim = this.secret.claim(tree.head.header.number, tree.run);
-    if (!signer.log.exceedsTerm(claim)) return undefined;
-    if (withdrawn && compareClaims(withdrawn.claim, claim) >= 0) return undefined;
+    const base = tree.head.header.number;
+    if (this.signer.admitted || this.claim || slot < 0 || base <= this.withdrawnBase) return;
+    const draw = this.hasWaitedToDraw() && this.drawingAt(base);
+    if (!draw) return undefined;
     return () => {
-      this.claim = claim;
-      if (withdrawn) withdrawn.isLatest = false;
-      this.record([claim]);
+      this.withdrawal = undefined;
+      draw();
     };
   }
 
@@ -220,17 +233,17 @@ export class Claimant {
 
   /** S16 */
   private waiting(): Step | undefined {
-    const { clock, lease, set, slots, tree } = this.node;
+    const { lease, set } = this.node;
     const { key, log, voting } = this.signer;
     if (this.waitUntilTimer !== undefined || !log.trusted) return undefined;
     if (!voting && lease.backers(key) < set.t) return undefined;
-    const lastSlot = tree.head.header.slot + slots.inSlots(TERM_LEASE_UNITS);
-    return () => (this.waitUntilTimer = clock.timer + slots.start(lastSlot + 1) - clock.now);
+    return () => (this.waitUntilTimer = this.endOfWait());
   }
 
-  private record(claims: Challenge[]): void {
-    this.signer.log.recordClaims(claims);
-    this.node.logsChanged = true;
+  protected endOfWait(): number {
+    const { clock, slots, tree } = this.node;
+    const lastSlot = tree.head.header.slot + slots.inSlots(TERM_LEASE_UNITS);
+    return clock.timer + slots.start(lastSlot + 1) - clock.now;
   }
 
   private standBack(): void {

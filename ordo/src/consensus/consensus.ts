@@ -8,12 +8,14 @@ import { heartbeatMessage, PRECOMMIT, voteMessage } from "../codec/votes.js";
 import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
 import { verify } from "../crypto.js";
 import type { Signer } from "../signing/signer.js";
-import { Claimant } from "./claimant.js";
+import type { Claimant } from "./claimant.js";
 import { Clock, STALL_AGE } from "./clock.js";
+import { Counting } from "./counting.js";
 import { Expiry, type Trust } from "./expiry.js";
 import { Heartbeats } from "./heartbeats.js";
 import { isValidJustification } from "./justification.js";
 import { Lease } from "./lease.js";
+import { OwnClaimant } from "./own-claimant.js";
 import { Rounds } from "./rounds.js";
 import { comparePositions, ValidatorSet, type Position } from "./set.js";
 import { LEASE_SLOTS, Slots, STALL_SLOTS } from "./slots.js";
@@ -101,6 +103,10 @@ export class Consensus {
   readonly wishes = new Set<string>();
   /** In a pair, B7 is not enough (G6). */
   mayDraft = (_duty: Duty) => true;
+  /** It is there while the keys have claimants, and the chain can be read. */
+  counting?: Counting;
+  /** G13.1 */
+  isReading = () => false;
   /** G8 */
   isRejoinedDue = () => false;
   caughtUp = false;
@@ -133,7 +139,7 @@ export class Consensus {
     this.justifications = chain.justifications;
     this.heartbeats = new Heartbeats(this.clock, chain.set, (key) => this.isIncoming(key));
     this.lease.renew();
-    for (const signer of signers) signer.claimant = new Claimant(this, signer);
+    this.startClaimants(signers.filter(({ pair }) => pair));
     this.startKeys(start.isLaunch);
     for (const signer of signers) if (start.isAdmitted && signer.voting) signer.admit();
     for (const { key, pair, log } of start.isLaunch ? [] : signers) {
@@ -151,6 +157,13 @@ export class Consensus {
   private reload(header: Header, status: Status): void {
     this.tree.reloaded.add(header.hash);
     this.tree.add(header, status);
+  }
+
+  private startClaimants(signers: Signer[]): void {
+    if (signers.length === 0) return;
+    const claimants = signers.map((signer) => (signer.claimant = new OwnClaimant(this, signer)));
+    const pick = (_: Header, values: Challenge[]) => claimants.flatMap((it) => it.pick(values));
+    this.counting = new Counting(this.slots, pick, this.tree.finalized);
   }
 
   /** S2 */
@@ -342,9 +355,18 @@ export class Consensus {
     this.wakeTimer = undefined;
   }
 
-  /** S4.1: F is about to move to that block. */
+  /** S14, S15 */
+  readMoves(): void {
+    for (const move of this.counting?.takeMoves() ?? []) {
+      for (const claimant of this.claimants) claimant.takeMove(move);
+    }
+  }
+
+  /** S15, S4.1: F is about to move to that block. It may be told so twice. */
   noteEndBy(block: TreeBlock): void {
     const mark = { setId: this.set.id, round: this.tree.marks.get(block)!.round };
+    this.counting?.noteMove(block, mark);
+    this.readMoves();
     this.lease.noteEnd(mark, block.header, !!block.header.announcement);
   }
 
@@ -361,7 +383,7 @@ export class Consensus {
       this.rounds.poll(mark.round, PRECOMMIT).byMember.size >= this.set.t;
     this.tree.finalize(block);
     if (hasFollowed || !this.caughtUp) this.lease.renew();
-    for (const claimant of this.claimants) claimant.noteMove(mark, hasFollowed);
+    for (const claimant of hasFollowed ? this.claimants : []) claimant.noteFollowed();
     this.lease.noteFinality();
     this.caughtUp ||= block.isFresh;
     const anchor = { ...mark, atTimer: this.clock.timer };

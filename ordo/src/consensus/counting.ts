@@ -1,43 +1,91 @@
-/** Which claims of one key a chain counts (S13.1). */
+/** Which claims of the node's keys a chain counts (S13.1). A pair's node must ask its signer (G13.1). */
 
-import type { Challenge, Header } from "../codec/block.js";
+import type { Challenge, Header, Key } from "../codec/block.js";
 import { baseOf } from "../signing/claim.js";
+import type { Position } from "./set.js";
 import type { Slots } from "./slots.js";
 import type { TreeBlock } from "./tree.js";
 
-export class Counting {
-  /** F's entry is made before it loses its parent, so it covers all since the process started. */
-  private readonly byChain = new WeakMap<TreeBlock, Challenge[]>();
+export interface Counted {
+  readonly key: Key;
+  readonly claim: Challenge;
+}
 
+/** Picks the claims out of a header's candidates. Gives nothing while it does not know yet. */
+export type Reader = (header: Header, candidates: Challenge[]) => Counted[] | undefined;
+
+/** A move of F, with the claims that its own blocks count. */
+export interface Move {
+  readonly mark: Position;
+  readonly counted: Counted[];
+}
+
+/** Whether a block of that number would count the claim. */
+export function isInWindow(slots: Slots, claim: Challenge, number: number): boolean {
+  const base = baseOf(claim);
+  return number > base && number <= base + slots.claimWindow;
+}
+
+function withNew(known: Counted[], counted: Counted[]): Counted[] {
+  const isNew = (it: Counted) => !known.some(({ claim }) => claim === it.claim);
+  return counted.some(isNew) ? [...known, ...counted.filter(isNew)] : known;
+}
+
+export class Counting {
+  private readonly byChain = new WeakMap<TreeBlock, Counted[]>();
+  /** What F's chain counts, up to the last move that has been read. */
+  private final: Counted[] = [];
+  /** Oldest first. They keep their headers, since F forgets its ancestors. */
+  private readonly unread: { block: TreeBlock; headers: Header[]; mark: Position }[] = [];
+
+  /** It reads only the blocks above `finalized`. */
   constructor(
     private readonly slots: Slots,
-    private readonly isClaim: (value: Challenge) => boolean,
-    start: TreeBlock,
+    private readonly reader: Reader,
+    private finalized: TreeBlock,
   ) {
-    this.byChain.set(start, []);
+    this.byChain.set(finalized, []);
   }
 
-  /** Whether a block of that number would count the claim. */
-  isInWindow(claim: Challenge, number: number): boolean {
-    const base = baseOf(claim);
-    return number > base && number <= base + this.slots.claimWindow;
-  }
-
-  ofBlock({ echo = [], number }: Header): Challenge[] {
-    return echo.filter((value) => this.isInWindow(value, number) && this.isClaim(value));
-  }
-
-  /** For F or a live block. */
-  ofChain(top: TreeBlock): Challenge[] {
-    const unread = [];
-    let block = top;
-    for (; !this.byChain.has(block); block = block.parent!) unread.push(block);
-    let claims = this.byChain.get(block)!;
-    for (const next of unread.reverse()) {
-      const added = this.ofBlock(next.header).filter((claim) => !claims.includes(claim));
-      if (added.length > 0) claims = [...claims, ...added];
-      this.byChain.set(next, claims);
+  /** For F or a live block. Nothing while it is unread. */
+  ofChain(top: TreeBlock): Counted[] | undefined {
+    const above = [];
+    let block: TreeBlock | undefined = top;
+    for (; block && !this.byChain.has(block); block = block.parent) above.push(block);
+    let counted = block && this.byChain.get(block);
+    for (const next of above.reverse()) {
+      const own = this.ofBlock(next.header);
+      counted = counted && own && withNew(counted, own);
+      if (counted) this.byChain.set(next, counted);
     }
-    return claims;
+    return counted;
+  }
+
+  /** Just before F moves to that block. */
+  noteMove(block: TreeBlock, mark: Position): void {
+    if (block === this.finalized) return;
+    this.finalized = block;
+    const headers = [...block.chain()].slice(0, -1).map(({ header }) => header);
+    for (const header of headers) this.ofBlock(header);
+    this.unread.push({ block, headers, mark });
+  }
+
+  /** The moves that have now been read, in their order. */
+  *takeMoves(): Generator<Move> {
+    while (this.unread.length > 0) {
+      const [{ block, headers, mark }] = this.unread;
+      const answers = headers.map((header) => this.ofBlock(header));
+      if (!answers.every((answer) => !!answer)) return;
+      this.unread.shift();
+      const counted = answers.flat();
+      this.final = withNew(this.final, counted);
+      this.byChain.set(block, this.final);
+      yield { mark, counted };
+    }
+  }
+
+  private ofBlock(header: Header): Counted[] | undefined {
+    const candidates = header.echo?.filter((it) => isInWindow(this.slots, it, header.number));
+    return candidates?.length ? this.reader(header, candidates) : [];
   }
 }

@@ -67,16 +67,16 @@ export function rejoinNow(node: Consensus, signer: Signer, { setId, round }: Pos
 
 /** F9's rule 6, which takes one step with each key (S18). */
 export function claim(node: Consensus): Firing | undefined {
-  const { claimants, rounds } = node;
-  if (claimants.length === 0) return undefined;
+  const { rounds } = node;
+  if (!node.counting) return undefined;
   node.noteHearing();
   function dueSteps() {
     const estimate = rounds.estimate(rounds.current - 1);
-    return claimants.flatMap((it) => it.dueStep(estimate) ?? []);
+    return node.claimants.flatMap((it) => it.dueStep(estimate) ?? []);
   }
   function* firing(): Firing {
-    if (claimants.some((it) => it.isAdmissionDue)) yield { type: "saveRounds" };
-    for (const step of dueSteps()) step();
+    if (node.claimants.some((it) => it.isAdmissionDue)) yield { type: "saveRounds" };
+    for (const step of node.isReading() ? [] : dueSteps()) step();
   }
   return dueSteps().length > 0 ? firing() : undefined;
 }

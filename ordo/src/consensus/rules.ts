@@ -52,6 +52,8 @@ const FIRED: Firing = [];
 const FINALITY: Rule[] = [contest, confirm, mark, diverge, finalize];
 const COMING_BACK: Rule[] = [claim, rejoin, tellRejoined, beat, resume, clear];
 const RULES = [...FINALITY, jump, ...COMING_BACK, author, wake, propose, prevote, precommit, leave];
+/** Rules 6 to 13 wait while the signer reads the chain (G13.1). */
+const WHILE_READING = [...FINALITY, jump, leave];
 
 /** Fires the first rule that applies, again and again, until none does. */
 export function* fire(node: Consensus): Generator<Effect> {
@@ -62,7 +64,8 @@ export function* fire(node: Consensus): Generator<Effect> {
     node.tree.keepTime();
     if (node.heartbeats.keepTime()) continue;
     let firing: Firing | undefined;
-    for (const rule of node.expiry.hasExpired ? FINALITY : RULES) firing ??= rule(node);
+    const rules = node.expiry.hasExpired ? FINALITY : node.isReading() ? WHILE_READING : RULES;
+    for (const rule of rules) firing ??= rule(node);
     if (!firing) return;
     yield* firing;
   }
@@ -129,7 +132,6 @@ function finalize(node: Consensus): Firing | undefined {
 function* moveFinalized(node: Consensus, block: TreeBlock): Firing {
   // Once F is saved, a restart could not tell that a key was replaced (S15) or passed over (S4.1).
   // The waits may be long, so `finalize` judges the latter again.
-  for (const claimant of node.claimants) claimant.giveWayIfDue(block);
   node.noteEndBy(block);
   if (node.logsChanged) yield* saveLogs(node);
   yield { type: "saveFinalized", block, justification: node.tree.marks.get(block)! };

@@ -144,9 +144,9 @@ export class Node extends EventEmitter<Events> {
     this.imported.load();
   }
 
-  /** G3: it has a block to execute, or its rules wait for the disk. */
+  /** G3: it has a block to execute, or its rules wait for the disk or the signer. */
   get isBusy(): boolean {
-    return this.isInEffect || this.executor.ready.length > 0;
+    return this.isInEffect || this.executor.ready.length > 0 || this.consensus.isReading();
   }
 
   /** Reads the clocks into the state machine, and gives the wall clock's time. */

@@ -14,6 +14,7 @@ import type { Drafts, PartnerDraft } from "./drafts.js";
 import type { SignerLine } from "./line.js";
 import type { Answer, SignerMessage } from "./messages.js";
 import type { Showing } from "./showing.js";
+import type { Terms } from "./terms.js";
 
 const EARLY_DRAFT_MILLIS = 500;
 const BEHIND_SLOTS = 16;
@@ -45,6 +46,7 @@ export class Judge {
     private readonly line: SignerLine,
     private readonly drafts: Drafts,
     private readonly showing: Showing,
+    private readonly terms: Terms,
   ) {}
 
   get bases(): Wish["base"][] {
@@ -63,7 +65,9 @@ export class Judge {
     const judge = (target: TreeBlock) => {
       // The node's own vote goes first only for a while, or each could wait for the other.
       if (clock.timer >= untilTimer) passers.clear();
-      return this.judgeBallot(ballot, passers, target);
+      const { rounds } = this.node.consensus;
+      const estimate = rounds.estimate(rounds.current - 1);
+      return this.unlessFenced(this.judgeBallot(ballot, passers, target), estimate, keys);
     };
     const id = hashOf(voteMessage(ballot));
     this.wishes.set(stageOf(ballot.kind), { id, base, judge, ballot });
@@ -72,7 +76,8 @@ export class Judge {
   takeDraft(wish: SignerMessage<"wishSeal">): void {
     const draft = this.drafts.takePartners(wish);
     const { hash: id, parentHash, number } = draft.header;
-    const judge = (parent: TreeBlock) => this.judgeDraft(draft, parent);
+    const judge = (parent: TreeBlock) =>
+      this.unlessFenced(this.judgeDraft(draft, parent), parent, [draft.key]);
     this.wishes.set("draft", { id, base: { hash: parentHash, number: number - 1 }, judge });
   }
 
@@ -118,6 +123,12 @@ export class Judge {
       beat.standing !== UNTRUSTED &&
       comparePositions(beat, position) <= 0;
     return this.isAway && heartbeats.members(isLevel) <= set.f;
+  }
+
+  /** G13.1 */
+  private unlessFenced(answer: Answer, block: TreeBlock, keys: Iterable<Key>): Answer {
+    const objection = answer === CONSENT && this.terms.objection(block, keys);
+    return objection ? wait(objection) : answer;
   }
 
   /** G3.1 */

@@ -39,6 +39,7 @@ export class SignerLine {
     private readonly node: Node,
     private readonly identity: Identity,
     private readonly receive: (message: SignerMessage, isFirst: boolean) => void,
+    private readonly noteEnd: () => void,
   ) {}
 
   /** At least every T/2. */
@@ -101,7 +102,7 @@ export class SignerLine {
         report(`no signer at ${host}:${port}: ${link.closedBy}`);
       this.lastFailure = link.closedBy;
       this.node.now();
-      if (this.hasKeys) this.node.consensus.lease.noteService(false);
+      if (this.hasKeys) this.noteEnd();
       this.link = undefined;
       this.hasKeys = false;
       for (const id of this.asked.keys()) this.settle(id, null);

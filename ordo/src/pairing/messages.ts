@@ -1,6 +1,6 @@
 /** What a node and its signer say to each other (G1). */
 
-import { Block, Body, Hash, Header, Key, Signature, Slot } from "../codec/block.js";
+import { Block, Body, Challenge, Hash, Header, Key, Signature, Slot } from "../codec/block.js";
 import {
   bool,
   bytes,
@@ -17,6 +17,7 @@ import { Ballot, Beat, Vote } from "../codec/votes.js";
 
 const KEY_BYTES = 32;
 const VOTE_BYTES = 149;
+const MAX_READ = 2000;
 
 const Text = mapped(bytes(1024), String, (text) => Buffer.from(text));
 
@@ -54,6 +55,8 @@ const Answer = tagged({
 
 export type Lack = Decoded<typeof Lack>;
 const Lack = tagged({ block: struct({ hash: Hash }), votes: struct({ setId: u64 }) });
+
+const KeysClaim = struct({ key: Key, claim: Challenge });
 
 /** In the order of their tags. */
 const FIELDS = {
@@ -101,6 +104,17 @@ const FIELDS = {
   tried: struct({ id: u32, agrees: vec(bool) }),
   heard: struct({ beat: Beat }),
   steady: struct({ setId: u64, round: u64, finalizedSlot: u64, keys: vec(Key) }),
+  start: struct({ run: fixedHex(16) }),
+  terms: struct({
+    run: fixedHex(6),
+    terms: vec(struct({ key: Key, term: Challenge, claims: vec(Challenge), covered: Challenge })),
+  }),
+  draw: struct({ key: Key, base: u32, withdraw: bool }),
+  drawn: struct({ key: Key, value: Challenge, withdraw: bool }),
+  read: struct({ id: u32, values: vec(Challenge, MAX_READ) }),
+  counted: struct({ id: u32, counted: vec(KeysClaim) }),
+  admitted: KeysClaim,
+  overtaken: KeysClaim,
 };
 
 export type SignerMessage<T extends keyof typeof FIELDS = keyof typeof FIELDS> = Tagged<

@@ -16,6 +16,7 @@ import { Judge } from "./judge.js";
 import { SignerLine } from "./line.js";
 import type { SignerMessage } from "./messages.js";
 import { Showing } from "./showing.js";
+import { Terms } from "./terms.js";
 import { tried } from "./trials.js";
 import { Twins } from "./twins.js";
 
@@ -34,6 +35,7 @@ export class Pairing {
   readonly judge: Judge;
   readonly twins: Twins;
   private readonly showing: Showing;
+  private readonly terms: Terms;
   /** The signer's last word. */
   pair: SignerMessage<"pair"> = {
     type: "pair",
@@ -52,17 +54,18 @@ export class Pairing {
   private slot = 0;
   private head?: Hash;
   private toldSteady?: Steady;
-  /** A new run does not clear these, as it does all else that is known of a key. */
-  private readonly contested = new Set<Key>();
+  /** Each key as it was in an earlier run. A new run clears nearly all that is known of it. */
+  private readonly earlier = new Map<Key, Signer>();
 
   constructor(
     private readonly node: Node,
     identity: Identity,
   ) {
-    this.line = new SignerLine(node, identity, this.take.bind(this));
+    this.line = new SignerLine(node, identity, this.take.bind(this), () => this.noteEnd());
+    this.terms = new Terms(node.consensus, this.line);
     this.drafts = new Drafts(node, this.line, () => this.pair);
     this.showing = new Showing(node, this.line);
-    this.judge = new Judge(node, this.line, this.drafts, this.showing);
+    this.judge = new Judge(node, this.line, this.drafts, this.showing, this.terms);
     this.twins = new Twins(node.consensus, this.line);
     node.consensus.isRejoinedDue = () => this.rejoining.length > 0;
     node.consensus.mayDraft = (duty) => this.drafts.mayDraft(duty);
@@ -129,6 +132,12 @@ export class Pairing {
       case "steady":
         this.node.consensus.lease.partners = message;
         return;
+      case "terms":
+        return this.terms.takeTerms(message);
+      case "drawn":
+        return this.terms.takeDrawn(message);
+      case "counted":
+        return this.terms.takeCounted(message);
       case "trial":
         this.trial = this.trial.then(async () =>
           this.line.send(await tried(this.node, this.drafts, message)),
@@ -142,19 +151,26 @@ export class Pairing {
   private takeKeys({ genesisHash, run, keys }: SignerMessage<"keys">, isFirst: boolean): void {
     const { consensus } = this.node;
     ensure(genesisHash === consensus.genesis.hash, "it serves another genesis");
+    const isStart = isFirst || run !== this.run;
     if (run !== this.run) {
       report(`the signer has begun a run with ${keys.length} keys, which are silent for now`);
       const logs = keys.map(({ key }) => consensus.signer(key)?.log ?? new ToldLog(key));
       const silent = logs.map((log) => new Signer(undefined, log, this.twins.strangers));
-      for (const { key, contested } of consensus.signers) if (contested) this.contested.add(key);
-      for (const signer of silent) signer.contested = this.contested.has(signer.key);
+      for (const signer of consensus.signers) this.earlier.set(signer.key, signer);
+      for (const signer of silent) {
+        const { contested, wasVoting, wasAdmitted } = this.earlier.get(signer.key) ?? signer;
+        Object.assign(signer, { contested, wasVoting, wasAdmitted });
+      }
       consensus.beginRun(silent, toHex(randomBytes(16)));
       this.run = run;
     }
-    this.untrusted = new Set(keys.filter(({ trusted }) => !trusted).map(({ key }) => key));
-    for (const { key, log, voting } of consensus.signers) {
-      log.trusted = voting || !this.untrusted.has(key);
+    if (isFirst) this.twins.reconnect();
+    if (isStart) {
+      this.twins.review();
+      this.terms.start(run, isFirst);
     }
+    this.untrusted = new Set(keys.filter(({ trusted }) => !trusted).map(({ key }) => key));
+    this.noteTrust();
     consensus.wishes.clear();
     this.rejoined.clear();
     if (!isFirst) return;
@@ -162,11 +178,22 @@ export class Pairing {
     for (const signer of consensus.signers) signer.forgetShowing();
     consensus.lease.noteService(true);
     this.toldSteady = undefined;
-    this.twins.reconnect();
     this.judge.forget();
     this.drafts.reconnect();
     this.line.tellProgress();
     this.node.emit("keys");
+  }
+
+  /** A key that is voting with an untrusted log has rejoined, and the signer is about to trust it. */
+  private noteTrust(): void {
+    for (const { key, log, voting } of this.node.consensus.signers) {
+      log.trusted = voting || !this.untrusted.has(key);
+    }
+  }
+
+  private noteEnd(): void {
+    this.node.consensus.lease.noteService(false);
+    this.terms.end();
   }
 
   private takePair(pair: SignerMessage<"pair">): void {
@@ -213,6 +240,7 @@ export class Pairing {
       consensus.wishes.clear();
       this.rejoined.clear();
     }
+    this.noteTrust();
     this.twins.review();
     this.showHead();
     this.drafts.concedeIfDue();

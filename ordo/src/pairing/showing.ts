@@ -95,7 +95,8 @@ export class Showing {
     const { blocks, store } = this.node;
     if (lack.type === "votes") {
       const votes = this.votesOf(lack.setId);
-      if (votes.length > 0) this.line.send({ type: "show", shown: { type: "votes", votes } });
+      const isKnown = votes.length > 0 || lack.setId === this.node.consensus.set.id;
+      if (isKnown) this.line.send({ type: "show", shown: { type: "votes", votes } });
       return;
     }
     const [header, body] = [blocks.header(lack.hash), store.body(lack.hash)];

@@ -27,7 +27,7 @@ export class Signer {
   /** In this process. */
   wasVoting = false;
   wasAdmitted = false;
-  /** Its part in S13 to S17. A pair's key has none. */
+  /** Its part in S13 to S17. A pair's key has none, unless its signer offers claims (G13). */
   claimant?: Claimant;
   contested = false;
   /** It was admitted while silent, in this process. */

@@ -1,0 +1,122 @@
+/** A node's side of claims in a pair: starting, and having the signer read the chain (G13.1). */
+
+import type { Challenge, Header, Key } from "../codec/block.js";
+import { fromHex, type Hex } from "../codec/scale.js";
+import type { Consensus } from "../consensus/consensus.js";
+import { Counting, type Counted } from "../consensus/counting.js";
+import type { TreeBlock } from "../consensus/tree.js";
+import { PairClaimant } from "./claimant.js";
+import type { SignerLine } from "./line.js";
+import type { SignerMessage } from "./messages.js";
+
+const OFFER = "signer";
+
+function offersClaims(run: Hex): boolean {
+  const bytes = fromHex(run);
+  return bytes.toString("latin1").startsWith(OFFER) && (bytes[OFFER.length] & 1) === 1;
+}
+
+export class Terms {
+  /** By key, since they outlast a signer's run. */
+  private readonly claimants = new Map<Key, PairClaimant>();
+  /** `old` while the signer offers no claims, and `reading` from a start until Terms. */
+  private state: "old" | "unserved" | "reading" | "served" = "old";
+  /** The answer for each header that has been asked about, once it has come. */
+  private answers = new WeakMap<Header, Counted[] | undefined>();
+  private readonly asked = new Map<number, Header>();
+  private nextId = 0;
+
+  constructor(
+    private readonly node: Consensus,
+    private readonly line: SignerLine,
+  ) {
+    node.isReading = () => this.isReading();
+  }
+
+  /** On the first Keys of a connection, and on a new run. */
+  start(run: Hex, isFirst: boolean): void {
+    const { node, line } = this;
+    const isOffered = offersClaims(run);
+    this.state = isOffered ? "reading" : "old";
+    this.answers = new WeakMap();
+    this.asked.clear();
+    node.counting = undefined;
+    for (const signer of node.signers) signer.claimant = undefined;
+    if (!isOffered) return;
+    node.counting = new Counting(node.slots, this.answerFor.bind(this), node.tree.finalized);
+    line.send({ type: "start", run });
+    for (const signer of node.signers) {
+      const claimant =
+        this.claimants.get(signer.key) ??
+        new PairClaimant(node, signer, line, (it) => this.read(it));
+      this.claimants.set(signer.key, claimant);
+      claimant.signer = signer;
+      signer.claimant = claimant;
+      claimant.reset();
+      if (isFirst) claimant.tellOvertaken();
+    }
+  }
+
+  /** When a connection ends. */
+  end(): void {
+    if (this.state === "old") return;
+    this.state = "unserved";
+    this.node.counting = undefined;
+    for (const claimant of this.claimants.values()) claimant.reset();
+  }
+
+  takeTerms({ run, terms }: SignerMessage<"terms">): void {
+    if (this.state === "old") return;
+    this.state = "served";
+    this.node.tree.run = run;
+    for (const { key, term, claims, covered } of terms) {
+      const claimant = this.claimants.get(key);
+      if (!claimant) continue;
+      claimant.covered = covered;
+      Object.assign(claimant.signer.log, { term, claims });
+    }
+  }
+
+  takeDrawn(drawn: SignerMessage<"drawn">): void {
+    this.claimants.get(drawn.key)?.takeDrawn(drawn);
+  }
+
+  takeCounted({ id, counted }: SignerMessage<"counted">): void {
+    const header = this.asked.get(id);
+    if (!header) return;
+    this.asked.delete(id);
+    this.answers.set(header, counted);
+    this.node.readMoves();
+  }
+
+  /** What keeps the node from consenting to a wish of these keys, on that draft's parent or estimate. */
+  objection(block: TreeBlock, keys: Iterable<Key>): "work" | "better" | undefined {
+    const wishing = this.state === "old" ? [] : [...keys];
+    if (wishing.length === 0) return undefined;
+    if (!this.node.counting?.ofChain(block) || this.isReading()) return "work";
+    return wishing.some((key) => this.claimants.get(key)?.isFenced(block)) ? "better" : undefined;
+  }
+
+  /** It also asks for what is unread. */
+  private isReading(): boolean {
+    if (this.state !== "served") return this.state !== "old";
+    const { counting, rounds, tree } = this.node;
+    const ghost = rounds.ghost(rounds.current) ?? tree.finalized;
+    const blocks = [tree.finalized, tree.head, rounds.estimate(rounds.current - 1), ghost];
+    return blocks.map((block) => counting!.ofChain(block)).includes(undefined);
+  }
+
+  private answerFor(header: Header, candidates: Challenge[]): Counted[] | undefined {
+    if (!this.answers.has(header)) {
+      this.answers.set(header, undefined);
+      this.asked.set(this.read(candidates), header);
+    }
+    return this.answers.get(header);
+  }
+
+  private read(values: Challenge[]): number {
+    const id = this.nextId++ % 2 ** 32;
+    this.line.send({ type: "read", id, values });
+    return id;
+  }
+}

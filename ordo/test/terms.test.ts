@@ -1,0 +1,118 @@
+/** Claims on real processes: carrying them, logging them, and failing over (S13 to S15, N12.1). */
+
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { ZERO_CHALLENGE } from "../src/codec/block.js";
+import { toHex } from "../src/codec/scale.js";
+import { withFeatures } from "../src/network/features.js";
+import { baseOf, termAbove } from "../src/signing/claim.js";
+import { dialler } from "./stranger.js";
+import { Testnet, until, type TestNode } from "./testnet.js";
+
+const CARRIER = { client: withFeatures("test", ["claims"]) };
+
+function testnet(context: TestContext, ...args: ConstructorParameters<typeof Testnet>): Testnet {
+  const net = new Testnet(...args);
+  context.after(() => net.close());
+  return net;
+}
+
+const logOf = async (node: TestNode) => (await node.call("tessera_signingHistory")).logs[0];
+
+const newTerm = (node: TestNode, earlier = ZERO_CHALLENGE) =>
+  until("it has a new term", async () => {
+    const { term } = await logOf(node);
+    return term === earlier ? undefined : (term as string);
+  });
+
+test("a key that is no member is admitted through a full node", async (context) => {
+  const net = testnet(context, 1);
+  const apart = { discovery: false };
+  net.addTrusted([0]).start();
+  const relay = net.add([], apart).start();
+  const candidate = net.add([1], { ...apart, boot_nodes: [relay.address] }).start();
+  const { peers } = await candidate.votes();
+  assert.equal(peers, 1);
+  assert.notEqual((await logOf(candidate)).term, ZERO_CHALLENGE);
+});
+
+test("a claim is sent only once it is logged, and only to a peer that has the feature", async (context) => {
+  const net = testnet(context, 1);
+  const node = net.addTrusted([1]);
+  const stuck = join(node.folder, "stuck");
+  const preload = new URL("./stuck-disk.js", import.meta.url);
+  writeFileSync(stuck, "");
+  node.environment = { STUCK_DISK: stuck, NODE_OPTIONS: `--import ${preload}` };
+  // No key draws before slot 0.
+  await node
+    .setClock(-3_600_000)
+    .start()
+    .reaches("it answers", () => true);
+  const [carrier, older] = [
+    await dialler(net.genesis)(node, CARRIER),
+    await dialler(net.genesis)(node),
+  ];
+  writeFileSync(stuck, "mirror/");
+  node.setClock(0);
+  await until("a sync hangs", () => /^stuck /m.test(node.output));
+  await carrier.hears("status", carrier.all("status").length + 4);
+  assert.deepEqual(carrier.all("claims"), []);
+  writeFileSync(stuck, "");
+  const { values } = await carrier.hears("claims", 2);
+  assert.deepEqual(values, [{ challenge: (await logOf(node)).claims[0], hops: 4 }]);
+  await older.isRead();
+  assert.deepEqual(older.all("claims"), []);
+});
+
+test("a full node passes values on with a hop fewer, taking its peers in turn", async (context) => {
+  const net = testnet(context, 1);
+  const node = net.add([]).start();
+  await node.reaches("it answers", () => true);
+  const dial = () => dialler(net.genesis)(node, CARRIER);
+  const [greedy, modest] = [await dial(), await dial()];
+  const value = (hops: number) => ({ challenge: toHex(randomBytes(16)), hops });
+  const [spent, wanted] = [value(0), value(2)];
+  modest.peer.send({ type: "claims", values: [spent, wanted] });
+  const passed = () => greedy.all("claims").flatMap(({ values }) => values);
+  const found = await until("it is passed on", () => {
+    greedy.peer.send({ type: "claims", values: Array.from({ length: 16 }, () => value(4)) });
+    return passed().find(({ challenge }) => challenge === wanted.challenge);
+  });
+  assert.equal(found.hops, 1);
+  await greedy.hears("claims", greedy.all("claims").length);
+  assert.ok(!passed().some(({ challenge }) => challenge === spent.challenge));
+});
+
+test("a frozen node whose key was started on an empty machine gives way when it wakes", async (context) => {
+  const net = testnet(context, 4, { hasStake: true });
+  const [others, old] = [net.addTrusted([0, 1, 2]).start(), net.addTrusted([3]).start()];
+  const oldTerm = await newTerm(old);
+  process.kill(old.pid, "SIGSTOP");
+  const standby = net.add([3]).start();
+  const term = await newTerm(standby);
+  assert.ok(baseOf(term) > baseOf(oldTerm));
+  process.kill(old.pid, "SIGCONT");
+  await until("it says so", () => old.output.includes("KEY IN USE ELSEWHERE"));
+  const [key] = (await old.finalizesMore(20)).keys;
+  assert.deepEqual([key.voting, key.trusted], [false, false]);
+  assert.deepEqual([(await logOf(old)).term, (await logOf(standby)).term], [oldTerm, term]);
+  await standby.votes();
+  assert.doesNotMatch(others.output, /has signed twice/);
+});
+
+test("history trust raises the term above the stored blocks, and the key is admitted again", async (context) => {
+  const net = testnet(context, 1);
+  const node = net.addTrusted([0]).start();
+  const { finalized } = await node.finalizesMore(5);
+  await node.stop("SIGTERM");
+  assert.equal(node.command("history", "trust").status, 0);
+  const file = join(node.folder, "history.json");
+  for (const verb of ["export", "import"]) node.command("history", verb, "--file", file);
+  const [{ term }] = JSON.parse(readFileSync(file, "utf8")).logs;
+  assert.ok(baseOf(term) >= finalized.number - 1);
+  assert.equal(term, termAbove(baseOf(term) + 1));
+  assert.ok(baseOf(await newTerm(node.start(), term)) > baseOf(term));
+});
