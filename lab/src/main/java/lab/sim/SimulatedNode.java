@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ import kestrel.protocol.stake.Reports;
 import kestrel.protocol.stake.Statement;
 import kestrel.protocol.vote.Equivocation;
 import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Feature;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
@@ -328,9 +330,9 @@ final class SimulatedNode {
     }
     for (KeyState state : engine.consensus().keyStates()) {
       Key key = state.key();
-      Long last = state.voting() ? reportedAt.put(key, finalized.number()) : null;
-      if (state.voting()
-          && (last == null || elected.stakeRules.isDue(key, last, finalized.number()))) {
+      boolean isPresent = state.isPresent(engine.consensus().isCaughtUp());
+      Long last = isPresent ? reportedAt.put(key, finalized.number()) : null;
+      if (isPresent && (last == null || elected.stakeRules.isDue(key, last, finalized.number()))) {
         signer
             .sign(key, new Statement.Presence(finalized.id()))
             .map(signature -> Reports.presence(key, finalized.number(), signature))
@@ -523,8 +525,9 @@ final class SimulatedNode {
         }
       }
       if (orders.stream()
-          .anyMatch(
-              order -> order instanceof SigningRequest.Distrust(_, var vote) && vote == null)) {
+              .anyMatch(
+                  order -> order instanceof SigningRequest.Distrust(_, var vote) && vote == null)
+          && engine.consensus().keyStates().stream().anyMatch(KeyState::contested)) {
         world.note(machine, "contested keys");
         world.promises.contested(machine);
       }
@@ -538,7 +541,7 @@ final class SimulatedNode {
     Scenario scenario = world.scenario;
     return new NetworkSettings(
         machine.identity,
-        "kestrel",
+        Feature.append("kestrel", Set.of(Feature.CLAIMS)),
         null,
         signer.peerProofs(machine.identity),
         List.copyOf(machine.bootNodes),

@@ -52,6 +52,9 @@ public final class PeerStory {
   public final Status atGenesis = new Status(genesis.id(), genesis.id(), firstRound);
   public final Engine engine;
 
+  /** What the peers that greet it from now on call themselves. */
+  String client = "test";
+
   private final List<Effect> effects = new ArrayList<>();
   private long nowMillis = SLOT_MILLIS;
   private long connections;
@@ -127,7 +130,7 @@ public final class PeerStory {
     List<Hello.Proof> proofs =
         Stream.of(keys).map(key -> new Hello.Proof(key.key(), key.sign(proved))).toList();
     PeerId peer = connect(identity, origin, false);
-    hear(peer, new Hello(Hello.VERSION, genesis.hash(), "test", "", proofs));
+    hear(peer, new Hello(Hello.VERSION, genesis.hash(), client, "", proofs));
     verify();
     hear(peer, atGenesis);
     hear(peer, Wants.EVERYTHING);

@@ -32,6 +32,7 @@ import kestrel.protocol.vote.FinalityProof;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Blocks;
+import kestrel.protocol.wire.Feature;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Missing;
 import kestrel.protocol.wire.PeerId;
@@ -79,7 +80,7 @@ final class TimedNode {
     NetworkSettings settings =
         new NetworkSettings(
             identity,
-            "kestrel",
+            Feature.append("kestrel", Set.of(Feature.CLAIMS)),
             null,
             signer.peerProofs(identity),
             Cluster.BOOT_NODES,

@@ -189,7 +189,7 @@ public final class ClaimRules {
     boolean any = false;
     for (Heartbeat held : heartbeats.all()) {
       if (claimant.secret.withdrawnBy(held.beat().challenge()) instanceof Claim claim
-          && own.log.term().isOvertakenBy(claim)) {
+          && !own.log.term().logging(claim).equals(own.log.term())) {
         keys.order(own, new SigningRequest.LogClaim(own.key, claim));
         any = true;
       }
@@ -251,7 +251,7 @@ public final class ClaimRules {
   }
 
   private long backers(LocalValidator own) {
-    return heartbeats.countBackers(keys.isMember(own));
+    return heartbeats.countBackers(keys.isMember(own) && !keys.mayHaveMissedSkip());
   }
 
   /** N12.1: the claims that the head's chain has yet to count, and the withdrawals. */

@@ -203,11 +203,16 @@ public final class LocalValidators {
       return false;
     }
     Position here = votes.position();
-    if (!tree.head().areChildrenInCurrentSet() && progress.slotsSinceFinality() >= LEASE_SLOTS) {
+    if (mayHaveMissedSkip()) {
       return heartbeats.anHonestMemberGivesOnly(said -> said.setId() > here.setId());
     }
     return !votes.view(here.round() - 1).estimate().isValid()
         || heartbeats.anHonestMemberGivesOnly(said -> said.isAfter(here));
+  }
+
+  /** S4, S16: it has long been trying to catch up, and its head's children are a later set's. */
+  boolean mayHaveMissedSkip() {
+    return !progress.isCaughtUp() && !tree.head().areChildrenInCurrentSet() && progress.slotsSinceFinality() >= LEASE_SLOTS;
   }
 
   /** S4: a standby may be sealing with the key. */

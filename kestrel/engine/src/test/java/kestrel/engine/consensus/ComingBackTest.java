@@ -1,5 +1,6 @@
 package kestrel.engine.consensus;
 
+import static java.util.Objects.requireNonNull;
 import static kestrel.protocol.vote.VoteKind.PASSED_PRECOMMIT;
 import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static kestrel.protocol.vote.VoteKind.PREVOTE;
@@ -38,7 +39,10 @@ class ComingBackTest {
 
     story.finalizeBy(story.nextBlock(), 1, 2, 3);
     assertThat(story.node.isCaughtUp()).isTrue();
-    story.at(story.now + STANDBY - 1);
+    long freshMillis = story.now;
+    story.finalizeNextSlot();
+    story.finalizeNextSlot();
+    story.at(freshMillis + STANDBY - 1);
     assertThat(story.cast).isEmpty();
     story.at(story.now + 1);
     story.endRoundsOfPasses();
@@ -57,7 +61,10 @@ class ComingBackTest {
     int rank = story.slotWhere(0, 0, lastBarred - 37) == lastBarred - 36 ? 1 : 0;
     story.at(Story.PARAMS.windowMillis(lastBarred - 36, rank));
     story.finalizeBy(story.valid(story.block(story.genesis, lastBarred - 36, rank, null)), 1, 2, 3);
-    story.at(story.now + STANDBY);
+    long freshMillis = story.now;
+    story.finalizeNextSlot();
+    story.finalizeNextSlot();
+    story.at(freshMillis + STANDBY);
     assertThat(story.isVoting()).isTrue();
     story.at(story.now + Story.SLOT * 3 / 2); // It shows itself, and then has time to listen.
     story.atSlot(lastBarred);
@@ -79,8 +86,11 @@ class ComingBackTest {
     story.restart();
     story.beat(1, 2, 3);
 
-    story.finalizeBy(story.valid(story.block(story.genesis, story.slotWhere(1, 0, 0))), 1, 2, 3);
-    story.at(story.now + STANDBY);
+    for (int block = 1; block <= 4; block++) {
+      long slot = story.slotWhere(1, 0, story.finalized().slot());
+      story.finalizeBy(story.valid(story.block(story.finalized(), slot)), 1, 2, 3);
+      story.at(story.now + STANDBY / 4);
+    }
 
     assertThat(story.logOf(0).slotFloor()).isEqualTo(136);
   }
@@ -93,7 +103,7 @@ class ComingBackTest {
     story.restartFromGenesis(null);
     story.sealed.clear();
 
-    story.atSlot(story.slotWhere(0, 0, story.node.clock().slot()));
+    story.atSlot(story.ownSlotAfterWait());
     story.beat(1, 2, 3);
     story.at(story.now + 2 * Story.T);
 
@@ -110,7 +120,7 @@ class ComingBackTest {
     story.restartFromGenesis(null);
     story.sealed.clear();
 
-    story.atSlot(story.slotWhere(0, 0, story.node.clock().slot()));
+    story.atSlot(story.ownSlotAfterWait());
     story.beat(1, 2, 3);
     story.at(story.now + 2 * Story.T);
 
@@ -132,7 +142,7 @@ class ComingBackTest {
     story.send(story.votes(PREVOTE, 3, chain.getLast(), 1, 2, 3));
     story.send(story.votes(PRECOMMIT, 3, chain.getLast(), 1, 2, 3));
 
-    story.atSlot(story.slotWhere(0, 0, story.node.clock().slot()));
+    story.atSlot(story.ownSlotAfterWait());
     story.beat(1, 2, 3);
     story.at(story.now + 2 * Story.T);
 
@@ -231,7 +241,7 @@ class ComingBackTest {
   }
 
   private static List<Header> sealsAmongSet(Story story, long setId, long... rounds) {
-    long slot = story.slotWhere(0, 0, Math.max(story.node.clock().slot(), 0));
+    long slot = story.ownSlotAfterWait();
     story.atSlot(slot);
     for (int other = 1; other <= rounds.length; other++) {
       Position position = new Position(setId, rounds[other - 1]);
@@ -309,7 +319,7 @@ class ComingBackTest {
   void aRestartHoldsTheLoggedVoteAgainThoughItWasSignedAfterTheLastPersist() {
     Story story = new Story(4, 0);
     story.nextBlock();
-    story.restart();
+    story.restartUnheard();
 
     assertThat(story.node.allHeldRounds().votes()).isEqualTo(story.cast).hasSize(1);
   }
@@ -383,12 +393,13 @@ class ComingBackTest {
   void aRestartedKeySealsOnlyOnceItHearsAQuorum() {
     Story story = new Story(4, 0);
     story.restart();
-    story.atSlot(story.slotWhere(0, 0, 0));
+    story.atSlot(story.ownSlotAfterWait());
     assertThat(story.sealed).isEmpty();
 
     story.beat(1, 2);
     story.at(story.now + 2 * Story.T);
-    assertThat(story.sealed.getFirst().echo()).containsExactly(story.node.freshness().challenge());
+    assertThat(story.sealed.getFirst().echo())
+        .containsExactly(requireNonNull(story.keyState().claim()).toChallenge());
   }
 
   @Test
@@ -409,10 +420,9 @@ class ComingBackTest {
   void aSilentKeyThatHasListenedNeedsAQuorumToSeal() {
     Story story = new Story(4, 0);
     story.restart();
-    long slot = story.slotWhere(0, 0, story.slotWhere(1, 0, 0));
     story.atSlot(0);
     story.nextBlock();
-    story.atSlot(slot);
+    story.atSlot(story.ownSlotAfterWait());
     assertThat(story.sealed).isEmpty();
 
     story.beat(1, 2, 3);

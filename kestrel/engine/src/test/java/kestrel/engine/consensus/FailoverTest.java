@@ -292,34 +292,6 @@ class FailoverTest {
     assertThat(story.sealed).allMatch(own -> own.slot() < story.finalized().slot() + 32);
   }
 
-  @Test
-  @KnownBug("failover")
-  void aStandbyWithACopyOfLogAndMirrorSealsNothingWithinTheLease() {
-    story.restart();
-    story.sealed.clear();
-
-    passSlots(15, 1, 2, 3);
-
-    assertThat(story.sealed).isEmpty();
-  }
-
-  /** A liar that is its only peer leaves out the standby's votes, so it never misses a round. */
-  @Test
-  @KnownBug("failover")
-  void aKeyThatIsGivenOldRoundsOneByOneDoesNotVoteInThem() {
-    story.slowDown(Effect.Build.class::isInstance);
-    passSlots(40);
-    story.cast.clear();
-
-    for (int round = 1; round <= 6; round++) {
-      long slot = story.slotWhere(1, 0, story.finalized().slot());
-      story.finalizeBy(story.valid(story.block(story.finalized(), slot)), 1, 2, 3);
-      passSlots(2);
-    }
-
-    assertThat(story.own(PREVOTE)).as("only in the round that it was in").hasSizeLessThan(2);
-  }
-
   /** Its own builds never end, so this is the only block of its round. */
   private Header blockMissedInAShortCut(@Nullable ValidatorSet announced) {
     story.slowDown(Effect.Build.class::isInstance);

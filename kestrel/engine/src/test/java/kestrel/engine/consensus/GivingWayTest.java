@@ -6,7 +6,6 @@ import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.pair.SignerMessage.Pair;
@@ -188,9 +187,9 @@ class GivingWayTest {
   }
 
   @Test
-  @KnownBug("failover")
   void aKeyWhoseLogHoldsSuchASlotGoesOnWaitingIfItIsRestarted() {
     sealFarAheadWithFastClocks();
+    story.claimElsewhere();
     startAfterAStandbyHasSealed();
     story.restart();
 
@@ -245,9 +244,11 @@ class GivingWayTest {
   }
 
   @Test
-  @KnownBug("failover")
   void andOneThatHasMissedFewBlocksMeanwhile() {
-    assertThat(sealsAfterSuspension(0, 0)).isFalse();
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    story.claimElsewhere();
+
+    assertThat(sealsOnWaking(0, 0)).isFalse();
   }
 
   /**
@@ -256,6 +257,10 @@ class GivingWayTest {
    */
   private boolean sealsAfterSuspension(long wallStepMillis, int blocksBetween) {
     story.finalizeBy(story.nextBlock(), 1, 2, 3); // At genesis it would not sit a step out.
+    return sealsOnWaking(wallStepMillis, blocksBetween);
+  }
+
+  private boolean sealsOnWaking(long wallStepMillis, int blocksBetween) {
     story.sealed.clear();
     story.node.wallClockMoved(wallStepMillis);
     Header parent = story.chainOn(story.finalized(), blocksBetween).getLast();

@@ -28,6 +28,7 @@ import kestrel.engine.api.StartState;
 import kestrel.engine.api.VoteCause;
 import kestrel.engine.pair.RemoteKeys;
 import kestrel.engine.validator.KeyHolder;
+import kestrel.engine.validator.KeyState;
 import kestrel.engine.validator.OwnKeys;
 import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.BlockId;
@@ -38,6 +39,7 @@ import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.signing.SigningLog;
@@ -62,6 +64,10 @@ final class Story {
   static final long T = SLOT / 6;
   static final ChainParams PARAMS = ChainParams.preset(1_000_000, SLOT);
 
+  static final int LEASE_SLOTS = 6;
+
+  private static final long FAR_ROUND = 1_000_000;
+
   final Header genesis;
   final ValidatorSet set;
   final List<Effect> effects = new ArrayList<>();
@@ -83,6 +89,7 @@ final class Story {
   private final Map<Key, SigningLog> logs = new TreeMap<>();
   private final Map<Hash, Boolean> verdicts = new HashMap<>();
   private final Deque<Effect> unanswered = new ArrayDeque<>();
+  private final List<Challenge> echoedOnce = new ArrayList<>();
   private final EngineLimits limits;
   private Predicate<Effect> slow = _ -> false;
   private @Nullable SavedRounds saved;
@@ -117,8 +124,13 @@ final class Story {
     settle();
   }
 
-  /** Keeps F, the logs and what was persisted. */
+  /** Keeps F, the logs and what was persisted. The members are within earshot. */
   void restart() {
+    restartUnheard();
+    hearMembers();
+  }
+
+  void restartUnheard() {
     List<SigningLog> kept = List.copyOf(logs.values());
     start(
         new StartState(
@@ -157,6 +169,23 @@ final class Story {
             newChallenge(),
             false));
     settle();
+    hearMembers();
+  }
+
+  /** S13.2: votes of a far round, which end nothing, show that the other members can be heard. */
+  void hearMembers() {
+    int[] others =
+        IntStream.range(0, set.size()).filter(i -> !logs.containsKey(set.member(i))).toArray();
+    if (!logs.isEmpty()) {
+      send(votes(VoteKind.PASSED_PREVOTE, FAR_ROUND, genesis, others));
+    }
+  }
+
+  /**
+   * S16: member 0's next slot in which it may seal, if it has just restarted and hears a quorum.
+   */
+  long ownSlotAfterWait() {
+    return slotWhere(0, 0, Math.max(node.clock().slot(), node.head().slot() + LEASE_SLOTS));
   }
 
   /** A signer holds this member's key from now on. */
@@ -225,7 +254,44 @@ final class Story {
 
   /** The members are honest, so a block also echoes the claims that the node is making. */
   private List<Challenge> nextEcho() {
-    return Stream.concat(echo.stream(), node.unechoedClaims().stream()).sorted().toList();
+    List<Challenge> values =
+        Stream.of(echo, node.unechoedClaims(), echoedOnce)
+            .flatMap(List::stream)
+            .distinct()
+            .sorted()
+            .toList();
+    echoedOnce.clear();
+    return values;
+  }
+
+  /** The next block echoes a claim that another process with member 0's key drew on F. */
+  Claim claimElsewhere() {
+    Claim claim = secretOf(0).claim(finalized().number(), 0xe15e);
+    echoOnce(claim.toChallenge());
+    return claim;
+  }
+
+  void echoOnce(Challenge value) {
+    echoedOnce.add(value);
+  }
+
+  ClaimSecret secretOf(int member) {
+    return requireNonNull(claimSecrets().get(set.member(member)));
+  }
+
+  KeyState keyState() {
+    return node.keyStates().getFirst();
+  }
+
+  /** A second machine starts with member 0's key and this log, and has yet to fetch the chain. */
+  Story secondMachine(SigningLog log) {
+    Story second = new Story(set.size(), 0);
+    second.logs.put(log.key(), log);
+    second.now = now;
+    second.blocksMade = 1 << 20;
+    second.challenge = new Challenge(2, 1 << 20);
+    second.restartFromGenesis(null);
+    return second;
   }
 
   /** Makes headers heavy, by 16 bytes for each. */
@@ -314,7 +380,22 @@ final class Story {
       slot++;
     }
     now = PARAMS.slotStartMillis(slot);
+    if (node.keyStates().stream().anyMatch(key -> !key.voting())) {
+      settle(); // It may have a claim to draw, for this block to echo.
+    }
     return valid(block(node.head(), slot));
+  }
+
+  /** In the very next slot, another member's block on F arrives, and members 1 to 3 finalize it. */
+  Header finalizeNextSlot() {
+    long slot = Math.max(node.clock().slot(), finalized().slot()) + 1;
+    int rank = slotWhere(0, 0, slot - 1) == slot ? 1 : 0;
+    atSlot(slot);
+    Header block =
+        node.head().slot() == slot ? node.head() : valid(block(node.head(), slot, rank, null));
+    at(now + 5 * T);
+    finalizeBy(block, 1, 2, 3);
+    return block;
   }
 
   /** So many valid blocks, one a slot, after the parent, which the list begins with. */
@@ -444,6 +525,7 @@ final class Story {
   }
 
   private Header judged(Header header, boolean valid) {
+    authorsAfter.putIfAbsent(header.hash(), set);
     verdicts.put(header.hash(), valid);
     node.executed(header.hash(), valid);
     return whole(header);

@@ -256,7 +256,7 @@ class TwinsTest {
   void aKeyThatHasSealedIsAtWorkThoughItHasNotVoted() {
     Story story = new Story(4, 0);
     story.restart();
-    story.atSlot(story.slotWhere(0, 0, 0));
+    story.atSlot(story.ownSlotAfterWait());
     story.beat(1, 2);
     story.at(story.now + 2 * Story.T);
     assertThat(story.sealed).hasSize(1);
@@ -271,7 +271,7 @@ class TwinsTest {
   void inAStallAKeySealsOnlyOnceATwinCouldHaveAnswered() {
     Story story = new Story(4, 0);
     story.restart();
-    story.atSlot(story.slotWhere(0, 0, 0));
+    story.atSlot(story.ownSlotAfterWait());
     story.beat(1, 2);
     story.at(story.now + 2 * Story.T - 1);
 
@@ -285,7 +285,7 @@ class TwinsTest {
   void aTwinIsNotForgottenWhenTheKeysOwnNextHeartbeatDropsItsLast() {
     Story story = new Story(4, 0);
     story.restart();
-    long slot = story.slotWhere(0, 0, 1);
+    long slot = story.slotWhere(0, 0, Story.LEASE_SLOTS + 1);
     story.atSlot(slot - 1);
     story.beat(0, 1, 2);
 
@@ -303,7 +303,7 @@ class TwinsTest {
     ValidatorSet others = new ValidatorSet(story.set.members().subList(1, 4));
     Header out = story.block(story.genesis, story.slotWhere(1, 0, 0), 0, others);
     Header back = story.block(out, out.slot() + 1, 0, story.set);
-    long slot = story.slotWhere(0, 0, back.slot() + 1);
+    long slot = story.slotWhere(0, 0, back.slot() + Story.LEASE_SLOTS + 1);
     story.now = Story.PARAMS.slotStartMillis(slot - 1);
     story.restart();
     story.beat(1, 2, 3);

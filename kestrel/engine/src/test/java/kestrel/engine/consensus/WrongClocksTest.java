@@ -89,15 +89,17 @@ class WrongClocksTest {
     for (int steps = 0; steps < 6 * 60; steps++) {
       story.at(story.now + Story.T);
     }
-    assertThat(story.sealed.getLast().slot()).isEqualTo(story.finalized().slot() + 14);
+    assertThat(story.sealed.getLast().slot())
+        .isEqualTo(story.finalized().slot() + Story.LEASE_SLOTS);
   }
 
   @Test
   @KnownBug("other-ways-to-sign-twice")
   void aRestoredMachineDoesNotSealAgainASlotThatItsFastClockHadReached() {
     Story story = new Story(4, 0);
-    long slot = story.slotWhere(0, 0, 3);
+    long slot = story.slotWhere(0, 0, Story.LEASE_SLOTS + 3);
     story.atSlot(slot);
+    story.beat(1, 2);
 
     story.rollLogsBack();
     story.now = Story.PARAMS.slotStartMillis(slot - 2);
@@ -229,11 +231,11 @@ class WrongClocksTest {
       story.at(story.now + Story.T);
       story.beat(1); // With fewer on its side, its lease would end first.
     }
-    assertThat(story.sealed.getLast().slot()).isEqualTo(16);
+    assertThat(story.sealed.getLast().slot()).isEqualTo(Story.LEASE_SLOTS);
 
     story.finalizeBy(story.valid(story.block(story.genesis, story.slotWhere(1, 0, 0))), 1, 2, 3);
     story.at(story.now + 2 * Story.SLOT + 5 * Story.T);
-    assertThat(story.sealed.getLast().slot()).isEqualTo(16);
+    assertThat(story.sealed.getLast().slot()).isEqualTo(Story.LEASE_SLOTS);
   }
 
   @Test

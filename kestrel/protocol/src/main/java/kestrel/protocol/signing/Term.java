@@ -12,10 +12,14 @@ import org.jspecify.annotations.Nullable;
  *     of a run stands for all of that run, so there is at most one for each start
  */
 public record Term(Claim claim, List<Claim> later) {
+  /** Forgetting a claim that the chain counts costs the log its trust, so this is generous. */
+  public static final int MAX_LATER = 1024;
+
   public static final Term NONE = new Term(Claim.ZERO, List.of());
 
   public Term {
     later = Claim.greatestOfEachRun(later).stream().filter(c -> c.isGreaterThan(claim)).toList();
+    later = later.subList(Math.max(0, later.size() - MAX_LATER), later.size());
   }
 
   /** The greatest logged claim of this run, or null. */

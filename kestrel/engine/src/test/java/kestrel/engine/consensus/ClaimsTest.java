@@ -1,0 +1,197 @@
+package kestrel.engine.consensus;
+
+import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.engine.api.Effect;
+import kestrel.engine.validator.Tenure;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.signing.Claim;
+import kestrel.protocol.signing.SigningRequest;
+import org.junit.jupiter.api.Test;
+
+/** S13 to S17, as one process sees them. */
+class ClaimsTest {
+  private final Story story = new Story(4, 0);
+
+  @Test
+  void aMemberDrawsOnlyOnceItCouldHaveHeardItsKeyAtWork() {
+    story.restartUnheard();
+    story.atSlot(3);
+    story.beat(1);
+    story.atSlot(4);
+    assertThat(story.keyState().claim()).isNull();
+
+    story.beat(2);
+    story.at(story.now + 2 * Story.T - 1);
+    assertThat(story.keyState().claim()).isNull();
+    assertThat(story.node.wakeMillis()).isEqualTo(story.now + 1);
+
+    story.at(story.now + 1);
+    assertThat(story.logOf(0).term().later()).containsExactly(claim());
+  }
+
+  @Test
+  void aFreshBlockWithoutTheClaimAdmitsNoKey() {
+    story.restartUnheard();
+    Header fresh = story.block(story.genesis, story.slotWhere(1, 0, 0));
+    story.atSlot(fresh.slot());
+
+    story.finalizeBy(story.valid(fresh), 1, 2, 3);
+
+    assertThat(story.node.isCaughtUp()).isTrue();
+    assertThat(story.isVoting()).isFalse();
+  }
+
+  @Test
+  void anAdmittedKeySealsNothingWithinTheLastHoldersLease() {
+    story.restart();
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    long admittedSlot = story.finalized().slot();
+    assertThat(story.keyState().tenure()).isEqualTo(Tenure.ADMITTED);
+
+    while (story.sealed.isEmpty()) {
+      story.finalizeNextSlot();
+    }
+
+    assertThat(story.sealed.getFirst().slot())
+        .isEqualTo(story.slotWhere(0, 0, admittedSlot + Story.LEASE_SLOTS));
+  }
+
+  @Test
+  void aClaimThatNoBlockCanCountAnyMoreIsDrawnAnew() {
+    List<Header> chain = Stream.iterate(story.genesis, this::childOf).limit(65).toList();
+    story.slowDown(Effect.Build.class::isInstance);
+    story.restart();
+    story.atSlot(100);
+
+    chain.subList(1, 64).forEach(story::valid);
+    assertThat(claim().base()).isZero();
+
+    story.valid(chain.getLast());
+    assertThat(claim().base()).isEqualTo(64);
+    assertThat(story.logOf(0).term().later()).containsExactly(claim());
+  }
+
+  @Test
+  void anotherKeysClaimOrAGuessedTagFencesNothing() {
+    story.echoOnce(story.secretOf(1).claim(0, 9).toChallenge());
+    story.echoOnce(new Claim(0, 9, 1).toChallenge());
+
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+
+    assertThat(story.keyState().tenure()).isEqualTo(Tenure.ADMITTED);
+  }
+
+  @Test
+  void theLogLosesItsTrustOnDiskBeforeFMovesPastAForeignClaim() {
+    story.claimElsewhere();
+    Header block = story.nextBlock();
+    story.prevote(block, 1, 2, 3);
+    story.slowDown(Effect.Sign.class::isInstance);
+
+    story.precommit(block, 1, 2, 3);
+
+    assertThat(story.effects(Effect.Finalize.class)).isEmpty();
+    assertThat(story.unanswered())
+        .containsExactly(
+            new Effect.Sign(List.of(new SigningRequest.Distrust(story.set.member(0), null))));
+    story.finishOne();
+    assertThat(story.finalized()).isEqualTo(block);
+  }
+
+  @Test
+  void aKeySealsNothingOnAForeignClaimThatIsNotYetFinal() {
+    story.claimElsewhere();
+    story.nextBlock();
+
+    for (int step = 0; step < 6 * 20; step++) {
+      story.at(story.now + Story.T);
+      story.beat(1, 2, 3);
+    }
+
+    assertThat(story.isVoting()).isTrue();
+    assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  void theClaimsOfManyRestartsInOneStallCostTheLogNothing() {
+    List<Header> stalled = new ArrayList<>();
+    for (int start = 0; start < 40; start++) {
+      story.restart();
+      stalled.forEach(story::valid);
+      stalled.add(story.nextBlock());
+    }
+
+    story.finalizeBy(story.node.head(), 1, 2, 3);
+
+    assertThat(story.keyState().trusted()).isTrue();
+    assertThat(story.keyState().tenure()).isEqualTo(Tenure.ADMITTED);
+    assertThat(story.logOf(0).term().later()).isEmpty();
+  }
+
+  @Test
+  void aKeyThatLosesItsChainIsNotFencedByItsOwnEarlierTerms() {
+    story.restart();
+    Header first = story.nextBlock();
+    story.finalizeBy(first, 1, 2, 3);
+    story.restart();
+    Header second = story.nextBlock();
+    story.finalizeBy(second, 1, 2, 3);
+    assertThat(story.logOf(0).term().claim().base()).isOne();
+
+    story.restartWithoutChain();
+    story.valid(first);
+    story.valid(second);
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+
+    assertThat(story.keyState().trusted()).isTrue();
+    assertThat(story.keyState().tenure()).isEqualTo(Tenure.ADMITTED);
+  }
+
+  @Test
+  void aKeyTakesItsOwnClaimAndItsPeersFoldsInTurn() {
+    Challenge fold = new Challenge(5, 5);
+    story.slowDown(Effect.Build.class::isInstance);
+    story.restart();
+
+    for (int slot = 1; slot <= 4; slot++) {
+      story.node.carry(fold);
+      story.atSlot(slot);
+      story.at(story.now + 3 * Story.T);
+    }
+
+    Challenge own = claim().toChallenge();
+    assertThat(story.beats)
+        .map(sent -> sent.beat().challenge())
+        .containsExactly(fold, own, fold, own);
+  }
+
+  @Test
+  void anAdmittedKeyTakesFoldsAndItsPeersClaimsInTurn() {
+    Challenge fold = new Challenge(5, 5);
+    Challenge peers = new Challenge(6, 6);
+    story.node.carryFrom(() -> peers);
+
+    for (int slot = 1; slot <= 4; slot++) {
+      story.node.carry(fold);
+      story.atSlot(slot);
+    }
+
+    assertThat(story.beats)
+        .map(sent -> sent.beat().challenge())
+        .containsExactly(fold, peers, fold, peers);
+  }
+
+  private Header childOf(Header parent) {
+    return story.block(parent, parent.slot() + 1);
+  }
+
+  private Claim claim() {
+    return requireNonNull(story.keyState().claim());
+  }
+}
