@@ -212,7 +212,9 @@ public final class LocalValidators {
 
   /** S4, S16: it has long been trying to catch up, and its head's children are a later set's. */
   boolean mayHaveMissedSkip() {
-    return !progress.isCaughtUp() && !tree.head().areChildrenInCurrentSet() && progress.slotsSinceFinality() >= LEASE_SLOTS;
+    return !progress.isCaughtUp()
+        && !tree.head().areChildrenInCurrentSet()
+        && progress.slotsSinceFinality() >= LEASE_SLOTS;
   }
 
   /** S4: a standby may be sealing with the key. */

@@ -1,9 +1,9 @@
 package kestrel.engine.consensus;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.engine.api.Effect;

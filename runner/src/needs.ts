@@ -1,0 +1,53 @@
+// What each job needs. A test that no row names gets the first row's, so a new one needs no entry.
+
+import type { Need } from "./pool.js";
+
+export interface Needs extends Need {
+  /** Builds besides its own: npm packages, or `programs` for all that real nodes need. */
+  uses: string[];
+  /** Each test of a class is a job, or each part that a Node file lists (README.md). */
+  isSplit: boolean;
+}
+
+/**
+ * Each row is tried on the source's path, which for one test of a class is followed by `#` and its
+ * name. A later row overrides an earlier one. target/test-logs/timetable.tsv has the true times.
+ */
+const ROWS: [RegExp, Partial<Needs>][] = [
+  // With one core, threads would never race, and a JVM would choose another collector.
+  [/^/, { cores: 2, seconds: 5, uses: [], isSplit: false }],
+
+  [/^static checks of java/, { seconds: 200 }],
+  [/^static checks of (?!java)/, { cores: 1, seconds: 10 }],
+
+  [/^runtime\//, { cores: 1 }],
+
+  [/^ordo\//, { seconds: 15, uses: ["runtime"] }],
+  [/^ordo\/test\/(clock|pairing|prices|trust)\./, { seconds: 90 }],
+  [/^ordo\/test\/network\./, { cores: 3, seconds: 300 }],
+
+  [/^kestrel\/(node|statesync|store|conformance)\//, { seconds: 10 }],
+  [/\/(PrunedHistory|RandomClients|StoreModel)Test/, { seconds: 40 }],
+  // These look for races between many threads.
+  [/^kestrel\/execution\/|\/VectorsTest/, { cores: 4, seconds: 15 }],
+
+  [/^checks\//, { seconds: 20, uses: ["programs"] }],
+  [/^checks\/history\/(doctored|model)\./, { cores: 1, seconds: 120 }],
+  [/^checks\/bugs\/suite/, { seconds: 60, isSplit: true }],
+  [/^checks\/clients\/(libraries|mixed-network|quotes)\./, { cores: 3, seconds: 110 }],
+  [/^checks\/clients\/(guides|pairs-guide|operator|commands)\./, { cores: 4, seconds: 130 }],
+  [/^checks\/attacks\/short-forms/, { cores: 4, seconds: 50, isSplit: true }],
+  [/#from (rpc-from-a-web-page|foreign-evidence)$/, { seconds: 400 }],
+
+  [/^lab\//, { seconds: 20, uses: ["programs"] }],
+  [/^lab\/.*\/(operating|scripts)\//, { seconds: 55, isSplit: true }],
+  [/^lab\/.*\/(bench|formats)\//, { cores: 4, seconds: 90, isSplit: true }],
+  [/^lab\/.*\/sim\//, { cores: 1, seconds: 50, uses: [], isSplit: true }],
+  [/\/SimulatorTest.java#everyPromise/, { cores: 4, seconds: 70 }],
+  [/\/DiffTest/, { seconds: 130 }],
+  [/\/scenario\/ShortFormsTest/, { cores: 4, seconds: 100, isSplit: true }],
+];
+
+export function needsOf(name: string): Needs {
+  return Object.assign({}, ...ROWS.filter(([row]) => row.test(name)).map(([, needs]) => needs));
+}
