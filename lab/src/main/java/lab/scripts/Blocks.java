@@ -224,7 +224,7 @@ final class Blocks {
     }
     // A fresh seal by the node's own key contests it, after which a script shows little.
     boolean isPlain = stage.ownKeys.contains(author) && !hasTwin;
-    return seal(isPlain ? fields : fields.echoing(stage.echo()), author);
+    return seal(isPlain ? fields : fields.echoing(stage.echo(header.number() + 1)), author);
   }
 
   private Link seal(UnsealedHeader fields, Key author) {

@@ -55,6 +55,13 @@ final class Coverage {
     count("resumes", keys > 0 && resumed);
     count("rejoins", keys > 0 && !resumed);
     count("silencings", keys < 0);
+    int admitted = after.get("admitted").size() - before.get("admitted").size();
+    count("admissions", admitted > 0);
+    count("ended_terms", admitted < 0 && !changed.test("contested"));
+    count("claims_drawn", after.get("claims").size() > before.get("claims").size());
+    count(
+        "claims_dropped",
+        admitted == 0 && after.get("claims").size() < before.get("claims").size());
     count("catch_ups", changed.test("caught_up"));
     count("contests", changed.test("contested"));
     count("clock_jumps", step.has("jump"));

@@ -72,6 +72,7 @@ final class Generator {
       request.put("auto_resume", dice.percent(30));
     }
     request.put("launch", dice.percent(80));
+    request.put("admitted", dice.percent(40));
     request.put("challenge", Hex.encode(Stage.drawChallenge(dice).encode()));
     request.put("now", GENESIS_MILLIS + dice.oneOf(-9000, -3000, -2000, -1, -1, -1, 0, 7000));
     return request;
@@ -83,6 +84,14 @@ final class Generator {
     for (int i = 0; i < 4 * steps && stage.stepCount() < steps && movesAfterDiverging < 3; i++) {
       stage.dice.oneOf(moves).run();
       movesAfterDiverging += stage.hasDiverged() ? 1 : 0;
+    }
+  }
+
+  /** A key with an untrusted log comes back only after several rounds with no trouble (S13.2). */
+  private static void goSmoothly(Stage stage, Blocks blocks, Votes votes) {
+    for (int rounds = stage.dice.oneOf(2, 4, 7); rounds > 0; rounds--) {
+      blocks.extend();
+      votes.agree();
     }
   }
 
@@ -121,6 +130,7 @@ final class Generator {
     maybe.accept(1, () -> votes.insist(blocks.early()));
     maybe.accept(2, () -> outages.vouch(blocks::extend));
     maybe.accept(1, stage::repeatRecent);
+    maybe.accept(2, () -> goSmoothly(stage, blocks, votes));
     always.accept(stage.dice.oneOf(0, 0, 0, 0, 0, 2), () -> votes.insist(blocks.disputed()));
     always.accept(stage.dice.oneOf(0, 0, 0, 0, 0, 3), () -> votes.insist(blocks.tower()));
     return moves;

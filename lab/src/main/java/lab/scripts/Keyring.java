@@ -9,6 +9,7 @@ import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Vote;
 
@@ -30,6 +31,10 @@ final class Keyring {
 
   static Signature sign(Key key, byte[] message) {
     return requireNonNull(SECRETS.get(key)).sign(message);
+  }
+
+  static ClaimSecret claimSecret(Key key, Hash genesisHash) {
+    return ClaimSecret.of(requireNonNull(SECRETS.get(key)), genesisHash);
   }
 
   static Vote vote(Key key, Ballot ballot) {

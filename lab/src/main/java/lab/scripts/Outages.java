@@ -49,9 +49,11 @@ final class Outages {
     reach(moment);
   }
 
-  /** A long wait, which ends at or beside one of the limits of B1.1, S4 and S5. */
+  /** A long wait, which ends at or beside one of the limits of B1.1, S4, S5 and S13 to S17. */
   void idle() {
-    reach(dice.recent(stage.times, 3) + dice.oneOf(5, 6, 16, 32, 33, 100) * params.slotMillis());
+    reach(
+        dice.recent(stage.times, 3)
+            + dice.oneOf(2, 5, 6, 7, 16, 16, 32, 33, 100) * params.slotMillis());
   }
 
   /** Sets the wall clock, forward or back, by a little or a lot. */
@@ -124,7 +126,7 @@ final class Outages {
               position,
               Math.max(slot, 0),
               stage.head().down(dice.percent(oddPercent) ? 1 : 0).header().hash(),
-              dice.percent(70) ? Challenge.NONE : Stage.drawChallenge(dice),
+              dice.percent(70) ? Challenge.NONE : stage.claims.carried(),
               dice.percent(oddPercent)
                   ? dice.oneOf(List.of(Beat.Standing.values()))
                   : Beat.Standing.VOTING);
@@ -158,6 +160,9 @@ final class Outages {
       if (dice.percent(15)) {
         Position now = stage.position();
         log = log.withFloor(new Position(now.setId(), now.round() + dice.oneOf(-1, 0, 1)));
+      }
+      if (dice.percent(60)) {
+        log = log.withTerm(stage.claims.oldTerm());
       }
       if (dice.percent(75)) {
         logs.add(new SigningHistory.Entry(log, dice.percent(10)).toJson());

@@ -13,6 +13,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.signer.SignerException;
@@ -35,6 +36,7 @@ final class Stage {
   final Header genesis;
   final ChainParams params;
   final Chain chain;
+  final Claims claims;
   final List<Key> cast;
   final List<Key> ownKeys;
   final List<Vote> ownVotes = new ArrayList<>();
@@ -65,6 +67,7 @@ final class Stage {
     this.delayPercent = dice.oneOf(0, 0, 5, 15, 40);
     this.echoPercent = dice.oneOf(5, 40, 90);
     this.challenge = challengeOf(request);
+    this.claims = new Claims(this);
     this.node = new Script(request);
     this.state = node.state();
     times.add(request.get("now").longValue());
@@ -75,9 +78,9 @@ final class Stage {
     return new Challenge(dice.hash().w0(), dice.hash().w0());
   }
 
-  /** What a block echoes: often the node's challenge, and now and then others. */
-  List<Challenge> echo() {
-    List<Challenge> echo = new ArrayList<>();
+  /** What a block echoes: often the node's challenge and claims, and now and then others. */
+  List<Challenge> echo(long number) {
+    List<Challenge> echo = new ArrayList<>(claims.echo(number));
     if (dice.percent(echoPercent)) {
       echo.add(challenge);
     }
@@ -128,6 +131,15 @@ final class Stage {
 
   Position position() {
     return new Position(state.get("set").longValue(), state.get("round").longValue());
+  }
+
+  /** Those that the node is making. */
+  List<Claim> claims() {
+    return state
+        .get("claims")
+        .valueStream()
+        .map(hex -> ScaleReader.decode(Json.bytes(hex), Claim::read))
+        .toList();
   }
 
   boolean hasDiverged() {
