@@ -45,7 +45,10 @@ class FakeTerms {
 
   private answer(message: SignerMessage): void {
     const { secret, signer } = this;
-    if (message.type === "start") {
+    if (message.type === "progress") {
+      // Or a node that waits for a Read would hear nothing, and close the connection.
+      signer.tell({});
+    } else if (message.type === "start") {
       this.run = toHex(randomBytes(6));
       this.tell();
     } else if (message.type === "draw") {

@@ -31,7 +31,9 @@ const newTerm = (node: TestNode, earlier = ZERO_CHALLENGE) =>
 test("a key that is no member is admitted through a full node", async (context) => {
   const net = testnet(context, 1);
   const apart = { discovery: false };
-  net.addTrusted([0]).start();
+  const validator = net.add([0], apart);
+  validator.command("history", "trust");
+  validator.start();
   const relay = net.add([], apart).start();
   const candidate = net.add([1], { ...apart, boot_nodes: [relay.address] }).start();
   const { peers } = await candidate.votes();
