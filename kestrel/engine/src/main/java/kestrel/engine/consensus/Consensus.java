@@ -589,7 +589,9 @@ public final class Consensus {
 
   /** N12.1: what this node's keys need a member to carry into a block. */
   public List<Challenge> unechoedClaims() {
-    return isDiverged() || expiry.hasExpired() ? List.of() : claims.unechoed();
+    return isDiverged() || expiry.hasExpired() || writes.isLoggingClaim()
+        ? List.of()
+        : claims.unechoed();
   }
 
   /** N12.1: whether a key of this node beats with its peers' claims. */

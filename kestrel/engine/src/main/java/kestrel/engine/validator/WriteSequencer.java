@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Outbox;
@@ -40,6 +41,13 @@ public final class WriteSequencer {
 
   public boolean isIdle() {
     return state == State.IDLE;
+  }
+
+  /** S13.2: whether a claim has been drawn that is not yet durable. */
+  public boolean isLoggingClaim() {
+    boolean isBatchOpen = state == State.PERSISTING || state == State.SIGNING;
+    return Stream.concat(queued.stream(), isBatchOpen ? batch.stream() : Stream.empty())
+        .anyMatch(SigningRequest.LogClaim.class::isInstance);
   }
 
   public void queue(SigningRequest order) {

@@ -35,6 +35,19 @@ class ClaimsTest {
     assertThat(story.logOf(0).term().later()).containsExactly(claim());
   }
 
+  /** The next run would take a claim that its log lacks for another process's. */
+  @Test
+  void aClaimIsSentOnlyOnceItIsLogged() {
+    story.restart();
+    story.slowDown(Effect.Sign.class::isInstance);
+    story.atSlot(1);
+    assertThat(story.node.unechoedClaims()).isEmpty();
+
+    story.finishOne();
+
+    assertThat(story.node.unechoedClaims()).containsExactly(claim().toChallenge());
+  }
+
   @Test
   void aFreshBlockWithoutTheClaimAdmitsNoKey() {
     story.restartUnheard();
