@@ -168,7 +168,10 @@ public final class HeartbeatSender {
         && clock.nowMillis() < patienceMillis()) {
       return null;
     }
-    if (!own.isAdmitted() || !own.twins.hasShownItself() || progress.needsEcho()) {
+    if (!own.voting
+        || own.awaitsEchoAt(tree.head())
+        || !own.twins.hasShownItself()
+        || progress.needsEcho()) {
       return challengeOf(own);
     }
     if (!keys.isBorneOut(clock.slot())) {
