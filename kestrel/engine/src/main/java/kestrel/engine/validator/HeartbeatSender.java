@@ -168,10 +168,7 @@ public final class HeartbeatSender {
         && clock.nowMillis() < patienceMillis()) {
       return null;
     }
-    if (!own.voting
-        || own.awaitsEchoAt(tree.head())
-        || !own.twins.hasShownItself()
-        || progress.needsEcho()) {
+    if (!own.isAdmitted() || !own.twins.hasShownItself() || progress.needsEcho()) {
       return challengeOf(own);
     }
     if (!keys.isBorneOut(clock.slot())) {

@@ -90,11 +90,6 @@ public sealed class LocalValidator permits SharedValidator {
     return claimant != null && claimant.isFenced(block, log.term());
   }
 
-  /** S7.1: whether it has a claim that this block's chain does not count. */
-  boolean awaitsEchoAt(LiveBlock head) {
-    return claimant != null && claimant.claim() != null && !claimant.isCountedIn(head);
-  }
-
   /** S7.1: its claim or its withdrawal, if it has one. */
   @Nullable Challenge claimMessage(LiveBlock finalized) {
     return claimant == null ? null : claimant.message(finalized, log.term());
