@@ -86,7 +86,6 @@ public final class HeartbeatSender {
     Challenge forPeers = takeForPeers(own, lowest);
     Challenge carried = forPeers == null ? dueChallenge(own) : forPeers;
     if (carried != null) {
-      own.hasJustCarried = forPeers != null;
       own.twins.noteBeat(sign(own, slot, carried), tree.head().isFresh, clock.timerMillis());
     }
     return carried != null;
@@ -127,12 +126,15 @@ public final class HeartbeatSender {
     return slot;
   }
 
-  /** N12: a fold or a peer's claim. Those and the key's own claim take turns. */
+  /**
+   * N12: a fold or a peer's claim, in turn. But a heartbeat takes the place of the key's last, so
+   * it must not drop a claim that has yet to be echoed.
+   */
   private @Nullable Challenge takeForPeers(LocalValidator own, LocalValidator lowest) {
     // A later one could miss the next block, and would be too old for the one after (B7).
     boolean isInTime =
         clock.nowMillis() < params.slotStartMillis(clock.slot() + 1) - params.gossipMillis();
-    if (!isInTime || (own.hasJustCarried && own.claimMessage(tree.finalized()) != null)) {
+    if (!isInTime || own.awaitsEchoAt(tree.head())) {
       return null;
     }
     boolean hasFold = own == lowest && fold != null;

@@ -49,9 +49,6 @@ public sealed class LocalValidator permits SharedValidator {
   /** Negative until its first heartbeat. */
   long lastBeatSlot = -1;
 
-  /** Whether the last value that it carried for peers was in its last heartbeat. */
-  boolean hasJustCarried;
-
   LocalValidator(SigningLog log, ChainParams params, @Nullable Claimant claimant) {
     this.claimant = claimant;
     this.key = log.key();
@@ -88,6 +85,11 @@ public sealed class LocalValidator permits SharedValidator {
   /** S13.1. */
   boolean isFenced(LiveBlock block) {
     return claimant != null && claimant.isFenced(block, log.term());
+  }
+
+  /** S7.1: whether it has a claim that this block's chain does not count. */
+  boolean awaitsEchoAt(LiveBlock head) {
+    return claimant != null && claimant.claim() != null && !claimant.isCountedIn(head);
   }
 
   /** S7.1: its claim or its withdrawal, if it has one. */

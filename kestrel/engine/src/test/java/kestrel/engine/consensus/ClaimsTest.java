@@ -167,21 +167,21 @@ class ClaimsTest {
   }
 
   @Test
-  void aKeyTakesItsOwnClaimAndItsPeersFoldsInTurn() {
+  void aFoldWaitsUntilTheKeysOwnClaimIsEchoed() {
     Challenge fold = new Challenge(5, 5);
     story.slowDown(Effect.Build.class::isInstance);
     story.restart();
-
-    for (int slot = 1; slot <= 4; slot++) {
-      story.node.carry(fold);
-      story.atSlot(slot);
-      story.at(story.now + 3 * Story.T);
-    }
-
-    Challenge own = claim().toChallenge();
+    story.node.carry(fold);
+    story.atSlot(1);
+    story.atSlot(2);
+    story.at(story.now + 3 * Story.T);
     assertThat(story.beats)
         .map(sent -> sent.beat().challenge())
-        .containsExactly(fold, own, fold, own);
+        .containsOnly(claim().toChallenge());
+
+    story.nextBlock();
+
+    assertThat(story.beats.getLast().beat().challenge()).isEqualTo(fold);
   }
 
   @Test
