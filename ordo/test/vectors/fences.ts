@@ -2,7 +2,7 @@
 
 import { authored, FIRST, NO_TERM, sealedIn, SECOND, T, timeOf, UNTRUSTED } from "./story.js";
 import type { Block, Log, Outcome, Stories, Story } from "./story.js";
-import { filled, join } from "./vector.js";
+import { filled, H, join } from "./vector.js";
 
 const OTHERS = [1, 2, 3];
 const LOST = { standing: UNTRUSTED };
@@ -85,6 +85,13 @@ const GIVING_WAY: Stories = {
     const claim = s.claim(4, 0, SECOND);
     return join(claim.subarray(0, 15), claim[15] ^ 1);
   }, false),
+
+  "S13.1: a block may count a foreign claim beside one that its parent counts": (s, genesis) => {
+    const a = s.claiming(genesis, 1, 4, 0);
+    const b = s.child(a, 2, { echo: [s.claim(4, 0), s.claim(4, 1, SECOND)] });
+    s.start({ own: [4], log: { term: NO_TERM } }).tick(2);
+    return s.valid(a, b).votes(estimating(s, b), { voting: [] });
+  },
 
   "S15: a key votes for a fenced block, until that is the estimate": (s) => {
     const head = claimed(s, 0);
@@ -263,6 +270,18 @@ const WITHDRAWING: Stories = {
   "S15.1: but not the claim itself": carrying((s) => s.claim(0, 0, SECOND), false),
   "S15.1: nor another key's withdrawal": carrying((s) => s.withdrawal(1, 0, SECOND), false),
 
+  "S15.1: another claim that is not withdrawn keeps the fence": (s, genesis) => {
+    const third = H("third").subarray(0, 16);
+    const head = s.child(genesis, 1, { echo: [SECOND, third].map((it) => s.claim(4, 0, it)) });
+    const carried = (member: number, challenge: Buffer) =>
+      s.beats([member], 1, { challenge: s.withdrawal(4, 0, challenge) });
+    s.start({ own: [4], log: { term: NO_TERM } }).tick(1);
+    s.valid(head).votes(estimating(s, head), { voting: [], ...NONE });
+    return s
+      .heartbeats(carried(1, SECOND), NONE)
+      .heartbeats(carried(2, third), { claims: [s.claim(4, 1)] });
+  },
+
   "S15.1: a claim that was taken back leaves the log trusted when it is final": (s) => {
     const head = fenced(s);
     s.heartbeats(s.beats([1], 1, { challenge: s.withdrawal(0, 0, SECOND) })).finalize(head, 2);
@@ -331,7 +350,11 @@ const SEALING: Stories = {
       voting: [],
       signed: s.asks([own], 1, { ...view, round: 1 }),
     });
-    return s.tick(2, 3 * T, { head, signed: s.asks([own], 2, view) });
+    s.tick(7, 3 * T, { signed: s.asks([own], 7, view) }).heartbeats(s.beats(others, 7));
+    s.tick(7, 5 * T, { head });
+    const block = s.child(head, 8, { echo: [view.challenge] });
+    const signed = [{ header: block.bytes }, ...s.asks([own], 8, { ...view, head: block })];
+    return s.tick(8, 0, { signed });
   },
 
   "S17: a key seals nothing on a fenced parent": (s) => {

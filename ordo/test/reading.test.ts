@@ -1,0 +1,153 @@
+/** The order in which claims are read and made durable (S15, G13.1). Scripts show neither. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { sealHeader, ZERO_CHALLENGE, ZERO_HASH, type Challenge } from "../src/codec/block.js";
+import { heartbeatMessage, PRECOMMIT, PREVOTE, VOTING, voteMessage } from "../src/codec/votes.js";
+import { Consensus, emptyChain } from "../src/consensus/consensus.js";
+import { fire } from "../src/consensus/rules.js";
+import type { SignerLine } from "../src/pairing/line.js";
+import type { SignerMessage } from "../src/pairing/messages.js";
+import { Terms } from "../src/pairing/terms.js";
+import { ClaimSecret, termAbove } from "../src/signing/claim.js";
+import { SigningLog, ToldLog } from "../src/signing/log.js";
+import { Signer } from "../src/signing/signer.js";
+import { FULL_PRESET, genesisHeader } from "./program.js";
+import { member } from "./testnet.js";
+
+/** The one member finalizes each block at once. The key under test is a candidate. */
+const [voter, candidate] = [member(0), member(1)];
+const { key } = candidate;
+const genesis = genesisHeader(FULL_PRESET, ZERO_HASH, [voter.key]);
+const secret = new ClaimSecret(candidate, genesis.hash);
+const [RUN, OTHER_RUN] = ["0x010101010101", "0x020202020202"];
+const OFFERING_RUN = `0x${Buffer.from("signer\x01").toString("hex").padEnd(32, "0")}`;
+
+function started(signer: Signer) {
+  const wallMillis = FULL_PRESET.genesisMillis + 5 * FULL_PRESET.slotMillis;
+  const start = { wallMillis, challenge: ZERO_CHALLENGE, isLaunch: false };
+  signer.log.trusted = true;
+  const node = new Consensus(genesis, emptyChain(genesis), [signer], start);
+  const settle = () => [...fire(node)].map(({ type }) => type);
+  function add(...echo: Challenge[]) {
+    const parent = node.tree.head.header;
+    const place = { parentHash: parent.hash, number: parent.number + 1, slot: parent.slot + 1 };
+    const header = sealHeader(
+      { ...genesis, ...place, echo: echo.sort(), announcement: null },
+      voter,
+    );
+    node.tree.add(header, "valid");
+    settle();
+    return node.tree.head;
+  }
+  function finalize() {
+    const { hash: targetHash, number: targetNumber } = node.tree.head.header;
+    for (const kind of [PREVOTE, PRECOMMIT]) {
+      const ballot = { kind, targetHash, targetNumber, ...node.position };
+      node.takeVote({ ...ballot, key: voter.key, signature: voter.sign(voteMessage(ballot)) });
+    }
+    return settle();
+  }
+  settle();
+  return { node, signer, settle, add, finalize };
+}
+
+/** A pair's node that has drawn its claim at genesis. */
+function paired() {
+  const story = started(new Signer(undefined, new ToldLog(key)));
+  const { node, settle } = story;
+  const sent: SignerMessage[] = [];
+  const terms = new Terms(node, { send: (it) => void sent.push(it) } as SignerLine);
+  const all = <T extends SignerMessage["type"]>(type: T) =>
+    sent.filter((it) => it.type === type) as unknown as SignerMessage<T>[];
+  function tell(odd: { term?: Challenge; claims?: Challenge[]; covered?: Challenge } = {}) {
+    const usual = { key, term: ZERO_CHALLENGE, claims: [], covered: ZERO_CHALLENGE };
+    terms.takeTerms({ type: "terms", run: RUN, terms: [{ ...usual, ...odd }] });
+    settle();
+  }
+  function answer(index: number): void {
+    const { id, values } = all("read").at(index)!;
+    terms.takeCounted({ type: "counted", id, counted: values.map((claim) => ({ key, claim })) });
+    settle();
+  }
+  const claim = secret.claim(0, RUN);
+  terms.start(OFFERING_RUN, true);
+  tell();
+  terms.takeDrawn({ type: "drawn", key, value: claim, withdraw: false });
+  function admit(): void {
+    story.add(claim);
+    answer(-1);
+    story.finalize();
+    assert.ok(story.signer.admitted);
+  }
+  return { ...story, terms, all, tell, answer, claim, admit };
+}
+
+test("a log that a final claim untrusts is saved before F is", () => {
+  const { add, finalize, signer } = started(new Signer(candidate, new SigningLog(key)));
+  add(secret.claim(0, OTHER_RUN));
+  assert.deepEqual(finalize().slice(0, 2), ["saveLogs", "saveFinalized"]);
+  assert.equal(signer.log.trusted, false);
+});
+
+test("history trust's term has the base below the highest block, and the greatest run", () => {
+  assert.equal(termAbove(257), `0x00010000${"ff".repeat(12)}`);
+});
+
+test("F does not wait for the signer, and its moves are read in their order", () => {
+  const { node, signer, add, finalize, all, answer, claim } = paired();
+  const foreign = secret.claim(1, OTHER_RUN);
+  for (const value of [claim, foreign]) {
+    add(value);
+    finalize();
+  }
+  assert.deepEqual([node.tree.finalized.header.number, all("read").length], [2, 2]);
+  answer(1);
+  assert.deepEqual([node.isReading(), all("overtaken")], [true, []]);
+  answer(0);
+  assert.deepEqual([node.isReading(), signer.admitted], [false, false]);
+  assert.deepEqual(all("overtaken"), [{ type: "overtaken", key, claim: foreign }]);
+});
+
+test("the partner's greater term hides no claim from a key that is admitted", () => {
+  const { signer, terms, add, finalize, all, tell, answer, admit } = paired();
+  admit();
+  tell({ term: secret.claim(5, OTHER_RUN) });
+  const block = add(secret.claim(1, OTHER_RUN));
+  assert.equal(terms.objection(block, [key]), "work");
+  answer(-1);
+  assert.deepEqual(
+    [terms.objection(block, [key]), terms.objection(block, [])],
+    ["better", undefined],
+  );
+  finalize();
+  assert.deepEqual([signer.voting, all("overtaken")], [false, []]);
+});
+
+test("a key need not wait to seal while the claim that admitted it is covered", () => {
+  const { node, signer, tell, admit, claim } = paired();
+  admit();
+  const allowed = [ZERO_CHALLENGE, claim, secret.claim(1, RUN)].map((covered) => {
+    tell({ covered });
+    return signer.claimant!.allowsSeal(node.tree.head);
+  });
+  assert.deepEqual(allowed, [false, true, false]);
+});
+
+test("a value that may withdraw a fence is shown to the signer once, and Terms lifts the fence", () => {
+  const { node, terms, settle, add, all, tell, answer } = paired();
+  const foreign = secret.claim(0, OTHER_RUN);
+  const block = add(foreign);
+  answer(0);
+  for (const challenge of [foreign, secret.withdrawal(foreign), secret.claim(7, OTHER_RUN)]) {
+    const beat = { ...node.position, slot: 5, head: genesis.hash, challenge, standing: VOTING };
+    const signature = voter.sign(heartbeatMessage(genesis.hash, beat));
+    node.takeHeartbeat({ ...beat, key: voter.key, signature });
+    settle();
+  }
+  const asked = all("read").map(({ values }) => values);
+  assert.deepEqual(asked, [[foreign], [secret.withdrawal(foreign)]]);
+  assert.equal(terms.objection(block, [key]), "better");
+  tell({ claims: [foreign] });
+  assert.equal(terms.objection(block, [key]), undefined);
+});
