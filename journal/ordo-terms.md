@@ -15,7 +15,7 @@ does not wait for the answer. The first version read each key's chain directly, 
 | F waits for the signer | Simplest, but a hung signer would stop finality for the node's clients for three slots |
 | **One reader that may say "not yet", and a queue of F's moves** | Chosen. The single node is the case in which the queue empties at once |
 
-A key's rules are one class. Seven small methods need the secret or the log, and each way of signing supplies those.
+A key's rules are one class. Six small methods need the secret or the log, and each way of signing supplies those.
 
 ## What reading the text found
 
@@ -36,7 +36,7 @@ A launched key now beats in every slot until it is admitted, and every script wi
 | **And a greatest term in each log, unless a script is about claims** | 71 changed |
 
 Those 71 were restated. Ordo's answers showed which had changed, and each new outcome was then worked out from the text.
-Three of the restated ones, and two of the 74 new ones, first disagreed with Ordo. Each was a mistake in the script.
+Two of the restated ones, and two of the 74 new ones, first disagreed with Ordo. Each was a mistake in the script.
 
 Many old scripts said that a key does *not* seal, and still passed, but only because S16's wait now came first. They were moved to
 slots past that wait, or to a launch after slot 0, which has none, so that their own rule decides again.
