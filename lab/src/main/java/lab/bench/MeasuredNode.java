@@ -64,17 +64,7 @@ final class MeasuredNode implements AutoCloseable {
             launch.firstFresh,
             "test.clock_skips",
             true);
-    List<Address> ports = freeAddresses();
-    plan =
-        new NodePlan(
-            "measured",
-            Client.KESTREL,
-            ports.get(0),
-            ports.get(1),
-            ports.get(2),
-            launch.seeds,
-            List.of(launch.peer),
-            settings);
+    plan = planOf(launch.seeds, List.of(launch.peer), settings);
     plan.writeTo(home, home.resolve("genesis.bin"));
     rpc = new RpcClient(plan.rpcUri());
     startedNanos = System.nanoTime();
@@ -85,6 +75,15 @@ final class MeasuredNode implements AutoCloseable {
             home,
             Map.of("KESTREL_OPTS", run.javaOptions().replace("%STAGE", launch.stage)),
             "run");
+  }
+
+  /** Without a log it would count as a key whose log was lost, and make no block for long (S5). */
+  static void trustNewKey(Path home, byte[] seed) throws IOException {
+    planOf(List.of(seed), List.of(), Map.of()).writeTo(home, home.resolve("genesis.bin"));
+    NodeProcess command = NodeProcess.start(Client.KESTREL, home, Map.of(), "history", "trust");
+    if (command.exit().join() != 0) {
+      throw new IllegalStateException("the node's key was not trusted. See " + command.log());
+    }
   }
 
   long startedNanos() {
@@ -178,6 +177,20 @@ final class MeasuredNode implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static NodePlan planOf(
+      List<byte[]> seeds, List<Address> peers, Map<String, Object> settings) throws IOException {
+    List<Address> ports = freeAddresses();
+    return new NodePlan(
+        "measured",
+        Client.KESTREL,
+        ports.get(0),
+        ports.get(1),
+        ports.get(2),
+        seeds,
+        peers,
+        settings);
   }
 
   private static List<Address> freeAddresses() throws IOException {

@@ -18,6 +18,7 @@ import kestrel.protocol.OperatorError;
 import kestrel.store.GenesisFile;
 import lab.hooks.KestrelMutants;
 import lab.ledger.Terms;
+import lab.network.Build;
 import lab.network.Client;
 import lab.network.NodePlan;
 import lab.network.NodeProcess;
@@ -46,6 +47,7 @@ public final class Home {
   private final Map<String, Object> settings;
   private final Map<String, String> environment = new ConcurrentHashMap<>(NodeProcess.SHARING);
   private volatile Client client;
+  private volatile Build build;
 
   /** Once set, where the secrets are is the business of {@code kestrel switch} alone. */
   private volatile boolean keysMayMove;
@@ -55,6 +57,7 @@ public final class Home {
     this.member = member;
     this.settings = firstSettings(member);
     this.client = member.client();
+    this.build = member.group().build();
     member.group().environment().forEach((name, value) -> environment.put(name, value.toString()));
   }
 
@@ -114,6 +117,11 @@ public final class Home {
     settings.putAll(changes);
   }
 
+  /** From the next command on. */
+  public void install(Build newBuild) {
+    build = newBuild;
+  }
+
   public void addEnvironment(Map<String, String> more) {
     environment.putAll(more);
   }
@@ -156,9 +164,8 @@ public final class Home {
       all.merge("KESTREL_OPTS", " -XX:AOTMode=off", String::concat);
     }
     String cores = member.group().cores();
-    return cores.isEmpty()
-        ? NodeProcess.start(client, folder(), all, command)
-        : NodeProcess.startOn(cores, client, folder(), all, command);
+    List<String> launcher = cores.isEmpty() ? List.of() : List.of("taskset", "-c", cores);
+    return NodeProcess.startUnder(launcher, build, client, folder(), all, command);
   }
 
   NodePlan plan() {
