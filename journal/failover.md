@@ -41,7 +41,7 @@ Testers found more holes, all mended: [`failover-heals-in-a-stall`](failover-hea
 
 ## What is left
 
-Each has a test in `FailoverTest` or `GivingWayTest` that is expected to fail.
+[Terms](terms.md) have since closed all of these but the second, whose test in `FailoverTest` is still expected to fail, and a copied log in a stall, which they narrow.
 
 - **A suspended machine wakes with its wall clock still behind,** just as its standby is cut off. If it has missed under 16 blocks in the 32 slots or more that the standby waited, it takes the chain for one that is led, and does not yield. Going by the block's slot alone was tried, and stopped the keys of a chain that really was led ([more](suspended-failback-seals-twice.md)).
 - **Faulty members beat for the old process while they vote with the standby.** It then hears just what the smaller side of an honest split hears, and such a side must seal (`aSideWithMoreThanAThirdGoesOnSealing`).

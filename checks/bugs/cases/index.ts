@@ -1,6 +1,7 @@
 import type { Case } from "../harness/case.js";
 import { badGhost } from "./bad-ghost-outlasts-the-patch.js";
 import { unreportedBody, unreportedDisagreement } from "./disagreement-goes-unreported.js";
+import { failover } from "./failover.js";
 import { importTrustsOldKeys } from "./import-trusts-old-keys.js";
 import { oneCopy } from "./one-copy.js";
 import { joinedNode, refusedForFunds } from "./pays-twice.js";
@@ -15,6 +16,7 @@ export const CASES: Case[] = [
   badGhost,
   prunedPeers,
   importTrustsOldKeys,
+  failover,
   unseenRollback,
   unreportedDisagreement,
   unreportedBody,

@@ -1,0 +1,87 @@
+# Terms: the chain says which process holds a key
+
+## The problem
+
+Forty-one bugs in this journal are about signing, and each fix brought the next. A process decided whether it might sign from what it had *not* heard, and for how long.
+A cut, a pause or a wrong clock fakes any silence, so every fix was another wait. `signing.md` had reached 7,755 words, and [`failover`](failover.md) was still open in five forms.
+
+## The options
+
+| Option | Closes | Why not |
+|---|---|---|
+| A session key in memory, which everyone verifies | Failover and twins | After a restart of all no key is left, and every restart is a change of set |
+| A record at t peers, written before each signature | Also snapshots and copied logs | A round trip and a sync for every vote, and no side without a quorum could seal |
+| Punishing two seals only on one parent | The harm of a second seal | It narrows a promise. Two seals for a slot stay an offence |
+| A signer of three processes | A takeover within a slot | It cannot be the default, nor stop a key from being started elsewhere |
+| **Claims** | Failover, and twins while finality goes on | Chosen |
+
+Every start already had a random value finalized, but only the new process looked for it. A claim is that value in a form that any holder of the key can recognise, so the old process looks too.
+GRANDPA's own lemma then keeps the two apart, with no clock (S17). Headers and votes keep their formats, and a node that knows nothing of claims echoes them like any challenge.
+
+The design was first tried in a **model**, with liars, splits, wrong clocks, rollbacks and twins. A second look at it found eight attacks, which brought the waits before a draw, a join counting as a start, and claims that travel without a heartbeat.
+Those waits protect progress only: without them, backups of over a third of the keys, started by mistake, halted finality in 50 runs of 50.
+
+## What changed on the way to real nodes
+
+| First written | Why it did not stand | Now |
+|---|---|---|
+| The log keeps every claim drawn | A candidate among older nodes draws one every 64 blocks, for ever. A small cap is no cure: a forgotten claim that the chain counts costs the log its trust, so some restarts of all in one stall would halt the chain | The greatest of each run stands for the run. At most 1,024 |
+| Admission raises the slot floor | S4.1 takes a raised floor with no later seal for a key that was yielding, so two restarts in a row would have cost 20 slots of sealing | `barred_to`, in memory. The next process waits by itself |
+| Any head will do as a base | After `history trust` or a lost chain the claim could be below the term, and claims between the two would fence nothing | A claim must be above the term |
+| A key reports presence once it votes | Older nodes fold a candidate's claim, so it was never admitted, so never present, so never elected. The simulator broke "the greatest stakes are seated" in 1 run of 300 | A candidate with a claim is present |
+| A claim goes out when drawn | Our mistake, not the design's. The write failed after the claim had gone, and the next run took it for another process's: 1 stall in 3,000 simulated runs | It waits for the write |
+| A claim and a fold take turns | A heartbeat replaces its key's last, so the fold dropped the claim before an author had echoed it. See below | The fold waits for the echo |
+| Only members that are not past the node back a key | A member that authors for the next set never sealed after the others had skipped without it, which an old test caught | It counts as no member there (S16) |
+| A new format for history files | Older nodes could no longer import them | Two optional fields |
+
+Heartbeats checked by each of 40 simulated validators, in each of the slots 2 to 4 after a launch. `SimulatorTest` allows 13.
+
+| Rule | Checks |
+|---|---|
+| A fold first, then in turn | 26.7 |
+| The same, and no heartbeat for a claim that the head counts | 23.1 |
+| The claim first, then in turn | 15.6 |
+| No fold until the head counts the claim | 8.1 |
+
+The second was a wrong guess at the cause, and was reverted.
+
+## The takeover's gap
+
+The old process stops once the claim is in an estimate, and the new one starts once it is final. Liars can prevote the claim, precommit below it and fall silent. Neither process then votes, and the chain needs one.
+In the model that lasted for ever in 44 runs of 50.
+
+The old process cannot simply vote on: it cannot tell "not final" from "final, and only a liar holds the proof". Passes do not help, since they finalize nothing. Only the new process knows that it was not admitted, so it says so:
+after 16 slots of stall it **withdraws** its claims for good, and the old one logs them as its own and resumes (S15.1). In the model the gap then closed in 200 runs of 200, within 16 slots of the heal.
+In 6,000 more random runs, a third of them with a wait of 2 slots to force it, some 3,000 withdrawals broke no check.
+
+If the new process is gone, nobody can give that word. The node then reports `handover_stalled`, and names `history trust`.
+
+## What no design can close
+
+1. **A copied log in a stall.** After a restart of all, some key must sign on its disk's word. A copy of that disk gets the same inputs, and signs too. S16's wait narrows this: the copy seals only after its original's lease, if its head is as high as the original's F.
+2. **A lost log in a stall that needs it.** A forgotten precommit may be in a justification that only a liar holds.
+3. **Liars that keep a replaced process company.** To it they look like the smaller side of an honest split, which must make blocks, while they also vote with its standby, which must too. `FailoverTest` keeps this as an expected failure.
+
+## What each part gains
+
+| Part | Closes | Test |
+|---|---|---|
+| The fence on the estimate | Old rounds given one by one | `TakeoverTest` |
+| A final foreign claim costs the log its trust | A suspended machine; a log with a slot far ahead; a log from before the last admission | `GivingWayTest`, `ClaimsTest` |
+| A lease of 6 slots, and as long a wait | A standby with a copy of the log | `TakeoverTest` |
+| Withdrawal | The gap | `TakeoverTest` |
+
+## What it costs
+
+- A restarted key votes about a slot later, and makes no blocks for six more. Backups author meanwhile.
+- After a quick restart of all, blocks resume seven slots after the head.
+- A side with at most f members makes blocks for 6 slots, not 16. Members beat from a lag of 4 slots, not 12.
+- A process that was replaced stays away for 16 slots after its standby has stopped.
+- Machines of over a third of the keys that are restored to before their last admission now lose their trust when they see that block, and need their operators.
+
+## What is left
+
+The older rules still apply beside these (S18), so a key on an empty machine still waits 32 slots to seal, and two processes that hear each other still give the key up until a restart.
+One of those rules can hold up a chain: a non-member counts as passed over by a round in which it could not vote, and yields for 20 slots. If it is the next set's only author, finality waits as long. The simulator met that once in 4,000 runs. It goes with S4.1.
+
+The older rules can be deleted only when a pair's keys have claims too, since a node behind an older signer has no others. The new rule for listening, and a `LOST_LOG` of 16 slots, come with that.
