@@ -119,6 +119,7 @@ class TakeoverTest {
     missed.forEach(block -> old.finalizeBy(old.valid(block), 1, 2, 3));
 
     work(old, 15);
+    assertThat(old.keyState().tenure()).isEqualTo(Tenure.OVERTAKEN);
     assertThat(old.keyState().claim()).isNull();
 
     work(old, 3);
