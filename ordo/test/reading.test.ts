@@ -90,6 +90,14 @@ test("a log that a final claim untrusts is saved before F is", () => {
   assert.equal(signer.log.trusted, false);
 });
 
+test("a key carries nothing for others until the head's chain counts its own claim", () => {
+  const { add, signer } = started(new Signer(candidate, new SigningLog(key)));
+  signer.fold = secret.claim(9, OTHER_RUN);
+  assert.equal(signer.toCarry, undefined);
+  add(signer.claimant!.claim!);
+  assert.equal(signer.toCarry, signer.fold);
+});
+
 test("history trust's term has the base below the highest block, and the greatest run", () => {
   assert.equal(termAbove(257), `0x00010000${"ff".repeat(12)}`);
 });

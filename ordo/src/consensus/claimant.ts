@@ -61,6 +61,11 @@ export abstract class Claimant {
     return this.claim ?? (isOfUse ? this.withdrawal : undefined);
   }
 
+  /** It has a claim that the head's chain does not count. */
+  get awaitsEcho(): boolean {
+    return !!this.claim && !this.countedBy(this.node.tree.head).includes(this.claim);
+  }
+
   /** S13.1 */
   isFenced(block: TreeBlock): boolean {
     return this.fences(block).length > 0;
@@ -186,8 +191,7 @@ export abstract class Claimant {
     const { slots, tree } = this.node;
     if (!claim) return undefined;
     if (this.isOutbid(tree.head)) return () => this.standBack();
-    const isCounted = this.countedBy(tree.head).includes(claim);
-    const mayCount = isCounted || isInWindow(slots, claim, tree.head.header.number + 1);
+    const mayCount = !this.awaitsEcho || isInWindow(slots, claim, tree.head.header.number + 1);
     return mayCount ? undefined : () => this.dropClaim();
   }
 

@@ -94,9 +94,9 @@ export class Signer {
     return this.claimant ? this.admitted : this.voting;
   }
 
-  /** S7.1: what it carries for others takes turns, also with its own claim. */
+  /** S7.1: what it carries for others takes turns, and must not replace a claim that is on its way. */
   get toCarry(): Challenge | undefined {
-    if (this.lastCarried && this.claimant?.value) return undefined;
+    if (this.claimant?.awaitsEcho) return undefined;
     return this.lastCarried === "fold" ? (this.carried ?? this.fold) : (this.fold ?? this.carried);
   }
 
