@@ -34,7 +34,7 @@ final class Keyring {
   }
 
   static ClaimSecret claimSecret(Key key, Hash genesisHash) {
-    return ClaimSecret.of(requireNonNull(SECRETS.get(key)), genesisHash);
+    return ClaimSecret.of(message -> sign(key, message), genesisHash);
   }
 
   static Vote vote(Key key, Ballot ballot) {

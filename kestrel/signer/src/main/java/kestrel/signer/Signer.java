@@ -71,7 +71,7 @@ public final class Signer implements StatementSigner, AutoCloseable {
   public Map<Key, ClaimSecret> claimSecrets() {
     Map<Key, ClaimSecret> byKey = new TreeMap<>();
     for (SigningLog log : logs()) {
-      byKey.put(log.key(), ClaimSecret.of(requireNonNull(secrets.get(log.key())), genesisHash()));
+      byKey.put(log.key(), ClaimSecret.of(message -> sign(log.key(), message), genesisHash()));
     }
     return byKey;
   }

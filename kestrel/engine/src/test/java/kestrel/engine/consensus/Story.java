@@ -248,7 +248,7 @@ final class Story {
 
   Map<Key, ClaimSecret> claimSecrets() {
     Map<Key, ClaimSecret> byKey = new HashMap<>();
-    secrets.forEach((key, secret) -> byKey.put(key, ClaimSecret.of(secret, genesis.hash())));
+    secrets.forEach((key, secret) -> byKey.put(key, ClaimSecret.of(secret::sign, genesis.hash())));
     return byKey;
   }
 

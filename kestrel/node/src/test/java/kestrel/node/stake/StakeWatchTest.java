@@ -15,7 +15,6 @@ import kestrel.chain.SmallChain;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
-import kestrel.crypto.SigningKey;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.StartState;
 import kestrel.engine.consensus.Consensus;
@@ -122,7 +121,7 @@ class StakeWatchTest {
   @ParameterizedTest
   @CsvSource({"-1, true", "600000, false"})
   void onlyAKeyThatVotesSaysThatItIsPresent(long startMillis, boolean votes) {
-    ClaimSecret secret = ClaimSecret.of(SigningKey.fromSeed(new byte[32]), GENESIS.hash());
+    ClaimSecret secret = ClaimSecret.of(_ -> BLANK, GENESIS.hash());
     StartState start =
         StartState.atGenesis(
             GENESIS, List.of(SigningLog.empty(KEY, false)), Map.of(KEY, secret), startMillis);

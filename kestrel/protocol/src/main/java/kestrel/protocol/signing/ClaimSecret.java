@@ -2,8 +2,9 @@ package kestrel.protocol.signing;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import kestrel.crypto.Hash;
-import kestrel.crypto.SigningKey;
+import kestrel.crypto.Signature;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
@@ -23,9 +24,9 @@ public final class ClaimSecret {
   }
 
   /** Signatures are deterministic, so every holder of the key gets the same. */
-  public static ClaimSecret of(SigningKey key, Hash genesisHash) {
+  public static ClaimSecret of(Function<byte[], Signature> signing, Hash genesisHash) {
     byte[] message = new ScaleWriter().ascii("tessera/claim").hash(genesisHash).toBytes();
-    return new ClaimSecret(Hash.of(new ScaleWriter().signature(key.sign(message)).toBytes()));
+    return new ClaimSecret(Hash.of(new ScaleWriter().signature(signing.apply(message)).toBytes()));
   }
 
   public Claim claim(long base, long run) {
