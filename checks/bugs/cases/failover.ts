@@ -32,6 +32,8 @@ export const failover: Case = {
     await old.reach(4);
 
     old.process!.kill("SIGSTOP");
+    // Or the standby's votes would wait in its socket, and it would give way for those.
+    await staged("its peer drops it", async () => (await rest.ask("system_health")).peers === 0);
     const standby = site.add(otherClient, { keys: [key], peers: [rest] }).start();
     await staged("the standby votes", async () => (await keyOf(standby))?.voting);
     await standby.stop();
@@ -43,6 +45,7 @@ export const failover: Case = {
       return state && !state.voting && !state.trusted;
     };
     assert.ok(await within(SECONDS_TO_GIVE_WAY, hasGivenWay), "it went on with its old log");
+    assert.ok(!(await old.status()).keys[0].contested, "it heard more than the claim");
     const saysWhy = () => old.log().includes("KEY IN USE ELSEWHERE");
     assert.ok(await within(SECONDS_TO_GIVE_WAY, saysWhy), "it did not say why it had stopped");
     if (client === "kestrel") {
