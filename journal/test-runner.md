@@ -70,6 +70,7 @@ The runner instead kills what is in the job's session, or has inherited a variab
 - We expected the lab to be the longest part. The attacks were, and the review that proposed this work had not timed them. They alone would have missed 15 minutes.
 - We expected a scenario to need a core for each node and one more. All pass on 4.
 - ArchUnit tells tests from the product by the path `target/test-classes`, so three tests failed when the classes moved. The build's folder now ends in that.
+- With an empty Maven repository, the three builds failed in 3 of 6 starts: two that fetched one file shared its partial copy. With resuming turned off, each has a copy of its own, and none of 6 starts failed. A machine that has built before never shows this.
 - Node counts a file with no tests as one test that passed. The reporter leaves the file out, so such a job now fails.
 - The operators' tests chose ports by process id, from 100 ranges. Without namespaces, 16 processes would often have shared one. Each now holds its ports.
 
