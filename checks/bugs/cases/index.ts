@@ -1,6 +1,7 @@
 import type { Case } from "../harness/case.js";
 import { badGhost } from "./bad-ghost-outlasts-the-patch.js";
 import { unreportedBody, unreportedDisagreement } from "./disagreement-goes-unreported.js";
+import { failover } from "./failover.js";
 import { importTrustsOldKeys } from "./import-trusts-old-keys.js";
 import { lostCopy, lostDisk } from "./lost-disk-gives-out-nonce.js";
 import { oneCopy } from "./one-copy.js";
@@ -17,6 +18,7 @@ export const CASES: Case[] = [
   badGhost,
   prunedPeers,
   importTrustsOldKeys,
+  failover,
   unseenRollback,
   unreportedDisagreement,
   unreportedBody,

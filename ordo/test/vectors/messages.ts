@@ -110,7 +110,10 @@ const TYPICAL: Record<string, Buffer> = {
   GetKept: join(28, filled(16), hash),
   KeptPage: join(29, hash, vec([transaction]), 1, hash),
   "the last KeptPage": join(29, hash, vec([]), 0),
+  Claims: join(32, vec([join(challenge, 0), join(filled(16), 4)])),
 };
+
+const claimsOf = (count: number, hops: number) => join(32, many(count, join(challenge, hops)));
 
 /** The last that decodes, and the first that does not. */
 const LIMITS: Record<string, [Buffer, Buffer]> = {
@@ -158,6 +161,9 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
   "WantVotes' kind": [wantVotes(1, 4), wantVotes(1, 5)],
   "WantVotes' members": [wantVotes(1, 0, 125), wantVotes(1, 0, 126)],
   "Keep's count": [join(25, many(4096, 0)), join(25, many(4097, 0))],
+  "Claims' hops": [claimsOf(1, 4), claimsOf(1, 5)],
+  "Claims' least count": [claimsOf(1, 0), claimsOf(0, 0)],
+  "Claims' greatest count": [claimsOf(16, 0), claimsOf(17, 0)],
   "Kept's count": [join(26, many(4096, hash)), join(26, many(4097, hash))],
   "KeepFor's count": [join(27, filled(16), many(4096, 0)), join(27, filled(16), many(4097, 0))],
   "KeptPage's count": [join(29, hash, many(4096, 0), 0), join(29, hash, many(4097, 0), 0)],

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,6 +52,9 @@ public final class PeerStory {
   public final Status atGenesis = new Status(genesis.id(), genesis.id(), firstRound);
   public final Engine engine;
 
+  /** What the peers that greet it from now on call themselves. */
+  String client = "test";
+
   private final List<Effect> effects = new ArrayList<>();
   private long nowMillis = SLOT_MILLIS;
   private long connections;
@@ -62,7 +66,7 @@ public final class PeerStory {
   }
 
   PeerStory(int maxPeers, Address... bootNodes) {
-    StartState start = StartState.atGenesis(genesis, List.of(), 0);
+    StartState start = StartState.atGenesis(genesis, List.of(), Map.of(), 0);
     engine = new Engine(start, settings(maxPeers, List.of(bootNodes)), new SplittableRandom(1));
   }
 

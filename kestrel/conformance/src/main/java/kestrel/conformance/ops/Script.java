@@ -9,11 +9,14 @@ import kestrel.crypto.Hex;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.consensus.ConsensusStatus;
 import kestrel.engine.forkchoice.SlotClock;
+import kestrel.engine.validator.KeyState;
+import kestrel.engine.validator.Tenure;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.Heartbeat;
@@ -55,6 +58,9 @@ public final class Script {
                 wallMillis,
                 challenge(request),
                 request.has("launch") && request.get("launch").booleanValue()));
+    if (request.has("admitted") && request.get("admitted").booleanValue()) {
+      node.admitLaunchedKeys();
+    }
   }
 
   /**
@@ -143,6 +149,16 @@ public final class Script {
     status.keys().stream()
         .filter(key -> key.contested())
         .forEach(k -> contested.add(k.key().toString()));
+    ArrayNode admitted = state.putArray("admitted");
+    ArrayNode claims = state.putArray("claims");
+    for (KeyState key : status.keys()) {
+      if (key.tenure() == Tenure.ADMITTED) {
+        admitted.add(key.key().toString());
+      }
+      if (key.claim() instanceof Claim claim) {
+        claims.add(claim.toString());
+      }
+    }
     ArrayNode items = state.putArray("signed");
     signed.forEach(item -> items.addObject().put(nameOf(item), Hex.encode(item.encode())));
     return state;

@@ -21,6 +21,7 @@ import kestrel.engine.consensus.Consensus;
 import kestrel.node.Engines;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.stake.Reports;
 import kestrel.protocol.stake.StakeRules;
@@ -120,8 +121,10 @@ class StakeWatchTest {
   @ParameterizedTest
   @CsvSource({"-1, true", "600000, false"})
   void onlyAKeyThatVotesSaysThatItIsPresent(long startMillis, boolean votes) {
+    ClaimSecret secret = ClaimSecret.of(_ -> BLANK, GENESIS.hash());
     StartState start =
-        StartState.atGenesis(GENESIS, List.of(SigningLog.empty(KEY, false)), startMillis);
+        StartState.atGenesis(
+            GENESIS, List.of(SigningLog.empty(KEY, false)), Map.of(KEY, secret), startMillis);
 
     watch.handled(new Consensus(start, EngineLimits.NODE), Math.max(0, startMillis));
 
