@@ -100,6 +100,9 @@ public final class Consensus {
 
   private Voter voting;
 
+  /** The blocks by which F last moved, or is moving. */
+  private List<Header> lastMove = List.of();
+
   /** For a node that holds its own keys, or has none. */
   public Consensus(StartState start, EngineLimits limits) {
     this(start, limits, OwnKeys::new);
@@ -380,6 +383,7 @@ public final class Consensus {
     progress.noteFinalized();
     keys.noteMark(marked);
     claims.noteMark(marked, hasFollowedRound);
+    holder.noteFinalized(lastMove, marked);
     votes.noteFinalized(mark);
     if (block.announcement() != null) {
       ValidatorSet before = votes.set();
@@ -454,8 +458,12 @@ public final class Consensus {
 
   /** Rules 5 to 14. */
   private boolean takePart() {
-    return voting.jump()
-        || claims.fire()
+    return voting.jump() || (!holder.isReading() && sign()) || voting.leave();
+  }
+
+  /** Rules 6 to 13. */
+  private boolean sign() {
+    return claims.fire()
         || keys.rejoin()
         || beating.beat()
         || keys.resume()
@@ -464,8 +472,7 @@ public final class Consensus {
         || voting.wake(clock.timerMillis())
         || voting.propose()
         || voting.prevote(clock.timerMillis())
-        || voting.precommit(clock.timerMillis())
-        || voting.leave();
+        || voting.precommit(clock.timerMillis());
   }
 
   /** Rule 1, which never waits for the disk. Says whether it has asked for a verdict. */
@@ -784,7 +791,9 @@ public final class Consensus {
   private boolean beginFinalizing() {
     LiveBlock next = finalizing.next();
     if (next != null && !claims.giveWayBefore(next)) {
-      writes.beginFinalizing(finalizing.begin(next));
+      Effect.Finalize write = finalizing.begin(next);
+      lastMove = write.chain();
+      writes.beginFinalizing(write);
     }
     return next != null;
   }

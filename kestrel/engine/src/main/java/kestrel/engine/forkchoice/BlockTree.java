@@ -254,6 +254,11 @@ public final class BlockTree {
     blocks.values().forEach(block -> block.isFresh = false);
   }
 
+  /** G13: a block that echoes a claim of this run is fresh. */
+  public void setRun(long run) {
+    freshness.setRun(run);
+  }
+
   private void inheritBan(LiveBlock block) {
     block.isBanned =
         block != finalized && (block.parent().isBanned || bans.contains(block.header.hash()));

@@ -54,6 +54,11 @@ public final class Freshness {
     made.clear();
   }
 
+  /** G13: a signer has drawn this run for the process's claims, and told nobody else. */
+  void setRun(long signersChoice) {
+    run = signersChoice;
+  }
+
   /** Lists the process's challenge with these, and remembers the fold. */
   public Folded foldWith(Collection<Challenge> others) {
     Folded folded = new Folded(Stream.concat(Stream.of(challenge), others.stream()).toList());

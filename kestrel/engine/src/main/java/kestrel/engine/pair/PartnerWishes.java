@@ -58,6 +58,7 @@ final class PartnerWishes {
   private final SignerSession session;
   private final Asks asks;
   private final Drafting drafting;
+  private final RemoteClaims claims;
   private final Map<Wish.Kind, Asked> wishes = new EnumMap<>(Wish.Kind.class);
 
   /** The rule that each of some blocks breaks. A header that does not pass is kept nowhere else. */
@@ -71,7 +72,13 @@ final class PartnerWishes {
   /** One at a time, so that a partner cannot bury real blocks under its drafts. */
   private boolean isTryingDraft;
 
-  PartnerWishes(KeyHolder.Parts parts, SignerSession session, Asks asks, Drafting drafting) {
+  PartnerWishes(
+      KeyHolder.Parts parts,
+      SignerSession session,
+      Asks asks,
+      Drafting drafting,
+      RemoteClaims claims) {
+    this.claims = claims;
     this.parts = parts;
     this.tree = parts.tree();
     this.votes = parts.votes();
@@ -148,9 +155,22 @@ final class PartnerWishes {
     if (!base.isEligible()) {
       return Reply.Wait.BETTER;
     }
-    return switch (asked.wish) {
-      case Wish.ToVote wish -> judgeBallot(asked, wish, base, voter);
-      case Wish.ToSeal wish -> judgeDraft(asked, wish, base);
+    Reply reply =
+        switch (asked.wish) {
+          case Wish.ToVote wish -> judgeBallot(asked, wish, base, voter);
+          case Wish.ToSeal wish -> judgeDraft(asked, wish, base);
+        };
+    return reply instanceof Reply.Consent
+            && objectionOfClaims(asked.wish, base) instanceof Reply.Wait wait
+        ? wait
+        : reply;
+  }
+
+  /** G13: a partner that has missed the fence must not sign beside the process behind it. */
+  private Reply.@Nullable Wait objectionOfClaims(Wish wish, LiveBlock base) {
+    return switch (wish) {
+      case Wish.ToVote vote -> claims.objectionTo(vote.keys(), claims.estimate());
+      case Wish.ToSeal seal -> claims.objectionTo(List.of(seal.key()), base);
     };
   }
 
@@ -281,6 +301,7 @@ final class PartnerWishes {
   private boolean isBusy() {
     return asks.isCheckingVotes()
         || !parts.writes().isIdle()
+        || claims.isReading()
         || tree.blocks().stream()
             .anyMatch(block -> block.status == BlockStatus.WHOLE && block.parent().isValid());
   }

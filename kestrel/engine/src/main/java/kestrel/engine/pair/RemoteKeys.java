@@ -25,6 +25,7 @@ import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.pair.ClaimMessage;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Answer;
@@ -43,6 +44,7 @@ import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Tried;
 import kestrel.protocol.pair.SignerMessage.Voted;
 import kestrel.protocol.pair.Wish;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
@@ -74,6 +76,7 @@ public final class RemoteKeys implements KeyHolder {
   private final Drafting drafting;
   private final PartnerWishes answers;
   private final SteadyKeys steady;
+  private final RemoteClaims claims;
   private final Map<Key, SharedValidator> keys = new TreeMap<>();
   private final Map<Long, Consumer<Signature>> unanswered = new BoundedMap<>(MAX_UNANSWERED);
 
@@ -101,7 +104,8 @@ public final class RemoteKeys implements KeyHolder {
     this.asks = new Asks(parts, session);
     this.screen = new Screen(parts, session);
     this.drafting = new Drafting(parts, session, screen);
-    this.answers = new PartnerWishes(parts, session, asks, drafting);
+    this.claims = new RemoteClaims(parts, session, keys);
+    this.answers = new PartnerWishes(parts, session, asks, drafting, claims);
     this.steady = new SteadyKeys(parts, session, keys);
   }
 
@@ -133,6 +137,7 @@ public final class RemoteKeys implements KeyHolder {
         answers.forgetAll();
         drafting.forgetPartner();
         steady.forget();
+        claims.noteSignerLost();
         unanswered.clear();
       }
       case Event.Suspected(Hash block, String rule) -> answers.noteFault(block, rule);
@@ -171,6 +176,7 @@ public final class RemoteKeys implements KeyHolder {
       }
       case Heard(Beat beat) -> strangers.add(beat);
       case Steady word -> steady.receive(word);
+      case ClaimMessage ofClaims -> claims.receive(ofClaims);
       case Ask ask -> asks.answer(ask);
       case ShowBlock(Block block) -> shown(block);
       case ShowVotes(List<Vote> shown) -> asks.check(shown);
@@ -192,18 +198,24 @@ public final class RemoteKeys implements KeyHolder {
     for (Keys.Trust each : told.keys()) {
       keys.computeIfAbsent(
               each.key(),
-              key -> new SharedValidator(key, parts.genesis().params(), strangers::contains))
+              key ->
+                  new SharedValidator(
+                      key, parts.genesis().params(), strangers::contains, claims.sourceFor(key)))
           .adopt(each.trusted(), isNewRun);
     }
     parts.keys().replace(keys.values());
     notedPosition = Position.ZERO;
-    if (session.open(connection)) {
+    boolean isNewConnection = session.open(connection);
+    if (isNewConnection) {
       keys.values().forEach(SharedValidator::listenAgain);
       drafting.draftAgain();
       heard.clear();
       steady.forget();
       votes.save(Long.MAX_VALUE).votes().forEach(vote -> noteHeld(vote, false));
       askForProofs(held);
+    }
+    if (isNewConnection || isNewRun) {
+      claims.start(told.offersClaims(), run, isNewConnection);
     }
     wishAgain();
   }
@@ -302,6 +314,16 @@ public final class RemoteKeys implements KeyHolder {
     }
   }
 
+  @Override
+  public boolean isReading() {
+    return claims.isReading();
+  }
+
+  @Override
+  public void noteFinalized(List<Header> blocks, Position mark) {
+    claims.noteFinalized(blocks, mark);
+  }
+
   /** The partner is answered from a settled view. */
   @Override
   public void afterRules(Voter voter, boolean hasDiverged) {
@@ -350,6 +372,8 @@ public final class RemoteKeys implements KeyHolder {
             drafting.wish(key, header);
         case SigningRequest.Trust(Key key, _, _) when isVoting(key) ->
             session.send(new Rejoined(run, key));
+        case SigningRequest.BeginTerm(Key key, Claim claim) when isVoting(key) ->
+            session.send(new ClaimMessage.Admitted(key, claim));
         case SigningRequest.SignBeat(Key key, Beat beat) ->
             ask(
                 key,

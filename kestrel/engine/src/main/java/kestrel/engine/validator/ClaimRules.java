@@ -76,7 +76,8 @@ public final class ClaimRules {
   public boolean giveWayBefore(LiveBlock next) {
     boolean mustWrite = false;
     for (LocalValidator own : keys.active()) {
-      if (own.claimant instanceof Claimant claimant
+      if (!(own instanceof SharedValidator)
+          && own.claimant instanceof Claimant claimant
           && claimant.isOvertakenBy(next, own.log.term())) {
         if (own.log.trusted()) {
           keys.order(own, new SigningRequest.Distrust(own.key, null));
@@ -94,7 +95,9 @@ public final class ClaimRules {
   public void noteMark(Position mark, boolean hasFollowedRound) {
     for (LocalValidator own : keys.active()) {
       if (own.claimant instanceof Claimant claimant) {
-        claimant.noteFinalized(tree.finalized(), mark);
+        if (!(own instanceof SharedValidator)) {
+          claimant.noteFinalized(tree.finalized(), mark);
+        }
         if (hasFollowedRound) {
           claimant.quiet.noteMove();
         }
@@ -151,8 +154,8 @@ public final class ClaimRules {
       claimant.lease.waitAfterAdmission(clock.finalizedSlot(), clock.timerMillis());
     }
     keys.order(own, new SigningRequest.BeginTerm(own.key, requireNonNull(claimant.claim())));
-    keys.rejoin(own, floor);
     claimant.admit();
+    keys.rejoin(own, floor);
     own.isOvertaken = false;
     return true;
   }
@@ -199,15 +202,17 @@ public final class ClaimRules {
 
   /** S13.2. */
   private boolean draw(LocalValidator own, Claimant claimant) {
-    boolean isDue = clock.slot() >= 0 && clock.timerMillis() >= drawMillis(own, claimant);
-    if (isDue) {
-      keys.order(own, new SigningRequest.LogClaim(own.key, claimant.drawOn(tree.head())));
+    if (clock.slot() >= 0
+        && clock.timerMillis() >= drawMillis(own, claimant)
+        && claimant.drawOn(tree.head()) instanceof Claim drawn) {
+      keys.order(own, new SigningRequest.LogClaim(own.key, drawn));
+      return true;
     }
-    return isDue;
+    return false;
   }
 
   private long drawMillis(LocalValidator own, Claimant claimant) {
-    if (claimant.isAdmitted() || !claimant.couldDrawOn(tree.head(), own.log.term())) {
+    if (claimant.isAdmitted() || !claimant.couldDrawOn(tree.head(), own.termToPass())) {
       return Long.MAX_VALUE;
     }
     if (own.log.trusted() && !own.isFenced(tree.head())) {
@@ -222,7 +227,9 @@ public final class ClaimRules {
         !lease.hasBegunWait()
             && own.log.trusted()
             && (own.voting || backers(own) >= votes.set().threshold());
-    if (begins) {
+    if (begins && own instanceof SharedValidator && tree.head().number() == 0) {
+      lease.skipWait(); // A pair's node is not told of a launch.
+    } else if (begins) {
       lease.waitInStall(tree.head().header.slot(), clock.nowMillis(), clock.timerMillis());
     }
     return begins;

@@ -5,21 +5,20 @@ import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.signing.Claim;
-import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.Term;
 import kestrel.protocol.vote.Position;
 import org.jspecify.annotations.Nullable;
 
 /** This process's claim to one key, and what the chain says of other processes' (S13 to S15). */
 final class Claimant {
-  final ClaimSecret secret;
+  final ClaimSource secret;
   final QuietWatch quiet;
   final Lease lease;
+  final CountedClaims counted;
 
-  private final long run;
   private final ChainParams params;
-  private final CountedClaims counted;
 
+  private long run;
   private @Nullable Claim claim;
   private @Nullable Position anchor;
   private boolean isAdmitted;
@@ -29,13 +28,25 @@ final class Claimant {
   /** S15.1: the last claim that it gave up for good. */
   private Claim withdrawn = Claim.ZERO;
 
-  Claimant(ClaimSecret secret, long run, ChainParams params, long timerMillis) {
+  Claimant(ClaimSource secret, long run, ChainParams params, long timerMillis) {
     this.secret = secret;
     this.run = run;
     this.params = params;
-    this.counted = new CountedClaims(header -> secret.countedBy(header, params));
+    this.counted = new CountedClaims(secret::countedBy);
     this.quiet = new QuietWatch(params, timerMillis);
     this.lease = new Lease(params);
+  }
+
+  /** G13: it has read nothing above F, and has no claim. */
+  void startAnew(long timerMillis) {
+    drop();
+    noteSilent(timerMillis);
+    withdrawn = Claim.ZERO;
+    counted.forgetAll();
+  }
+
+  void setRun(long signersChoice) {
+    run = signersChoice;
   }
 
   @Nullable Claim claim() {
@@ -56,8 +67,11 @@ final class Claimant {
 
   /** S15: whether F's move to this block shows that the log may lack what the key has signed. */
   boolean isOvertakenBy(LiveBlock nextFinalized, Term term) {
-    return counted.anyAboveFinalized(
-        nextFinalized, other -> other.run() != run && term.isOvertakenBy(other));
+    return counted.anyAboveFinalized(nextFinalized, other -> isOvertakenBy(other, term));
+  }
+
+  boolean isOvertakenBy(Claim other, Term term) {
+    return other.run() != run && term.isOvertakenBy(other);
   }
 
   void noteOvertaken() {
@@ -67,15 +81,15 @@ final class Claimant {
   }
 
   /** S13.2: whether it has no claim, and one on this head would be its greatest. */
-  boolean couldDrawOn(LiveBlock head, Term term) {
+  boolean couldDrawOn(LiveBlock head, Claim term) {
     Claim next = new Claim(head.number(), run, 0);
     return !isAdmitted
         && claim == null
-        && next.isGreaterThan(term.claim())
+        && next.isGreaterThan(term)
         && next.isGreaterThan(withdrawn);
   }
 
-  Claim drawOn(LiveBlock head) {
+  @Nullable Claim drawOn(LiveBlock head) {
     claim = secret.claim(head.number(), run);
     return claim;
   }
@@ -101,7 +115,11 @@ final class Claimant {
 
   /** S14: F has moved to this block, which was marked at that position. */
   void noteFinalized(LiveBlock finalized, Position mark) {
-    if (anchor == null && isCountedIn(finalized)) {
+    noteFinalized(counted.inChainOf(finalized), mark);
+  }
+
+  void noteFinalized(List<Claim> inChain, Position mark) {
+    if (anchor == null && claim != null && inChain.contains(claim)) {
       anchor = mark;
     }
   }

@@ -20,12 +20,23 @@ final class CountedClaims {
   /** What a block counts itself, and the greatest of each run that its chain counts. */
   private record Reading(List<Claim> inBlock, List<Claim> inChain) {
     static final Reading NOTHING = new Reading(List.of(), List.of());
+
+    Reading then(List<Claim> next) {
+      return new Reading(
+          next,
+          next.isEmpty()
+              ? inChain
+              : Claim.greatestOfEachRun(Stream.concat(inChain.stream(), next.stream()).toList()));
+    }
   }
 
   private final Function<Header, List<Claim>> reader;
 
   /** An entry goes when the tree lets its block go. */
   private final Map<LiveBlock, Reading> readings = new WeakHashMap<>();
+
+  /** Of F, if its moves are read only after they are made (G13). */
+  private Reading settled = Reading.NOTHING;
 
   CountedClaims(Function<Header, List<Claim>> reader) {
     this.reader = reader;
@@ -49,6 +60,23 @@ final class CountedClaims {
     return false;
   }
 
+  /** G13: F has moved by blocks that count these. Gives what its chain now counts. */
+  List<Claim> settle(List<Claim> passed) {
+    settled = settled.then(passed);
+    readAgain();
+    return settled.inChain;
+  }
+
+  /** G13: the reader has more to say of some block. */
+  void readAgain() {
+    readings.clear();
+  }
+
+  void forgetAll() {
+    settled = Reading.NOTHING;
+    readAgain();
+  }
+
   private Reading read(LiveBlock block) {
     Deque<LiveBlock> unread = new ArrayDeque<>(1);
     LiveBlock known = block;
@@ -56,15 +84,9 @@ final class CountedClaims {
       unread.push(known);
       known = known.parent();
     }
-    Reading reading = readings.getOrDefault(known, Reading.NOTHING);
+    Reading reading = readings.getOrDefault(known, settled);
     for (LiveBlock next : unread) {
-      List<Claim> inBlock = reader.apply(next.header);
-      List<Claim> inChain =
-          inBlock.isEmpty()
-              ? reading.inChain
-              : Claim.greatestOfEachRun(
-                  Stream.concat(reading.inChain.stream(), inBlock.stream()).toList());
-      reading = new Reading(inBlock, inChain);
+      reading = reading.then(reader.apply(next.header));
       readings.put(next, reading);
     }
     return reading;

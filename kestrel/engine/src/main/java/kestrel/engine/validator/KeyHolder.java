@@ -13,6 +13,7 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Heartbeat;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.Hello;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,12 @@ public interface KeyHolder {
 
   /** Comes before the rules that sign, with the blocks that have become live since. */
   void beforeRules(List<HeaderAdmission.Seal> newSeals);
+
+  /** G13: whether the rules that sign must wait to hear which claims the chain counts. */
+  boolean isReading();
+
+  /** F has moved by these blocks, the last of which was marked at that position. */
+  void noteFinalized(List<Header> blocks, Position mark);
 
   /** Comes once no rule applies. */
   void afterRules(Voter voter, boolean hasDiverged);

@@ -23,8 +23,9 @@ final class Lease {
     return finalizedSlot + params.slotsIn(UNITS);
   }
 
-  /** No process came before a launch. */
+  /** No process came before a launch, nor while a pair's other node held the key (G13). */
   void skipWait() {
+    barredToSlot = 0;
     waitUntilMillis = Long.MIN_VALUE;
   }
 

@@ -4,6 +4,7 @@ import kestrel.crypto.Key;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
@@ -20,7 +21,7 @@ public sealed class LocalValidator permits SharedValidator {
   final StandbyWatch standby = new StandbyWatch();
 
   /** Null for a key that makes no claims (S18). */
-  final @Nullable Claimant claimant;
+  @Nullable Claimant claimant;
 
   SigningLog log;
   boolean voting;
@@ -83,6 +84,11 @@ public sealed class LocalValidator permits SharedValidator {
 
   boolean isAdmitted() {
     return voting && (claimant == null || claimant.isAdmitted());
+  }
+
+  /** S13.2: what a claim that it draws must be greater than. */
+  Claim termToPass() {
+    return log.term().claim();
   }
 
   /** S13.1. */

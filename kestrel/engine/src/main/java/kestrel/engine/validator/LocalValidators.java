@@ -84,7 +84,8 @@ public final class LocalValidators {
     long run = Claim.runOf(start.challenge());
     for (SigningLog log : start.logs()) {
       ClaimSecret secret = requireNonNull(start.claimSecrets().get(log.key()));
-      Claimant claimant = new Claimant(secret, run, params, startedMillis);
+      Claimant claimant =
+          new Claimant(new ClaimSource.Own(secret, params), run, params, startedMillis);
       keys.put(log.key(), new LocalValidator(log, params, claimant));
     }
     if (start.launch()) {

@@ -4,7 +4,9 @@ import java.util.List;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.forkchoice.HeaderAdmission;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 
 /** Keys that the node holds itself, and that nobody else may use (S6). */
@@ -34,6 +36,14 @@ public record OwnKeys(KeyHolder.Parts parts) implements KeyHolder {
   public void beforeRules(List<HeaderAdmission.Seal> newSeals) {
     parts.keys().contest(newSeals);
   }
+
+  @Override
+  public boolean isReading() {
+    return false;
+  }
+
+  @Override
+  public void noteFinalized(List<Header> blocks, Position mark) {}
 
   @Override
   public void afterRules(Voter voter, boolean hasDiverged) {}

@@ -5,12 +5,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import kestrel.crypto.Key;
+import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.signing.Term;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A key that a signer holds (G2). An order to sign is only a wish, so the log here changes when the
@@ -37,8 +42,21 @@ public final class SharedValidator extends LocalValidator {
   /** Since when, on the timer, the node has had no signer. */
   private long unservedSinceMillis = Long.MAX_VALUE;
 
-  public SharedValidator(Key key, ChainParams params, Predicate<Beat> isStrangers) {
+  /** It is the key's claimant while the signer offers claims (G13). */
+  private final Claimant claims;
+
+  /** The claim that last admitted the key on this node, since the node's start. */
+  private Claim ownTerm = Claim.ZERO;
+
+  private Term signersTerm = Term.NONE;
+
+  /** The greatest final claim that the signer's log did not know, until the key is admitted. */
+  private @Nullable Claim overtaker;
+
+  public SharedValidator(
+      Key key, ChainParams params, Predicate<Beat> isStrangers, ClaimSource signer) {
     super(SigningLog.empty(key, false), params, null);
+    this.claims = new Claimant(signer, 0, params, 0);
     this.isStrangers = isStrangers;
     this.slotMillis = params.slotMillis();
   }
@@ -56,6 +74,79 @@ public final class SharedValidator extends LocalValidator {
     }
     log = log.withTrust(isTrusted);
     unservedSinceMillis = Long.MAX_VALUE;
+  }
+
+  /** G13: the key becomes silent, and forgets what it has read. */
+  public void start(long timerMillis) {
+    claimant = claims;
+    ownTerm = Claim.ZERO;
+    signersTerm = Term.NONE;
+    setVoting(false);
+    claims.startAnew(timerMillis);
+  }
+
+  /** S18. A signer that offers no claims is another process, whose new run makes the key silent. */
+  public void stopClaiming() {
+    claimant = null;
+  }
+
+  /** G13. */
+  public void adopt(long run, Term term, Claim covered) {
+    claims.setRun(run);
+    signersTerm = term;
+    updateTerm();
+    if (isAdmitted() && covered.equals(ownTerm)) {
+      claims.lease.skipWait();
+    }
+  }
+
+  /** The signer has found a claim of this key in some block. */
+  public void readAgain() {
+    claims.counted.readAgain();
+  }
+
+  /**
+   * S14 and S15, once the signer has read the blocks by which F has moved. Says whether they count
+   * a claim that the log does not know.
+   */
+  public boolean noteFinalized(List<Header> blocks, Position mark, long timerMillis) {
+    List<Claim> counted =
+        blocks.stream().flatMap(block -> claims.secret.countedBy(block).stream()).toList();
+    Claim greatest =
+        counted.stream()
+            .filter(other -> claims.isOvertakenBy(other, log.term()))
+            .max(Claim.ORDER)
+            .orElse(null);
+    if (greatest != null) {
+      overtaker = greatest;
+      isOvertaken = true;
+      claims.noteOvertaken();
+      setVoting(false);
+      claims.noteSilent(timerMillis);
+    }
+    claims.noteFinalized(claims.counted.settle(counted), mark);
+    return greatest != null;
+  }
+
+  public @Nullable Claim overtaker() {
+    return overtaker;
+  }
+
+  @Override
+  public boolean isFenced(LiveBlock block) {
+    return super.isFenced(block);
+  }
+
+  /** The signer's term may be a lying partner's, and must not keep this node from the key. */
+  @Override
+  Claim termToPass() {
+    return ownTerm;
+  }
+
+  /** A claim between its own and its partner's has admitted a process that it must give way to. */
+  private void updateTerm() {
+    Term term = isAdmitted() ? new Term(ownTerm, signersTerm.later()) : signersTerm;
+    log = log.withTerm(term.raisedTo(ownTerm));
   }
 
   public void noteSignerLost(long timerMillis) {
@@ -109,6 +200,7 @@ public final class SharedValidator extends LocalValidator {
   void setVoting(boolean nowVoting) {
     super.setVoting(nowVoting);
     votingSinceMillis = Long.MAX_VALUE;
+    updateTerm();
   }
 
   /** A wish that no signer hears keeps no standby away (G8.2). */
@@ -165,6 +257,9 @@ public final class SharedValidator extends LocalValidator {
       wished.add(ballot);
     } else if (order instanceof SigningRequest.Trust trust) {
       log = log.withFloor(trust.floor());
+    } else if (order instanceof SigningRequest.BeginTerm(_, Claim claim)) {
+      ownTerm = claim;
+      overtaker = null;
     }
   }
 }

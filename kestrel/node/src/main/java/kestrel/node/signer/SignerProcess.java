@@ -222,7 +222,7 @@ public final class SignerProcess {
     if (Long.highestOneBit(now.lackedVotes()) > before.lackedVotes()
         || now.untrustedKeys() > before.untrustedKeys()) {
       log.error(
-          "A vote was seen that the log lacks: the log is old, or its key is IN USE ELSEWHERE."
+          "A vote or a claim was seen that the log lacks: the log is old, or its key is IN USE ELSEWHERE."
               + " That key is silent until a new block is final without it");
     } else if (now.untrustedKeys() < before.untrustedKeys()) {
       log.info("{} of {} keys are trusted", now.keys() - now.untrustedKeys(), now.keys());

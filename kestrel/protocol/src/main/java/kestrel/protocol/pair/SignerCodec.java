@@ -83,7 +83,7 @@ final class SignerCodec {
       case 14 -> new Tried(in.u32(), in.list(ScaleReader::bool));
       case 15 -> new Heard(Beat.read(in));
       case 16 -> new Steady(Position.read(in), readSlot(in), in.list(ScaleReader::key));
-      default -> throw new DecodeException("no message of a signer's has tag " + tag);
+      default -> ClaimCodec.read(tag, in);
     };
   }
 
@@ -163,6 +163,7 @@ final class SignerCodec {
       case Heard(Beat beat) -> out.u8(15).put(beat);
       case Steady(Position position, long slot, List<Key> keys) ->
           out.u8(16).put(position).u64(slot).list(keys, ScaleWriter::key);
+      case ClaimMessage ofClaims -> ClaimCodec.write(ofClaims, out);
     }
   }
 

@@ -1,6 +1,7 @@
 package kestrel.protocol.pair;
 
 import java.util.List;
+import java.util.random.RandomGenerator;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
@@ -33,10 +34,25 @@ public sealed interface SignerMessage extends Encodable
         SignerMessage.Trial,
         SignerMessage.Tried,
         SignerMessage.Heard,
-        SignerMessage.Steady {
+        SignerMessage.Steady,
+        ClaimMessage {
   /** The signer's keys. {@code run} is new whenever what a node knew of them may be wrong (G8). */
   record Keys(Hash genesisHash, Challenge run, List<Trust> keys) implements SignerMessage {
     public record Trust(Key key, boolean trusted) {}
+
+    /** "signer", and a byte of features. Any node takes a run as it comes, so this is safe. */
+    private static final long OFFER = 0x7369676e6572_01_00L;
+
+    private static final long OFFER_MASK = 0xffffffffffff_01_00L;
+
+    /** A run that offers claims (G13). */
+    public static Challenge drawRun(RandomGenerator random) {
+      return new Challenge(OFFER | random.nextInt(256), random.nextLong());
+    }
+
+    public boolean offersClaims() {
+      return (run.high() & OFFER_MASK) == OFFER;
+    }
   }
 
   /** Where a node stands. It also shows that the node runs. */

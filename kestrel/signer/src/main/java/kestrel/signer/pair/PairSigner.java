@@ -18,6 +18,7 @@ import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.pair.ClaimMessage;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Heard;
 import kestrel.protocol.pair.SignerMessage.Keys;
@@ -60,6 +61,7 @@ public final class PairSigner {
   private final Scheduler scheduler;
   private final Rejoining rejoining;
   private final Failback failback;
+  private final ClaimDesk claims;
   private final List<SavedFrontier> savedFrontiers = new ArrayList<>();
   private final List<SigningRequest> distrusted = new ArrayList<>();
   private final Set<Seat> newcomers = new HashSet<>();
@@ -109,7 +111,8 @@ public final class PairSigner {
             wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
     this.rejoining = new Rejoining(params, failsOver, wallMillis, scheduler::maySetFloors);
     this.failback = new Failback(params, failsOver, wallSlot);
-    this.run = Challenge.draw(random);
+    this.claims = new ClaimDesk(params, signer, attendance, failsOver, random);
+    this.run = Keys.drawRun(random);
   }
 
   private static Position lastVoted(Signer signer) {
@@ -153,6 +156,10 @@ public final class PairSigner {
         replies.add(new Delivery(node, new Signed(id, signature)));
       }
       case Heard(Beat beat) when isStrangers(beat) -> replies.add(new Delivery(node, message));
+      case ClaimMessage.Start(Challenge itsRun) when itsRun.equals(run) -> claims.start(seat(node));
+      case ClaimMessage.Overtaken word when claims.takeOvertaken(word) ->
+          distrust(new SigningRequest.Distrust(word.key(), null));
+      case ClaimMessage other -> claims.receive(seat(node), other, scheduler.nowMillis());
       default -> {}
     }
   }
@@ -188,6 +195,7 @@ public final class PairSigner {
         deliveries.add(new Delivery(seat.index, keys()));
       }
     }
+    deliveries.addAll(claims.finish(scheduler.nowMillis()));
     deliveries.addAll(failback.takeAsks(heeded(), scheduler.nowMillis()));
     deliveries.addAll(decisions.deliveries());
     for (Seat seat : attendance.seats()) {
@@ -285,13 +293,18 @@ public final class PairSigner {
         && vote.isValidlySigned()) {
       SigningRequest order = new SigningRequest.Distrust(log.key(), vote.ballot());
       if (!log.after(order).equals(log)) {
-        distrusted.add(order);
         lackedVotes++;
-        run = Challenge.draw(random);
-        rejoining.beginRun(attendance.seats());
-        haveKeysChanged = true;
+        distrust(order);
       }
     }
+  }
+
+  private void distrust(SigningRequest order) {
+    distrusted.add(order);
+    run = Keys.drawRun(random);
+    rejoining.beginRun(attendance.seats());
+    attendance.seats().forEach(claims::forget);
+    haveKeysChanged = true;
   }
 
   /** Only its set's id ties a vote to a chain, and the key may have voted on others. */
@@ -330,6 +343,7 @@ public final class PairSigner {
 
   private void forgetConnection(int node) {
     rejoining.forget(seat(node));
+    claims.forget(seat(node));
     replies.removeIf(delivery -> delivery.node() == node);
   }
 

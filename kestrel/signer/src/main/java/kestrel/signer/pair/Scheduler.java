@@ -5,10 +5,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.pair.ClaimMessage;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Answer;
@@ -121,7 +123,9 @@ final class Scheduler {
 
   void receive(Seat seat, SignerMessage message) {
     seat.heardMillis = nowMillis;
-    seat.isFlooding = !seat.messages.take(nowMillis);
+    // Each value that is read costs two hashes for every key.
+    int count = message instanceof ClaimMessage.Read read ? Math.max(read.values().size(), 1) : 1;
+    seat.isFlooding = IntStream.range(0, count).anyMatch(_ -> !seat.messages.take(nowMillis));
     if (seat.isFlooding) {
       attendance.flooded(seat);
     }

@@ -71,6 +71,7 @@ final class Seat {
   final Allowance drafts;
   final Allowance asks;
   final Allowance steadies;
+  final Allowance draws;
   final SignedBeats beats;
 
   /** For each block that it has asked for, until when lacking it is no fault of its own. */
@@ -173,6 +174,7 @@ final class Seat {
     this.ballots = new Allowance(16, 8, params.gossipMillis());
     this.asks = new Allowance(16, 8, params.gossipMillis());
     this.steadies = new Allowance(16, 8, params.gossipMillis());
+    this.draws = new Allowance(1, 4, params.gossipMillis());
     this.drafts = new Allowance(8, 1, params.gossipMillis());
     this.beats = new SignedBeats(params);
   }

@@ -1,0 +1,281 @@
+package kestrel.engine.pair;
+
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import kestrel.crypto.Key;
+import kestrel.engine.forkchoice.LiveBlock;
+import kestrel.engine.validator.ClaimSource;
+import kestrel.engine.validator.KeyHolder;
+import kestrel.engine.validator.SharedValidator;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.pair.ClaimMessage;
+import kestrel.protocol.pair.ClaimMessage.Counted;
+import kestrel.protocol.pair.ClaimMessage.Draw;
+import kestrel.protocol.pair.ClaimMessage.Drawn;
+import kestrel.protocol.pair.ClaimMessage.Read;
+import kestrel.protocol.pair.ClaimMessage.Terms;
+import kestrel.protocol.pair.Reply;
+import kestrel.protocol.signing.Claim;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.wire.BoundedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the signer whatever takes a claim secret, so that the node can follow S13 to S17 as if it
+ * held the keys (G13). Most blocks echo nothing that could be a claim, and cost no question.
+ */
+final class RemoteClaims {
+  /** More than the members' heartbeats that can be held at once. */
+  private static final int VALUES_KEPT = 8192;
+
+  private enum State {
+    /** The signer offers no claims, or none has been reached yet. */
+    UNOFFERED,
+    DISCONNECTED,
+    AWAITING_TERMS,
+    STARTED
+  }
+
+  private record Move(List<Header> blocks, Position mark) {}
+
+  private final KeyHolder.Parts parts;
+  private final SignerSession session;
+  private final Map<Key, SharedValidator> keys;
+
+  /** The blocks that the signer has been asked about, by the id of the Read. */
+  private final Map<Long, Header> asked = new HashMap<>();
+
+  private final Map<Header, List<Counted.OfKey>> answers = new HashMap<>();
+
+  /** Those whose whole chain has been read. An entry goes when the tree lets its block go. */
+  private final Set<LiveBlock> read = Collections.newSetFromMap(new WeakHashMap<>());
+
+  /** F's moves that are not read yet. A signer that is silent for 3 slots is let go (G1). */
+  private final Deque<Move> moves = new ArrayDeque<>();
+
+  private final Set<Challenge> triedAsWithdrawals = BoundedMap.newSet(VALUES_KEPT);
+
+  /** For each key, the Draw that is unanswered, or else the answer to the last. */
+  private final Map<Key, ClaimMessage> draws = new HashMap<>();
+
+  private State state = State.UNOFFERED;
+  private long nextId;
+
+  RemoteClaims(KeyHolder.Parts parts, SignerSession session, Map<Key, SharedValidator> keys) {
+    this.parts = parts;
+    this.session = session;
+    this.keys = keys;
+  }
+
+  ClaimSource sourceFor(Key key) {
+    return new Source(key);
+  }
+
+  /** The node has a new connection, or its signer a new run. */
+  void start(boolean isOffered, Challenge run, boolean isNewConnection) {
+    if (!isOffered) {
+      state = State.UNOFFERED;
+      keys.values().forEach(SharedValidator::stopClaiming);
+      return;
+    }
+    startAnew(State.AWAITING_TERMS);
+    session.send(new ClaimMessage.Start(run));
+    if (isNewConnection) {
+      keys.forEach(this::tellOvertaken);
+    }
+  }
+
+  void noteSignerLost() {
+    if (state != State.UNOFFERED) {
+      startAnew(State.DISCONNECTED);
+    }
+  }
+
+  private void startAnew(State next) {
+    state = next;
+    asked.clear();
+    answers.clear();
+    read.clear();
+    moves.clear();
+    triedAsWithdrawals.clear();
+    draws.clear();
+    keys.values().forEach(key -> key.start(parts.clock().timerMillis()));
+  }
+
+  void receive(ClaimMessage message) {
+    switch (message) {
+      case Terms terms when state != State.UNOFFERED -> adopt(terms);
+      case Drawn drawn when draws.get(drawn.key()) instanceof Draw -> draws.put(drawn.key(), drawn);
+      case Counted(long id, List<Counted.OfKey> claims)
+          when asked.remove(id) instanceof Header block -> {
+        answers.put(block, claims);
+        if (!claims.isEmpty()) {
+          keys.values().forEach(SharedValidator::readAgain);
+        }
+      }
+      default -> {}
+    }
+    settleMoves();
+  }
+
+  private void adopt(Terms terms) {
+    state = State.STARTED;
+    parts.tree().setRun(terms.run());
+    for (Terms.OfKey told : terms.keys()) {
+      if (keys.get(told.key()) instanceof SharedValidator key) {
+        key.adopt(terms.run(), told.term(), told.covered());
+      }
+    }
+  }
+
+  // Reading the chain.
+
+  /** Its blocks are asked about at once, so before any Progress that tells of them. */
+  void noteFinalized(List<Header> blocks, Position mark) {
+    if (state == State.AWAITING_TERMS || state == State.STARTED) {
+      blocks.forEach(this::isAnswered);
+      moves.add(new Move(blocks, mark));
+      settleMoves();
+    }
+  }
+
+  private void settleMoves() {
+    while (state == State.STARTED
+        && moves.peek() instanceof Move move
+        && move.blocks.stream().allMatch(this::isAnswered)) {
+      moves.remove();
+      keys.forEach((key, shared) -> {
+        if (shared.noteFinalized(move.blocks, move.mark, parts.clock().timerMillis())) {
+          tellOvertaken(key, shared);
+        }
+      });
+      answers.keySet().removeIf(block -> block.number() <= move.blocks.getLast().number());
+    }
+  }
+
+  private void tellOvertaken(Key key, SharedValidator shared) {
+    if (shared.overtaker() instanceof Claim claim) {
+      session.send(new ClaimMessage.Overtaken(key, claim));
+    }
+  }
+
+  /** Whether a block that the rules go by is unread. The signer is asked for what is lacking. */
+  boolean isReading() {
+    if (state != State.STARTED) {
+      return state != State.UNOFFERED;
+    }
+    LiveBlock ghost = parts.votes().view(parts.votes().position().round()).ghost();
+    return !(moves.isEmpty()
+        && isRead(parts.tree().head())
+        && isRead(estimate())
+        && (ghost == null || isRead(ghost)));
+  }
+
+  /** Why the node cannot yet consent to a wish of these keys on this block, or null if it can. */
+  Reply.@Nullable Wait objectionTo(List<Key> named, LiveBlock block) {
+    if (state == State.UNOFFERED || named.isEmpty()) {
+      return null;
+    }
+    if (isReading() || !isRead(block)) {
+      return Reply.Wait.WORK;
+    }
+    boolean isFenced =
+        named.stream()
+            .anyMatch(key -> keys.get(key) instanceof SharedValidator its && its.isFenced(block));
+    return isFenced ? Reply.Wait.BETTER : null;
+  }
+
+  LiveBlock estimate() {
+    return parts.votes().view(parts.votes().position().round() - 1).estimate();
+  }
+
+  private boolean isRead(LiveBlock tip) {
+    boolean isWhole = true;
+    for (LiveBlock at = tip; !at.isFinalized() && !read.contains(at); at = at.parent()) {
+      isWhole &= isAnswered(at.header);
+    }
+    if (isWhole) {
+      read.add(tip);
+    }
+    return isWhole;
+  }
+
+  /** If it is not, the signer has been asked. */
+  private boolean isAnswered(Header block) {
+    if (answers.containsKey(block)) {
+      return true;
+    }
+    List<Challenge> candidates =
+        block.echo().stream()
+            .filter(value -> Claim.of(value).mayCountIn(block.number(), parts.genesis().params()))
+            .toList();
+    if (!candidates.isEmpty() && !asked.containsValue(block)) {
+      asked.put(ask(candidates), block);
+    }
+    return candidates.isEmpty();
+  }
+
+  private long ask(List<Challenge> values) {
+    long id = nextId++ & 0xffff_ffffL;
+    session.send(new Read(id, values));
+    return id;
+  }
+
+  private final class Source implements ClaimSource {
+    private final Key key;
+
+    Source(Key key) {
+      this.key = key;
+    }
+
+    @Override
+    public List<Claim> countedBy(Header header) {
+      return answers.getOrDefault(header, List.of()).stream()
+          .filter(counted -> counted.key().equals(key))
+          .map(Counted.OfKey::claim)
+          .toList();
+    }
+
+    @Override
+    public @Nullable Claim claim(long base, long run) {
+      return draw(base, false) instanceof Challenge value ? Claim.of(value) : null;
+    }
+
+    @Override
+    public @Nullable Challenge withdrawalOf(Claim claim) {
+      return draw(claim.base(), true);
+    }
+
+    /** The signer logs what is taken back, and Terms then shows it. */
+    @Override
+    public @Nullable Claim withdrawnBy(Challenge value) {
+      if (triedAsWithdrawals.add(value)) {
+        ask(List.of(value));
+      }
+      return null;
+    }
+
+    /** One at a time, since the head of a node that catches up moves faster than the answers. */
+    private @Nullable Challenge draw(long base, boolean withdraw) {
+      ClaimMessage last = draws.get(key);
+      if (last instanceof Drawn drawn
+          && drawn.withdraw() == withdraw
+          && Claim.of(drawn.value()).base() == base) {
+        return drawn.value();
+      }
+      if (!(last instanceof Draw)) {
+        Draw draw = new Draw(key, base, withdraw);
+        draws.put(key, draw);
+        session.send(draw);
+      }
+      return null;
+    }
+  }
+}

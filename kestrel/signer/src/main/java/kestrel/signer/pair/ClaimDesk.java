@@ -1,0 +1,256 @@
+package kestrel.signer.pair;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.random.RandomGenerator;
+import kestrel.crypto.Key;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.pair.ClaimMessage;
+import kestrel.protocol.pair.ClaimMessage.Admitted;
+import kestrel.protocol.pair.ClaimMessage.Counted;
+import kestrel.protocol.pair.ClaimMessage.Draw;
+import kestrel.protocol.pair.ClaimMessage.Drawn;
+import kestrel.protocol.pair.ClaimMessage.Overtaken;
+import kestrel.protocol.pair.ClaimMessage.Read;
+import kestrel.protocol.pair.ClaimMessage.Terms;
+import kestrel.protocol.signing.Claim;
+import kestrel.protocol.signing.ClaimSecret;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.signing.Term;
+import kestrel.protocol.wire.BoundedMap;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes and recognises claims for the nodes, which must not have the secret (G13). Each node judges
+ * the chain itself. Their claims are hidden from each other, since they share one log.
+ */
+final class ClaimDesk {
+  private static final int LEASE_UNITS = 6;
+  private static final int RUNS_KEPT = 4096;
+
+  /** Of each log, so that Terms fits in a message. */
+  private static final int CLAIMS_TOLD = 64;
+
+  private static final BinaryOperator<Claim> GREATER = BinaryOperator.maxBy(Claim.ORDER);
+
+  private record Admission(Claim claim, long atMillis, long finalizedSlot) {}
+
+  /** All that goes with one start of a node. */
+  private static final class Session {
+    final long run;
+    final Map<Key, Draw> draws = new TreeMap<>();
+    final Map<Key, Admission> admissions = new HashMap<>();
+    final List<ClaimMessage> replies = new ArrayList<>();
+    @Nullable Terms told;
+
+    Session(long run) {
+      this.run = run;
+    }
+  }
+
+  private final ChainParams params;
+  private final Signer signer;
+  private final Map<Key, ClaimSecret> secrets;
+  private final RandomGenerator random;
+  private final Attendance attendance;
+  private final boolean failsOver;
+  private final Map<Seat, Session> sessions = new HashMap<>();
+  private final Set<Long> ownRuns = BoundedMap.newSet(RUNS_KEPT);
+  private final List<SigningRequest> orders = new ArrayList<>();
+
+  /** By seat, the greatest claim that has admitted each key there, in this process. */
+  private final List<Map<Key, Claim>> terms = List.of(new HashMap<>(), new HashMap<>());
+
+  /** The greatest claims of other processes that a node has read, and that one has finalized. */
+  private final Map<Key, Claim> strangers = new HashMap<>();
+
+  private final Map<Key, Claim> overtakers = new HashMap<>();
+
+  ClaimDesk(
+      ChainParams params,
+      Signer signer,
+      Attendance attendance,
+      boolean failsOver,
+      RandomGenerator random) {
+    this.params = params;
+    this.signer = signer;
+    this.secrets = signer.claimSecrets();
+    this.attendance = attendance;
+    this.failsOver = failsOver;
+    this.random = random;
+  }
+
+  void start(Seat seat) {
+    if (!sessions.containsKey(seat)) {
+      long run = random.nextLong() >>> Short.SIZE;
+      ownRuns.add(run);
+      sessions.put(seat, new Session(run));
+    }
+  }
+
+  /** The run or the node's connection has ended. */
+  void forget(Seat seat) {
+    sessions.remove(seat);
+  }
+
+  /** What only a signer may say is ignored, and so is a key that it does not hold. */
+  void receive(Seat seat, ClaimMessage message, long nowMillis) {
+    if (!(sessions.get(seat) instanceof Session session)) {
+      return;
+    }
+    switch (message) {
+      case Draw draw when secrets.containsKey(draw.key()) -> session.draws.put(draw.key(), draw);
+      case Read(long id, List<Challenge> values) ->
+          session.replies.add(new Counted(id, read(values, session)));
+      case Admitted(Key key, Claim claim)
+          when claim.run() == session.run && isClaim(key, claim) -> {
+        session.admissions.put(key, new Admission(claim, nowMillis, seat.finalizedSlot()));
+        terms.get(seat.index).merge(key, claim, GREATER);
+        raiseTerm(seat, key);
+      }
+      default -> {}
+    }
+  }
+
+  /** Says whether the log must lose its trust. Each claim does that once, whoever repeats it. */
+  boolean takeOvertaken(Overtaken word) {
+    Key key = word.key();
+    Claim claim = word.claim();
+    boolean isNews =
+        isClaim(key, claim)
+            && !ownRuns.contains(claim.run())
+            && termOf(key).isOvertakenBy(claim)
+            && claim.isGreaterThan(overtakers.getOrDefault(key, Claim.ZERO));
+    if (isNews) {
+      overtakers.put(key, claim);
+    }
+    return isNews;
+  }
+
+  /** Logs what is due, and only then gives what rests on it. */
+  List<Delivery> finish(long nowMillis) throws SignerException {
+    for (Seat seat : attendance.seats()) {
+      if (sessions.get(seat) instanceof Session session
+          && !session.draws.isEmpty()
+          && seat.draws.take(nowMillis)) {
+        session.draws.values().forEach(draw -> session.replies.add(draw(draw, session.run)));
+        session.draws.clear();
+      }
+    }
+    signer.carryOut(orders);
+    orders.clear();
+
+    List<Delivery> deliveries = new ArrayList<>();
+    for (Seat seat : attendance.seats()) {
+      if (sessions.get(seat) instanceof Session session) {
+        Terms latest = termsFor(seat, session);
+        if (!latest.equals(session.told)) {
+          session.told = latest;
+          deliveries.add(new Delivery(seat.index, latest));
+        }
+        session.replies.forEach(reply -> deliveries.add(new Delivery(seat.index, reply)));
+        session.replies.clear();
+      }
+    }
+    return deliveries;
+  }
+
+  private Drawn draw(Draw draw, long run) {
+    ClaimSecret secret = requireNonNull(secrets.get(draw.key()));
+    Claim claim = secret.claim(draw.base(), run);
+    if (draw.withdraw()) {
+      return new Drawn(draw.key(), secret.withdrawalOf(claim), true);
+    }
+    orders.add(new SigningRequest.LogClaim(draw.key(), claim));
+    return new Drawn(draw.key(), claim.toChallenge(), false);
+  }
+
+  private List<Counted.OfKey> read(List<Challenge> values, Session reader) {
+    List<Counted.OfKey> counted = new ArrayList<>();
+    for (Challenge value : values) {
+      Claim claim = Claim.of(value);
+      boolean isStrangers = !ownRuns.contains(claim.run());
+      if (isStrangers || claim.run() == reader.run) {
+        secrets.forEach((key, secret) -> {
+          if (isClaim(key, claim)) {
+            counted.add(new Counted.OfKey(key, claim));
+            strangers.merge(key, isStrangers ? claim : Claim.ZERO, GREATER);
+          } else if (secret.withdrawnBy(value) instanceof Claim withdrawn) {
+            orders.add(new SigningRequest.LogClaim(key, withdrawn));
+          }
+        });
+      }
+    }
+    return counted;
+  }
+
+  private boolean isClaim(Key key, Claim claim) {
+    return secrets.get(key) instanceof ClaimSecret secret
+        && secret.claim(claim.base(), claim.run()).equals(claim);
+  }
+
+  /** A term that is too high would bar a single node that is given the key, so it takes two. */
+  private void raiseTerm(Seat seat, Key key) {
+    Claim agreed = termAt(seat, key);
+    if (attendance.seats().size() == 2 && !failsOver && !seat.equals(attendance.chosen())) {
+      agreed = BinaryOperator.minBy(Claim.ORDER).apply(agreed, termAt(partnerOf(seat), key));
+    }
+    orders.add(new SigningRequest.BeginTerm(key, agreed));
+  }
+
+  private Claim termAt(Seat seat, Key key) {
+    return terms.get(seat.index).getOrDefault(key, Claim.ZERO);
+  }
+
+  /** One node's word is enough to spare its partner the claims that came before. */
+  private Term termOf(Key key) {
+    Term term = requireNonNull(signer.logOf(key)).term();
+    for (Seat seat : attendance.seats()) {
+      term =
+          termAt(seat, key).isGreaterThan(term.claim()) ? term.raisedTo(termAt(seat, key)) : term;
+    }
+    return term;
+  }
+
+  private Terms termsFor(Seat seat, Session session) {
+    List<Terms.OfKey> keys = new ArrayList<>();
+    for (SigningLog log : signer.logs()) {
+      Term term = termOf(log.key());
+      int surplus = term.later().size() - CLAIMS_TOLD;
+      Term told =
+          surplus > 0 ? new Term(term.claim(), term.later().stream().skip(surplus).toList()) : term;
+      Claim covered =
+          session.admissions.get(log.key()) instanceof Admission own
+                  && isCovered(own, partnerOf(seat), log.key())
+              ? own.claim
+              : Claim.ZERO;
+      keys.add(new Terms.OfKey(log.key(), told, covered));
+    }
+    return new Terms(session.run, keys);
+  }
+
+  /** The partner has read every block since its own wait began, and found no other holder. */
+  private boolean isCovered(Admission own, Seat partner, Key key) {
+    return sessions.get(partner) instanceof Session session
+        && session.admissions.get(key) instanceof Admission earlier
+        && earlier.claim.isGreaterThan(strangers.getOrDefault(key, Claim.ZERO))
+        && own.atMillis - earlier.atMillis >= LEASE_UNITS * params.unitMillis()
+        && own.finalizedSlot - earlier.finalizedSlot >= params.slotsIn(LEASE_UNITS)
+        && partner.finalizedSlot() >= own.finalizedSlot;
+  }
+
+  private Seat partnerOf(Seat seat) {
+    return attendance.partnerOf(seat);
+  }
+}
