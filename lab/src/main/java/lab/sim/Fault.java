@@ -34,7 +34,8 @@ enum Fault {
   TWINS,
   DISSENTERS,
   TRAITORS,
-  LONG_CHAINS;
+  LONG_CHAINS,
+  FAILOVERS;
 
   boolean strikes() {
     return compareTo(CLOCK_SKEW) < 0;
@@ -47,6 +48,7 @@ enum Fault {
       case LONG_SPELLS -> 5;
       case ELECTIONS -> 3;
       case MANY_HOPS, FEW_PLACES, STRANGERS, OUTAGES -> 15;
+      case FAILOVERS -> 25;
       default -> strikes() ? ofStrikes : 50;
     };
   }

@@ -50,6 +50,9 @@ final class Faults {
     if (scenario.has(Fault.STRANGERS)) {
       world.strangers.begin();
     }
+    if (scenario.has(Fault.FAILOVERS)) {
+      new Failovers(world, this).begin();
+    }
     if (world.stakers != null) {
       world.stakers.begin(this);
     }

@@ -49,6 +49,9 @@ final class Machine {
   @Nullable SimulatedSigner signer;
   boolean isRetired;
 
+  /** It is not started until a failover or healing. */
+  boolean isOnStandby;
+
   /** Whether it has lost a disk since it last ran, and so what it had promised. */
   boolean hasLostChain;
 

@@ -3,6 +3,7 @@ package lab.sim;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import lab.Dice;
 import lab.sim.Scenario.Role;
 
@@ -51,10 +52,13 @@ record PairPlan(Scenario scenario, List<Shape> shapes, Quirk quirk, boolean isCa
   }
 
   /** Every third run is calm, and those take the quirks in turn, so a short batch has them all. */
-  static PairPlan draw(Dice dice, long run) {
-    Scenario scenario = Scenario.draw(dice);
+  static PairPlan draw(Dice dice, long run, List<Fault> only, List<Fault> without) {
+    // A pair's keys make no reports here, so they could win no election.
+    Scenario scenario =
+        Scenario.draw(
+            dice, only, Stream.concat(without.stream(), Stream.of(Fault.ELECTIONS)).toList());
     Quirk quirk = Quirk.values()[(int) (run / 3 % Quirk.values().length)];
-    return run % 3 == 0 ? calm(dice, scenario, quirk) : stormy(dice, scenario);
+    return only.isEmpty() && run % 3 == 0 ? calm(dice, scenario, quirk) : stormy(dice, scenario);
   }
 
   private static PairPlan calm(Dice dice, Scenario drawn, Quirk quirk) {

@@ -44,6 +44,8 @@ final class Promises {
 
   private record Slot(Key key, long slot) {}
 
+  private record Round(Key key, Position position) {}
+
   /** What a machine has let out, which its disks must remember. */
   private static final class Record {
     final List<Vote> votes = new ArrayList<>();
@@ -64,6 +66,7 @@ final class Promises {
   private final Set<Key> rolledBack = new HashSet<>();
   private final Set<Key> withStandby = new HashSet<>();
   private final Map<Object, Map<Turn, Ballot>> votesByHolder = new HashMap<>();
+  private final Set<Round> excusedRounds = new HashSet<>();
   private final Set<Key> excused = new HashSet<>();
 
   Promises(Header genesis) {
@@ -115,6 +118,11 @@ final class Promises {
   /** The key may seal that slot once more. */
   void excuse(Key key, long forgottenSlot) {
     excusedSeals.add(new Slot(key, forgottenSlot));
+  }
+
+  /** The key may vote twice there. */
+  void excuse(Key key, Position position) {
+    excusedRounds.add(new Round(key, position));
   }
 
   void started(Machine machine, List<SigningLog> logs) {
@@ -349,7 +357,8 @@ final class Promises {
   }
 
   private boolean isExcused(Vote vote) {
-    return excused.contains(vote.voter());
+    return excused.contains(vote.voter())
+        || excusedRounds.contains(new Round(vote.voter(), vote.ballot().position()));
   }
 
   /** Counted here too, so that a wrong threshold cannot vouch for itself. */

@@ -92,9 +92,13 @@ record Scenario(
         && faults.stream().allMatch(fault -> CLOCKS.contains(fault) || fault == Fault.TRAITORS);
   }
 
-  /** For a run with pairs, whose keys make no reports. */
-  static Scenario draw(Dice dice) {
-    return draw(dice, someFaults(dice).stream().filter(each -> each != Fault.ELECTIONS).toList());
+  /**
+   * @param only the faults, or none if they are to be drawn
+   * @param without faults that it must not have
+   */
+  static Scenario draw(Dice dice, List<Fault> only, List<Fault> without) {
+    List<Fault> drawn = only.isEmpty() ? someFaults(dice) : only;
+    return draw(dice, drawn.stream().filter(fault -> !without.contains(fault)).toList());
   }
 
   /** Few kinds or many, so that each meets a few others often, and all the rest sometimes. */
@@ -140,9 +144,9 @@ record Scenario(
                 ? dice.oneOf(1, 1, 2, 4, 4)
                 : dice.oneOf(1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 6, 7, 7);
     int changeEvery = elects ? dice.oneOf(6, 8) : dice.oneOf(0, 0, 0, 1, 2, 3, 5, 8);
-    int shortestSlots = faults.contains(Fault.LONG_SPELLS) ? 36 : 8;
-    int longestSlots =
-        elects ? 150 : faults.contains(Fault.LONG_SPELLS) ? 80 : dice.oneOf(36, 36, 36, 80);
+    boolean isLong = faults.contains(Fault.LONG_SPELLS) || faults.contains(Fault.FAILOVERS);
+    int shortestSlots = isLong ? 36 : 8;
+    int longestSlots = elects ? 150 : isLong ? 80 : dice.oneOf(36, 36, 36, 80);
     int validators = smallestSet + (changeEvery == 0 ? 0 : dice.nextInt(3));
     long slotMillis = dice.oneOf(600, 1200, 3000, 6000);
     // Machines start within a second of time 0. If slot 0 has started, their keys start silent
@@ -197,7 +201,7 @@ record Scenario(
     return switch (fault) {
       case DEATHS -> List.of(Role.DOOMED);
       case LOST_LOGS -> List.of(Role.FORGETFUL, Role.FORGETFUL);
-      case TWINS -> List.of(Role.TWIN);
+      case TWINS, FAILOVERS -> List.of(Role.TWIN);
       case DISSENTERS -> List.of(Role.DISSENTER);
       case TRAITORS, LONG_CHAINS -> List.of(Role.TRAITOR, Role.TRAITOR, Role.TRAITOR);
       default -> List.of();

@@ -92,8 +92,8 @@ public final class SimCommand implements Callable<Integer> {
   private LongFunction<Outcome> simulator(@Nullable Consumer<String> trace) {
     if (pairs) {
       return realSignatures
-          ? new PairSimulator(seed, trace)
-          : CheapSignatures.create(PairSimulator.class, seed, trace);
+          ? new PairSimulator(seed, names(only), names(without), trace)
+          : CheapSignatures.create(PairSimulator.class, seed, names(only), names(without), trace);
     }
     return realSignatures
         ? new Simulator(seed, names(only), names(without), trace)

@@ -302,6 +302,7 @@ final class SimulatedNode {
 
   void handle(Event event) {
     world.trace(machine, "<-", event);
+    world.termPromises.look(this);
     List<Effect> effects = engine.handle(event, timer());
     for (Effect effect : effects) {
       if (!world.isHealed && diesAt.test(effect)) {
@@ -392,6 +393,7 @@ final class SimulatedNode {
       }
       case Effect.Sign(List<SigningRequest> orders) -> {
         world.twinPromises.ordered(this, orders);
+        world.termPromises.ordered(this, orders);
         world.rollbacks.ordered(this, orders);
         world.passPromises.ordered(this, orders);
         after(workMillis(), () -> sign(orders));

@@ -17,6 +17,7 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
+import kestrel.protocol.block.Challenge;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.signer.FollowedSetFile;
 import kestrel.signer.MemoryDisk;
@@ -41,6 +42,9 @@ final class SimulatedSigner {
     long heardMillis = world.agenda.now();
     long heardBySignerMillis;
 
+    /** One end has not been upgraded yet, so the node makes no claims (G13). */
+    final boolean isOld = isUpgrading && !world.isHealed && world.dice.percent(50);
+
     /** When the last message on it that was slow arrived, or else when it was made. */
     long troubledMillis = world.agenda.now();
 
@@ -51,6 +55,25 @@ final class SimulatedSigner {
 
     int seat() {
       return nodes.indexOf(node.machine);
+    }
+
+    /**
+     * Hides the offer of claims in a run on its way to the node, and restores it on the way back.
+     */
+    SignerMessage translate(SignerMessage message) {
+      return switch (message) {
+        case SignerMessage.Keys keys when isOld -> {
+          world.count("runs that offered no claims");
+          yield new SignerMessage.Keys(keys.genesisHash(), flipped(keys.run()), keys.keys());
+        }
+        case SignerMessage.Rejoined(Challenge run, Key key) when isOld ->
+            new SignerMessage.Rejoined(flipped(run), key);
+        default -> message;
+      };
+    }
+
+    private static Challenge flipped(Challenge run) {
+      return new Challenge(~run.high(), run.low());
     }
   }
 
@@ -76,10 +99,14 @@ final class SimulatedSigner {
   MemoryDisk mirror = new MemoryDisk();
   boolean autoResume = true;
 
+  /** It is not started until a failover or healing. */
+  boolean isOnStandby;
+
   private final World world;
   private final String name;
   private final Map<Machine, WrongRules> wrongRules = new HashMap<>();
   private final Madness madness;
+  private final boolean isUpgrading;
 
   /** By seat, as the nodes see them. */
   private final @Nullable Link[] dialled = new Link[2];
@@ -98,6 +125,7 @@ final class SimulatedSigner {
     this.name = "signer" + index;
     this.shape = shape;
     this.seeds = seeds;
+    this.isUpgrading = shape != PairPlan.Shape.TWINNED && world.dice.percent(15);
 
     this.promises = new PairPromises(world, this);
     this.madness = new Madness(world, this);
@@ -134,7 +162,7 @@ final class SimulatedSigner {
   }
 
   void start() {
-    if (life != null) {
+    if (life != null || (isOnStandby && !world.isHealed)) {
       return;
     }
     try {
@@ -237,6 +265,9 @@ final class SimulatedSigner {
         && link.number == effect.connection()) {
       promises.saying(link.seat(), effect.message());
       world.twinPromises.said(node, effect.message());
+      if (!link.isOld) {
+        world.termPromises.said(node, link.life, effect.message());
+      }
       world.passPromises.said(node, effect.message());
       SignerMessage said = wrongRulesOf(node.machine).twist(effect.message());
       madness.twist(node.machine, said).forEach(message -> say(link, message));
@@ -244,7 +275,7 @@ final class SimulatedSigner {
   }
 
   private void say(Link link, SignerMessage message) {
-    SignerMessage carried = overTheWire(message);
+    SignerMessage carried = overTheWire(link.translate(message));
     toSigner(link, () -> hear(link, carried));
   }
 
@@ -391,7 +422,7 @@ final class SimulatedSigner {
         }
       }
       if (!messages.isEmpty() && running.links[seat] instanceof Link link) {
-        toNode(link, () -> deliver(link, messages));
+        toNode(link, () -> deliver(link, messages.stream().map(link::translate).toList()));
       }
     }
     running.isBusy = false;

@@ -31,9 +31,7 @@ public final class Simulator implements LongFunction<Outcome> {
   @Override
   public Outcome apply(long run) {
     Dice dice = new Dice(seed, run);
-    List<Fault> drawn = only.isEmpty() ? Scenario.someFaults(dice) : only;
-    List<Fault> faults = drawn.stream().filter(fault -> !without.contains(fault)).toList();
-    Scenario scenario = Scenario.draw(dice, faults);
+    Scenario scenario = Scenario.draw(dice, only, without);
     // Otherwise each call of the program would change threads.
     return SandboxThread.call(() -> new Run(new World(dice, scenario, trace), run).play());
   }

@@ -133,13 +133,19 @@ final class Traitor {
               near,
               slot,
               dice.recent(seen, 4).hash(),
-              new Challenge(dice.hash().w0(), 2),
+              anyChallenge(),
               dice.oneOf(List.of(Beat.Standing.values())));
       Signature signature = secret.sign(claim.message(world.genesis.hash()));
       Heartbeats beat = new Heartbeats(List.of(new Heartbeat(claim, secret.key(), signature)));
       somePeers().forEach(peer -> process.send(peer, beat));
     }
     process.after(dice.between(1, world.slots(1) / 2), this::scheme);
+  }
+
+  /** An old one may be a claim, which then counts again (S13.1). */
+  private Challenge anyChallenge() {
+    List<Challenge> old = dice.oneOf(seen).echo();
+    return old.isEmpty() ? new Challenge(dice.hash().w0(), 2) : dice.oneOf(old);
   }
 
   private Votes boast(Ballot ballot) {

@@ -120,7 +120,7 @@ final class TwinPromises {
             "signed too");
         if (!couldHear && !world.scenario.hasOnlyTwins()) {
           world.count("twins that signed out of earshot");
-          world.promises.excuse(key);
+          world.termPromises.noteOutOfEarshot(key);
         }
       }
     }
@@ -195,7 +195,7 @@ final class TwinPromises {
   }
 
   /** Null unless its key runs twice. */
-  private static @Nullable Key keyOf(SimulatedNode process) {
+  static @Nullable Key keyOf(SimulatedNode process) {
     Machine machine = process.machine;
     if (machine.signer != null && machine.signer.shape == PairPlan.Shape.TWINNED) {
       return machine.signer.keys().getFirst();

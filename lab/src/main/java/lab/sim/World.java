@@ -30,6 +30,7 @@ final class World {
   final Promises promises;
   final ClockPromises clockPromises = new ClockPromises(this);
   final TwinPromises twinPromises = new TwinPromises(this);
+  final TermPromises termPromises = new TermPromises(this);
   final PassPromises passPromises = new PassPromises(this);
   final Rollbacks rollbacks = new Rollbacks(this);
   final List<Machine> machines = new ArrayList<>();
@@ -211,7 +212,7 @@ final class World {
   }
 
   void start(Machine machine) {
-    if (machine.process == null && !machine.isRetired) {
+    if (machine.process == null && !machine.isRetired && (isHealed || !machine.isOnStandby)) {
       SimulatedNode.start(this, machine);
     }
   }

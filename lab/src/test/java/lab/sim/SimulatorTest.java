@@ -44,7 +44,8 @@ class SimulatorTest {
 
   @Test
   void everyPromiseHoldsWithPairs() {
-    LongFunction<Outcome> simulator = CheapSignatures.create(PairSimulator.class, 1L, null);
+    LongFunction<Outcome> simulator =
+        CheapSignatures.create(PairSimulator.class, 1L, List.of(), List.of(), null);
     Summary summary = new Summary();
     LongStream.range(0, 120).parallel().mapToObj(simulator).forEach(summary::add);
 

@@ -4,9 +4,11 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.WeakHashMap;
 import kestrel.crypto.Key;
 import kestrel.engine.forkchoice.LiveBlock;
@@ -50,7 +52,7 @@ final class RemoteClaims {
   private final Map<Key, SharedValidator> keys;
 
   /** The blocks that the signer has been asked about, by the id of the Read. */
-  private final Map<Long, Header> asked = new HashMap<>();
+  private final Map<Long, Header> asked = new LinkedHashMap<>();
 
   private final Map<Header, List<Counted.OfKey>> answers = new HashMap<>();
 
@@ -63,9 +65,10 @@ final class RemoteClaims {
   private final Set<Challenge> triedAsWithdrawals = BoundedMap.newSet(VALUES_KEPT);
 
   /** For each key, the Draw that is unanswered, or else the answer to the last. */
-  private final Map<Key, ClaimMessage> draws = new HashMap<>();
+  private final Map<Key, ClaimMessage> draws = new TreeMap<>();
 
   private State state = State.UNOFFERED;
+  private ClaimMessage.Start start = new ClaimMessage.Start(Challenge.NONE);
   private long nextId;
 
   RemoteClaims(KeyHolder.Parts parts, SignerSession session, Map<Key, SharedValidator> keys) {
@@ -86,10 +89,20 @@ final class RemoteClaims {
       return;
     }
     startAnew(State.AWAITING_TERMS);
-    session.send(new ClaimMessage.Start(run));
+    start = new ClaimMessage.Start(run);
+    session.send(start);
     if (isNewConnection) {
       keys.forEach(this::tellOvertaken);
     }
+  }
+
+  /** Once a slot, like a wish, so that no lost question silences a key for good. */
+  void askAgain() {
+    if (state == State.AWAITING_TERMS) {
+      session.send(start);
+    }
+    asked.forEach((id, block) -> session.send(new Read(id, candidatesOf(block))));
+    draws.values().stream().filter(Draw.class::isInstance).forEach(session::send);
   }
 
   void noteSignerLost() {
@@ -212,14 +225,17 @@ final class RemoteClaims {
     if (answers.containsKey(block)) {
       return true;
     }
-    List<Challenge> candidates =
-        block.echo().stream()
-            .filter(value -> Claim.of(value).mayCountIn(block.number(), parts.genesis().params()))
-            .toList();
+    List<Challenge> candidates = candidatesOf(block);
     if (!candidates.isEmpty() && !asked.containsValue(block)) {
       asked.put(ask(candidates), block);
     }
     return candidates.isEmpty();
+  }
+
+  private List<Challenge> candidatesOf(Header block) {
+    return block.echo().stream()
+        .filter(value -> Claim.of(value).mayCountIn(block.number(), parts.genesis().params()))
+        .toList();
   }
 
   private long ask(List<Challenge> values) {

@@ -306,6 +306,7 @@ public final class RemoteKeys implements KeyHolder {
     steady.endNeedlessWaits();
     if (wishSlot != parts.clock().slot()) {
       wishSlot = parts.clock().slot();
+      claims.askAgain();
       wishAgain();
     }
     if (!notedPosition.equals(votes.position())) {

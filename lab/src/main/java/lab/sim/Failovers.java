@@ -1,0 +1,122 @@
+package lab.sim;
+
+import java.util.List;
+import kestrel.crypto.Key;
+import kestrel.signer.MemoryDisk;
+import kestrel.signer.Signer;
+import lab.Dice;
+
+/**
+ * An operator moves a key between its two holders, again and again. One is cut off, frozen or
+ * stopped, and the other starts on an empty machine, on a copy of the first, or as it was.
+ */
+final class Failovers {
+  private final World world;
+  private final Faults faults;
+  private final Dice dice;
+
+  Failovers(World world, Faults faults) {
+    this.world = world;
+    this.faults = faults;
+    this.dice = world.dice;
+  }
+
+  void begin() {
+    for (Machine twin : world.machinesOf(Scenario.Role.TWIN)) {
+      // A key's machines are made in a row, and the single node that shares it comes last.
+      Machine before = twin.index == 0 ? twin : world.machines.get(twin.index - 1);
+      List<byte[]> seeds = before.signer == null ? before.seeds : before.signer.seeds;
+      if (!before.equals(twin) && seeds.equals(twin.seeds)) {
+        Key key = Signer.keyOf(seeds.getFirst());
+        world.promises.hasStandby(key);
+        boolean isTwinFirst = dice.percent(50);
+        holdBack(isTwinFirst ? before : twin);
+        later(key, isTwinFirst ? twin : before, isTwinFirst ? before : twin);
+      }
+    }
+  }
+
+  /** It is first started by a failover, or else by healing. */
+  private void holdBack(Machine standby) {
+    if (standby.signer == null) {
+      standby.isOnStandby = true;
+    } else {
+      standby.signer.isOnStandby = true;
+    }
+  }
+
+  private void later(Key key, Machine from, Machine to) {
+    faults.later(
+        dice.between(world.slots(1), world.slots(dice.oneOf(8, 16, 32))),
+        () -> {
+          strike(from);
+          start(key, to, from);
+          later(key, to, from);
+        });
+  }
+
+  private void strike(Machine holder) {
+    long millis = dice.between(1, world.slots(dice.oneOf(4, 12, 24, 48)));
+    List<Machine> nodes = holder.signer == null ? List.of(holder) : holder.signer.nodes;
+    switch (dice.nextInt(4)) {
+      case 0 -> freeze(holder, millis);
+      case 1 -> nodes.forEach(node -> faults.crash(node, millis));
+      default -> {
+        world.wires.isolateOnly(nodes);
+        faults.later(millis, world.wires::mend);
+      }
+    }
+  }
+
+  /** A pair's nodes follow the chain meanwhile, and one may restart and forget what it has read. */
+  private void freeze(Machine holder, long millis) {
+    if (holder.signer instanceof SimulatedSigner signer) {
+      signer.setPaused(true);
+      faults.later(millis, () -> signer.setPaused(false));
+      faults.later(dice.between(0, millis), () -> faults.crash(dice.oneOf(signer.nodes), 100));
+    } else if (holder.process instanceof SimulatedNode process) {
+      process.pause();
+      faults.later(millis, process::resume);
+    }
+  }
+
+  private void start(Key key, Machine standby, Machine other) {
+    if (standby.signer instanceof SimulatedSigner signer) {
+      if (signer.isOnStandby || dice.percent(50)) {
+        world.note(signer, "failovers to an empty signer");
+        signer.stop(true);
+        signer.log = new MemoryDisk();
+        signer.mirror = new MemoryDisk();
+      }
+      signer.isOnStandby = false;
+      signer.start();
+      return;
+    }
+    if (standby.isOnStandby || dice.percent(50)) {
+      replace(key, standby, other);
+    }
+    standby.isOnStandby = false;
+    world.start(standby);
+  }
+
+  private void replace(Key key, Machine standby, Machine other) {
+    if (standby.process != null) {
+      standby.process.cutPower();
+    }
+    standby.hasLostChain = true;
+    standby.hasLostLog = true;
+    standby.replacements++;
+    if (dice.percent(70)) {
+      world.note(standby, "failovers to an empty machine");
+      standby.chain = new ChainDisk(world.genesis);
+      standby.log = new MemoryDisk();
+      standby.mirror = new MemoryDisk();
+      return;
+    }
+    world.note(standby, "failovers to a copy");
+    world.promises.rolledBack(key);
+    standby.chain = other.chain.copy();
+    standby.log = (other.signer == null ? other.log : other.signer.log).copy();
+    standby.mirror = (other.signer == null ? other.mirror : other.signer.mirror).copy();
+  }
+}

@@ -1,0 +1,175 @@
+package lab.sim;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import kestrel.crypto.Key;
+import kestrel.engine.validator.KeyState;
+import kestrel.engine.validator.Tenure;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.pair.ClaimMessage;
+import kestrel.protocol.pair.SignerMessage;
+import kestrel.protocol.pair.Wish;
+import kestrel.protocol.signing.Claim;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Ballot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Two admitted processes never vote in one round, nor seal on one parent (S17). That leaves twins
+ * only the ways to sign twice that no design can close, and those alone are excused here.
+ *
+ * <p>A pair's process is its signer, and its nodes are judged by their wishes, signed or not.
+ */
+final class TermPromises {
+  /**
+   * @param hadResumed whether the key was voting already, and so waited for no other's lease
+   */
+  private record Admission(Claim term, boolean hadResumed) {}
+
+  /**
+   * @param admission null if the process went by its log's word
+   */
+  private record Act(Object process, @Nullable Admission admission) {}
+
+  private record KeyOn(SimulatedNode node, Key key) {}
+
+  /** A position, a parent or a slot. */
+  private record Place(Key key, Object where) {}
+
+  private final World world;
+  private final Map<KeyOn, Admission> admissions = new HashMap<>();
+  private final Set<KeyOn> resumed = new HashSet<>();
+  private final Map<Place, List<Act>> acts = new HashMap<>();
+  private final Map<Key, Object> lastAdmitted = new HashMap<>();
+  private final Set<Key> outOfEarshot = new HashSet<>();
+
+  TermPromises(World world) {
+    this.world = world;
+  }
+
+  /** Listening (S6.2) could not keep this key's twins apart. */
+  void noteOutOfEarshot(Key key) {
+    outOfEarshot.add(key);
+  }
+
+  /**
+   * Comes before each event, since a key may resume and be admitted with nothing signed between.
+   */
+  void look(SimulatedNode node) {
+    if (TwinPromises.keyOf(node) instanceof Key key
+        && stateOf(node, key) instanceof KeyState state) {
+      if (!state.voting()) {
+        resumed.remove(new KeyOn(node, key));
+      } else if (state.tenure() != Tenure.ADMITTED) {
+        resumed.add(new KeyOn(node, key));
+      }
+    }
+  }
+
+  void ordered(SimulatedNode node, List<SigningRequest> orders) {
+    for (SigningRequest order : orders) {
+      switch (order) {
+        case SigningRequest.BeginTerm(Key key, Claim term) -> admitted(node, node, key, term);
+        case SigningRequest.Cast(Key key, Ballot ballot) -> voted(node, node, key, ballot);
+        case SigningRequest.Seal(Key key, UnsealedHeader header, _) ->
+            sealed(node, node, key, header);
+        default -> {}
+      }
+    }
+  }
+
+  void said(SimulatedNode node, Object signer, SignerMessage message) {
+    switch (message) {
+      case ClaimMessage.Start _ -> admissions.keySet().removeIf(each -> each.node.equals(node));
+      case ClaimMessage.Admitted(Key key, Claim term) -> admitted(node, signer, key, term);
+      case Wish.ToVote(Ballot ballot, List<Key> keys) ->
+          keys.forEach(key -> voted(node, signer, key, ballot));
+      case Wish.ToSeal(Key key, Block draft) ->
+          sealed(node, signer, key, draft.header().unsealed());
+      default -> {}
+    }
+  }
+
+  private void admitted(SimulatedNode node, Object process, Key key, Claim term) {
+    KeyOn own = new KeyOn(node, key);
+    admissions.put(own, new Admission(term, resumed.remove(own)));
+    world.count("admissions");
+    Object holder = node.machine.signer == null ? node.machine : node.machine.signer;
+    Object last = lastAdmitted.put(key, holder);
+    if (last != null && !last.equals(holder)) {
+      world.count(node.equals(process) ? "takeovers by a single node" : "takeovers by a pair");
+    }
+  }
+
+  /** The key may have fallen silent since the rule fired, but it cannot also have resumed. */
+  private void voted(SimulatedNode node, Object process, Key key, Ballot ballot) {
+    KeyOn own = new KeyOn(node, key);
+    if (stateOf(node, key) instanceof KeyState state
+        && state.voting()
+        && state.tenure() != Tenure.ADMITTED) {
+      admissions.remove(own);
+    }
+    Act act = new Act(process, admissions.get(own));
+    for (Act other : rivalsOf(act, new Place(key, ballot.position()))) {
+      Promises.require(
+          act.admission == null || other.admission == null,
+          "two admitted processes never vote in one round",
+          node.machine,
+          ballot);
+      if (outOfEarshot.contains(key)) {
+        world.promises.excuse(key, ballot.position());
+      }
+    }
+  }
+
+  private void sealed(SimulatedNode node, Object process, Key key, UnsealedHeader header) {
+    boolean isAdmitted =
+        stateOf(node, key) instanceof KeyState state && state.tenure() == Tenure.ADMITTED;
+    Act act = new Act(process, isAdmitted ? admissions.get(new KeyOn(node, key)) : null);
+    for (Act other : rivalsOf(act, new Place(key, header.parentHash()))) {
+      Promises.require(
+          act.admission == null || other.admission == null,
+          "two admitted processes never seal on one parent",
+          node.machine,
+          header);
+    }
+    for (Act other : rivalsOf(act, new Place(key, header.slot()))) {
+      if (outOfEarshot.contains(key) && excuseOf(act, other) instanceof String excuse) {
+        world.count("twins' drafts for one slot, " + excuse);
+        world.promises.excuse(key, header.slot());
+      }
+    }
+  }
+
+  private @Nullable String excuseOf(Act one, Act other) {
+    if (one.admission == null || other.admission == null) {
+      return "on a log's word";
+    }
+    boolean isOneLater = one.admission.term.isGreaterThan(other.admission.term);
+    if ((isOneLater ? one.admission : other.admission).hadResumed) {
+      return "on a log's word";
+    }
+    return world.machinesOf(Scenario.Role.TRAITOR).isEmpty() ? null : "beside a liar";
+  }
+
+  /** Records the act, and gives those of other processes in its place. */
+  private List<Act> rivalsOf(Act act, Place place) {
+    List<Act> all = acts.computeIfAbsent(place, _ -> new ArrayList<>(1));
+    if (!all.contains(act)) {
+      all.add(act);
+    }
+    return all.stream().filter(other -> !other.process.equals(act.process)).toList();
+  }
+
+  private static @Nullable KeyState stateOf(SimulatedNode node, Key key) {
+    return node.engine.consensus().keyStates().stream()
+        .filter(state -> state.key().equals(key))
+        .findAny()
+        .orElse(null);
+  }
+}
