@@ -114,7 +114,7 @@ public final class SharedValidator extends LocalValidator {
         blocks.stream().flatMap(block -> claims.secret.countedBy(block).stream()).toList();
     Claim greatest =
         counted.stream()
-            .filter(other -> claims.isOvertakenBy(other, log.term()))
+            .filter(other -> claims.isOvertakenBy(other, signersTerm.raisedTo(ownTerm)))
             .max(Claim.ORDER)
             .orElse(null);
     if (greatest != null) {

@@ -1,5 +1,6 @@
 package kestrel.engine.consensus;
 
+import kestrel.protocol.vote.Position;
 import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -53,6 +54,14 @@ class SharedKeysTest {
 
     @Override
     public void beforeRules(List<HeaderAdmission.Seal> newSeals) {}
+
+    @Override
+    public boolean isReading() {
+      return false;
+    }
+
+    @Override
+    public void noteFinalized(List<Header> blocks, Position mark) {}
 
     @Override
     public void afterRules(Voter voter, boolean hasDiverged) {
