@@ -1,6 +1,5 @@
 package kestrel.engine.consensus;
 
-import kestrel.protocol.vote.Position;
 import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +23,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;

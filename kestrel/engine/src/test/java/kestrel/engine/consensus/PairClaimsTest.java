@@ -1,0 +1,241 @@
+package kestrel.engine.consensus;
+
+import static kestrel.protocol.vote.VoteKind.PREVOTE;
+import static kestrel.protocol.vote.VoteKind.PROPOSAL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import kestrel.crypto.Key;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.engine.validator.Tenure;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.pair.ClaimMessage;
+import kestrel.protocol.pair.ClaimMessage.Admitted;
+import kestrel.protocol.pair.ClaimMessage.Counted;
+import kestrel.protocol.pair.ClaimMessage.Draw;
+import kestrel.protocol.pair.ClaimMessage.Drawn;
+import kestrel.protocol.pair.ClaimMessage.Overtaken;
+import kestrel.protocol.pair.ClaimMessage.Read;
+import kestrel.protocol.pair.ClaimMessage.Start;
+import kestrel.protocol.pair.ClaimMessage.Terms;
+import kestrel.protocol.pair.Reply;
+import kestrel.protocol.pair.SignerMessage.Answer;
+import kestrel.protocol.pair.SignerMessage.Keys;
+import kestrel.protocol.pair.SignerMessage.Pair;
+import kestrel.protocol.pair.SignerMessage.Partner;
+import kestrel.protocol.pair.Wish;
+import kestrel.protocol.signing.Claim;
+import kestrel.protocol.signing.ClaimSecret;
+import kestrel.protocol.signing.Term;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Position;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node makes and reads claims through a signer, which the test plays (G13). */
+class PairClaimsTest {
+  private static final long RUN = 0x5161;
+
+  private final Story story = new Story(4);
+  private final Key key = story.set.member(0);
+  private final ClaimSecret secret = story.secretOf(0);
+  private final Challenge signersRun = Keys.drawRun(new SplittableRandom(1));
+  private Term term = Term.NONE;
+  private int served;
+
+  PairClaimsTest() {
+    story.atSlot(1);
+    story.restartBehindSigner(0);
+  }
+
+  @Test
+  void aSignerThatOffersNoClaimsIsSentNothingOfThem() {
+    work(4);
+
+    assertThat(story.isVoting()).isTrue();
+    assertThat(story.toSigner(ClaimMessage.class)).isEmpty();
+  }
+
+  @Test
+  void aKeyVotesOnceTheClaimThatItsSignerDrewIsFinal() {
+    offerClaims(true);
+    story.finalizeNextSlot();
+    story.finalizeNextSlot();
+    assertThat(story.isVoting()).isFalse();
+
+    work(4);
+
+    assertThat(story.keyState().tenure()).isEqualTo(Tenure.ADMITTED);
+    assertThat(story.toSigner(Admitted.class)).map(Admitted::claim).isEqualTo(term.later());
+  }
+
+  @Test
+  void itWishesNothingOnAnUnreadBlockThoughFinalityGoesOn() {
+    beAdmitted();
+    Claim standbys = story.claimElsewhere();
+    Position before = story.node.position();
+
+    story.finalizeNextSlot();
+    Header last = story.finalizeNextSlot();
+    assertThat(story.finalized()).isEqualTo(last);
+    serve();
+    work(2);
+
+    assertThat(wishedPositions()).isNotEmpty().noneMatch(position -> position.isAfter(before));
+    assertThat(story.toSigner(Overtaken.class)).containsExactly(new Overtaken(key, standbys));
+    assertThat(story.keyState().tenure()).isEqualTo(Tenure.OVERTAKEN);
+  }
+
+  @Test
+  void itNeitherWishesNorConsentsOnceAForeignClaimIsInTheEstimate() {
+    beAdmitted();
+    Header claiming = fenceTheEstimate();
+
+    Ballot next = new Ballot(story.node.position(), PROPOSAL, claiming.id());
+    story.fromSigner(new Wish.ToVote(next, List.of(key)));
+
+    assertThat(story.keyState().tenure()).isEqualTo(Tenure.FENCED);
+    assertThat(story.toSigner(Answer.class).getLast().reply()).isEqualTo(Reply.Wait.BETTER);
+    assertThat(wishedPositions()).doesNotContain(next.position());
+  }
+
+  @Test
+  void aWithdrawalThatAMemberCarriesLiftsTheFence() {
+    beAdmitted();
+    Claim standbys =
+        Claim.of(fenceTheEstimate().echo().stream().filter(this::isClaim).findAny().orElseThrow());
+
+    Challenge withdrawal = secret.withdrawalOf(standbys);
+    story.node.heartbeats(List.of(story.heartbeatOf(1, story.node.clock().slot(), withdrawal)));
+    story.settle();
+    serve();
+
+    assertThat(story.keyState().tenure()).isEqualTo(Tenure.UNADMITTED);
+  }
+
+  @Test
+  void aStandbyWhoseClaimIsNeverFinalWithdrawsIt() {
+    offerClaims(false);
+    while (story.keyState().claim() == null) {
+      work(1);
+    }
+
+    story.atSlot(story.node.clock().slot() + 17);
+    story.at(story.now + 3 * Story.T);
+    serve();
+
+    assertThat(story.node.unechoedClaims())
+        .containsExactly(secret.withdrawalOf(term.later().getLast()));
+  }
+
+  @Test
+  void aNodeThatLosesItsSignerMustBeAdmittedAgain() {
+    beAdmitted();
+
+    story.node.arrived(story.node.showHolder(new Event.SignerLost()));
+
+    assertThat(story.isVoting()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aKeyDraftsAtOnceOnlyIfItsPartnerHeldItAllAlong(boolean isCovered) {
+    story.slowDown(Effect.Build.class::isInstance);
+    beAdmitted();
+    tellTerms(isCovered ? term.later().getLast() : Claim.ZERO);
+    story.fromSigner(new Pair(Partner.ALONE, true, List.of(), ""));
+
+    for (int step = 0; step < 6 * 4; step++) {
+      story.at(story.now + Story.T);
+    }
+
+    assertThat(story.effects(Effect.Build.class).isEmpty()).isNotEqualTo(isCovered);
+  }
+
+  private boolean isClaim(Challenge value) {
+    return Claim.of(value).equals(secret.claim(Claim.of(value).base(), Claim.of(value).run()));
+  }
+
+  /** Member 3 prevotes a standby's claim, and precommits below it. */
+  private Header fenceTheEstimate() {
+    story.claimElsewhere();
+    Header claiming = story.nextBlock();
+    serve();
+    story.precommit(story.finalized(), 3);
+    story.prevote(claiming, 1, 2, 3);
+    story.precommit(claiming, 1, 2);
+    serve();
+    return claiming;
+  }
+
+  private void beAdmitted() {
+    offerClaims(true);
+    while (!story.isVoting()) {
+      work(1);
+    }
+    work(1);
+  }
+
+  private void offerClaims(boolean isTrusted) {
+    story.fromSigner(
+        new Keys(story.genesis.hash(), signersRun, List.of(new Keys.Trust(key, isTrusted))));
+    story.echoOnce(story.node.freshness().challenge());
+    serve();
+  }
+
+  private void work(int slots) {
+    for (int slot = 0; slot < slots; slot++) {
+      story.finalizeNextSlot();
+      serve();
+    }
+  }
+
+  private void serve() {
+    while (served < story.toSigner(ClaimMessage.class).size()) {
+      switch (story.toSigner(ClaimMessage.class).get(served++)) {
+        case Start _ -> tellTerms(Claim.ZERO);
+        case Draw draw -> answer(draw);
+        case Read read -> answer(read);
+        default -> {}
+      }
+    }
+  }
+
+  private void answer(Draw draw) {
+    Claim claim = secret.claim(draw.base(), RUN);
+    term = term.logging(claim);
+    tellTerms(Claim.ZERO);
+    Challenge value = draw.withdraw() ? secret.withdrawalOf(claim) : claim.toChallenge();
+    story.fromSigner(new Drawn(key, value, draw.withdraw()));
+  }
+
+  private void answer(Read read) {
+    for (Challenge value : read.values()) {
+      if (secret.withdrawnBy(value) instanceof Claim withdrawn) {
+        term = term.logging(withdrawn);
+        tellTerms(Claim.ZERO);
+      }
+    }
+    List<Counted.OfKey> claims =
+        read.values().stream()
+            .filter(this::isClaim)
+            .map(value -> new Counted.OfKey(key, Claim.of(value)))
+            .toList();
+    story.fromSigner(new Counted(read.id(), claims));
+  }
+
+  private void tellTerms(Claim covered) {
+    story.fromSigner(new Terms(RUN, List.of(new Terms.OfKey(key, term, covered))));
+  }
+
+  private List<Position> wishedPositions() {
+    return story.toSigner(Wish.ToVote.class).stream()
+        .filter(wish -> !wish.isKeyless() && wish.ballot().kind() == PREVOTE)
+        .map(wish -> wish.ballot().position())
+        .toList();
+  }
+}

@@ -1,0 +1,275 @@
+package kestrel.signer.pair;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.crypto.SigningKey;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.pair.ClaimMessage;
+import kestrel.protocol.pair.ClaimMessage.Admitted;
+import kestrel.protocol.pair.ClaimMessage.Counted;
+import kestrel.protocol.pair.ClaimMessage.Draw;
+import kestrel.protocol.pair.ClaimMessage.Drawn;
+import kestrel.protocol.pair.ClaimMessage.Overtaken;
+import kestrel.protocol.pair.ClaimMessage.Read;
+import kestrel.protocol.pair.ClaimMessage.Start;
+import kestrel.protocol.pair.ClaimMessage.Terms;
+import kestrel.protocol.pair.SignerMessage;
+import kestrel.protocol.pair.SignerMessage.Keys;
+import kestrel.protocol.pair.SignerMessage.Progress;
+import kestrel.protocol.pair.SignerMessage.Sign;
+import kestrel.protocol.pair.SignerMessage.Signed;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.signing.Claim;
+import kestrel.protocol.signing.ClaimSecret;
+import kestrel.protocol.signing.Term;
+import kestrel.protocol.vote.Position;
+import kestrel.signer.FollowedSetFile;
+import kestrel.signer.MemoryDisk;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import kestrel.signer.SlashingProtection;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The signer's side of G13. Every message goes through its bytes. */
+class ClaimDeskTest {
+  private static final int A = 0;
+  private static final int B = 1;
+  private static final ChainParams PARAMS = ChainParams.preset(0, 6000);
+  private static final byte[] SEED = new Hash(0, 0, 0, 100).toBytes();
+  private static final Key KEY = Signer.keyOf(SEED);
+  private static final Header GENESIS =
+      Header.genesis(PARAMS, new ValidatorSet(List.of(KEY)), Hash.ZERO);
+  private static final ClaimSecret SECRET =
+      ClaimSecret.of(SigningKey.fromSeed(SEED), GENESIS.hash());
+  private static final Claim STANDBYS = SECRET.claim(50, 0xe15e);
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<List<SignerMessage>> heard = List.of(new ArrayList<>(), new ArrayList<>());
+  private final MemoryDisk disk = new MemoryDisk();
+  private final MemoryDisk mirror = new MemoryDisk();
+  private final long[] finalizedSlots = {10, 10};
+  private PairSigner signer;
+  private long timerMillis;
+
+  ClaimDeskTest() throws SignerException {
+    try (SlashingProtection logs =
+        SlashingProtection.open(GENESIS.hash(), List.of(KEY), disk, mirror, true)) {
+      logs.trust(List.of(KEY));
+    }
+    signer = open();
+    connect(A);
+    connect(B);
+  }
+
+  @Test
+  void itOffersClaimsInItsRunAndSendsNothingNewToANodeThatDoesNotStart() throws SignerException {
+    heard.get(B).clear();
+    signer.connected(B);
+    admit(A, 20);
+
+    assertThat(last(B, Keys.class).run().encode()).startsWith("signer\1".getBytes(US_ASCII));
+    assertThat(heard.get(B)).noneMatch(ClaimMessage.class::isInstance);
+  }
+
+  @Test
+  void noNodeGetsTheSecret() throws SignerException {
+    byte[] message = new ScaleWriter().ascii("tessera/claim").hash(GENESIS.hash()).toBytes();
+
+    say(A, new Sign(1, KEY, message));
+
+    assertThat(last(A, Signed.class).signature()).isNull();
+  }
+
+  @Test
+  void aClaimIsInTheLogAfterAPowerCut() throws SignerException {
+    Claim claim = draw(A, 20);
+
+    restart();
+
+    assertThat(termOf(B).later()).containsExactly(claim);
+    assertThat(read(B, claim.toChallenge())).containsExactly(claim);
+  }
+
+  @Test
+  void aNodeIsShownItsOwnClaimsAndAStrangersButNotItsPartners() throws SignerException {
+    Claim own = draw(A, 20);
+    Claim partners = draw(B, 21);
+    Challenge forged = new Claim(22, 1, 2).toChallenge();
+
+    assertThat(read(A, own.toChallenge(), partners.toChallenge(), forged, STANDBYS.toChallenge()))
+        .containsExactly(own, STANDBYS);
+  }
+
+  @Test
+  void aFinalClaimOfAStrangerCostsTheLogItsTrustAndStartsOneNewRun() throws SignerException {
+    Challenge first = last(B, Keys.class).run();
+
+    say(A, new Overtaken(KEY, STANDBYS));
+    Keys second = last(B, Keys.class);
+    say(A, new Overtaken(KEY, STANDBYS));
+
+    assertThat(second.run()).isNotEqualTo(first).isEqualTo(last(B, Keys.class).run());
+    restart();
+    assertThat(signer.status().untrustedKeys()).isOne();
+  }
+
+  enum FalseWord {
+    FORGED,
+    THE_PARTNERS,
+    BEFORE_THE_PARTNERS_TERM,
+    WITHDRAWN
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noOtherClaimDoes(FalseWord word) throws SignerException {
+    Claim claim =
+        switch (word) {
+          case FORGED -> new Claim(50, 1, 2);
+          case THE_PARTNERS -> draw(B, 50);
+          case BEFORE_THE_PARTNERS_TERM -> {
+            admit(B, 51);
+            yield STANDBYS;
+          }
+          case WITHDRAWN -> {
+            assertThat(read(B, SECRET.withdrawalOf(STANDBYS))).isEmpty();
+            yield STANDBYS;
+          }
+        };
+
+    say(A, new Overtaken(KEY, claim));
+
+    assertThat(signer.status().untrustedKeys()).isZero();
+  }
+
+  @Test
+  void oneNodeCannotRaiseTheLogsTermPastItsPartners() throws SignerException {
+    admit(A, 4_000_000_000L);
+    Claim sound = admit(B, 20);
+
+    restart();
+
+    assertThat(termOf(A).claim()).isEqualTo(sound);
+  }
+
+  enum Partner {
+    HELD_THE_KEY,
+    IS_STILL_WAITING,
+    IS_BEHIND,
+    HAS_RECONNECTED,
+    HAS_READ_A_STRANGERS_CLAIM
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aNodeIsSparedItsWaitOnlyByAPartnerThatHeldTheKeyAllAlong(Partner partner)
+      throws SignerException {
+    admit(B, 20);
+    int slots = partner == Partner.IS_STILL_WAITING ? 5 : 6;
+    finalizedSlots[A] += slots;
+    finalizedSlots[B] += partner == Partner.IS_BEHIND ? 5 : slots;
+    pass(slots * PARAMS.slotMillis());
+    if (partner == Partner.HAS_RECONNECTED) {
+      connect(B);
+    } else if (partner == Partner.HAS_READ_A_STRANGERS_CLAIM) {
+      read(B, STANDBYS.toChallenge());
+    }
+
+    Claim claim = admit(A, 60);
+
+    assertThat(last(A, Terms.class).keys().getFirst().covered())
+        .isEqualTo(partner == Partner.HELD_THE_KEY ? claim : Claim.ZERO);
+  }
+
+  @Test
+  void aNodeThatDrawsWithoutEndCostsFourWritesInEachT() throws SignerException {
+    for (int base = 0; base < 100; base++) {
+      say(A, new Draw(KEY, base, false));
+      pass(10);
+    }
+
+    assertThat(heard.get(A)).filteredOn(Drawn.class::isInstance).hasSizeBetween(4, 5);
+  }
+
+  private Claim admit(int node, long base) throws SignerException {
+    Claim claim = draw(node, base);
+    say(node, new Admitted(KEY, claim));
+    return claim;
+  }
+
+  private Claim draw(int node, long base) throws SignerException {
+    say(node, new Draw(KEY, base, false));
+    Claim claim = Claim.of(last(node, Drawn.class).value());
+    assertThat(claim).isEqualTo(SECRET.claim(base, last(node, Terms.class).run()));
+    return claim;
+  }
+
+  private List<Claim> read(int node, Challenge... values) throws SignerException {
+    say(node, new Read(1, List.of(values)));
+    return last(node, Counted.class).claims().stream().map(Counted.OfKey::claim).toList();
+  }
+
+  private Term termOf(int node) {
+    return last(node, Terms.class).keys().getFirst().term();
+  }
+
+  private PairSigner open() throws SignerException {
+    List<FollowedSetFile> nodes =
+        List.of(1, 2).stream()
+            .map(node -> Key.fromBytes(new Hash(0, 0, 0, node).toBytes()))
+            .map(node -> new FollowedSetFile(List.of(disk, mirror), GENESIS.hash(), node, _ -> {}))
+            .toList();
+    Signer guard = Signer.open(GENESIS.hash(), List.of(SEED), disk, mirror, true);
+    return new PairSigner(GENESIS, guard, nodes, false, random, () -> timerMillis);
+  }
+
+  private void restart() throws SignerException {
+    disk.cutPower(0);
+    mirror.cutPower(0);
+    signer = open();
+    connect(A);
+    connect(B);
+  }
+
+  private void connect(int node) throws SignerException {
+    signer.connected(node);
+    tellProgress(node);
+    say(node, new Start(last(node, Keys.class).run()));
+  }
+
+  private void pass(long millis) throws SignerException {
+    for (long end = timerMillis + millis; timerMillis < end; ) {
+      timerMillis = Math.min(end, timerMillis + 100);
+      signer.begin(timerMillis);
+      tellProgress(A);
+      tellProgress(B);
+    }
+  }
+
+  private void tellProgress(int node) throws SignerException {
+    Position first = Position.first(GENESIS.hash());
+    say(node, new Progress("test", false, first, GENESIS.hash(), finalizedSlots[node]));
+  }
+
+  private void say(int node, SignerMessage message) throws SignerException {
+    signer.receive(node, SignerMessage.decode(message.encode()));
+    for (Delivery delivery : signer.finish()) {
+      heard.get(delivery.node()).add(SignerMessage.decode(delivery.message().encode()));
+    }
+  }
+
+  private <T> T last(int node, Class<T> kind) {
+    return heard.get(node).stream().filter(kind::isInstance).map(kind::cast).toList().getLast();
+  }
+}
