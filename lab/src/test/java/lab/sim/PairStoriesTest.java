@@ -1,0 +1,195 @@
+package lab.sim;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import kestrel.engine.validator.Tenure;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.vote.Position;
+import kestrel.signer.MemoryDisk;
+import lab.Dice;
+import lab.sim.PairPlan.Shape;
+import lab.sim.Scenario.Role;
+import org.junit.jupiter.api.Test;
+
+/** Failovers and restarts of pairs (G13). Nothing that is signed twice is excused in them. */
+class PairStoriesTest {
+  private static final int TELLINGS = 12;
+
+  /** {@link CheapSignatures} loads this afresh. It gives the slots that the last wait took. */
+  public static final class Stories implements BiFunction<String, Long, Long> {
+    @Override
+    public Long apply(String name, Long number) {
+      Story story = new Story(number, name.equals("pair on standby"));
+      return switch (name) {
+        case "frozen signer" -> story.thawASignerAsItsStandbyIsCutOff();
+        case "pair on standby" -> story.failOverToAPair();
+        case "restarted signer" -> story.restartASigner();
+        case "restored signer" -> story.restartAll(true);
+        default -> story.restartAll(false);
+      };
+    }
+  }
+
+  /** Four pairs. A single node has the last one's key too, and one of the two has not started. */
+  private static final class Story {
+    private final World world;
+    private final SimulatedSigner signer;
+    private final Machine single;
+
+    Story(long number, boolean isPairOnStandby) {
+      Dice dice = new Dice(1, number);
+      Scenario scenario =
+          new Scenario(
+              ChainParams.preset(4000, dice.oneOf(1200, 6000)),
+              List.of(Role.SOUND, Role.SOUND, Role.SOUND, Role.TWIN),
+              4,
+              4,
+              0,
+              1,
+              List.of(Fault.TWINS),
+              25,
+              10,
+              true,
+              false);
+      List<Shape> shapes = new ArrayList<>(Collections.nCopies(3, Shape.PAIR));
+      shapes.add(Shape.TWINNED);
+      world = new World(dice, scenario, new PairPlan(scenario, shapes, Quirk.NONE, true), null);
+      world.isHealed = true;
+      signer = world.signers.getLast();
+      single = world.machines.getLast();
+      single.isRetired = !isPairOnStandby;
+      world.promises.hasStandby(signer.keys().getFirst());
+      for (SimulatedSigner each : world.signers) {
+        if (!isPairOnStandby || !each.equals(signer)) {
+          each.generateKeys();
+          each.start();
+        }
+      }
+      new Run(world, number).boot();
+      pass(16);
+    }
+
+    /** Its nodes follow the chain meanwhile, and one restarts, so neither has read the claim. */
+    long thawASignerAsItsStandbyIsCutOff() {
+      signer.setPaused(true);
+      single.log = new MemoryDisk();
+      single.mirror = new MemoryDisk();
+      single.isRetired = false;
+      world.start(single);
+      slotsUntil(() -> tenureOf(single) == Tenure.ADMITTED);
+      pass(world.dice.oneOf(2, 20, 45));
+      Machine node = world.dice.oneOf(signer.nodes);
+      requireNonNull(node.process).kill();
+      world.start(node);
+      pass(world.dice.oneOf(0, 5));
+      world.wires.isolateOnly(List.of(single));
+      pass(world.dice.oneOf(0, 1, 2, 2));
+      signer.setPaused(false);
+      long slots = slotsUntilTheSignerVotes();
+      pass(45);
+      mendAndSeeItGiveWay();
+      return slots;
+    }
+
+    long failOverToAPair() {
+      world.wires.isolateOnly(List.of(single));
+      signer.start();
+      long slots = slotsUntilTheSignerVotes();
+      pass(world.dice.oneOf(2, 20, 45));
+      mendAndSeeItGiveWay();
+      return slots;
+    }
+
+    long restartASigner() {
+      signer.stop(true);
+      signer.start();
+      return slotsUntilTheSignerVotes();
+    }
+
+    long restartAll(boolean restoresOne) {
+      MemoryDisk log = signer.log.copy();
+      MemoryDisk mirror = signer.mirror.copy();
+      pass(5);
+      world.signers.forEach(each -> each.stop(true));
+      world.machines.stream()
+          .filter(each -> each.process != null)
+          .forEach(each -> requireNonNull(each.process).cutPower());
+      if (restoresOne) {
+        signer.log = log;
+        signer.mirror = mirror;
+        world.promises.rolledBack(signer.keys().getFirst());
+      }
+      pass(world.dice.oneOf(0, 1, 10));
+      world.signers.forEach(SimulatedSigner::start);
+      world.machines.forEach(world::start);
+      long slot = world.params.slotAt(world.agenda.now());
+      return slotsUntil(() -> world.promises.chain().getLast().slot() > slot);
+    }
+
+    private void mendAndSeeItGiveWay() {
+      world.wires.mend();
+      slotsUntil(() -> tenureOf(single) != Tenure.ADMITTED);
+      pass(10);
+    }
+
+    /** In a round that began after the call, so no old vote is taken for a new one. */
+    private long slotsUntilTheSignerVotes() {
+      Position before =
+          requireNonNull(world.machines.getFirst().process).engine.consensus().position();
+      return slotsUntil(() -> signer.promises.lastVoted().isAfter(before));
+    }
+
+    private static Tenure tenureOf(Machine machine) {
+      return requireNonNull(machine.process).engine.consensus().keyStates().getFirst().tenure();
+    }
+
+    private long slotsUntil(BooleanSupplier isSo) {
+      long startMillis = world.agenda.now();
+      new Run(world, 0).await("the story goes on", List.of(single), _ -> isSo.getAsBoolean());
+      return Math.ceilDiv(world.agenda.now() - startMillis, world.slots(1));
+    }
+
+    /** And part of one more, so that a fault may begin anywhere in a round. */
+    private void pass(int slots) {
+      long millis = world.dice.between(world.slots(slots), world.slots(slots + 1));
+      world.agenda.runUntil(world.agenda.now() + millis);
+    }
+  }
+
+  private static List<Long> tell(String name) {
+    BiFunction<String, Long, Long> stories = CheapSignatures.create(Stories.class);
+    return LongStream.range(0, TELLINGS).mapToObj(number -> stories.apply(name, number)).toList();
+  }
+
+  @Test
+  void aSignerThatThawsAsItsStandbyIsCutOffSignsNothingBesideIt() {
+    assertThat(tell("frozen signer")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void aPairWithAnEmptySignerTakesTheKeyFromANodeThatIsCutOff() {
+    assertThat(tell("pair on standby")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void aRestartedSignerVotesWithinFiveSlots() {
+    assertThat(tell("restarted signer")).allMatch(slots -> slots <= 5);
+  }
+
+  @Test
+  void finalityReturnsAfterARestartOfAllPairs() {
+    assertThat(tell("restart of all")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void soItDoesIfOneSignerWasRestoredWithItsMirror() {
+    assertThat(tell("restored signer")).allMatch(slots -> slots <= 10);
+  }
+}
