@@ -51,7 +51,7 @@ class ClaimDeskTest {
   private static final Header GENESIS =
       Header.genesis(PARAMS, new ValidatorSet(List.of(KEY)), Hash.ZERO);
   private static final ClaimSecret SECRET =
-      ClaimSecret.of(SigningKey.fromSeed(SEED), GENESIS.hash());
+      ClaimSecret.of(SigningKey.fromSeed(SEED)::sign, GENESIS.hash());
   private static final Claim STANDBYS = SECRET.claim(50, 0xe15e);
 
   private final SplittableRandom random = new SplittableRandom(1);
