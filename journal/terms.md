@@ -84,4 +84,4 @@ If the new process is gone, nobody can give that word. The node then reports `ha
 The older rules still apply beside these (S18), so a key on an empty machine still waits 32 slots to seal, and two processes that hear each other still give the key up until a restart.
 One of those rules can hold up a chain: a non-member counts as passed over by a round in which it could not vote, and yields for 20 slots. If it is the next set's only author, finality waits as long. The simulator met that once in 4,000 runs. It goes with S4.1.
 
-The older rules can be deleted only when a pair's keys have claims too, since a node behind an older signer has no others. The new rule for listening, and a `LOST_LOG` of 16 slots, come with that.
+A node behind an older signer has only the older rules, so they can be deleted once no such pair need be served. The new rule for listening, and a `LOST_LOG` of 16 slots, come with that.
