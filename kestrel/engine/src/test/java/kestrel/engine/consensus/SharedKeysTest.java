@@ -23,6 +23,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,14 @@ class SharedKeysTest {
 
     @Override
     public void beforeRules(List<HeaderAdmission.Seal> newSeals) {}
+
+    @Override
+    public boolean isReading() {
+      return false;
+    }
+
+    @Override
+    public void noteFinalized(List<Header> blocks, Position mark) {}
 
     @Override
     public void afterRules(Voter voter, boolean hasDiverged) {
