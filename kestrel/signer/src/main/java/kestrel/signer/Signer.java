@@ -18,6 +18,7 @@ import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.signing.SigningResult;
@@ -64,6 +65,15 @@ public final class Signer implements StatementSigner, AutoCloseable {
   /** The logs of the keys that may sign, for consensus to start from. */
   public List<SigningLog> logs() {
     return logs.active();
+  }
+
+  /** S13: for each key that may sign. They must not leave this process. */
+  public Map<Key, ClaimSecret> claimSecrets() {
+    Map<Key, ClaimSecret> byKey = new TreeMap<>();
+    for (SigningLog log : logs()) {
+      byKey.put(log.key(), ClaimSecret.of(message -> sign(log.key(), message), genesisHash()));
+    }
+    return byKey;
   }
 
   /** Those that it holds, but that have been exported (S11). */
@@ -250,7 +260,11 @@ public final class Signer implements StatementSigner, AutoCloseable {
             sealed.add(header.seal(sign(key, header.sealMessage())));
         case SigningRequest.SignBeat(Key key, Beat beat) ->
             heartbeats.add(new Heartbeat(beat, key, sign(key, beat.message(logs.genesisHash()))));
-        case SigningRequest.Trust _, SigningRequest.Yield _, SigningRequest.Distrust _ -> {}
+        case SigningRequest.Trust _,
+            SigningRequest.LogClaim _,
+            SigningRequest.BeginTerm _,
+            SigningRequest.Yield _,
+            SigningRequest.Distrust _ -> {}
       }
     }
     return new SigningResult(cast, repeated, sealed, heartbeats);

@@ -23,6 +23,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,14 @@ class SharedKeysTest {
     public void beforeRules(List<HeaderAdmission.Seal> newSeals) {}
 
     @Override
+    public boolean isReading() {
+      return false;
+    }
+
+    @Override
+    public void noteFinalized(List<Header> blocks, Position mark) {}
+
+    @Override
     public void afterRules(Voter voter, boolean hasDiverged) {
       timesAfterRules++;
     }
@@ -74,7 +83,9 @@ class SharedKeysTest {
     List<SigningLog> logs = List.of(SigningLog.empty(story.set.member(0), true));
     Consensus node =
         new Consensus(
-            StartState.atGenesis(story.genesis, logs, story.now), EngineLimits.NODE, _ -> holder);
+            StartState.atGenesis(story.genesis, logs, story.claimSecrets(), story.now),
+            EngineLimits.NODE,
+            _ -> holder);
     long dueMillis = Story.PARAMS.slotStartMillis(story.slotWhere(0, 0, 0));
 
     assertThat(node.settle(dueMillis)).isEmpty();
