@@ -9,7 +9,6 @@ Each was found by trying the node as an operator or a chain's developer would, o
 | `duplicate-method-field` | Of two `method` fields the last won, and a filtering proxy might read the first | A repeated field does not parse (R1) | `RefusalsTest` |
 | `healthy-with-full-disk` | With 4 MB left the node said `healthy`, until a write failed | The condition `disk_low`, a gauge and an alert | `DiskRoomTest` |
 | `backfill-import-adds-nothing` | `db import` of blocks below a join said "Read 93 blocks", exited with 0, and added none | It says what it added and left out. It fails if it added nothing, or the node is an archive | `TroubleTest` |
-| `ecdsa-is-offered` | The metadata listed ECDSA, so wallets offered accounts that could never spend | It is not listed | `runtime/test/upgrade.test.ts` |
 | `upgrade-keeps-version`, `upgrade-without-metadata` | Both passed the rehearsal and were enacted, and indexers then failed for good | The program refuses them, and so do `rehearse`, `council approve` and `council schedule` | The same, and `StakingTest` |
 
 ## Choices

@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { stringToHex, u8aToHex } from "@polkadot/util";
-import { blake2AsU8a } from "@polkadot/util-crypto";
-import { alice, author, bob, carol, Chain, CODE, MIN, u32 } from "./chain.js";
+import { stringToHex, u8aConcat, u8aToHex } from "@polkadot/util";
+import { blake2AsU8a, secp256k1PairFromSeed, secp256k1Sign } from "@polkadot/util-crypto";
+import { alice, author, bob, carol, Chain, CODE, MIN, RICH, u32 } from "./chain.js";
 import { program } from "./host.js";
 
 /** Alice alone is the council, which only a genesis can arrange. */
@@ -117,6 +117,18 @@ test("the metadata names ECDSA, as polkadot-api demands, but gives it no value",
     return `${name}: ${def.isVariant ? `${def.asVariant.variants.length} values` : "bytes"}`;
   });
   assert.deepEqual(schemes, ["Ed25519: bytes", "Sr25519: bytes", "Ecdsa: 0 values"]);
+});
+
+test("an ECDSA account can spend", { todo: "known bug ecdsa-is-offered" }, () => {
+  const { chain } = story();
+  const pair = secp256k1PairFromSeed(blake2AsU8a("ecdsa"));
+  const owner = {
+    id: blake2AsU8a(pair.publicKey),
+    sign: (message: Uint8Array) => u8aConcat([2], secp256k1Sign(message, pair)),
+  };
+  chain.fund(owner, RICH);
+  const payment = chain.sign(owner, chain.tx.balances.transferKeepAlive(alice.id, MIN));
+  assert.equal(chain.refusal(payment), undefined);
 });
 
 test("two upgrades lose no fees from the totals", () => {
