@@ -1,4 +1,4 @@
-# `invalid-after-replacing-pays-twice`: a wallet that had added a tip paid again after `invalid` (partly open)
+# `invalid-after-replacing-pays-twice`: a wallet that had added a tip paid again after `invalid`
 
 **Found by** a tester of clients, on real nodes of both, with no fault. Rank 2; it breaks P37.
 
@@ -10,9 +10,9 @@
 
 **Cost.** Such a wallet must remember all that it has signed with that nonce.
 
-## What is left
+## What that left
 
-A wallet that goes by P37 alone still pays twice.
+A wallet that went by P37 alone still paid twice.
 
 **What we tried,** in Kestrel alone. When a block held a rival that the node had pooled, kept or replaced, the watch ended with `usurped`, naming that rival, in place of `invalid`. The test below then passed, with the pool's others.
 
@@ -31,4 +31,6 @@ A wallet that goes by P37 alone still pays twice.
 **A whole fix** needs both clients to learn the sender and nonce of every transaction in a finalized block, which only the program can read. It needs a new last notice in R2 that names the one that ran, which stock libraries do not know, and checkers to match.
 Even then the wallet must remember what it has signed, since only it can tell whether that rival is the same payment. A wallet that remembers is safe already, by the guide.
 
-**Test.** `WatchTest.aReplacementIsNotCalledInvalidIfWhatItReplacedHasRun` is expected to fail.
+**The whole fix** came with [one record for each sender and nonce](one-record-for-each-nonce.md). It needed no new notice: the first watch stays open, and says `finalized`.
+
+**Test.** `SendingAgainTest.aReplacedPaymentThatRunsIsCalledFinalizedWellBeforeItsReplacementIsCalledUsurped`.

@@ -1,0 +1,47 @@
+# One record for each sender and nonce
+
+**The problem.** About thirty bugs had one cause. A node tracked bytes and judged them at the head, but a payment is a sender and a nonce, and only finality decides it.
+Each guess at the head had needed a flag: `isDead`, `mayBeFinal`, `isRevived`, `isReplaced`, a contested slot, and a count of refusals. These were still open at `25bae47e`, each seen on real nodes unless it says otherwise.
+
+| Bug | What happened | What cures it |
+|---|---|---|
+| [`invalid-after-replacing-pays-twice`](invalid-after-replacing-pays-twice.md) | A payment ran, and both of its watches reported failure | A watch ends only when its record closes. `usurped` names the winner, a slot after it |
+| [`untipped-rival-replaces`](untipped-rival-replaces.md) | With polkadot.js's defaults, a transfer replaced an accepted put | Only a tip replaces |
+| `spread-nonces-trickle` | Nonces that were spread over restarted nodes drained at a few a block | What is kept is offered behind a gap too |
+| `equal-withdrawals` | Equal payments with one nonce each succeeded, and one was paid | Error 1013 on the connection that has sent them |
+| `watched-block-null` (by reading) | After a fork of over 16 blocks, a block that a watch had named was null | 32 MiB of such blocks are kept, and then the answer is 4002 |
+| `journal-in-one-array` (by arithmetic) | With `pool.mib` from about 160, a full journal passed the largest array | It is read and written in pieces |
+
+**The design** is [spec R5](../spec/rpc.md). A record holds every rival that the node has taken, offers the one with the highest tip, and closes only on what F says.
+Since F says the same again after a restart, the journal no longer records that anything was let go. `tessera_nonceFate` reads a second index of finalized blocks, by sender and nonce.
+
+## Options
+
+None of those that lost was built. Each lost on a counterexample.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where does the tip come from? | A new entry, `Tessera_identify` | A field in `validate`'s answer. Released nodes demand its exact length, so after an upgrade they would refuse every transaction |
+| And on a chain whose program lacks that entry? | The node reads the name from Polkadot's usual layout | Never replacing there. A payment that a flood had outranked could not be hurried, and records with no sender would have come back for old imports |
+| How does a node know that an era's block has lost? | `validate` refuses it at an F as high as the head was when it came | Saving the hash of the era's block. That needs the birth from the program, and a new field in exports, and misses upgrades |
+| What does a record hold? | All its rivals | Only the best. If that expires and an earlier one never does, the nonce is either held for ever by nothing, or given out while a payment can still use it |
+| How much more tip? | A sixteenth, and at least 10,000,000 | An eighth of the price. The price needs state. And from the ninth step on, an eighth of the old tip can be more than the one step that the guide had promised would do. The floor is above the random tips of `kestrel`'s commands, and below any step |
+| Who names the winner? | The index, asked only if someone still watches | The pool, naming each transaction of each block. That would put 2,000 calls before the `finalized` notices, and do the index's work twice |
+| Is an HTTP connection one for 1013? | No, each request stands alone | A proxy shares its connections. A wallet that had lost an answer would be told 1013, take its payment for a second one, and sign again |
+
+The price of the last choice is that two equal payments in separate HTTP requests both succeed, with one hash. The price of keeping all rivals is that a payment which was replaced runs after all if its replacement expires.
+
+## What went wrong on the way
+
+- We believed that polkadot-api sends again every 5 s, and wrote a test that waited for that. It does so only after an error, so the payment expired. The test now gives it 1013, and it still reports the payment as finalized.
+- That test also showed that polkadot-api signs nothing unless the metadata names ECDSA, which we had just removed.
+- A toy program that called a transaction valid after its last block kept its record open for ever, since each offer cleared the doubt. The pool now refuses what has expired, whatever the program says.
+- The lab's duplicates went over the wallet's own connection, and its bots signed again with no tip. Both had relied on the old rules.
+
+## Cost
+
+COST
+
+A record whose leader is pooled or in a block costs nothing at a head: only those that wait, or are in doubt, are visited. The pool itself still scans all that it holds at each head, for expiry and for what to check again.
+
+**Tests.** `KeptTest`, `WatchTest`, `SendingAgainTest` and `JournalFileTest`; `checks/clients/rivals.test.ts`, with both clients and with a program that lacks the entry; and the case `spread-nonces-trickle`.
