@@ -1,7 +1,10 @@
 package kestrel.engine.validator;
 
 import kestrel.crypto.Key;
+import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
@@ -17,8 +20,14 @@ public sealed class LocalValidator permits SharedValidator {
   final IncomingWatch calls;
   final StandbyWatch standby = new StandbyWatch();
 
+  /** Null for a key that makes no claims (S18). */
+  @Nullable Claimant claimant;
+
   SigningLog log;
   boolean voting;
+
+  /** S15: another process's claim has cost the log its trust, which it has yet to regain. */
+  boolean isOvertaken;
 
   /** S6: it is in use elsewhere. */
   boolean contested;
@@ -41,7 +50,8 @@ public sealed class LocalValidator permits SharedValidator {
   /** Negative until its first heartbeat. */
   long lastBeatSlot = -1;
 
-  LocalValidator(SigningLog log, ChainParams params) {
+  LocalValidator(SigningLog log, ChainParams params, @Nullable Claimant claimant) {
+    this.claimant = claimant;
     this.key = log.key();
     this.log = log;
     this.twins = new TwinWatch(params);
@@ -64,6 +74,33 @@ public sealed class LocalValidator permits SharedValidator {
     anchor = null;
     resumedAt = null;
     mayHaveLeftSet = false;
+    if (nowVoting && claimant != null) {
+      claimant.noteVoting();
+    }
+  }
+
+  boolean isAdmitted() {
+    return voting && (claimant == null || claimant.isAdmitted());
+  }
+
+  /** S13.2: what a claim that it draws must be greater than. */
+  Claim termToPass() {
+    return log.term().claim();
+  }
+
+  /** S13.1. */
+  boolean isFenced(LiveBlock block) {
+    return claimant != null && claimant.isFenced(block, log.term());
+  }
+
+  /** S7.1: whether it has a claim that this block's chain does not count. */
+  boolean awaitsEchoAt(LiveBlock head) {
+    return claimant != null && claimant.claim() != null && !claimant.isCountedIn(head);
+  }
+
+  /** S7.1: its claim or its withdrawal, if it has one. */
+  @Nullable Challenge claimMessage(LiveBlock finalized) {
+    return claimant == null ? null : claimant.message(finalized, log.term());
   }
 
   /** S8. */

@@ -1,0 +1,261 @@
+/**
+ * How one key asks the chain for its term, and gives way to another process (S13 to S17). A claim
+ * that is final admits the key. Another's greater claim in the last estimate silences it.
+ * What takes the claim secret is left to a subclass, since a pair's node must ask its signer.
+ */
+
+import type { Challenge } from "../codec/block.js";
+import { compareClaims, runOf } from "../signing/claim.js";
+import type { Signer } from "../signing/signer.js";
+import type { Consensus } from "./consensus.js";
+import { isInWindow, type Counted, type Move } from "./counting.js";
+import { hasRejoinWaitEnded, rejoinNow } from "./returning.js";
+import { comparePositions, type Position } from "./set.js";
+import type { TreeBlock } from "./tree.js";
+
+/** S13's constants, in units of U. */
+const TERM_LEASE_UNITS = 6;
+const ABSENCE_UNITS = 16;
+const QUIET_UNITS = 2;
+const QUIET_MOVES = 2;
+
+/** One of the steps of F9's rule 6, ready to be taken. */
+export type Step = () => void;
+
+export abstract class Claimant {
+  claim?: Challenge;
+  private claimAnchor?: Position;
+  /** The base of the last claim that it withdrew. It has the withdrawal only until it draws again. */
+  protected withdrawnBase = -1;
+  protected withdrawal?: Challenge;
+  private quiet = { sinceTimer: 0, moves: 0 };
+  private isReplaced = false;
+  private waitUntilTimer?: number;
+  private barredToSlot = 0;
+
+  constructor(
+    protected readonly node: Consensus,
+    public signer: Signer,
+  ) {}
+
+  /** The base of the greatest claim of this run that it has drawn, or -1. */
+  protected abstract get drawnBase(): number;
+  /** Nothing if it cannot draw that claim. */
+  protected abstract drawingAt(base: number): Step | undefined;
+  protected abstract withdrawAt(base: number): void;
+  /** S15.1, given the claims that fence the head or E(r-1). */
+  protected abstract takingBack(fences: Challenge[]): Step | undefined;
+  protected abstract beginTerm(claim: Challenge): void;
+  /** F has passed that foreign claim, which the log does not know. */
+  protected abstract noteOvertaken(claim: Challenge): void;
+
+  /** What a foreign claim is greater than. */
+  protected get term(): Challenge {
+    return this.signer.log.term;
+  }
+
+  /** What it wants echoed: its claim, or else its withdrawal (S7.1, N12.1). */
+  get value(): Challenge | undefined {
+    const { slots, tree } = this.node;
+    const isOfUse = tree.finalized.header.number < this.withdrawnBase + slots.claimWindow;
+    return this.claim ?? (isOfUse ? this.withdrawal : undefined);
+  }
+
+  /** It has a claim that the head's chain does not count. */
+  get awaitsEcho(): boolean {
+    return !!this.claim && !this.countedBy(this.node.tree.head).includes(this.claim);
+  }
+
+  /** S13.1 */
+  isFenced(block: TreeBlock): boolean {
+    return this.fences(block).length > 0;
+  }
+
+  private fences(block: TreeBlock): Challenge[] {
+    return this.countedBy(block).filter((claim) => this.isForeign(claim));
+  }
+
+  private countedBy(block: TreeBlock): Challenge[] {
+    return this.ownAmong(this.node.counting!.ofChain(block)!);
+  }
+
+  private ownAmong(counted: Counted[]): Challenge[] {
+    return counted.filter(({ key }) => key === this.signer.key).map(({ claim }) => claim);
+  }
+
+  private isForeign(claim: Challenge): boolean {
+    const { log, admitted } = this.signer;
+    const isOthers = runOf(claim) !== this.node.tree.run && compareClaims(claim, this.term) > 0;
+    return isOthers && (admitted || !log.knows(claim));
+  }
+
+  /** S17 */
+  allowsSeal(parent: TreeBlock): boolean {
+    const { clock, lease, rounds, set, slots, tree } = this.node;
+    const { key, voting } = this.signer;
+    const finalized = tree.finalized.header;
+    const ghost = rounds.ghost(rounds.current);
+    if (!this.hasWaitedToSeal()) return false;
+    if (this.isFenced(parent) || (ghost && this.isFenced(ghost))) return false;
+    if (voting && clock.slot <= finalized.slot + slots.inSlots(TERM_LEASE_UNITS)) return true;
+    if (!voting || clock.isLed || finalized.number === 0) return lease.backers(key) >= set.t;
+    return lease.isBacked(key);
+  }
+
+  protected hasWaitedToSeal(): boolean {
+    const { timer, slot } = this.node.clock;
+    return timer >= (this.waitUntilTimer ?? Infinity) && slot > this.barredToSlot;
+  }
+
+  /** S16: no run came before a launch. */
+  noteLaunch(): void {
+    this.waitUntilTimer = -Infinity;
+  }
+
+  noteSilence(): void {
+    this.waitUntilTimer = undefined;
+    this.beginQuiet();
+  }
+
+  noteJoining(): void {
+    if (this.isReplaced) this.beginQuiet();
+  }
+
+  /** F has moved by a round that the node followed. */
+  noteFollowed(): void {
+    this.quiet.moves++;
+  }
+
+  dropClaim(): void {
+    this.claim = this.claimAnchor = undefined;
+  }
+
+  /** S15's first case, and S14's claim anchor. */
+  takeMove({ mark, counted }: Move): void {
+    const { signer } = this;
+    const { log } = signer;
+    const claims = this.ownAmong(counted);
+    if (this.claim && claims.includes(this.claim)) this.claimAnchor ??= mark;
+    const unknown = claims.filter(
+      (it) => this.isForeign(it) && log.exceedsTerm(it) && !log.knows(it),
+    );
+    if (unknown.length === 0 || signer.contested) return;
+    this.isReplaced = signer.wasAdmitted;
+    this.noteOvertaken(unknown.sort(compareClaims).at(-1)!);
+    signer.doubt();
+  }
+
+  /** The first that applies, in S18's order. */
+  dueStep(estimate: TreeBlock): Step | undefined {
+    const { node, signer } = this;
+    if (signer.contested) return this.withdrawing();
+    if (signer.voting && this.isFenced(estimate)) return () => signer.fallSilent();
+    if (this.isAdmissionDue) return () => this.admit();
+    return (
+      this.dropping() ??
+      this.withdrawing() ??
+      this.takingBack([...this.fences(node.tree.head), ...this.fences(estimate)]) ??
+      this.drawing() ??
+      this.waiting()
+    );
+  }
+
+  /** S14 */
+  get isAdmissionDue(): boolean {
+    const { claimAnchor, node, signer } = this;
+    if (!claimAnchor || comparePositions(node.position, claimAnchor) <= 0) return false;
+    if (this.isOutbid(node.tree.finalized)) return false;
+    return signer.voting || hasRejoinWaitEnded(node, signer);
+  }
+
+  private admit(): void {
+    const { clock, slots, tree } = this.node;
+    const { signer } = this;
+    if (!signer.voting) {
+      this.waitUntilTimer = clock.timer + TERM_LEASE_UNITS * slots.U;
+      this.barredToSlot = tree.finalized.header.slot + slots.inSlots(TERM_LEASE_UNITS);
+    }
+    this.beginTerm(this.claim!);
+    rejoinNow(this.node, signer, this.claimAnchor!);
+    this.isReplaced = false;
+    this.dropClaim();
+  }
+
+  private isOutbid(block: TreeBlock): boolean {
+    return this.countedBy(block).some((other) => compareClaims(other, this.claim!) > 0);
+  }
+
+  /** S13.2 */
+  private dropping(): Step | undefined {
+    const { claim } = this;
+    const { slots, tree } = this.node;
+    if (!claim) return undefined;
+    if (this.isOutbid(tree.head)) return () => this.standBack();
+    const mayCount = !this.awaitsEcho || isInWindow(slots, claim, tree.head.header.number + 1);
+    return mayCount ? undefined : () => this.dropClaim();
+  }
+
+  /** S15.1 */
+  private withdrawing(): Step | undefined {
+    const { clock, slots } = this.node;
+    const { contested, log, wasVoting } = this.signer;
+    const base = this.drawnBase;
+    if (wasVoting || log.trusted || this.claimAnchor || base <= this.withdrawnBase)
+      return undefined;
+    if (!contested && clock.finalityAge < slots.inSlots(ABSENCE_UNITS)) return undefined;
+    return () => {
+      this.withdrawnBase = base;
+      this.standBack();
+      this.withdrawAt(base);
+    };
+  }
+
+  /** S13.2 */
+  private drawing(): Step | undefined {
+    const { slot, tree } = this.node;
+    const base = tree.head.header.number;
+    if (this.signer.admitted || this.claim || slot < 0 || base <= this.withdrawnBase) return;
+    const draw = this.hasWaitedToDraw() && this.drawingAt(base);
+    if (!draw) return undefined;
+    return () => {
+      this.withdrawal = undefined;
+      draw();
+    };
+  }
+
+  /** These waits let a second process hear that the key is at work, and leave it there. */
+  private hasWaitedToDraw(): boolean {
+    const { clock, heardAtTimer = Infinity, set, slots, tree } = this.node;
+    const { key, log, voting } = this.signer;
+    if (log.trusted && !this.isFenced(tree.head)) {
+      return voting || !set.has(key) || clock.timer >= heardAtTimer + 2 * slots.T;
+    }
+    const quietUnits = (clock.timer - this.quiet.sinceTimer) / slots.U;
+    if (this.quiet.moves < QUIET_MOVES || quietUnits < QUIET_UNITS) return false;
+    return !this.isReplaced || (set.has(key) && quietUnits >= ABSENCE_UNITS);
+  }
+
+  /** S16 */
+  private waiting(): Step | undefined {
+    const { lease, set } = this.node;
+    const { key, log, voting } = this.signer;
+    if (this.waitUntilTimer !== undefined || !log.trusted) return undefined;
+    if (!voting && lease.backers(key) < set.t) return undefined;
+    return () => (this.waitUntilTimer = this.endOfWait());
+  }
+
+  protected endOfWait(): number {
+    const { clock, slots, tree } = this.node;
+    const lastSlot = tree.head.header.slot + slots.inSlots(TERM_LEASE_UNITS);
+    return clock.timer + slots.start(lastSlot + 1) - clock.now;
+  }
+
+  private standBack(): void {
+    this.dropClaim();
+    this.beginQuiet();
+  }
+
+  private beginQuiet(): void {
+    this.quiet = { sinceTimer: this.node.clock.timer, moves: 0 };
+  }
+}
