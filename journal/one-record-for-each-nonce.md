@@ -40,8 +40,6 @@ The price of the last choice is that two equal payments in separate HTTP request
 
 ## Cost
 
-COST
-
 A record whose leader is pooled or in a block costs nothing at a head: only those that wait, or are in doubt, are visited. The pool itself still scans all that it holds at each head, for expiry and for what to check again.
 
 **Tests.** `KeptTest`, `WatchTest`, `SendingAgainTest` and `JournalFileTest`; `checks/clients/rivals.test.ts`, with both clients and with a program that lacks the entry; and the case `spread-nonces-trickle`.
