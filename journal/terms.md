@@ -67,14 +67,14 @@ If the new process is gone, nobody can give that word. The node then reports `ha
 | Part | Closes | Test |
 |---|---|---|
 | The fence on the estimate | Old rounds given one by one | `TakeoverTest` |
-| A final foreign claim costs the log its trust | A suspended machine; a log with a slot far ahead; a log from before the last admission | `GivingWayTest`, `ClaimsTest` |
+| A final foreign claim costs the log its trust | A suspended machine; a log with a slot far ahead; a log from before the last admission | `GivingWayTest`, `ClaimsTest`; on real nodes, the case `failover` |
 | A lease of 6 slots, and as long a wait | A standby with a copy of the log | `TakeoverTest` |
 | Withdrawal | The gap | `TakeoverTest` |
 
 ## What it costs
 
 - A restarted key votes about a slot later, and makes no blocks for six more. Backups author meanwhile.
-- After a quick restart of all, blocks resume seven slots after the head.
+- After a quick restart of all, blocks resume seven slots after the head. With two Kestrels and two Ordos on three cores, and slots of 1.5 s, finality resumed within 11.3 s in each of three kills of all. The deadline is 17 s, so S16's wait stays.
 - A side with at most f members makes blocks for 6 slots, not 16. Members beat from a lag of 4 slots, not 12.
 - A process that was replaced stays away for 16 slots after its standby has stopped.
 - Machines of over a third of the keys that are restored to before their last admission now lose their trust when they see that block, and need their operators.
