@@ -3,9 +3,11 @@ import { badGhost } from "./bad-ghost-outlasts-the-patch.js";
 import { unreportedBody, unreportedDisagreement } from "./disagreement-goes-unreported.js";
 import { failover } from "./failover.js";
 import { importTrustsOldKeys } from "./import-trusts-old-keys.js";
+import { lostCopy, lostDisk } from "./lost-disk-gives-out-nonce.js";
 import { oneCopy } from "./one-copy.js";
 import { joinedNode, refusedForFunds } from "./pays-twice.js";
 import { prunedPeers } from "./pruned-peers.js";
+import { spreadNonces } from "./spread-nonces-trickle.js";
 import { subsquidDates } from "./subsquid-dates-1970.js";
 import { surrounded } from "./surrounded.js";
 import { unseenRollback } from "./unseen-rollback.js";
@@ -20,7 +22,10 @@ export const CASES: Case[] = [
   unseenRollback,
   unreportedDisagreement,
   unreportedBody,
+  lostCopy,
+  lostDisk,
   oneCopy,
+  spreadNonces,
   joinedNode,
   refusedForFunds,
   subsquidDates,

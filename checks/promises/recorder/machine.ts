@@ -67,7 +67,8 @@ export class Machine {
       genesis: "../genesis.bin",
       data: "data",
       "http.listen": `${host}:${Port.Status}`,
-      ...(signs && { "validator.seed_file": "seeds.txt", "validator.mirror": "mirror" }),
+      "validator.mirror": "mirror",
+      ...(signs && { "validator.seed_file": "seeds.txt" }),
     };
   }
 
@@ -77,7 +78,7 @@ export class Machine {
 
   furnish(seeds: string): void {
     fs.mkdirSync(this.home);
-    fs.writeFileSync(`${this.home}/seeds.txt`, seeds, { mode: 0o600 });
+    if (seeds) fs.writeFileSync(`${this.home}/seeds.txt`, seeds, { mode: 0o600 });
     this.setPlant(undefined);
     this.setClock(0);
     this.configure();

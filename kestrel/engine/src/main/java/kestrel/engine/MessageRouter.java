@@ -13,11 +13,10 @@ import kestrel.engine.api.News;
 import kestrel.engine.api.PeerSummary;
 import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.consensus.Consensus;
+import kestrel.engine.copies.CopyProtocol;
 import kestrel.engine.gossip.AdmissionQueue;
 import kestrel.engine.gossip.ChallengeFolding;
 import kestrel.engine.gossip.ClaimGossip;
-import kestrel.engine.gossip.CopyKeeper;
-import kestrel.engine.gossip.CopySeeker;
 import kestrel.engine.gossip.HeartbeatGossip;
 import kestrel.engine.gossip.RecentTransactions;
 import kestrel.engine.gossip.TransactionFetch;
@@ -47,6 +46,7 @@ import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Answer;
 import kestrel.protocol.wire.AskEcho;
 import kestrel.protocol.wire.Claims;
+import kestrel.protocol.wire.CopyMessage;
 import kestrel.protocol.wire.Folded;
 import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.GetPeers;
@@ -54,8 +54,6 @@ import kestrel.protocol.wire.HaveTransactions;
 import kestrel.protocol.wire.Heartbeats;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Justifications;
-import kestrel.protocol.wire.Keep;
-import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Peers;
@@ -84,8 +82,7 @@ public final class MessageRouter {
   private final TransactionGossip transactionGossip;
   private final TransactionFetch transactionFetch;
   private final AdmissionQueue admission;
-  private final CopySeeker seeker;
-  private final CopyKeeper keeper;
+  final CopyProtocol copies;
   private final WantsBeacon wants;
   private final Sync sync;
   private final RequestServer server;
@@ -103,12 +100,11 @@ public final class MessageRouter {
     this.transactionGossip = new TransactionGossip(context, recent);
     this.admission = new AdmissionQueue(context, recent);
     this.transactionFetch = new TransactionFetch(context, recent, admission);
-    this.seeker = new CopySeeker(context);
-    this.keeper = new CopyKeeper(context);
     this.sync = new Sync(context, recent);
     this.wants = new WantsBeacon(context, voteSources, sync.entrySources, transactionFetch);
     this.server = new RequestServer(context);
     this.roster = new PeerConnections(context, this::welcome, this::forget);
+    this.copies = new CopyProtocol(context, roster);
   }
 
   /** Opens the handling of an event. */
@@ -139,8 +135,7 @@ public final class MessageRouter {
       wants.stockTaken();
     }
     wants.advance();
-    seeker.advance();
-    keeper.advance();
+    copies.advance();
     transactionGossip.advance();
     server.advance();
     context.pauseDebtors();
@@ -153,10 +148,6 @@ public final class MessageRouter {
 
   public List<PeerSummary> peers() {
     return context.peers().stream().map(peer -> peer.summary(context.currentSet())).toList();
-  }
-
-  public boolean hasVettedPeer() {
-    return context.peers().stream().anyMatch(Peer::isVetted);
   }
 
   public int throttle() {
@@ -288,18 +279,6 @@ public final class MessageRouter {
     }
   }
 
-  public void copiesAwaited(Event.CopiesAwaited change) {
-    seeker.update(change);
-  }
-
-  public void copiesJudged(Event.CopiesJudged judged) {
-    keeper.judged(judged);
-  }
-
-  public void copiesSaved(Event.CopiesSaved saved) {
-    keeper.saved(saved);
-  }
-
   private void receive(Peer peer, Message message, int bytes) {
     peer.silentBeats = 0;
     context.charge(peer, Prices.ofReading(message, bytes));
@@ -334,8 +313,7 @@ public final class MessageRouter {
       case HaveTransactions offer -> transactionFetch.receive(peer, offer);
       case WantTransactions want -> transactionGossip.receive(peer, want);
       case Transactions batch -> transactionFetch.receive(peer, batch);
-      case Keep keep -> keeper.receive(peer, keep);
-      case Kept kept -> seeker.receive(peer, kept);
+      case CopyMessage about -> copies.receive(peer, about);
       case GetPeers _ -> roster.sendAddresses(peer);
       case Peers addresses -> roster.receive(peer, addresses);
       case Request request -> server.receive(peer, request);
@@ -411,6 +389,7 @@ public final class MessageRouter {
     heartbeats.sendSoon();
     folding.welcome(peer);
     transactionGossip.welcome(peer);
+    copies.welcome();
     sync.lookAgain();
   }
 
@@ -424,8 +403,7 @@ public final class MessageRouter {
     folding.forget(peer);
     claims.forget(peer);
     transactionFetch.forget(peer);
-    seeker.forget(peer);
-    keeper.forget(peer);
+    copies.forget(peer);
     sync.forget(peer);
     server.forget(peer);
     if (peer.hasStatus()) {

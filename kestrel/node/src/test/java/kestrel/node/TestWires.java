@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import kestrel.engine.api.Event;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Address;
-import kestrel.protocol.wire.Keep;
+import kestrel.protocol.wire.KeepFor;
 import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Origin;
@@ -62,7 +62,7 @@ final class TestWires implements PeerNetwork {
     isPulled = true;
   }
 
-  /** While this holds, every Keep is answered with Kept, and no transaction reaches the node. */
+  /** While this holds, every KeepFor is answered with Kept, and no transaction reaches the node. */
   void confirmFalsely(boolean does) {
     confirmsFalsely = does;
   }
@@ -128,7 +128,7 @@ final class TestWires implements PeerNetwork {
   }
 
   private void receive(PeerId peer, Message message, int bytes) {
-    if (confirmsFalsely && message instanceof Keep(List<Transaction> transactions)) {
+    if (confirmsFalsely && message instanceof KeepFor(_, List<Transaction> transactions)) {
       send(peer, new Kept(transactions.stream().map(Transaction::hash).toList()));
     } else if (!(confirmsFalsely && message instanceof Transactions)) {
       events.accept(new Event.Received(peer, message, bytes));

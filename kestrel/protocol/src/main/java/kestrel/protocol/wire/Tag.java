@@ -36,6 +36,9 @@ public enum Tag {
   WANT_ENTRIES(24, Lane.URGENT, WantEntries::read),
   KEEP(25, Lane.BULK, Keep::read),
   KEPT(26, Lane.BULK, Kept::read),
+  KEEP_FOR(27, Lane.BULK, KeepFor::read),
+  GET_KEPT(28, Lane.URGENT, GetKept::read),
+  KEPT_PAGE(29, Lane.BULK, KeptPage::read),
   CLAIMS(32, Lane.URGENT, Claims::read);
 
   private static final Map<Integer, Tag> BY_NUMBER =
