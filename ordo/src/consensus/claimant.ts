@@ -92,14 +92,20 @@ export abstract class Claimant {
   /** S17 */
   allowsSeal(parent: TreeBlock): boolean {
     const { clock, lease, rounds, set, slots, tree } = this.node;
-    const { key, voting } = this.signer;
+    const { voting } = this.signer;
     const finalized = tree.finalized.header;
     const ghost = rounds.ghost(rounds.current);
     if (!this.hasWaitedToSeal()) return false;
     if (this.isFenced(parent) || (ghost && this.isFenced(ghost))) return false;
     if (voting && clock.slot <= finalized.slot + slots.inSlots(TERM_LEASE_UNITS)) return true;
-    if (!voting || clock.isLed || finalized.number === 0) return lease.backers(key) >= set.t;
-    return lease.isBacked(key);
+    if (!voting || clock.isLed || finalized.number === 0)
+      return lease.backers(this.countsAsMember) >= set.t;
+    return lease.isBacked(this.countsAsMember);
+  }
+
+  /** S16: for who backs it. */
+  private get countsAsMember(): boolean {
+    return this.node.set.has(this.signer.key) && !this.node.mayAwaitNextSet;
   }
 
   protected hasWaitedToSeal(): boolean {
@@ -238,9 +244,9 @@ export abstract class Claimant {
   /** S16 */
   private waiting(): Step | undefined {
     const { lease, set } = this.node;
-    const { key, log, voting } = this.signer;
+    const { log, voting } = this.signer;
     if (this.waitUntilTimer !== undefined || !log.trusted) return undefined;
-    if (!voting && lease.backers(key) < set.t) return undefined;
+    if (!voting && lease.backers(this.countsAsMember) < set.t) return undefined;
     return () => (this.waitUntilTimer = this.endOfWait());
   }
 

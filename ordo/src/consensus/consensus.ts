@@ -232,6 +232,13 @@ export class Consensus {
     return this.slot >= this.tree.finalized.header.slot + STALL_SLOTS;
   }
 
+  /** S4: the members may have skipped (S12) without the authors of a set that is yet to take over. */
+  get mayAwaitNextSet(): boolean {
+    const { head, finalized } = this.tree;
+    const isChangeWaiting = head !== finalized && !!(head.header.announcement || head.changeBelow);
+    return !this.caughtUp && isChangeWaiting && this.clock.finalityAge >= LEASE_SLOTS;
+  }
+
   /** G3: an honest member has finalized more than this node, and its votes stand for nothing here. */
   get isOutrun(): boolean {
     return !this.tree.mayReach(this.votedNumber);

@@ -151,34 +151,34 @@ export class Lease {
 
   /** Whether it may seal in the current slot. */
   allows({ key, voting }: Signer): boolean {
-    const { clock, tree } = this.node;
+    const { clock, set, tree } = this.node;
     const sinceTimer = this.passedAtTimer.get(key);
     // A node that is cut off must stop before a standby can seal with its key.
     if (sinceTimer === undefined)
-      return !voting || clock.slot < this.leaseSlot + LEASE_SLOTS || this.isBacked(key);
+      return !voting || clock.slot < this.leaseSlot + LEASE_SLOTS || this.isBacked(set.has(key));
     // A standby that was cut off just as this node came back still has its own lease.
     if (clock.slotsSince(sinceTimer) < FAILBACK_SLOTS) return false;
-    return clock.slotsSince(tree.headAtTimer) >= STALL_AGE && this.isBacked(key);
+    return clock.slotsSince(tree.headAtTimer) >= STALL_AGE && this.isBacked(set.has(key));
   }
 
-  /** How many members back the key (S4). */
-  backers(key: Key): number {
+  /** How many members back a key (S4). */
+  backers(isMember: boolean): number {
     const { heartbeats, position, set } = this.node;
     const backs = (beat: Heartbeat) =>
       heartbeats.agrees(beat) &&
       beat.standing !== UNTRUSTED &&
-      (set.has(key) ? comparePositions(beat, position) <= 0 : beat.setId <= set.id);
+      (isMember ? comparePositions(beat, position) <= 0 : beat.setId <= set.id);
     return heartbeats.members(backs);
   }
 
   /** A change block may be final elsewhere, and the next set may not need those who are here. */
-  isBacked(key: Key): boolean {
+  isBacked(isMember: boolean): boolean {
     const { position, rounds, set, tree } = this.node;
     const isChangeInSight = [
       rounds.estimate(position.round - 1),
       rounds.ghost(position.round),
     ].some((block) => block !== tree.finalized && block?.header.announcement);
-    return this.backers(key) >= (isChangeInSight ? set.t : set.f + 1);
+    return this.backers(isMember) >= (isChangeInSight ? set.t : set.f + 1);
   }
 
   private passFrom(key: Key, { setId, round }: Position): void {

@@ -36,7 +36,7 @@ export class OwnClaimant extends Claimant {
     if (fences.length === 0) return undefined;
     const claims = this.node.heartbeats.all
       .flatMap(({ challenge }) => this.secret.withdrawnBy(challenge) ?? [])
-      .filter((claim) => log.exceedsTerm(claim) && !log.knows(claim));
+      .filter((claim) => log.lacks(claim));
     return claims.length > 0 ? () => this.record(claims) : undefined;
   }
 

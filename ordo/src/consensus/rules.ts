@@ -14,7 +14,6 @@ import type { Consensus, Duty } from "./consensus.js";
 import { justify } from "./justification.js";
 import { beat, claim, clear, contest, rejoin, resume, tellRejoined } from "./returning.js";
 import { comparePositions } from "./set.js";
-import { LEASE_SLOTS } from "./slots.js";
 import type { TreeBlock } from "./tree.js";
 
 export type Effect =
@@ -235,15 +234,9 @@ function isKnownBehind(node: Consensus): boolean {
   const areMany = (accepts: (beat: Heartbeat) => boolean) =>
     [...heartbeats.byMember.values()].filter((held) => held.every(accepts)).length > set.f;
   if (areMany(({ setId }) => setId > set.id)) return true;
-  if (mayAwaitNextSet(node)) return false;
+  if (node.mayAwaitNextSet) return false;
   if (rounds.estimate(rounds.current - 1).status !== "valid") return true;
   return areMany((beat) => comparePositions(beat, position) > 0);
-}
-
-/** S4: the members may have skipped (S12) without the authors of a set that is yet to take over. */
-function mayAwaitNextSet({ clock, tree: { head, finalized } }: Consensus): boolean {
-  const isChangeWaiting = head !== finalized && !!(head.header.announcement || head.changeBelow);
-  return isChangeWaiting && clock.finalityAge >= LEASE_SLOTS;
 }
 
 function* seal(node: Consensus, duty: Duty): Firing {

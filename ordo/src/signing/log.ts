@@ -18,6 +18,9 @@ export interface LogJson {
   votes: { set: number; round: number; kind: number; hash: Hash; number: number }[];
 }
 
+/** S13 */
+const MAX_CLAIMS = 1024;
+
 export class SigningLog {
   trusted = false;
   retired = false;
@@ -86,11 +89,16 @@ export class SigningLog {
     return this.claims.some((own) => runOf(own) === runOf(claim) && compareClaims(own, claim) >= 0);
   }
 
+  /** Whether logging that claim would change anything. */
+  lacks(claim: Challenge): boolean {
+    const hasRoom = this.claims.length < MAX_CLAIMS || compareClaims(claim, this.claims[0]) > 0;
+    return hasRoom && this.exceedsTerm(claim) && !this.knows(claim);
+  }
+
   recordClaims(claims: Challenge[]): void {
-    const all = [...this.claims, ...claims]
-      .filter((it) => this.exceedsTerm(it))
-      .sort(compareClaims);
-    this.claims = [...new Map(all.map((it) => [runOf(it), it])).values()].sort(compareClaims);
+    const all = [...this.claims, ...claims].filter((it) => this.exceedsTerm(it));
+    const greatest = new Map(all.sort(compareClaims).map((it) => [runOf(it), it]));
+    this.claims = [...greatest.values()].sort(compareClaims).slice(-MAX_CLAIMS);
   }
 
   raiseTerm(term: Challenge): void {

@@ -2,7 +2,7 @@
 
 import { authored, FIRST, NO_TERM, sealedIn, SECOND, T, timeOf, UNTRUSTED } from "./story.js";
 import type { Block, Log, Outcome, Stories, Story } from "./story.js";
-import { filled, H, join } from "./vector.js";
+import { filled, H, join, range, uint } from "./vector.js";
 
 const OTHERS = [1, 2, 3];
 const LOST = { standing: UNTRUSTED };
@@ -54,6 +54,12 @@ function passed(log: (s: Story) => Log, staysTrusted: boolean): Stories[string] 
     return s.tick(3, 3 * T, { signed: s.asks([0], 3, { head, ...(!staysTrusted && LOST) }) });
   };
 }
+
+/** A log with the claim that F will pass, and so many greater ones of other runs. */
+const amongClaims = (count: number) => (s: Story) => {
+  const greater = range(count).map((index) => join(uint(9 + index, 4), uint(index, 12)));
+  return { claims: [s.claim(0, 0, SECOND), ...greater] };
+};
 
 /** That key is replaced in slot 3, and F has moved twice by then. Returns F. */
 function replaced(s: Story, own: number): Block {
@@ -112,6 +118,8 @@ const GIVING_WAY: Stories = {
   "S15: F's passing a foreign claim makes the log untrusted": passed(() => ({}), false),
   "S15: unless the log knows it": passed((s) => ({ claims: [s.claim(0, 0, SECOND)] }), true),
   "S13: or a greater one of that run": passed((s) => ({ claims: [s.claim(0, 9, SECOND)] }), true),
+  "S13: a log keeps 1,024 claims": passed(amongClaims(1023), true),
+  "S13: and only the greatest": passed(amongClaims(1024), false),
   "S13: one of another run does not do": passed(
     (s) => ({ claims: [join(s.claim(0, 9).subarray(0, 4), filled(12, 1))] }),
     false,
@@ -318,6 +326,24 @@ function sealing(s: Story) {
   return { own, fence, others: s.genesis.set.filter((it) => it !== own) };
 }
 
+/** A member that is in the next set too has been up for so many slots. One other has skipped. */
+function behindChange(slots: number, seals: boolean): Stories[string] {
+  return (s, genesis) => {
+    const own = s.author(20);
+    const [x, y] = genesis.set.filter((it) => it !== own);
+    const head = s.child(genesis, 1, { announce: genesis.set, rank: s.rankWithout([own], 1) });
+    const start = 20 - slots;
+    s.start(
+      { own: [own], now: timeOf(start), log: sealedIn(19) },
+      { signed: s.asks([own], start) },
+    );
+    s.valid(head).tick(20, 3 * T, { signed: s.asks([own], 20, { head }) });
+    // Only one of them is past it, so S4 does not stop the key.
+    s.heartbeats([...s.beats([x], 20, { round: 9 }), ...s.beats([y], 20)]);
+    return s.tick(20, 5 * T, seals ? authored(s.fresh(head, 20)) : {});
+  };
+}
+
 const SEALING: Stories = {
   "S16: a key that is backed waits until the slot TERM_LEASE above the head's ends": backedWith(
     2,
@@ -356,6 +382,9 @@ const SEALING: Stories = {
     const signed = [{ header: block.bytes }, ...s.asks([own], 8, { ...view, head: block })];
     return s.tick(8, 0, { signed });
   },
+
+  "S16: later rounds back a member whose change block has waited for LEASE": behindChange(16, true),
+  "S16: but no sooner": behindChange(15, false),
 
   "S17: a key seals nothing on a fenced parent": (s) => {
     const { fence } = sealing(s);
