@@ -22,11 +22,15 @@ import org.junit.jupiter.api.Test;
 class PairStoriesTest {
   private static final int TELLINGS = 12;
 
+  /** Further keys of the first signer. Each has a claim, and so a heartbeat, of its own (G9). */
+  private static final int LODGERS = 150;
+
   /** {@link CheapSignatures} loads this afresh. It gives the slots that the last wait took. */
   public static final class Stories implements BiFunction<String, Long, Long> {
     @Override
     public Long apply(String name, Long number) {
-      Story story = new Story(number, name.equals("pair on standby"));
+      Story story =
+          new Story(number, name.equals("pair on standby"), name.equals("many keys") ? LODGERS : 0);
       return switch (name) {
         case "frozen signer" -> story.thawASignerAsItsStandbyIsCutOff();
         case "pair on standby" -> story.failOverToAPair();
@@ -43,14 +47,16 @@ class PairStoriesTest {
     private final SimulatedSigner signer;
     private final Machine single;
 
-    Story(long number, boolean isPairOnStandby) {
+    Story(long number, boolean isPairOnStandby, int lodgers) {
       Dice dice = new Dice(1, number);
+      List<Role> roles = new ArrayList<>(List.of(Role.SOUND, Role.SOUND, Role.SOUND, Role.TWIN));
+      roles.addAll(Collections.nCopies(lodgers, Role.LODGER));
       Scenario scenario =
           new Scenario(
               ChainParams.preset(4000, dice.oneOf(1200, 6000)),
-              List.of(Role.SOUND, Role.SOUND, Role.SOUND, Role.TWIN),
-              4,
-              4,
+              roles,
+              roles.size(),
+              roles.size(),
               0,
               1,
               List.of(Fault.TWINS),
@@ -164,8 +170,12 @@ class PairStoriesTest {
   }
 
   private static List<Long> tell(String name) {
+    return tell(name, TELLINGS);
+  }
+
+  private static List<Long> tell(String name, int times) {
     BiFunction<String, Long, Long> stories = CheapSignatures.create(Stories.class);
-    return LongStream.range(0, TELLINGS).mapToObj(number -> stories.apply(name, number)).toList();
+    return LongStream.range(0, times).mapToObj(number -> stories.apply(name, number)).toList();
   }
 
   @Test
@@ -186,6 +196,11 @@ class PairStoriesTest {
   @Test
   void finalityReturnsAfterARestartOfAllPairs() {
     assertThat(tell("restart of all")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void soItDoesIfOneSignerHoldsMostOfManyKeys() {
+    assertThat(tell("many keys", 2)).allMatch(slots -> slots <= 10);
   }
 
   @Test

@@ -22,11 +22,11 @@ final class Attendance {
   private final List<Seat> configured;
   private @Nullable Seat chosen;
 
-  Attendance(ChainParams params, int nodes) {
+  Attendance(ChainParams params, int nodes, int keys) {
     this.gossipMillis = params.gossipMillis();
     this.returnMillis = RETURN_SLOTS * params.slotMillis();
     this.hangMillis = HANG_SLOTS * params.slotMillis();
-    this.both = List.of(new Seat(0, params), new Seat(1, params));
+    this.both = List.of(new Seat(0, params, keys), new Seat(1, params, keys));
     this.configured = both.subList(0, nodes);
   }
 

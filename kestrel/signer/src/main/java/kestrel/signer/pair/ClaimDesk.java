@@ -54,6 +54,9 @@ final class ClaimDesk {
     final List<ClaimMessage> replies = new ArrayList<>();
     @Nullable Terms told;
 
+    /** The partner's, when Terms was last worked out. */
+    long partnersSlot;
+
     Session(long run) {
       this.run = run;
     }
@@ -77,6 +80,9 @@ final class ClaimDesk {
 
   private final Map<Key, Claim> overtakers = new HashMap<>();
 
+  /** Terms has every key, and is too dear to work out on the way to each vote. */
+  private boolean mayHaveChanged;
+
   ClaimDesk(
       ChainParams params,
       Signer signer,
@@ -96,6 +102,7 @@ final class ClaimDesk {
       long run = random.nextLong() >>> Short.SIZE;
       ownRuns.add(run);
       sessions.put(seat, new Session(run));
+      mayHaveChanged = true;
     }
   }
 
@@ -148,21 +155,26 @@ final class ClaimDesk {
         session.draws.clear();
       }
     }
+    mayHaveChanged |= !orders.isEmpty();
     signer.carryOut(orders);
     orders.clear();
 
     List<Delivery> deliveries = new ArrayList<>();
     for (Seat seat : attendance.seats()) {
       if (sessions.get(seat) instanceof Session session) {
-        Terms latest = termsFor(seat, session);
-        if (!latest.equals(session.told)) {
+        long partnersSlot = partnerOf(seat).finalizedSlot();
+        if ((mayHaveChanged || partnersSlot != session.partnersSlot)
+            && termsFor(seat, session) instanceof Terms latest
+            && !latest.equals(session.told)) {
           session.told = latest;
           deliveries.add(new Delivery(seat.index, latest));
         }
+        session.partnersSlot = partnersSlot;
         session.replies.forEach(reply -> deliveries.add(new Delivery(seat.index, reply)));
         session.replies.clear();
       }
     }
+    mayHaveChanged = false;
     return deliveries;
   }
 

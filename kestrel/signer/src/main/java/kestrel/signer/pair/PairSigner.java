@@ -92,7 +92,7 @@ public final class PairSigner {
     this.failsOver = failsOver;
     this.wallSlot = () -> params.slotAt(wallMillis.getAsLong());
     this.random = random;
-    this.attendance = new Attendance(params, nodes.size());
+    this.attendance = new Attendance(params, nodes.size(), signer.logs().size());
     List<Frontier> frontiers = new ArrayList<>();
     for (int node = 0; node < 2; node++) {
       Frontier frontier = new Frontier(firstSetId, firstSet, params.gossipMillis(), wallSlot);

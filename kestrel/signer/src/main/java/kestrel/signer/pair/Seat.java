@@ -166,7 +166,7 @@ final class Seat {
   /** Whether {@link #refused} is from an earlier connection, and so perhaps from before a patch. */
   boolean hasOldRefusals;
 
-  Seat(int index, ChainParams params) {
+  Seat(int index, ChainParams params, int keys) {
     this.index = index;
     this.client = "node " + (index + 1);
     this.presence = new Presence(params);
@@ -176,7 +176,7 @@ final class Seat {
     this.steadies = new Allowance(16, 8, params.gossipMillis());
     this.draws = new Allowance(1, 4, params.gossipMillis());
     this.drafts = new Allowance(8, 1, params.gossipMillis());
-    this.beats = new SignedBeats(params);
+    this.beats = new SignedBeats(params, keys);
   }
 
   void disconnect() {

@@ -11,11 +11,15 @@ import kestrel.protocol.wire.BoundedMap;
  * for 18 slots (G9).
  */
 final class SignedBeats {
-  private final Set<ByteBuffer> messages = BoundedMap.newSet(1024);
+  private final Set<ByteBuffer> messages;
   private final Allowance allowance;
 
-  SignedBeats(ChainParams params) {
-    this.allowance = new Allowance(128, 8, params.gossipMillis());
+  /**
+   * Each key may have a claim to carry, and then no two of a slot's heartbeats are alike (S7.1).
+   */
+  SignedBeats(ChainParams params, int keys) {
+    this.messages = BoundedMap.newSet(1024 + 32 * keys);
+    this.allowance = new Allowance(128 + 2 * keys, 8 + keys / 4, params.gossipMillis());
   }
 
   /** Says whether it may be signed. */

@@ -1800,6 +1800,18 @@ class PairSignerTest {
   }
 
   @Test
+  void eachOfManyKeysMayBeatWithItsOwnClaimInEverySlot() throws SignerException {
+    seeds = IntStream.range(0, 200).mapToObj(i -> hash(100 + i).toBytes()).toList();
+    restart();
+    for (int id = 0; id < 5 * 200; id++) {
+      say(A, new Sign(id, KEY, beat(id).message(GENESIS)));
+      pass(id % 200 == 199 ? 6000 : 0, A, B);
+    }
+
+    assertThat(heard(A, Signed.class)).hasSize(1000).allMatch(each -> each.signature() != null);
+  }
+
+  @Test
   void aHeartbeatThatManyKeysShareCountsOnce() throws SignerException {
     for (int id = 0; id < 600; id++) {
       say(A, new Sign(id, KEY, beat(0).message(GENESIS)));
