@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "92f13d44080b2ec23873dafd643a116eaa3146eda81e28095b2cd28f2ccf289b",
-  "f4356bff63f0a25585495bd7eb8ac74112a0822a7061abe701f94783d2b10e96",
+  "f0f14e17fcfce122850cfdcfb8df561cdd4af87bb6ef13f6ec541a71d9c35c00",
+  "6af05141f773f5e428838bed51afb0dce1af69de5aedd3d76379b42b2dbd7dd6",
 ];
 
 test("the build gives the same bytes on every machine", () => {

@@ -7,6 +7,8 @@ import io.prometheus.metrics.model.snapshots.Label;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -46,13 +48,15 @@ final class TestNode {
   final Config config;
   final MemoryDisk signingLog = new MemoryDisk();
   final MemoryDisk mirror = new MemoryDisk();
-  final MemoryDisk transactions = new MemoryDisk();
+  MemoryDisk transactions = new MemoryDisk();
+  MemoryDisk keepers = new MemoryDisk();
 
   private final TestNetwork network;
   private final int index;
   private final List<byte[]> seeds;
   private final SplittableRandom random;
   private @Nullable Life life;
+  private int losses;
 
   TestNode(TestNetwork network, int index, Map<String, String> settings, List<byte[]> seeds) {
     this.network = network;
@@ -85,6 +89,7 @@ final class TestNode {
                   null,
                   signingLog,
                   transactions,
+                  keepers,
                   identity(),
                   challenge,
                   random),
@@ -109,7 +114,21 @@ final class TestNode {
     signingLog.cutPower(0);
     mirror.cutPower(0);
     transactions.cutPower(0);
+    keepers.cutPower(0);
     life = null;
+  }
+
+  /** For a stopped full node. Its identity goes with the folder. */
+  void loseData() {
+    try (Stream<Path> files = Files.walk(config.data())) {
+      for (Path file : files.toList().reversed()) {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    transactions = new MemoryDisk();
+    losses++;
   }
 
   /** About a quarter of them. The two that release clients' answers go together. */
@@ -139,7 +158,11 @@ final class TestNode {
   }
 
   Key identity() {
-    return Key.fromBytes(Hash.of(new byte[] {(byte) index}).toBytes());
+    return Key.fromBytes(Hash.of(Arrays.copyOf(new byte[] {(byte) index}, 1 + losses)).toBytes());
+  }
+
+  DirectClient newConnection() {
+    return new DirectClient(life().wiring().rpc(), network::step);
   }
 
   DirectClient operatorsRpc() {

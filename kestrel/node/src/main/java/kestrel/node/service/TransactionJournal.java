@@ -3,7 +3,7 @@ package kestrel.node.service;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import kestrel.crypto.Hash;
+import java.util.function.BooleanSupplier;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
@@ -12,7 +12,6 @@ import kestrel.rpc.Journal;
 import kestrel.signer.Disk;
 import kestrel.txpool.SavedTransaction;
 import kestrel.txpool.TransactionPool;
-import kestrel.txpool.UnsavedChanges;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +30,8 @@ public final class TransactionJournal implements Journal {
   /** A write that took much longer was one during which the whole process stood still. */
   private static final long MAX_REST_MILLIS = 1000;
 
+  private record Batch(CompletableFuture<Boolean> synced, @Nullable BooleanSupplier afterwards) {}
+
   private final JournalFile file;
   private final TransactionPool pool;
   private final Threads threads;
@@ -39,11 +40,12 @@ public final class TransactionJournal implements Journal {
   // Guarded by this. All who ask while one sync runs share the next.
   private @Nullable CompletableFuture<Boolean> nextSynced;
   private CompletableFuture<Boolean> lastSynced = CompletableFuture.completedFuture(true);
+  private @Nullable BooleanSupplier afterwards;
   private boolean isBusy;
 
   /**
-   * Of the file's transactions and hashes, for the journal's thread. At first it is too long, since
-   * the file may be damaged, or of an older format.
+   * Of the file's transactions, for the journal's thread. At first it is too long, since the file
+   * may be damaged, or of an older format.
    */
   private long writtenBytes = Long.MAX_VALUE / 2;
 
@@ -53,7 +55,7 @@ public final class TransactionJournal implements Journal {
     this.pool = pool;
     this.threads = threads;
     this.clock = clock;
-    file.read().forEach(pool::restore);
+    pool.restore(file.read());
     if (pool.acceptedBytes() > 0) {
       // Some may have only one intact record left.
       save();
@@ -77,9 +79,19 @@ public final class TransactionJournal implements Journal {
     return lastSynced;
   }
 
+  /**
+   * Saves, and then makes one more write on the journal's thread, and gives its result. A later
+   * call may put its own write in this one's place.
+   */
+  synchronized CompletableFuture<Boolean> saveAndThen(BooleanSupplier write) {
+    afterwards = write;
+    save();
+    return lastSynced;
+  }
+
   private void saveBatch() {
-    CompletableFuture<Boolean> synced = closeBatch();
-    if (synced == null) {
+    Batch batch = closeBatch();
+    if (batch == null) {
       return;
     }
     long beganMillis = clock.timerMillis();
@@ -88,26 +100,28 @@ public final class TransactionJournal implements Journal {
     } catch (IOException e) {
       throw new LocalFault("cannot save clients' transactions in " + file.disk() + ": " + e, e);
     }
+    boolean result = batch.afterwards == null || batch.afterwards.getAsBoolean();
     long restMillis = Math.min(REST_FACTOR * (clock.timerMillis() - beganMillis), MAX_REST_MILLIS);
     threads.after(NodeThread.JOURNAL, restMillis, this::saveBatch);
-    synced.complete(true);
+    batch.synced.complete(result);
   }
 
-  private synchronized @Nullable CompletableFuture<Boolean> closeBatch() {
-    CompletableFuture<Boolean> synced = nextSynced;
+  private synchronized @Nullable Batch closeBatch() {
+    Batch batch = nextSynced == null ? null : new Batch(nextSynced, afterwards);
     nextSynced = null;
-    isBusy = synced != null;
-    return synced;
+    afterwards = null;
+    isBusy = batch != null;
+    return batch;
   }
 
-  private void write(UnsavedChanges changes) throws IOException {
+  private void write(List<SavedTransaction> changes) throws IOException {
     if (writtenBytes > 2 * pool.acceptedBytes() + SLACK_BYTES) {
       List<SavedTransaction> all = pool.toSave();
       file.replace(all);
       writtenBytes = bytesOf(all);
     } else {
       file.append(changes);
-      writtenBytes += bytesOf(changes.kept()) + (long) Hash.BYTES * changes.letGo().size();
+      writtenBytes += bytesOf(changes);
     }
   }
 
