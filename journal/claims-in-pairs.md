@@ -66,9 +66,13 @@ The empty signer misses the aim of 5 slots in 39 tellings. On the bare build, wh
 - A new check, that no far vote of a liar is signed, failed in 2 of 600 runs. We traced one: the vote was in a set that had ended, where it bars nothing. The check now allows that.
 - `pairs-signer` failed once on real processes, with seed 1431: finality took 17.9 s to return after all four signers were killed, and 17 are allowed. Twelve processes shared three cores with simulations, and the signers took 11 to 13 s to start and connect. The rules took 4.6 s after that.
   With the simulations moved off those cores, the same seed passed with 15.2 s, of which the signers took about 9.
+- Of 2,500 fresh runs with pairs, two failed. In run 915 of seed 4301, a bug struck while the only author waited out its admission, so nothing was wished and no alarm came. The two slots now count from the first slot with a duty, as the guide says.
+  Run 1505 is below.
 
 ## What is left
 
+- At a launch, a single node sealed slot 1 while a pair with the same key had wished for it (seed 4301, run 1505). Neither was admitted. One of the pair's nodes ignored the single node's first heartbeat, since its clock was still before genesis, and a slow check held up the pair's own.
+  The single node did hold the pair's heartbeat of slot 1, but a launched key heeds only those of slot 0 (S6.3). The run is not excused.
 - G8.2 and G8.3 still stand, and are all that protects a node whose signer offers no claims. They can go once such signers need not be served.
 - A signer does not learn of a claim that its nodes finalized with no connection. Its log then stays trusted unless a node holds the standby's votes, and in a stall it resumes like any old log.
 - A new run starts every key of the signer anew, so a standby for one key keeps the others silent too. That was so before.

@@ -17,6 +17,7 @@ final class OneBug {
   private static final int PAYMENT_SLOTS = 5;
 
   private static final int PAYMENTS_A_SLOT = 4;
+  private static final int LEASE_SLOTS = 6;
 
   private final World world;
   private final Run run;
@@ -121,7 +122,8 @@ final class OneBug {
   }
 
   private void stallUntilChosen() {
-    world.agenda.runUntil(world.agenda.now() + world.slots(2));
+    passTheFirstSlotWithADuty();
+    world.agenda.runUntil(world.agenda.now() + world.slots(1));
     Promises.require(
         !disputes().isEmpty(), "a stall raises the alarm within two slots", quirk, "none");
     int height = world.promises.chain().size();
@@ -136,6 +138,17 @@ final class OneBug {
       SimulatedSigner signer = world.signers.get(index);
       signer.promises.mustStayPresent(List.of());
       signer.choose(signer.nodes.indexOf(sound.get(index)));
+    }
+  }
+
+  /** That is the next one, unless every author has just been admitted, and still waits (S14). */
+  private void passTheFirstSlotWithADuty() {
+    long struckMillis = world.agenda.now();
+    for (int slot = 0; slot <= LEASE_SLOTS; slot++) {
+      world.agenda.runUntil(world.agenda.now() + world.slots(1));
+      if (world.signers.stream().anyMatch(signer -> signer.promises.hasWishedSince(struckMillis))) {
+        return;
+      }
     }
   }
 

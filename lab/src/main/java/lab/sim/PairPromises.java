@@ -86,6 +86,7 @@ final class PairPromises {
   private Set<Hash> arrivingBans = Set.of();
   private List<Integer> mustStayPresent = List.of();
   private int untrustedKeys;
+  private long wishedMillis = Long.MIN_VALUE;
   private boolean isAtLiarsMercy;
   private Position lastVoted = Position.ZERO;
 
@@ -102,6 +103,10 @@ final class PairPromises {
   /** The position of the last vote that was signed anew. */
   Position lastVoted() {
     return lastVoted;
+  }
+
+  boolean hasWishedSince(long millis) {
+    return wishedMillis >= millis;
   }
 
   void mustStayPresent(List<Integer> seats) {
@@ -148,7 +153,10 @@ final class PairPromises {
     Machine node = signer.nodes.get(seat);
     requireSaved(node, message);
     switch (message) {
-      case Wish wish -> requireShunsRefused(seat, wish, Set.of());
+      case Wish wish -> {
+        wishedMillis = wish.isKeyless() ? wishedMillis : world.agenda.now();
+        requireShunsRefused(seat, wish, Set.of());
+      }
       case Answer(Hash id, Reply.Consent _) ->
           requireShunsRefused(
               seat,
