@@ -74,6 +74,16 @@ The runner instead kills what is in the job's session, or has inherited a variab
 - Node counts a file with no tests as one test that passed. The reporter leaves the file out, so such a job now fails.
 - The operators' tests chose ports by process id, from 100 ranges. Without namespaces, 16 processes would often have shared one. Each now holds its ports.
 
+## The whole run
+
+`.ci/run` took 715 s on 32 cores at `d1530883`, from a fresh checkout, in one run. By then there were 3,145 tests in 409 jobs. Seven failed, in four files that other changes had just added or touched.
+The jobs reserved 21,700 core-seconds, which is 95% of the pool for that time, while the processors were about half idle. So the order is nearly as good as it can be, and only smaller reservations can bring 10 minutes.
+
+These are untried, and their gains are sums:
+
+- Three cores for each scenario would save 45 s, out of the margin that keeps them from starving.
+- The simulations and the other jobs with no deadline could run at idle priority, on cores that real nodes have reserved. That would save up to 70 s.
+
 ## The count
 
 The new runner found the same 2,854 tests in `25bae47e`. It adds 7 for the attacks' networks, and its own 17.

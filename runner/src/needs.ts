@@ -23,16 +23,17 @@ const ROWS: [RegExp, Partial<Needs>][] = [
   [/^runtime\//, { cores: 1 }],
 
   [/^ordo\//, { seconds: 15, uses: ["runtime"] }],
-  [/^ordo\/test\/(clock|pairing|prices|trust)\./, { seconds: 90 }],
+  [/^ordo\/test\/(clock|pairing|prices|recall|rpc|trust)\./, { seconds: 90 }],
   [/^ordo\/test\/network\./, { cores: 3, seconds: 300 }],
 
   [/^kestrel\/(node|statesync|store|conformance)\//, { seconds: 10 }],
-  [/\/(PrunedHistory|RandomClients|StoreModel)Test/, { seconds: 40 }],
+  [/\/(KeepersUnderFaults|PrunedHistory|RandomClients|StoreModel)Test/, { seconds: 60 }],
   // These look for races between many threads.
   [/^kestrel\/execution\/|\/VectorsTest/, { cores: 4, seconds: 15 }],
 
   [/^checks\//, { seconds: 20, uses: ["programs"] }],
   [/^checks\/history\/(doctored|model)\./, { cores: 1, seconds: 120 }],
+  [/^checks\/clients\/rivals\./, { seconds: 70 }],
   [/^checks\/bugs\/suite/, { seconds: 60, isSplit: true }],
   [/^checks\/clients\/(libraries|mixed-network|quotes)\./, { cores: 3, seconds: 110 }],
   [/^checks\/clients\/(guides|pairs-guide|operator|commands)\./, { cores: 4, seconds: 130 }],
