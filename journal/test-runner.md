@@ -76,7 +76,7 @@ The runner instead kills what is in the job's session, or has inherited a variab
 
 ## The whole run
 
-`.ci/run` took 715 s on 32 cores at `d1530883`, from a fresh checkout, in one run. By then there were 3,145 tests in 409 jobs. Seven failed, in four files that other changes had just added or touched.
+`.ci/run` took 715 s on 32 cores at `d1530883`, from a fresh checkout, in one run. By then there were 3,145 tests in 409 jobs. Seven failed, in four files. Three of those files have no real nodes. The fourth is a new test of Ordo, whose cause was not yet known.
 The jobs reserved 21,700 core-seconds, which is 95% of the pool for that time, while the processors were about half idle. So the order is nearly as good as it can be, and only smaller reservations can bring 10 minutes.
 
 These are untried, and their gains are sums:
