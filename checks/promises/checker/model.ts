@@ -11,6 +11,7 @@ const QUOTE_BLOCKS = 8;
 const PRICES: Record<number, { base: number; perByte: number; perFuel: number }> = {
   1: { base: 1e8, perByte: 1e5, perFuel: 100 },
   2: { base: 1.5e8, perByte: 2e5, perFuel: 120 },
+  3: { base: 1.5e8, perByte: 2e5, perFuel: 120 },
 };
 
 interface Account {
@@ -65,6 +66,7 @@ export class State {
     if (call === Call.Approve) this.approvals.set(sender, proposal!);
     if (call !== Call.Schedule || enactedAt! < number + 2) return;
     if (![...this.approvals].some(([id, it]) => id !== sender && it === proposal)) return;
+    if (this.versions[proposal!] <= this.version) return;
     this.upgrade = { at: enactedAt!, version: this.versions[proposal!] };
     this.approvals.clear();
   }

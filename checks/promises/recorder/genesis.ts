@@ -75,8 +75,11 @@ export const everyone = [...senders, staker, leaver, ...council];
 export const newcomers = Array.from({ length: NEWCOMERS }, (_, at) => madeUp(`account ${at}`));
 export const unknownBlocks = [madeUp("no block")];
 
+const VERSIONS = [1, 2, 3] as const;
 /** By version. */
-export const programs: Record<number, Buffer> = { 1: unhex(program(1)), 2: unhex(program(2)) };
+export const programs: Record<number, Buffer> = Object.fromEntries(
+  VERSIONS.map((version) => [version, unhex(program(version))]),
+);
 
 /** What the checker's model starts from. */
 export function describeGenesis() {
@@ -91,6 +94,6 @@ export function describeGenesis() {
     values: pairs.filter(([key]) => modelled.includes(key)),
     unknown: unknownBlocks,
     keys: validatorKeys.map(({ id }) => id),
-    programs: { [hashOf(program(1))]: 1, [hashOf(program(2))]: 2 },
+    programs: Object.fromEntries(VERSIONS.map((version) => [hashOf(program(version)), version])),
   };
 }

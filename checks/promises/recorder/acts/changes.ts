@@ -61,10 +61,11 @@ async function switchClient(node: Machine): Promise<void> {
 
 export const CHANGES: Record<string, Act> = {
   upgrade: withQuorum(async () => {
-    version = 3 - version;
-    await approve(programs[version]);
+    const code = programs[++version];
+    if (!code) return notStaged("there is no newer program");
+    await approve(code);
     const at = highestHead() + 14;
-    await order(council[1], schedule(programs[version], at));
+    await order(council[1], schedule(code, at));
     await need("the upgrade's block did not come", () => highestHead() >= at - 1, ORDER_MILLIS);
     await stop([...oneOfEach(), kCandidate]);
     await until(() => highestHead() > at, 20_000);
@@ -72,7 +73,8 @@ export const CHANGES: Record<string, Act> = {
 
   // Each side is short of a quorum. The smaller enacts an upgrade, and is held back so that it loses.
   reorg: async () => {
-    const [side, code] = [victims(), programs[3 - version]];
+    const [side, code] = [victims(), programs[version + 1]];
+    if (!code) return notStaged("there is no newer program");
     side.push(plan.pick(seated().filter((node) => !side.includes(node))));
     await approve(code);
     cut(apart(side));
