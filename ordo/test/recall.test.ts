@@ -13,15 +13,18 @@ const caughtUp = (node: TestNode) => node.reaches("it is caught up", (it) => it.
 async function start(context: TestContext, { isNamed = false } = {}) {
   const net = new Testnet(1);
   context.after(() => net.close());
-  const [author, keeper] = [net.addTrusted([0]).start(), net.add([]).start()];
-  const boot_nodes = isNamed ? [author.address] : [keeper.address, author.address];
+  const apart = { discovery: false };
+  const [author, keeper] = [net.add([0], apart), net.add([], apart).start()];
+  author.command("history", "trust");
+  author.start();
+  // A keeper that is slow to answer is passed over for any other candidate (N15.1), so there is none.
   const entry = net.add(
     [],
-    { boot_nodes, discovery: false },
+    { ...apart, boot_nodes: [isNamed ? author.address : keeper.address] },
     isNamed ? { keepers: [keeper.address] } : {},
   );
   for (const node of [keeper, entry.start()]) await caughtUp(node);
-  await entry.reaches("it has both peers", ({ peers }) => peers === 2);
+  await entry.reaches("it has its peers", ({ peers }) => peers === (isNamed ? 2 : 1));
   const [alice, bob] = net.users;
   const payment = (nonce: number, to = bob) => net.transfer(alice, to, nonce);
   return {
@@ -29,10 +32,13 @@ async function start(context: TestContext, { isNamed = false } = {}) {
     data: join(entry.folder, "data"),
     pay: (nonce: number) => entry.call("author_submitExtrinsic", payment(nonce)),
     nextNonce: () => entry.answer("system_accountNextIndex", alice.key),
-    /** The author's pool may have them too, but not after a restart. */
+    /** The author's pool may have them too, but not after a restart. The entry then dials it. */
     async stopAll(): Promise<void> {
       await Promise.all([entry.stop(), keeper.stop(), author.stop("SIGTERM")]);
       author.start();
+      const config = readFileSync(entry.config, "utf8");
+      const direct = config.replace("boot_nodes = [", `$& "${author.address}",`);
+      if (!isNamed) writeFileSync(entry.config, direct);
     },
   };
 }
