@@ -141,11 +141,11 @@ describe("the nonce of an accepted payment with an era", () => {
   test("unless F may have reached its last block", () =>
     assert.ok(new Story().pay({ birth: 1, lastBlock: 8 }).mayAnswer(0)));
 
-  test("or its era's block may be off the head's chain", () =>
-    assert.ok(new Story().pay().mayAnswer(0)));
+  test("but not because its era's block may be off the head's chain", () =>
+    assert.ok(!new Story().pay().mayAnswer(0)));
 
-  test("or a rival that has expired since may have replaced it", () => {
+  test("nor because a rival that has expired since may have replaced it", () => {
     const rival = { node: "o0", birth: 0, lastBlock: 7 };
-    assert.ok(new Story().pay(alive).pay(rival).mayAnswer(0));
+    assert.ok(!new Story().pay(alive).pay(rival).mayAnswer(0));
   });
 });

@@ -126,7 +126,7 @@ public final class PeerStory {
   /** It has a new identity, and proves these keys. */
   PeerId greetedPeer(Origin origin, SigningKey... keys) {
     Key identity = identity(1000 + (int) connections);
-    return greet(connect(identity, origin, false), "test", identity, keys);
+    return greet(connect(identity, origin, false), client, identity, keys);
   }
 
   /** Its greeting gives this name, which says its features. It was dialled if it has an address. */

@@ -16,20 +16,20 @@ import kestrel.protocol.wire.KeptPage;
 
 /** Hands each message and event about copies to the part that it concerns. */
 public final class CopyProtocol {
-  private final Candidates candidates;
+  private final CopyCandidates candidates;
   private final Reliance reliance;
   private final CopySeeker seeker;
   private final Recall recall;
   private final CopyKeeper keeper;
-  private final PageServer pages;
+  private final CopyPages pages;
 
   public CopyProtocol(PeerContext context, PeerConnections roster) {
-    this.candidates = new Candidates(context, roster);
+    this.candidates = new CopyCandidates(context, roster);
     this.reliance = new Reliance(context);
     this.seeker = new CopySeeker(context, candidates, reliance);
     this.recall = new Recall(context, roster);
     this.keeper = new CopyKeeper(context);
-    this.pages = new PageServer(context);
+    this.pages = new CopyPages(context);
   }
 
   public boolean hasCandidate() {

@@ -37,7 +37,7 @@ final class CopySeeker {
   private record Source(String address, boolean isSmall) {}
 
   private final PeerContext context;
-  private final Candidates candidates;
+  private final CopyCandidates candidates;
   private final Reliance reliance;
   private final Timer timer;
 
@@ -56,7 +56,7 @@ final class CopySeeker {
   private boolean isRestored;
   private long arrivals;
 
-  CopySeeker(PeerContext context, Candidates candidates, Reliance reliance) {
+  CopySeeker(PeerContext context, CopyCandidates candidates, Reliance reliance) {
     this.context = context;
     this.candidates = candidates;
     this.reliance = reliance;
@@ -93,7 +93,7 @@ final class CopySeeker {
     if (!peer.isActive() || !candidates.includes(peer)) {
       return;
     }
-    boolean isKeeper = Candidates.isKeeper(peer);
+    boolean isKeeper = CopyCandidates.isKeeper(peer);
     List<ListedKeeper> listing = List.of(candidates.listing(peer));
     List<Hash> copied = new ArrayList<>();
     for (Hash hash : kept.transactions()) {
@@ -163,7 +163,7 @@ final class CopySeeker {
     boolean isReady = isRestored && context.consensus.isCaughtUp();
     fill(
         unawaited,
-        peers.stream().filter(each -> isReady && Candidates.isKeeper(each)).toList(),
+        peers.stream().filter(each -> isReady && CopyCandidates.isKeeper(each)).toList(),
         asks);
     asks.forEach(this::ask);
   }
@@ -214,7 +214,7 @@ final class CopySeeker {
     while (!peers.isEmpty() && line.nextToAsk() instanceof OwnTransaction own) {
       Peer peer = takeTurn(own, peers);
       own.askedMillis = context.now();
-      own.wasAskedOfOlderPeer |= !Candidates.isKeeper(peer);
+      own.wasAskedOfOlderPeer |= !CopyCandidates.isKeeper(peer);
       own.seek(line, peer.id, context.now() + nextWaitMillis(own));
       asks.computeIfAbsent(peer, _ -> new ArrayList<>()).add(own);
     }

@@ -7,6 +7,6 @@
  * open, and the driver saves that list outside the data folder before a client is answered. A node
  * that starts with old data asks those keepers for its copies, through {@code Recall}.
  *
- * <p>{@code CopyKeeper} and {@code PageServer} are the keeper's side.
+ * <p>{@code CopyKeeper} and {@code CopyPages} are the keeper's side.
  */
 package kestrel.engine.copies;

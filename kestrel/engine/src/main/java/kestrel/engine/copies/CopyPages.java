@@ -15,13 +15,13 @@ import kestrel.protocol.wire.GetKept;
  * Gives copies back (N15.3). A page takes a search of all that is kept, so one is made at a time,
  * for peers in turn, and only each peer's latest request waits.
  */
-final class PageServer {
+final class CopyPages {
   private final PeerContext context;
   private final Timer timer;
   private final SequencedMap<Peer, GetKept> waiting = new LinkedHashMap<>();
   private boolean isBusy;
 
-  PageServer(PeerContext context) {
+  CopyPages(PeerContext context) {
     this.context = context;
     this.timer = context.newTimer();
   }

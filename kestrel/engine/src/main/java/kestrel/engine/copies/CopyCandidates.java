@@ -22,7 +22,7 @@ import kestrel.protocol.wire.PeerId;
 import org.jspecify.annotations.Nullable;
 
 /** The peers that may be asked for a copy, and the order of their turns (N15.1). */
-final class Candidates {
+final class CopyCandidates {
   /** Each new try of a peer that keeps nothing delays some answers by a timeout. */
   private static final int DISGRACE_SLOTS = 64;
 
@@ -37,7 +37,7 @@ final class Candidates {
   private List<Address> named = List.of();
   private @Nullable PeerId lastKeeper;
 
-  Candidates(PeerContext context, PeerConnections roster) {
+  CopyCandidates(PeerContext context, PeerConnections roster) {
     this.context = context;
     this.roster = roster;
   }
@@ -64,7 +64,7 @@ final class Candidates {
   List<Peer> inTurn() {
     List<Peer> peers = new ArrayList<>(context.peers());
     peers.removeIf(peer -> !includes(peer));
-    if (peers.stream().anyMatch(Candidates::isKeeper)) {
+    if (peers.stream().anyMatch(CopyCandidates::isKeeper)) {
       peers.removeIf(peer -> !isKeeper(peer));
     }
     peers.removeIf(peer -> peer.isCongested);
