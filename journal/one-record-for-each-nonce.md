@@ -40,6 +40,25 @@ The price of the last choice is that two equal payments in separate HTTP request
 
 ## Cost
 
+Four Kestrel validators carried 1,000 tx/s in slots of 1 s, on a 32-core AMD EPYC VM. Each build ran this scenario three times, in turn, with `bin/lab run cost.toml --seed 1 --report report.json`.
+
+```toml
+run = { duration = "35 slots", warmup = "20 slots", settle = "1 slots", drain = "5 slots" }
+chain = { slot_millis = 1000 }
+state = { users = 20000 }
+groups.validator = { count = 4, client = "kestrel", environment = { KESTREL_OPTS = "-XX:ActiveProcessorCount=4" } }
+streams.everyday = { rate = 1000 }
+```
+
+| | Cores for each node | p50 to `finalized`, s | p99, s |
+|---|---|---|---|
+| `25bae47e` | 1.60, 1.49, 1.53 | 18, 0.71, 0.68 | failed, 1.20, 1.16 |
+| `6ecc0f73` | 1.54, 1.60, 1.65 | 0.76, 0.69, 0.68 | 1.28, 1.18, 1.16 |
+
+In the first run of `25bae47e` the VM's cores waited 730 s for their host, against 38 to 240 s in the others, and 4,412 transactions were not final at its end. So it says nothing of either build.
+The other runs show no change in latency, and 2 to 11% more CPU, which is about as large as the noise. The newer build also has the list of keepers and the signing claims, and the records' own part was not measured apart.
+By reading, it is one more call of the program for each admission, and one more call and one more write for each finalized transaction.
+
 A record whose leader is pooled or in a block costs nothing at a head: only those that wait, or are in doubt, are visited. The pool itself still scans all that it holds at each head, for expiry and for what to check again.
 
 **Tests.** `KeptTest`, `WatchTest`, `SendingAgainTest` and `JournalFileTest`; `checks/clients/rivals.test.ts`, with both clients and with a program that lacks the entry; and the case `spread-nonces-trickle`.
