@@ -56,4 +56,6 @@ Most of the cost is the note (R5.4): three more syncs in a row before an answer.
 
 - That a node which has finished its recall can accept at once. A named keeper may call first, and was then no candidate until the node's own dial, so clients got 1016 for seconds, in 14 of 18 runs.
   The list already says whom an earlier dial reached. With that, 12 of 12 runs passed.
+- That a node with two peers has its copy kept by the one that a test means. The first test of a lost disk failed so: in 4 of 25 runs the author was the keeper,
+  and the recall rightly ended at once, with right answers. The test now gives the node one candidate.
 - That every `data` of `state_call` is `0x` hex. polkadot-api sends an empty string.

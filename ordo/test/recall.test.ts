@@ -4,24 +4,27 @@ import assert from "node:assert/strict";
 import { cpSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { parse, stringify } from "smol-toml";
 import type { Json } from "./process.js";
 import { Testnet, until, type TestNode } from "./testnet.js";
 
 const caughtUp = (node: TestNode) => node.reaches("it is caught up", (it) => it.caughtUp);
 
-/** The entry reaches the chain through a keeper. Nonces from 1 on wait behind a gap. */
+/**
+ * The keeper is the entry's only candidate until all are stopped: the author calls nobody, and may
+ * otherwise be the first to confirm a copy. Nonces from 1 on wait behind a gap.
+ */
 async function start(context: TestContext, { isNamed = false } = {}) {
   const net = new Testnet(1);
   context.after(() => net.close());
-  const [author, keeper] = [net.addTrusted([0]).start(), net.add([]).start()];
-  const boot_nodes = isNamed ? [author.address] : [keeper.address, author.address];
-  const entry = net.add(
-    [],
-    { boot_nodes, discovery: false },
-    isNamed ? { keepers: [keeper.address] } : {},
-  );
+  const author = net.add([0], { discovery: false });
+  author.command("history", "trust");
+  author.start();
+  const keeper = net.add([]).start();
+  const network = { boot_nodes: [isNamed ? author.address : keeper.address], discovery: false };
+  const entry = net.add([], network, isNamed ? { keepers: [keeper.address] } : {});
   for (const node of [keeper, entry.start()]) await caughtUp(node);
-  await entry.reaches("it has both peers", ({ peers }) => peers === 2);
+  await entry.reaches("it has its peers", ({ peers }) => peers === (isNamed ? 2 : 1));
   const [alice, bob] = net.users;
   const payment = (nonce: number, to = bob) => net.transfer(alice, to, nonce);
   return {
@@ -32,6 +35,10 @@ async function start(context: TestContext, { isNamed = false } = {}) {
     /** The author's pool may have them too, but not after a restart. */
     async stopAll(): Promise<void> {
       await Promise.all([entry.stop(), keeper.stop(), author.stop("SIGTERM")]);
+      // From now on it can catch up without its keeper.
+      const config = parse(readFileSync(entry.config, "utf8")) as Json;
+      config.network.boot_nodes = [...new Set([...network.boot_nodes, author.address])];
+      writeFileSync(entry.config, stringify(config));
       author.start();
     },
   };
