@@ -4,25 +4,25 @@ import assert from "node:assert/strict";
 import { cpSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { parse, stringify } from "smol-toml";
 import type { Json } from "./process.js";
 import { Testnet, until, type TestNode } from "./testnet.js";
 
 const caughtUp = (node: TestNode) => node.reaches("it is caught up", (it) => it.caughtUp);
 
-/**
- * The keeper is the entry's only candidate until all are stopped: the author calls nobody, and may
- * otherwise be the first to confirm a copy. Nonces from 1 on wait behind a gap.
- */
+/** The entry reaches the chain through a keeper. Nonces from 1 on wait behind a gap. */
 async function start(context: TestContext, { isNamed = false } = {}) {
   const net = new Testnet(1);
   context.after(() => net.close());
-  const author = net.add([0], { discovery: false });
+  const apart = { discovery: false };
+  const [author, keeper] = [net.add([0], apart), net.add([], apart).start()];
   author.command("history", "trust");
   author.start();
-  const keeper = net.add([]).start();
-  const network = { boot_nodes: [isNamed ? author.address : keeper.address], discovery: false };
-  const entry = net.add([], network, isNamed ? { keepers: [keeper.address] } : {});
+  // A keeper that is slow to answer is passed over for any other candidate (N15.1), so there is none.
+  const entry = net.add(
+    [],
+    { ...apart, boot_nodes: [isNamed ? author.address : keeper.address] },
+    isNamed ? { keepers: [keeper.address] } : {},
+  );
   for (const node of [keeper, entry.start()]) await caughtUp(node);
   await entry.reaches("it has its peers", ({ peers }) => peers === (isNamed ? 2 : 1));
   const [alice, bob] = net.users;
@@ -32,14 +32,13 @@ async function start(context: TestContext, { isNamed = false } = {}) {
     data: join(entry.folder, "data"),
     pay: (nonce: number) => entry.call("author_submitExtrinsic", payment(nonce)),
     nextNonce: () => entry.answer("system_accountNextIndex", alice.key),
-    /** The author's pool may have them too, but not after a restart. */
+    /** The author's pool may have them too, but not after a restart. The entry then dials it. */
     async stopAll(): Promise<void> {
       await Promise.all([entry.stop(), keeper.stop(), author.stop("SIGTERM")]);
-      // From now on it can catch up without its keeper.
-      const config = parse(readFileSync(entry.config, "utf8")) as Json;
-      config.network.boot_nodes = [...new Set([...network.boot_nodes, author.address])];
-      writeFileSync(entry.config, stringify(config));
       author.start();
+      const config = readFileSync(entry.config, "utf8");
+      const direct = config.replace("boot_nodes = [", `$& "${author.address}",`);
+      if (!isNamed) writeFileSync(entry.config, direct);
     },
   };
 }
