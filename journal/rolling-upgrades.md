@@ -24,6 +24,8 @@ All on three cores, with slots of 2 s and 20 payments a second.
 | That, and keepers and one record for each nonce | 2 | 2.50 | 2,537 | 0 |
 | The first, and claims | 3 | 1.27 | 2,535 | 0 |
 | The first, and claims in pairs too | 4 and 1 | 1.33 and 1.21 | 2,741 and 2,698 | 0 |
+| All of those | 5 | 1.25 | 2,720 | 0 |
+| All, at `1924d090` | 2457, 30001 and 31056, drawn at random | 1.27, 1.86 and 1.27 | 2,653, 2,680 and 2,773 | 0 |
 
 **The pause of 2.5 slots** came when an Ordo was stopped 11 s after the signer had been swapped. We first suspected the mix of builds. The votes showed another cause: the pair's key was still signing passes (S8.1) after its return, although it reported `voting`.
 With four keys left, two rounds then ended on their timers. So a key that has just come back is not yet a full margin, and the scenario's rest of four slots does not hide that. We left the timing as it was.
