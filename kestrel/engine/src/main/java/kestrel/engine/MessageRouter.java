@@ -104,7 +104,7 @@ public final class MessageRouter {
     this.wants = new WantsBeacon(context, voteSources, sync.entrySources, transactionFetch);
     this.server = new RequestServer(context);
     this.roster = new PeerConnections(context, this::welcome, this::forget);
-    this.copies = new CopyProtocol(context, roster);
+    this.copies = new CopyProtocol(context, roster, beacon);
   }
 
   /** Opens the handling of an event. */

@@ -12,14 +12,17 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.Event;
+import kestrel.engine.api.ListedKeeper;
 import kestrel.engine.consensus.Consensus;
 import kestrel.engine.forkchoice.Expiry;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
@@ -32,9 +35,11 @@ import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Answer;
 import kestrel.protocol.wire.Blocks;
+import kestrel.protocol.wire.CopyName;
 import kestrel.protocol.wire.GetBlocks;
 import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.Justifications;
+import kestrel.protocol.wire.KeptPage;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Status;
@@ -555,6 +560,28 @@ class CatchingUpTest {
     rules = SHORT_LOCK;
     story.engine.restore(rules);
     story.engine.trust(new OperatorCheckpoint(setId, server.tip().hash(), 10_000), false);
+  }
+
+  @Test
+  void aRecallWaitsUntilAllThatIsFinalForItsKeeperIsFinalHere() {
+    Server server = new Server().grow(2, 1).justify();
+    Key identity = PeerStory.identity(77);
+    CopyName name = new CopyName(7, 7);
+    List<ListedKeeper> listed = List.of(new ListedKeeper(identity, null, true, name));
+    story.handle(new Event.CopiesBegun(name, List.of(), listed, listed, Long.MAX_VALUE));
+    PeerId keeper = story.peer("test +2", identity, null);
+    BlockId tip = server.tip().id();
+    story.hear(keeper, new Status(tip, tip, story.atGenesis.position()));
+    story.hear(keeper, new KeptPage(Hash.ZERO, List.of(), null));
+    story.handle(new Event.Disconnected(keeper, "it has no room", false));
+    run(200);
+    assertThat(story.take(Effect.ForCopies.class))
+        .contains(new Effect.RestoreCopies(List.of()))
+        .doesNotContain(new Effect.Recalled(listed.getFirst()));
+
+    server.show();
+    run(SLOT);
+    assertThat(story.take(Effect.Recalled.class)).hasSize(1);
   }
 
   private void catchUpDespite(Lie lie, int blocks) {

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -78,12 +80,13 @@ class LostDiskNonceTest {
     assertThat(nextNonce()).isEqualTo(3);
   }
 
-  @Test
-  void orWhenBothOfTheJournalsFilesAreDamaged() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"\nbroken\n", ""})
+  void orWhenBothOfTheJournalsFilesAreDamaged(String left) throws IOException {
     accept(1);
     node.kill();
     for (String file : List.of("journal", "journal.copy")) {
-      node.transactions.write(file, "\nbroken\n".getBytes(UTF_8));
+      node.transactions.write(file, left.getBytes(UTF_8));
     }
     restart(node);
     assertThat(nextNonce()).isEqualTo(2);

@@ -89,8 +89,9 @@ final class Acceptance {
     // nothing, and so counts as behind a gap.
     if (request.isCopy() && answer.name() != null && TransactionPool.isLackOfFunds(reason)) {
       SavedTransaction saved = savedAs(request, claim, Validity.Valid.NO_EXPIRY, 0);
-      return pool.leaderRefuses(claim, request.transaction, answer.tip())
-              instanceof SubmitResult outbid
+      return !hasRivalOf(request.owner, claim)
+              && pool.leaderRefuses(claim, request.transaction, answer.tip())
+                  instanceof SubmitResult outbid
           ? outbid
           : take(request, saved, answer.tip(), AcceptedRoom.NO_RESERVE, true, null);
     }
@@ -145,12 +146,24 @@ final class Acceptance {
     }
     SubmitResult result =
         toPool == null ? new SubmitResult.Known() : pool.add(transaction, toPool, true);
+    if (result instanceof SubmitResult.Outbid && hasRivalOf(request.owner, saved.claim())) {
+      return join(keep(saved, tip, place), request, new SubmitResult.Known());
+    }
     if (!result.isTaken()) {
       return result;
     }
     KeptTransaction kept = keep(saved, tip, place);
     kept.earnsCredit = toPool != null;
     return join(kept, request, result);
+  }
+
+  /** A payment that a peer's client has replaced could otherwise never be copied again (N15.2). */
+  private boolean hasRivalOf(CopyName peer, @Nullable Claim claim) {
+    return !peer.equals(CopyName.SELF)
+        && !peer.equals(CopyName.NOBODY)
+        && claim != null
+        && pool.records.of(claim) instanceof NonceRecord record
+        && record.rivals.stream().anyMatch(rival -> rival.owners.contains(peer));
   }
 
   private KeptTransaction keep(SavedTransaction saved, long tip, AcceptedRoom.Place place) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.execution.Validity;
@@ -123,6 +124,21 @@ class KeptTest extends PoolFixture {
     assertThat(gossiped).doesNotContain(last);
     extend(earlier);
     assertThat(gossiped).containsExactly(last);
+  }
+
+  @Test
+  void aCopyOfAReplacedPaymentIsKeptBesideItsReplacementButOnlyForTheSameNode() {
+    CopyName owner = new CopyName(7, 1);
+    pool.acceptCopy(replacement, "node", owner);
+    for (CopyName other : List.of(new CopyName(7, 2), CopyName.NOBODY)) {
+      assertThat(pool.acceptCopy(first, "node", other)).isInstanceOf(SubmitResult.Outbid.class);
+    }
+
+    assertThat(pool.acceptCopy(first, "node", owner).isTaken()).isTrue();
+    assertThat(pool.keptFor(owner))
+        .extracting(SavedTransaction::transaction)
+        .containsExactly(replacement, first);
+    assertThat(pool.offered(PLACES, Set.of())).containsOnlyKeys(replacement);
   }
 
   @Test

@@ -8,6 +8,7 @@ import kestrel.engine.api.Event;
 import kestrel.engine.peers.Budget;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
+import kestrel.engine.peers.StatusBeacon;
 import kestrel.engine.peers.Timer;
 import kestrel.protocol.wire.GetKept;
 
@@ -17,11 +18,13 @@ import kestrel.protocol.wire.GetKept;
  */
 final class CopyPages {
   private final PeerContext context;
+  private final StatusBeacon beacon;
   private final Timer timer;
   private final SequencedMap<Peer, GetKept> waiting = new LinkedHashMap<>();
   private boolean isBusy;
 
-  CopyPages(PeerContext context) {
+  CopyPages(PeerContext context, StatusBeacon beacon) {
+    this.beacon = beacon;
     this.context = context;
     this.timer = context.newTimer();
   }
@@ -34,6 +37,8 @@ final class CopyPages {
   void made(Event.PageMade made) {
     isBusy = false;
     if (context.connections.get(made.peer()) instanceof Peer peer) {
+      // The page leaves out what is final, so the peer must know how far that is.
+      context.send(peer, beacon.current());
       context.send(peer, made.page());
     }
     timer.now();

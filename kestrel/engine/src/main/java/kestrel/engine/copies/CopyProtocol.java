@@ -5,6 +5,7 @@ import kestrel.engine.api.Event;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerConnections;
 import kestrel.engine.peers.PeerContext;
+import kestrel.engine.peers.StatusBeacon;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyMessage;
 import kestrel.protocol.wire.CopyName;
@@ -23,13 +24,13 @@ public final class CopyProtocol {
   private final CopyKeeper keeper;
   private final CopyPages pages;
 
-  public CopyProtocol(PeerContext context, PeerConnections roster) {
+  public CopyProtocol(PeerContext context, PeerConnections roster, StatusBeacon beacon) {
     this.candidates = new CopyCandidates(context, roster);
     this.reliance = new Reliance(context);
     this.seeker = new CopySeeker(context, candidates, reliance);
     this.recall = new Recall(context, roster);
     this.keeper = new CopyKeeper(context);
-    this.pages = new CopyPages(context);
+    this.pages = new CopyPages(context, beacon);
   }
 
   public boolean hasCandidate() {

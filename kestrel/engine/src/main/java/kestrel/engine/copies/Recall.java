@@ -1,8 +1,10 @@
 package kestrel.engine.copies;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.ListedKeeper;
@@ -44,6 +46,10 @@ final class Recall {
   private final PeerConnections roster;
   private final Timer timer;
   private final List<Reading> unfinished = new ArrayList<>();
+
+  /** Those that have given all their pages, each with the finalized number that it then had. */
+  private final SequencedMap<Reading, Long> ahead = new LinkedHashMap<>();
+
   private long maxBytes;
 
   Recall(PeerContext context, PeerConnections roster) {
@@ -70,7 +76,7 @@ final class Recall {
   void receive(Peer peer, KeptPage page) {
     for (Reading reading : unfinished) {
       if (peer.id.equals(reading.asked) && page.from().equals(reading.from)) {
-        take(reading, page);
+        take(reading, page, peer);
         return;
       }
     }
@@ -81,13 +87,24 @@ final class Recall {
       List.copyOf(unfinished).forEach(this::ask);
       timer.after(context.timeoutMillis());
     }
+    if (!ahead.isEmpty()) {
+      long finalized = context.consensus.checkpoint().header().number();
+      for (Reading reading : List.copyOf(ahead.keySet())) {
+        if (ahead.getOrDefault(reading, 0L) <= finalized) {
+          ahead.remove(reading);
+          finish(reading);
+        }
+      }
+    }
   }
 
-  private void take(Reading reading, KeptPage page) {
+  private void take(Reading reading, KeptPage page, Peer keeper) {
     context.emit(new Effect.RestoreCopies(page.transactions()));
     page.transactions().forEach(each -> reading.bytes += OVERHEAD_BYTES + each.encodedLength());
     if (page.next() == null || reading.bytes > maxBytes) {
-      finish(reading);
+      // It has left out what is final for it, and until that is final here the nonces look free.
+      unfinished.remove(reading);
+      ahead.put(reading, keeper.status().finalized().number());
     } else if (page.next().compareTo(reading.from) > 0) {
       reading.from = page.next();
       reading.asked = null;

@@ -36,7 +36,7 @@ public record JournalFile(Disk disk) implements AutoCloseable {
 
   /**
    * @param kept oldest first
-   * @param isWhole false if both files are damaged, so that a transaction may be lost
+   * @param isWhole false if both files are damaged or empty, so that a transaction may be lost
    */
   private record Contents(List<SavedTransaction> kept, boolean isWhole) {}
 
@@ -99,7 +99,8 @@ public record JournalFile(Disk disk) implements AutoCloseable {
       List<SavedTransaction> kept = JournalFormat.merge(file, copy);
       boolean isFileWhole = inspect(FILE, file, copy.length);
       boolean isCopyWhole = hasCopy && inspect(COPY, copy, file.length);
-      return new Contents(kept, isFileWhole || isCopyWhole);
+      // Two emptied files look whole. If they are, asking the keepers costs little.
+      return new Contents(kept, (isFileWhole || isCopyWhole) && !kept.isEmpty());
     }
   }
 
