@@ -59,3 +59,14 @@ Most of the cost is the note (R5.4): three more syncs in a row before an answer.
 - That a node with two peers has its copy kept by the one that a test means. The first test of a lost disk failed so: in 4 of 25 runs the author was the keeper,
   and the recall rightly ended at once, with right answers. The test now gives the node one candidate.
 - That every `data` of `state_call` is `0x` hex. polkadot-api sends an empty string.
+
+## A second reading
+
+The restated tests are as strict as before, or follow a changed rule. The diagnosis of the recall test holds: with the old set-up and the keeper paused for 300 ms,
+the node recalled from the author, refused all three rivals, and gave the right nonces. But one candidate leaves a recall from two keepers untested.
+A test now covers that, and fails if the recall ends at the first keeper's answer.
+
+Reading the code against the spec found no way to lose an accepted payment in ordinary use. Two narrow ways to end a recall too soon are left, neither of them reproduced:
+
+- A KeptPage does not say which name it is for. If one keeper is listed under two names, a late second answer for the first can pass for the answer for the second.
+- A keeper that called in is listed by its Hello's address. If a dial of that reaches the node itself, as with equal private addresses on two hosts, R5.5 takes the keeper as finished.

@@ -74,3 +74,18 @@ Trusting such a log on those floors would be safe for votes, but the old mirror 
 
 The saved rounds grew to 95 MB in 11,200 blocks. It was no leak: they shared the chain's write buffer of 50 MB, and LevelDB keeps overwritten
 records until about five have filled. 80,000 saves of 8 kB peaked at 311 MB with that buffer, and at 29 MB with one of 2 MB.
+
+## A second reading of the restated scripts
+
+A script that expects no seal can go on passing because S17 refuses, though it was written for a line of S4. So each of the 177 conditions that Ordo's rules of sealing, yielding and
+coming back have both at 25bae47e and now was forced to a constant, and the old and the new scripts were run: `restarts`, `clocks`, `turns` and, for the new, `claims`.
+
+| Caught by | Conditions |
+|---|---|
+| The new scripts | 134 |
+| Neither the old nor the new | 33 |
+| Only the old | 10 |
+
+Three of the ten can still be seen, and have a script again: more than f backers are enough past `LEASE`, and while F itself is a change block; and a member of a later round is not level with a key (S4.1).
+By reading, a stricter line now decides first for the other seven: S17 for five of S4's, and admission and `RENEW` for two of S7.1's. Those lines still bind a pair's key that has no claims (S18), which no script has.
+One script of B7 had been moved by 1 ms, to before a heartbeat that `RENEW` now asks for. It has its old time again, and expects that heartbeat.

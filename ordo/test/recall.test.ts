@@ -10,31 +10,31 @@ import { Testnet, until, type TestNode } from "./testnet.js";
 const caughtUp = (node: TestNode) => node.reaches("it is caught up", (it) => it.caughtUp);
 
 /** The entry reaches the chain through a keeper. Nonces from 1 on wait behind a gap. */
-async function start(context: TestContext, { isNamed = false } = {}) {
+async function start(context: TestContext, { isNamed = false, hasSpare = false } = {}) {
   const net = new Testnet(1);
   context.after(() => net.close());
   const apart = { discovery: false };
   const [author, keeper] = [net.add([0], apart), net.add([], apart).start()];
   author.command("history", "trust");
   author.start();
-  // A keeper that is slow to answer is passed over for any other candidate (N15.1), so there is none.
-  const entry = net.add(
-    [],
-    { ...apart, boot_nodes: [isNamed ? author.address : keeper.address] },
-    isNamed ? { keepers: [keeper.address] } : {},
+  // A keeper that is slow to answer is passed over for any other candidate (N15.1), so this is down.
+  const spare = net.add([], apart);
+  const boot_nodes = [isNamed ? author : keeper, ...(hasSpare ? [spare] : [])].map(
+    (it) => it.address,
   );
+  const entry = net.add([], { ...apart, boot_nodes }, isNamed ? { keepers: [keeper.address] } : {});
   for (const node of [keeper, entry.start()]) await caughtUp(node);
   await entry.reaches("it has its peers", ({ peers }) => peers === (isNamed ? 2 : 1));
   const [alice, bob] = net.users;
   const payment = (nonce: number, to = bob) => net.transfer(alice, to, nonce);
   return {
-    ...{ net, author, keeper, entry, payment },
+    ...{ net, author, keeper, spare, entry, payment },
     data: join(entry.folder, "data"),
     pay: (nonce: number) => entry.call("author_submitExtrinsic", payment(nonce)),
     nextNonce: () => entry.answer("system_accountNextIndex", alice.key),
     /** The author's pool may have them too, but not after a restart. The entry then dials it. */
     async stopAll(): Promise<void> {
-      await Promise.all([entry.stop(), keeper.stop(), author.stop("SIGTERM")]);
+      await Promise.all([entry.stop(), keeper.stop(), spare.stop(), author.stop("SIGTERM")]);
       author.start();
       const config = readFileSync(entry.config, "utf8");
       const direct = config.replace("boot_nodes = [", `$& "${author.address}",`);
@@ -87,6 +87,31 @@ test("and one that has lost its list too, if its keepers are named", async (cont
   for (const name of ["data", "mirror"])
     rmSync(join(scene.entry.folder, name), { recursive: true });
   await assertWaitsThenKnows(scene, 1);
+});
+
+test("one that has passed over a slow keeper gets back what each of the two kept", async (context) => {
+  const scene = await start(context, { hasSpare: true });
+  const { net, entry, keeper, spare, payment, pay, nextNonce } = scene;
+  const rivalsCode = async (nonce: number) =>
+    (await entry.answer("author_submitExtrinsic", payment(nonce, net.users[2]))).error?.code;
+  await pay(1);
+  await caughtUp(spare.start());
+  await entry.reaches("it has both peers", ({ peers }) => peers === 2);
+  process.kill(keeper.pid, "SIGSTOP");
+  await pay(2);
+  await scene.stopAll();
+  rmSync(scene.data, { recursive: true });
+  spare.start();
+  await caughtUp(entry.start());
+  const isAwaited = async () => (await nextNonce()).error?.data?.includes(spare.address);
+  await until("the spare has answered", async () => !(await isAwaited()));
+  // 1014 if the pause outlasted the connection, so that the spare has both.
+  assert.ok([4005, 1014].includes(await rivalsCode(1)));
+  keeper.start();
+  await until("it gives a nonce", async () => !(await nextNonce()).error);
+  assert.deepEqual([await rivalsCode(1), await rivalsCode(2)], [1014, 1014]);
+  await pay(0);
+  assert.equal((await nextNonce()).result, 3);
 });
 
 test("a plain restart waits for nobody", async (context) => {

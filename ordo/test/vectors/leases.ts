@@ -36,17 +36,20 @@ interface Return {
   hasVoted?: boolean;
   /** How many other members are level with it then. */
   level?: number;
+  /** Whether the last of the others is heard too, from a later round. */
+  isOnePast?: boolean;
 }
 
 /** A member has stood at genesis, and learns that a round has ended. It is an author 20 slots later. */
 function returning(how: Return, isPassedOver: boolean): Stories[string] {
   return (s, genesis) => {
-    const { slot = 16, jumpsPast, hasVoted, level = 0 } = how;
+    const { slot = 16, jumpsPast, hasVoted, level = 0, isOnePast } = how;
     const [own, due] = [s.author(slot + 20), slot + 20];
     const others = othersThan(own);
     s.start({ own: [own], log: { floor: hasVoted ? 0 : 1, lastSlot: due - 1 } });
     s.tick(slot, 3 * T, { signed: s.beats([own], slot) });
     s.heartbeats(s.beats(others.slice(0, level), slot));
+    if (isOnePast) s.heartbeats(s.beats(others.slice(-1), slot, { round: 2 }));
     const head = jumpsPast ? genesis : s.child(genesis, slot);
     if (jumpsPast) s.votes(s.both(others, jumpsPast, genesis), { round: jumpsPast + 1 });
     else justify(s, head, own, hasVoted);
@@ -84,6 +87,10 @@ export const LEASES: Stories = {
   "S4: a key that a justification passes over waits for FAILBACK": returning({}, true),
   "S4: so does one that jumps": returning({ jumpsPast: 3 }, true),
   "S4: and one with which fewer than t are level": returning({ level: 1 }, true),
+  "S4: for which a member of a later round does not count": returning(
+    { level: 1, isOnePast: true },
+    true,
+  ),
   "S4: a key is not passed over if t members are level with it": returning({ level: 2 }, false),
   "S4: nor if its lease had a slot left": returning({ slot: 15 }, false),
   "S4: nor if it has voted in that round": returning({ hasVoted: true }, false),

@@ -205,6 +205,24 @@ export const STANDBYS: Stories = {
     return s.heartbeats(s.beats([other], 6), authored(s.child(a, 8)));
   },
 
+  "S4: those are enough past LEASE too, while the node is not led": (s, _, a) => {
+    const [other] = othersThan(s.author(17));
+    cutOff(s, a, 17, false).heartbeats(s.beats([other], 14));
+    return s.heartbeats(s.beats([other], 15), authored(s.child(a, 17)));
+  },
+  "S17: and while F itself is a change block": (s, genesis) => {
+    const head = s.child(genesis, 1, { announce: genesis.set });
+    const own = s.author(8, 0, head.set);
+    const [other] = othersThan(own);
+    s.start({ own: [own], log: { floor: 1, lastSlot: 7 } });
+    s.tick(1).valid(head);
+    s.votes(s.precommits(othersThan(own), 1, head), { set: 1 });
+    s.tick(8, 0, { signed: s.beats([own], 8, { head, set: 1 }) });
+    const block = s.child(head, 8);
+    const signed = [{ header: block.bytes }, ...s.prevotes([own], 1, block, 1)];
+    return s.heartbeats(s.beats([other], 8, { set: 1 }), { signed });
+  },
+
   "S4: a silent key that has listened seals only once t members agree": (s, genesis) => {
     const [own, head] = [s.author(2), s.fresh(genesis, 1)];
     s.start(lateLaunch([own], timeOf(0), sealedIn(1)), { signed: s.asks([own], 0) });

@@ -231,10 +231,11 @@ const STORIES: Record<string, Telling> = {
   "B7: the fourth turn waits for finality": (s, genesis) => {
     const [a, b] = s.chain(genesis, 1, 2);
     const precommits = s.precommits(MEMBERS, 1, a);
-    s.start(sealing(3, s.author(3, 3)));
+    const own = s.author(3, 3);
+    s.start(sealing(3, own));
     s.tick(2)
       .valid(a, b)
-      .tick(3, SLOT - 2);
+      .tick(3, SLOT - 1, { signed: s.beats([own], 3, { head: b }) });
     return s.justify(s.justification(1, a, precommits), authored(s.child(b, 3, { rank: 3 })));
   },
 };
