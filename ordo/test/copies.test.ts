@@ -40,6 +40,7 @@ function newNode(ownKeys = "", places?: number) {
   const peers = Object.assign(new EventEmitter(), {
     connected: new Set<Peer>(),
     isBootNode: () => false,
+    status: () => ({ type: "status", finalizedNumber: toy.node.told.finalized.number }),
   });
   const seeking = new Seeking(node, peers as unknown as Peers);
   new Keeping(node, peers as unknown as Peers);
@@ -308,6 +309,34 @@ test("a keeper gives back in pages what it keeps under a name, and nothing else"
   for (let next; (next = pages.at(-1)!.next);) pages.push(recalls(NAME, next));
   const given = pages.flatMap(({ transactions }) => transactions.map(hashOf));
   assert.deepEqual([given, pages.length], [hashesOf(...own).sort(), 3]);
+});
+
+test("a keeper's Status goes before a page that leaves out what is final for it", async () => {
+  const { join, finalize } = newNode();
+  const { heard, asksFor, recalls } = join("stranger");
+  asksFor(NAME, "a 0");
+  await until("it answers", () => heard.pop());
+  await finalize({ number: 7, a: 1 }, ["a 0"]);
+  assert.deepEqual(
+    [recalls(NAME).transactions, heard],
+    [[], [{ type: "status", finalizedNumber: 7 }]],
+  );
+});
+
+test("a keeper takes a replaced one too, but only under a name that its record has", async () => {
+  const { join, move, finalize, ready } = newNode();
+  const { peer, asks, asksFor, recalls } = join("stranger");
+  const other = `0x${"ac".repeat(16)}`;
+  asksFor(NAME, "a 0 9 5", "a 0 1");
+  asksFor(other, "a 0 2");
+  asks("a 0 3");
+  await until("it has been read", () => peer.keepingBytes === 0);
+  const given = (name: string) => recalls(name).transactions.map(String).sort();
+  assert.deepEqual([given(NAME), given(other), ready()], [["a 0 1", "a 0 9 5"], [], ["a 0 9 5"]]);
+  await move({ number: 5 }, [], []);
+  await finalize({ number: 5 }, []);
+  await move({ number: 6 }, [], []);
+  assert.deepEqual(ready(), ["a 0 1"]);
 });
 
 test("a copy is made again once its keeper has gone, though no client waits", async (context) => {

@@ -1,9 +1,15 @@
 /** A node never gives out a nonce that it has accepted, whatever becomes of its data (R5.4, R5.5). */
 
 import assert from "node:assert/strict";
+import { EventEmitter } from "node:events";
 import { cpSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { setImmediate as breathe } from "node:timers/promises";
+import { ZERO_HASH } from "../src/codec/block.js";
+import type { Peers } from "../src/network/peers.js";
+import { Recall } from "../src/network/recall.js";
+import type { Node } from "../src/node/node.js";
 import type { Json } from "./process.js";
 import { Testnet, until, type TestNode } from "./testnet.js";
 
@@ -112,6 +118,35 @@ test("one that has passed over a slow keeper gets back what each of the two kept
   assert.deepEqual([await rivalsCode(1), await rivalsCode(2)], [1014, 1014]);
   await pay(0);
   assert.equal((await nextNonce()).result, 3);
+});
+
+test("a recall lasts until F is as high as the keeper's was at its last page", async () => {
+  const keeper = { identity: "k", address: "keeper:1" };
+  const keepers = { isRecalling: true, atStart: [keeper], note: async () => true };
+  const node = {
+    keepers,
+    told: { finalized: { number: 0 } },
+    consensus: { slots: { millis: 300 } },
+  };
+  const peer = { ...keeper, status: { finalizedNumber: 9 }, knows: () => true, send() {} };
+  const peers = Object.assign(new EventEmitter(), {
+    connected: new Set([peer]),
+    insistOn() {},
+    isSelf: () => false,
+  });
+  const recall = new Recall(node as unknown as Node, peers as unknown as Peers);
+  peers.emit("joined");
+  peers.emit("keptPage", peer, { from: ZERO_HASH, transactions: [], next: null });
+  peer.status.finalizedNumber = 20;
+  peers.connected.clear();
+  async function obstacleAt(number: number) {
+    node.told.finalized.number = number;
+    peers.emit("lap");
+    await breathe();
+    return recall.obstacle;
+  }
+  assert.match(String(await obstacleAt(8)), /keeper:1 .*block 9/);
+  assert.equal(await obstacleAt(9), undefined);
 });
 
 test("a plain restart waits for nobody", async (context) => {

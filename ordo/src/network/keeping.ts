@@ -24,7 +24,7 @@ export class Keeping {
 
   constructor(
     private readonly node: Pick<Node, "accepted" | "consensus">,
-    peers: Pick<Peers, "on">,
+    private readonly peers: Pick<Peers, "on" | "status">,
   ) {
     peers.on("keep", this.takeKeep.bind(this));
     peers.on("keepFor", this.takeKeep.bind(this));
@@ -87,6 +87,8 @@ export class Keeping {
       bytes += kept.length;
     }
     peer.allowance.wantedBytes -= bytes;
+    // The page leaves out what is final here, so the peer must know how far that goes.
+    peer.send(this.peers.status());
     peer.send({ type: "keptPage", from, transactions, next });
   }
 }

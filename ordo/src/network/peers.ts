@@ -87,7 +87,7 @@ export class Peers extends EventEmitter<Events> {
   constructor(
     private readonly node: Node,
     private readonly identity: Identity,
-    private readonly status: () => Message<"status">,
+    readonly status: () => Message<"status">,
   ) {
     super();
     const { config } = node;

@@ -20,6 +20,8 @@ interface Errand {
   asked?: { peer: Peer; millis: number };
   /** Of what it has given. */
   weight: number;
+  /** Its F when its last page came. It has left out what is final up to there. */
+  finalizedNumber?: number;
 }
 
 export class Recall {
@@ -27,7 +29,7 @@ export class Recall {
   private reportedMillis = -Infinity;
 
   constructor(
-    private readonly node: Pick<Node, "accepted" | "consensus" | "keepers">,
+    private readonly node: Pick<Node, "accepted" | "consensus" | "keepers" | "told">,
     private readonly peers: Pick<Peers, "on" | "connected" | "insistOn" | "isSelf">,
   ) {
     if (!node.keepers.isRecalling) return;
@@ -43,7 +45,12 @@ export class Recall {
   /** Why clients must wait, if they must. */
   get obstacle(): string | undefined {
     if (!this.node.keepers.isRecalling) return undefined;
-    const awaited = [...this.errands].map(({ keeper }) => keeper.address || keeper.identity);
+    const awaited = [...this.errands].map(({ keeper, finalizedNumber }) => {
+      const name = keeper.address || keeper.identity;
+      return finalizedNumber === undefined
+        ? name
+        : `${name} (until block ${finalizedNumber} is final here)`;
+    });
     return `this node's data is old, and it waits for its keepers' copies: ${awaited.join(", ")}`;
   }
 
@@ -59,7 +66,11 @@ export class Recall {
   }
 
   private ask(errand: Errand): void {
-    const { keeper, contact, from, asked } = errand;
+    const { keeper, contact, from, asked, finalizedNumber } = errand;
+    if (finalizedNumber !== undefined) {
+      if (this.node.told.finalized.number >= finalizedNumber) this.finish(errand);
+      return;
+    }
     if (this.peers.isSelf(contact)) return this.finish(errand);
     // Another node may have taken over the address, so the one that is listed comes first.
     const open = [...this.peers.connected].filter(({ closedBy }) => !closedBy);
@@ -85,9 +96,9 @@ export class Recall {
       if (errand.weight > accepted.table.rooms.capacity) break;
       keepers.rely(accepted.restore(transaction).hash, keepers.atStart);
     }
-    if (!next) return this.finish(errand);
-    if (next <= from) return;
-    errand.from = next;
+    if (next && next <= from) return;
+    if (next) errand.from = next;
+    else errand.finalizedNumber = peer.status.finalizedNumber;
     errand.asked = undefined;
     this.ask(errand);
   }

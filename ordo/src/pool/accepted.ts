@@ -138,7 +138,12 @@ export class Accepted extends EventEmitter<{
       const refusal = validation
         ? pool.submit(transaction, true, validation)
         : pool.refusalAsRival(transaction, hash, name);
-      if (refusal) return refusal;
+      // N15.2: what that node has replaced may yet run, so it needs its copy too.
+      const isReplaced =
+        refusal?.why === "pooled" &&
+        !!owner &&
+        table.record(name).some(({ owners }) => owners.includes(owner));
+      if (refusal && !isReplaced) return refusal;
     }
 
     const facts = validation ? factsOf(validation) : null;
