@@ -66,7 +66,10 @@ The restated tests are as strict as before, or follow a changed rule. The diagno
 the node recalled from the author, refused all three rivals, and gave the right nonces. But one candidate leaves a recall from two keepers untested.
 A test now covers that, and fails if the recall ends at the first keeper's answer.
 
-Reading the code against the spec found no way to lose an accepted payment in ordinary use. Two narrow ways to end a recall too soon are left, neither of them reproduced:
+Reading the code against the spec found no fault, and so missed two that were in the spec itself, which trials with real nodes then found. A recall ended before the node had the blocks that
+its keeper held final (R5.5, step 5), and a keeper refused a copy of a replaced payment (N15.2). Both are mended, with tests.
+
+Two narrow ways to end a recall too soon are left, neither of them reproduced:
 
 - A KeptPage does not say which name it is for. If one keeper is listed under two names, a late second answer for the first can pass for the answer for the second.
 - A keeper that called in is listed by its Hello's address. If a dial of that reaches the node itself, as with equal private addresses on two hosts, R5.5 takes the keeper as finished.
