@@ -153,6 +153,10 @@ final class Acceptance {
       return result;
     }
     KeptTransaction kept = keep(saved, tip, place);
+    if (toPool == null && !isInBlock && pool.queues.get(transaction.hash()) == null) {
+      // The program has not said when it expires.
+      pool.records.doubted().add(kept.record);
+    }
     kept.earnsCredit = toPool != null;
     return join(kept, request, result);
   }

@@ -18,6 +18,9 @@ final class KeptTransaction {
   /** The head's number when it was taken. Its era began no later, unless it was restored. */
   final long takenAt;
 
+  /** The head's number when it last ceased to be in doubt. */
+  long soundAt;
+
   /** As last learned from {@code validate}. Both are unsigned. */
   long lastBlock;
 

@@ -46,7 +46,8 @@ final class Records {
   private final Set<NonceRecord> doubted = new LinkedHashSet<>();
 
   /**
-   * What was taken at this number or above has yet to be doubted. One scan serves a whole reorg.
+   * What was last found sound at this number or above has yet to be doubted. One scan serves a
+   * whole reorg.
    */
   private long doubtFrom = Long.MAX_VALUE;
 
@@ -116,11 +117,7 @@ final class Records {
   /** It has entered the pool, or has become ready there or stopped being so. */
   void pooled(PooledTransaction pooled) {
     if (get(pooled.transaction.hash()) instanceof KeptTransaction kept) {
-      if (kept.lastBlock != pooled.lastBlock) {
-        unschedule(kept);
-        kept.lastBlock = pooled.lastBlock;
-        schedule(kept);
-      }
+      learnExpiry(kept, pooled.lastBlock);
       kept.priority = pooled.priority;
       if (pooled.ready) {
         kept.place.leaveGap();
@@ -128,6 +125,20 @@ final class Records {
       review(kept.record);
       kept.tell(pooled.ready ? new TransactionStatus.Ready() : new TransactionStatus.Future());
     }
+  }
+
+  void learnExpiry(KeptTransaction kept, long lastBlock) {
+    if (kept.lastBlock != lastBlock) {
+      unschedule(kept);
+      kept.lastBlock = lastBlock;
+      schedule(kept);
+    }
+  }
+
+  /** It could run at this head, and is doubted again if that block is retracted. */
+  void stopDoubting(KeptTransaction kept, Header head) {
+    doubted().remove(kept.record);
+    kept.soundAt = head.number();
   }
 
   void included(KeptTransaction kept, Header block) {
@@ -171,7 +182,7 @@ final class Records {
   Set<NonceRecord> doubted() {
     if (doubtFrom != Long.MAX_VALUE) {
       all().stream()
-          .filter(kept -> kept.takenAt >= doubtFrom)
+          .filter(kept -> Math.max(kept.takenAt, kept.soundAt) >= doubtFrom)
           .forEach(kept -> doubted.add(kept.record));
       doubtFrom = Long.MAX_VALUE;
     }

@@ -73,7 +73,7 @@ public final class Resubmitter {
       SubmitResult result = pool.admit(leader.transaction, true);
       synchronized (pool) {
         if (result instanceof SubmitResult.Added) {
-          records.doubted().remove(leader.record);
+          records.stopDoubting(leader, pool.head());
         } else if (result instanceof SubmitResult.Refused(String reason)
             && !TransactionPool.isLackOfFunds(reason)) {
           records.doubted().add(leader.record);

@@ -271,7 +271,7 @@ public final class TransactionPool {
     }
   }
 
-  /** Whether it could run on the head's chain, given funds. If so, it is no longer in doubt. */
+  /** Whether it could run on the head's chain, given funds. That may end the doubt. */
   boolean canRunAtHead(KeptTransaction kept) {
     return atHead(
         at -> validator.validate(at, kept.transaction),
@@ -280,8 +280,14 @@ public final class TransactionPool {
               !kept.hasExpiredAt(head.number())
                   && !(validity instanceof Validity.Refused(String reason)
                       && !isLackOfFunds(reason));
-          if (canRun) {
-            records.doubted().remove(kept.record);
+          if (validity instanceof Validity.Valid valid && records.isOpen(kept.record)) {
+            records.learnExpiry(kept, valid.lastBlock());
+          }
+          // A refusal does not say when it expires, so one that waits for funds may yet do so.
+          if (canRun
+              && (validity instanceof Validity.Valid
+                  || kept.lastBlock != Validity.Valid.NO_EXPIRY)) {
+            records.stopDoubting(kept, head);
           }
           return canRun;
         });

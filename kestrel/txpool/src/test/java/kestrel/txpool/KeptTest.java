@@ -92,6 +92,27 @@ class KeptTest extends PoolFixture {
   }
 
   @Test
+  void aRestoredRunThatExpiresWhileItWaitsForFundsFreesAllItsNonces() {
+    chain.broke.add(1);
+    restore(first, second);
+    finalizeEmptyBlocks(2);
+    chain.broke.clear();
+    chain.orphaned.addAll(List.of(first, second));
+    finalizeEmptyBlocks(1);
+    assertThat(pool.toSave()).isEmpty();
+  }
+
+  @Test
+  void soDoesOneThatWasBornOnAForkThatLosesAfterTheRestart() {
+    restore(first, second);
+    Block birth = extend();
+    pool.retract(birth, chain.genesis);
+    chain.orphaned.addAll(List.of(first, second));
+    finalizeEmptyBlocks(1);
+    assertThat(pool.toSave()).isEmpty();
+  }
+
+  @Test
   void whatWasSignedAboveFIsNotJudgedThere() {
     Block before = extend();
     Block birth = extend();
