@@ -12,7 +12,10 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Beat;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** S13 to S17, as one process sees them. */
 class ClaimsTest {
@@ -75,6 +78,44 @@ class ClaimsTest {
         .isEqualTo(story.slotWhere(0, 0, admittedSlot + Story.LEASE_SLOTS));
   }
 
+  /** Its timer's wait ends as that slot begins, so only the slot's number bars it. */
+  @Test
+  void norInTheLastSlotOfThatLease() {
+    long lastLeased = story.slotWhere(0, 0, 20);
+    story.restart();
+    story.atSlot(lastLeased - Story.LEASE_SLOTS);
+    story.finalizeBy(story.valid(story.block(story.genesis, story.node.clock().slot())), 1, 2, 3);
+    assertThat(story.keyState().tenure()).isEqualTo(Tenure.ADMITTED);
+
+    while (story.sealed.isEmpty()) {
+      story.finalizeNextSlot();
+    }
+
+    assertThat(story.sealed.getFirst().slot()).isEqualTo(story.slotWhere(0, 0, lastLeased));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSilentKeyNeedsAQuorumOfBackersThoughItsWaitIsOver(boolean areTrusted) {
+    story.finalizeBy(story.nextBlock(), 1, 2, 3); // At genesis every key needs one.
+    story.restart();
+    story.atSlot(story.finalized().slot() + 1);
+    story.beat(1, 2, 3);
+    long slot = story.ownSlotAfterWait();
+    story.atSlot(slot);
+    Beat.Standing standing = areTrusted ? Beat.Standing.SILENT : Beat.Standing.UNTRUSTED;
+    Beat beat =
+        new Beat(story.node.position(), slot, story.finalized().hash(), Challenge.NONE, standing);
+    for (int member = 2; member <= 3; member++) {
+      story.node.heartbeats(List.of(story.heartbeat(story.set.member(member), beat)));
+    }
+
+    story.beat(1);
+    story.at(story.now + 3 * Story.T);
+
+    assertThat(story.sealed).hasSize(areTrusted ? 1 : 0);
+  }
+
   @Test
   void aClaimThatNoBlockCanCountAnyMoreIsDrawnAnew() {
     List<Header> chain = Stream.iterate(story.genesis, this::childOf).limit(65).toList();
@@ -129,6 +170,24 @@ class ClaimsTest {
 
     assertThat(story.isVoting()).isTrue();
     assertThat(story.sealed).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norBesideOneThatAQuorumHasPrevoted(boolean isClaimed) {
+    if (isClaimed) {
+      story.claimElsewhere();
+    }
+    Header bare = story.block(story.genesis, story.slotWhere(1, 0, 0));
+    story.atSlot(bare.slot());
+    story.node.header(bare);
+    story.prevote(bare, 1, 2, 3);
+    story.sealed.clear();
+
+    story.atSlot(story.slotWhere(0, 0, bare.slot()));
+    story.at(story.now + 5 * Story.T);
+
+    assertThat(story.sealed.isEmpty()).isEqualTo(isClaimed);
   }
 
   @Test

@@ -403,6 +403,19 @@ class ComingBackTest {
   }
 
   @Test
+  void butNotInASlotThatHadBegunWhenItStarted() {
+    Story story = new Story(4, 0);
+    long slot = story.slotWhere(0, 0, 20);
+    story.now = Story.PARAMS.slotStartMillis(slot);
+    story.restart();
+    story.beat(1, 2, 3);
+    story.at(story.now + 5 * Story.T);
+    assertThat(story.sealed).isEmpty();
+
+    assertThat(sealsAmong(story, 1, 1, 1)).hasSize(1);
+  }
+
+  @Test
   void aKeyRejoinsPastTheFirstFreshMarkHoweverManyFollow() {
     Story story = new Story(4, 0);
     story.restart();

@@ -9,6 +9,7 @@ import kestrel.protocol.signing.HighSlot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WrongClocksTest {
   private static final long HOUR = 3_600_000;
@@ -81,13 +82,17 @@ class WrongClocksTest {
     assertThat(story.sealed).hasSizeGreaterThan(20);
   }
 
-  @Test
-  void aLedKeyWithNoQuorumStopsSealing() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLedKeyWithNoQuorumStopsSealing(boolean isBacked) {
     Story story = new Story(4, 0);
     story.atSlot(0);
     story.finalizeBy(story.valid(story.block(story.genesis, story.slotWhere(1, 0, 600))), 1, 2, 3);
     for (int steps = 0; steps < 6 * 60; steps++) {
       story.at(story.now + Story.T);
+      if (isBacked) {
+        story.beat(1);
+      }
     }
     assertThat(story.sealed.getLast().slot())
         .isEqualTo(story.finalized().slot() + Story.LEASE_SLOTS);
