@@ -145,8 +145,10 @@ final class OneBug {
   private void passTheFirstSlotWithADuty() {
     long struckMillis = world.agenda.now();
     for (int slot = 0; slot <= LEASE_SLOTS; slot++) {
-      world.agenda.runUntil(world.agenda.now() + world.slots(1));
-      if (world.signers.stream().anyMatch(signer -> signer.promises.hasWishedSince(struckMillis))) {
+      long beganMillis = world.agenda.now();
+      world.agenda.runUntil(beganMillis + world.slots(1));
+      if (!world.termPromises.hasAdmittedSince(beganMillis - world.slots(LEASE_SLOTS))
+          || world.signers.stream().anyMatch(each -> each.promises.hasWishedSince(struckMillis))) {
         return;
       }
     }

@@ -47,9 +47,14 @@ final class TermPromises {
   private final Map<Place, List<Act>> acts = new HashMap<>();
   private final Map<Key, Object> lastAdmitted = new HashMap<>();
   private final Set<Key> outOfEarshot = new HashSet<>();
+  private long admittedMillis = Long.MIN_VALUE;
 
   TermPromises(World world) {
     this.world = world;
+  }
+
+  boolean hasAdmittedSince(long millis) {
+    return admittedMillis >= millis;
   }
 
   /** Listening (S6.2) could not keep this key's twins apart. */
@@ -98,6 +103,7 @@ final class TermPromises {
   private void admitted(SimulatedNode node, Object process, Key key, Claim term) {
     KeyOn own = new KeyOn(node, key);
     admissions.put(own, new Admission(term, resumed.remove(own)));
+    admittedMillis = world.agenda.now();
     world.count("admissions");
     Object holder = node.machine.signer == null ? node.machine : node.machine.signer;
     Object last = lastAdmitted.put(key, holder);

@@ -39,6 +39,9 @@ class SimulatorTest {
             "lies",
             "strangers' connections",
             "handovers",
+            "failovers to a copy",
+            "failovers to an empty machine",
+            "takeovers by a single node",
             "divergences");
   }
 
