@@ -1,7 +1,7 @@
 import type { Case } from "../harness/case.js";
 import { badGhost } from "./bad-ghost-outlasts-the-patch.js";
 import { unreportedBody, unreportedDisagreement } from "./disagreement-goes-unreported.js";
-import { failover } from "./failover.js";
+import { failover, overheardFailover } from "./failover.js";
 import { importTrustsOldKeys } from "./import-trusts-old-keys.js";
 import { lostCopy, lostDisk } from "./lost-disk-gives-out-nonce.js";
 import { oneCopy } from "./one-copy.js";
@@ -19,6 +19,7 @@ export const CASES: Case[] = [
   prunedPeers,
   importTrustsOldKeys,
   failover,
+  overheardFailover,
   unseenRollback,
   unreportedDisagreement,
   unreportedBody,
