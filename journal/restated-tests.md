@@ -1,0 +1,48 @@
+# A second reading of the restated tests
+
+**Problem.** One record for each nonce, keepers, claims and the new test runner each replaced or restated tests. A test that its own author restates can get weaker unnoticed. So a reader who wrote none of them compared them with 25bae47e, on Kestrel's side.
+
+**Result.** No scenario file of 25bae47e changed, and no limit, load or seed was found to have been changed to make a fault test pass. The signing tests had become weaker, and are mended. No fault of the product showed.
+
+## The signing tests
+
+Reading the diff was the wrong guide: each retimed test looked as strict as before. So 41 conditions of S4 to S8 were taken out one at a time, in both commits, and the tests of `engine/consensus` were run on each.
+
+**Eleven faults that the old tests caught were caught no more,** mostly by tests that nobody had touched. Claims now stop a single node's key first, so "it seals nothing" held without the rule. But those rules alone stop a key whose signer offers no claims (S18), as in a rolling upgrade.
+
+| Taken out | Tests that failed, then | After claims | Now caught by |
+|---|---|---|---|
+| The lease of 16 slots | 7 | 0 | `WithoutClaimsTest` |
+| Members in a later round | 3 | 0 | The same |
+| An untrusted log | 2 | 0 | The same |
+| Members in a later set; a led key; F at genesis; a silent key's quorum; a quorum beside a change block; being past the anchor | 1 each | 0 | The same |
+| A slot that had begun at the start | 1 | 0 | `ComingBackTest` |
+| `RESTORED` | 1 | 0 | None. It is not for pairs, and a single key's wait after admission covers it |
+
+Of eleven conditions of the new rules, four had no test there: `barred_to`, a fenced ghost, and the quorum that a led or a silent key needs. Each now has one, which was seen to fail without it. Resuming on a fenced estimate makes the tests hang.
+
+Five faults were caught in neither commit by that package, and were left: a foreign seal that contests, S4's two lines with `STALL`, and two conditions of a heartbeat that vouches (S8).
+
+## The other verdicts
+
+| What | Verdict |
+|---|---|
+| The simulator's excuse for twins | Stricter: one round or slot, where it was the key's whole run. The new fault `failovers` also excuses a pass beside a standby's vote, as S4.1 does. `SimulatorTest` did not demand that a failover ever happened, and now does |
+| Its alarm within two slots | Was looser than S14 demands: any slot with no wish put the count off. Now only one within six slots of an admission does |
+| `bugs#failover` | The guess was right: with the first staging, Kestrel's woken process ends as `contested`, as S6.3 says, where the case demanded `taken_over`. But that staging was then tested no more, and is back as a second case. A standby that never voted only skipped the case, and now fails it |
+| History check 21 | Stricter. `usurped` keeps the old rule for rivals, so counting it as evidence is fair, and `invalid` has two more ways to be false |
+| Checks 22, 23 and 31; P33, P37, P38 and P59 | Stricter, but for the end of a watch, which waits for its rivals as R2.1 says |
+| Check 27; P39 | Looser by 4005 in a recall (R5.5). Check 27 allows that after any power cut while some node is out of reach, and allows any 1013. The promises' checker allows neither |
+| The attacks' short forms | The same attacks and assertions. The other keys follow from splitting the list, and the seed is the same |
+| The pool's and the journal's tests | As R5 demands. `noFlippedBitBringsBackWhatWasReplaced` now has a sound copy beside the damaged file; with none, a replaced payment may rightly run |
+| The store's lost writes, the operator's listener, the probes, the upgrade tests, the council's story, the recorder | As strict or stricter. The refusal of a page is now tested on real sockets only by `rpc-from-a-web-page` |
+| The stack depths | The same step from the last that fits to the first that does not, for a program that has changed |
+| Not listed by their authors | The scripts' generator, `RocksDatabaseTest`, `NetworkedNodesTest`, `StakingTest`, `TroubleTest` and `surrounded`: each adds cases, or follows a new message |
+
+The four plants that were cut anew still apply, but were not run against the simulator.
+
+## One run that fails
+
+Of 294 calm runs in which one client misjudges everything, one misses the alarm, by the old count and the new: `bin/lab sim --pairs --seed 1 --replay 2088`.
+Just after admissions, a backup sealed 2 s into a slot of 6 s, and the two nodes first disagreed on the precommit, 4.8 s into it. The alarm came 1.3 slots later, as G11 says, but 0.6 s after two slots from the bug's strike.
+The check was left as it is. It should count from the first disagreement.
