@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.execution.Validity;
@@ -91,6 +92,27 @@ class KeptTest extends PoolFixture {
   }
 
   @Test
+  void aRestoredRunThatExpiresWhileItWaitsForFundsFreesAllItsNonces() {
+    chain.broke.add(1);
+    restore(first, second);
+    finalizeEmptyBlocks(2);
+    chain.broke.clear();
+    chain.orphaned.addAll(List.of(first, second));
+    finalizeEmptyBlocks(1);
+    assertThat(pool.toSave()).isEmpty();
+  }
+
+  @Test
+  void soDoesOneThatWasBornOnAForkThatLosesAfterTheRestart() {
+    restore(first, second);
+    Block birth = extend();
+    pool.retract(birth, chain.genesis);
+    chain.orphaned.addAll(List.of(first, second));
+    finalizeEmptyBlocks(1);
+    assertThat(pool.toSave()).isEmpty();
+  }
+
+  @Test
   void whatWasSignedAboveFIsNotJudgedThere() {
     Block before = extend();
     Block birth = extend();
@@ -123,6 +145,21 @@ class KeptTest extends PoolFixture {
     assertThat(gossiped).doesNotContain(last);
     extend(earlier);
     assertThat(gossiped).containsExactly(last);
+  }
+
+  @Test
+  void aCopyOfAReplacedPaymentIsKeptBesideItsReplacementButOnlyForTheSameNode() {
+    CopyName owner = new CopyName(7, 1);
+    pool.acceptCopy(replacement, "node", owner);
+    for (CopyName other : List.of(new CopyName(7, 2), CopyName.NOBODY)) {
+      assertThat(pool.acceptCopy(first, "node", other)).isInstanceOf(SubmitResult.Outbid.class);
+    }
+
+    assertThat(pool.acceptCopy(first, "node", owner).isTaken()).isTrue();
+    assertThat(pool.keptFor(owner))
+        .extracting(SavedTransaction::transaction)
+        .containsExactly(replacement, first);
+    assertThat(pool.offered(PLACES, Set.of())).containsOnlyKeys(replacement);
   }
 
   @Test
