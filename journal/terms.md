@@ -85,3 +85,34 @@ The older rules still apply beside these (S18), so a key on an empty machine sti
 One of those rules can hold up a chain: a non-member counts as passed over by a round in which it could not vote, and yields for 20 slots. If it is the next set's only author, finality waits as long. The simulator met that once in 4,000 runs. It goes with S4.1.
 
 A node behind an older signer has only the older rules, so they can be deleted once no such pair need be served. The new rule for listening, and a `LOST_LOG` of 16 slots, come with that.
+
+## Tried by someone who wrote none of it
+
+At `84d9bf92`, 57 networks of real processes of both clients: four or seven keys, or one, slots of 1 s, no payments, and up to ten networks on six shared cores. A cut held a link's bytes, and lost none.
+A listening peer on every node heard 32,270 votes and 4,835 seals. **No key signed twice,** and no node wrote evidence. As a control, the listener did report both clients' double votes and seals when a sole validator's copy was started out of earshot.
+
+| Tried | Runs | Seen, in slots |
+|---|---|---|
+| Failover to an empty machine, with the old one killed, frozen or cut off, and later back. Each client to each, and to and from a pair | 15 | From catching up, the standby voted after 5.7 to 8.0, and sealed after 37.8 to 46.9. The aims are 5 and 21. Finality paused for at most 4.5 |
+| The standby is then stopped | the same | An old pair took the key back in 7.9 to 17.9. All 12 single nodes had become contested, and so needed a restart. The 11 that got one voted within 11.8 |
+| Twins of one key, or of three of seven, empty or copied, beside a healthy original | 8 | The original kept its keys. The longest pause was 2.9 |
+| Such backups of three keys, while the original restarts, freezes or is cut off | 8 | **4 stalled for good.** The 3 whose backup had been running for ten slots did not |
+| A failover while, or just before, another member of four is down | 8 | **4 stalled.** Two needed `history trust`, a pair a restart, and one waited for the other member |
+| One key of four on an old data folder: with its mirror, an old one, or none | 4, of 4 restores each | It voted after 2.8 to 14, and once, on a starved machine, after 37.9 |
+| Two keys of four restored with their mirror to 12 slots before | 2 | **Both stalled,** though that was after their last admission. Peers still hold votes that the log lacks (S6.1) |
+| A restart of all, four times running, also of a sole Kestrel, Ordo or pair | 5 | Finality returned 7.6 to 10.7 after the stop, and once after 23.6, of which starting took 15.7 |
+| All killed again 2 to 9 slots after starting | 3, of 4 times each | It returned within 7.9 of the second kill |
+| A rolling restart, twice round | 2 | The longest pause was 2.3 |
+| After a failover all restart, and the old machine too | 2 | It returned within 7.7. Once both processes gave the key up |
+
+The stalls beside a standby have two causes. In both, a process that never votes costs a single node's log its trust, so stopping it and restarting the original does not help. `history trust` ended the first within 6 slots, but `/health` does not name it.
+
+1. **The older rules.** The original comes back in a stall and listens again (S6.2). It hears the standby's heartbeat, and is contested, which marks its log untrusted for good (S6.3). The standby cannot be admitted without finality.
+2. **A claim that is final, and dropped.** A copy that catches up by two rounds may draw, though finality has stopped (S13.2). When the cut heals it is contested, and drops and withdraws its claim (S18).
+   The original's estimate is not yet fenced, so 0.4 s later it finalizes that claim itself, and loses its trust (S15). Its log held the claim afterwards, so we infer that it took it back too late. Ordo showed this in 2 runs of 2, and Kestrel not in its one.
+
+Neither cure has been tried: that a heartbeat of an untrusted process costs no trust, and that a withdrawal gives back the trust which its claim took.
+
+`pairs-signer`, `led-restart` and `short/twin-before-seat` passed with seed 91447. `short/crash-loop` failed, with finality back after 23.1 s where 21 are allowed. Three other networks shared its cores, and its Kestrels took 13 and 16 s to start. It was not run again.
+
+12,000 fresh simulated runs, a quarter with pairs, found no second signature, and one violation: finality took 43 s to return after clocks were set right, where 33 are allowed (`bin/lab sim --seed 914404 --replay 243`). The set's only member was voting, and made no block for 14 slots. That is not traced.
