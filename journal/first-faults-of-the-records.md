@@ -1,6 +1,6 @@
 # The first faults of the records and the keepers
 
-An hour's trial of the new design on real nodes, [by someone who wrote none of it](one-record-for-each-nonce.md), paid nothing twice and got no wrong fate. It found five wrong nonces or losses, and a hang. All are mended.
+Half an hour's trial of the new design on real nodes, [by someone who wrote none of it](one-record-for-each-nonce.md), paid nothing twice and got no wrong fate. It found five wrong nonces or losses, and a hang. All are mended.
 
 | What happened | Cause | Fix | Test |
 |---|---|---|---|

@@ -62,3 +62,32 @@ By reading, it is one more call of the program for each admission, and one more 
 A record whose leader is pooled or in a block costs nothing at a head: only those that wait, or are in doubt, are visited. The pool itself still scans all that it holds at each head, for expiry and for what to check again.
 
 **Tests.** `KeptTest`, `WatchTest`, `SendingAgainTest` and `JournalFileTest`; `checks/clients/rivals.test.ts`, with both clients and with a program that lacks the entry; and the case `spread-nonces-trickle`.
+
+## Trying to lose a payment
+
+A tester who wrote none of this spent half an hour on it, with real nodes of both clients on six shared cores. The scripts are not in the repository.
+
+**Mixed faults.** Seven runs had four validators, two full nodes and slots of 1.5 s. Three began on the program of `25bae47e`, with two validators of that commit.
+Wallets sent rivals through one node and several, with eras of 4 and 8 blocks, behind gaps, and from accounts that ran dry or were reaped. Meanwhile nodes were killed, frozen, cut off, put on forks, given old or empty data folders, and all restarted. Five runs upgraded the program.
+Each answer was then compared with the finalized blocks.
+
+| | Five runs at `d52f08b5` | One at `17b0acae`, one at `c984897b` |
+|---|---|---|
+| Accepted submissions | 8,134 | 2,255 |
+| Their watches: `finalized`, `usurped`, `invalid`, connection lost | 6,672, 956, 252, 254 | 1,847, 259, 77, 72 |
+| Accepted with no era, and the nonce never used | 0 | 0 |
+| Fates, of which wrong | 16,450, 0 | 4,229, 0 |
+| Next nonces, of which already accepted | 5,181, 0 | 1,429, 0 |
+| The recipe's payments: once, twice, hung | 1,720, 0, 4 | 566, 0, 0 |
+
+The last two of the five runs had a deadline on signing, which the recipe then lacked.
+Three watches ended with `invalid` after the majority had finalized a rival. Each node had just been cut off, and seems to have judged at an older F, as R2.1 allows. So `invalid` says that the nonce is unused only at that node's F.
+The ledger itself at first flagged seven refused payments as having run. It had not compared hashes, and a sweep that is signed again is the same bytes.
+
+**Staged cases that held.** Tips at each boundary, up to 2^57. Seven other spellings of a signed payment, all refused. Gaps and watches that lasted about 300 blocks. Data folders of `25bae47e`, and a change of client each way.
+5,600 payments that waited for funds outlived three rounds of lost disks, with named keepers and chosen ones. With slots of 4 s, as many ran in blocks of 2,000, 2,000 and 1,600. With slots of 1 s on crowded cores they took 12 to 14 blocks, which was not traced.
+
+**What broke.** Only the recipe's hang stood out in the mixed runs. [The other faults](first-faults-of-the-records.md) each came from reading the spec or Kestrel's pool, and staging one order of events. Each script passed after its mend.
+One find remains: polkadot-api reported a losing rival before its winner in 30 of 40 pairs. In the six that were timed, both came in the same millisecond.
+
+Not tried: power cuts, wrong clocks, nodes that joined or pruned, and fates as old as 4,800 blocks.
