@@ -79,6 +79,8 @@ The runner instead kills what is in the job's session, or has inherited a variab
 `.ci/run` took 715 s on 32 cores at `d1530883`, from a fresh checkout, in one run. By then there were 3,145 tests in 409 jobs. Seven failed, in four files. Three of those files have no real nodes. The fourth is a new test of Ordo, whose cause was not yet known.
 The jobs reserved 21,700 core-seconds, which is 95% of the pool for that time, while the processors were about half idle. So the order is nearly as good as it can be, and only smaller reservations can bring 10 minutes.
 
+Once those were mended it passed three times running, in fresh clones on a quiet machine: in 689 s at `8c13c4e2`, and in 699 and 686 s at `fdc98137`. Each had 3,156 passing tests.
+
 These are untried, and their gains are sums:
 
 - Three cores for each scenario would save 45 s, out of the margin that keeps them from starving.
