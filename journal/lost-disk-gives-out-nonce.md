@@ -61,3 +61,11 @@ So the answer probably comes about 7 ms later, which is inside the noise of thes
 ## Tests
 
 `LostDiskNonceTest` and `KeepersTest` have a case for each rule. With no recall, 9 of the first one's 12 cases failed; with no new copy after a keeper left, 2; and with a stamp that never changed, 1. `KeepersUnderFaultsTest` runs whole nodes, one task at a time, under cuts of power and links, with old and lost data. `checks/bugs/cases/lost-disk-gives-out-nonce.ts` plays a lost disk and a lost copy on both clients, each with the other as keeper.
+
+## Three holes that a second reader found
+
+| Hole | Options | Chosen |
+|---|---|---|
+| A page did not say whose it was, so one that came twice could answer for a second name at the same keeper | One name for each connection, which needs a reconnection; or the name in the page | The name. It also deletes the rule that read one name at a time |
+| A caller's Hello may give `127.0.0.1:30333`, which at this node means this node, and that ended the recall | Believe only dialled addresses, so that every caller that lost its identity needs an operator; or never take the node itself for a keeper whose identity is listed | The second |
+| A keeper took an outbid payment only beside another of the same node. So one that was replaced through another node was never copied again | Take it if the rival has a higher tip; or always | Always. The condition guarded nothing, since anyone could first put its name on the pooled rival. The room still bounds it |

@@ -572,7 +572,7 @@ class CatchingUpTest {
     PeerId keeper = story.peer("test +2", identity, null);
     BlockId tip = server.tip().id();
     story.hear(keeper, new Status(tip, tip, story.atGenesis.position()));
-    story.hear(keeper, new KeptPage(Hash.ZERO, List.of(), null));
+    story.hear(keeper, new KeptPage(name, Hash.ZERO, List.of(), null));
     story.handle(new Event.Disconnected(keeper, "it has no room", false));
     run(200);
     assertThat(story.take(Effect.ForCopies.class))

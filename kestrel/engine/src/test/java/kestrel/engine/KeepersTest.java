@@ -29,7 +29,7 @@ class KeepersTest {
   private static final Transaction PAYMENT = Transaction.ofContent(new byte[] {1});
   private static final Kept KEPT = new Kept(List.of(PAYMENT.hash()));
   private static final GetKept FIRST_REQUEST = new GetKept(NAME, Hash.ZERO);
-  private static final KeptPage ONLY_PAGE = new KeptPage(Hash.ZERO, List.of(PAYMENT), null);
+  private static final KeptPage ONLY_PAGE = new KeptPage(NAME, Hash.ZERO, List.of(PAYMENT), null);
 
   private final PeerStory story = new PeerStory(8, address(9));
 
@@ -145,16 +145,16 @@ class KeepersTest {
     PeerId first = dialled(NEW, 1);
     assertThat(story.sentTo(first, GetKept.class)).containsExactly(FIRST_REQUEST);
     Hash next = PAYMENT.hash();
-    story.hear(first, new KeptPage(Hash.ZERO, List.of(), next));
+    story.hear(first, new KeptPage(NAME, Hash.ZERO, List.of(), next));
     story.handle(new Event.Disconnected(first, "it has no room", false));
     story.take(Effect.ForCopies.class);
 
     PeerId second = dialled(NEW, 1);
     assertThat(story.sentTo(second, GetKept.class)).containsExactly(new GetKept(NAME, next));
     story.hear(second, ONLY_PAGE);
-    story.hear(dialled(NEW, 2), new KeptPage(next, List.of(), null));
+    story.hear(dialled(NEW, 2), new KeptPage(NAME, next, List.of(), null));
     assertThat(story.take(Effect.ForCopies.class)).isEmpty();
-    story.hear(second, new KeptPage(next, List.of(PAYMENT), null));
+    story.hear(second, new KeptPage(NAME, next, List.of(PAYMENT), null));
     assertThat(story.take(Effect.ForCopies.class))
         .containsExactly(
             new Effect.RestoreCopies(List.of(PAYMENT)), new Effect.Recalled(listed(1)));
@@ -173,21 +173,42 @@ class KeepersTest {
 
   @Test
   void whoeverIsAtAKeepersAddressAnswersForIt() {
-    begin(List.of(), List.of(listed(1), listed(2), listed(3)));
+    begin(List.of(), List.of(listed(1), listed(2)));
     story.hear(story.peer(NEW, PeerStory.identity(11), address(1)), ONLY_PAGE);
     story.peer(OLD, PeerStory.identity(12), address(2));
-    story.peer(NEW, PeerStory.identity(100), address(3));
     story.pass(TIMEOUT_MILLIS);
     assertThat(story.take(Effect.Recalled.class))
         .extracting(Effect.Recalled::keeper)
-        .containsExactly(listed(1), listed(2), listed(3));
+        .containsExactly(listed(1), listed(2));
+  }
+
+  @Test
+  void theNodeItselfAnswersOnlyForANamedKeeperThatWasNeverReached() {
+    ListedKeeper named = new ListedKeeper(null, address(2), true, NAME);
+    begin(List.of(), List.of(listed(1), named));
+    story.peer(NEW, PeerStory.identity(100), address(1));
+    story.peer(NEW, PeerStory.identity(100), address(2));
+    story.pass(TIMEOUT_MILLIS);
+    assertThat(story.take(Effect.Recalled.class)).containsExactly(new Effect.Recalled(named));
+  }
+
+  @Test
+  void aPageThatComesTwiceDoesNotAnswerForAnotherName() {
+    ListedKeeper renamed =
+        new ListedKeeper(PeerStory.identity(1), address(1), true, new CopyName(8, 8));
+    begin(List.of(), List.of(listed(1), renamed));
+    PeerId keeper = dialled(NEW, 1);
+    story.hear(keeper, ONLY_PAGE);
+    story.hear(keeper, ONLY_PAGE);
+    assertThat(story.take(Effect.Recalled.class)).containsExactly(new Effect.Recalled(listed(1)));
   }
 
   @Test
   void aKeeperThatNeverEndsIsReadOnlyAsFarAsTheNodeCouldHaveFilledIt() {
     story.handle(
         new Event.CopiesBegun(NAME, List.of(), List.of(listed(1)), List.of(listed(1)), 1000));
-    story.hear(dialled(NEW, 1), new KeptPage(Hash.ZERO, story.transactions(20), PAYMENT.hash()));
+    story.hear(
+        dialled(NEW, 1), new KeptPage(NAME, Hash.ZERO, story.transactions(20), PAYMENT.hash()));
     assertThat(story.take(Effect.Recalled.class)).hasSize(1);
   }
 

@@ -26,6 +26,11 @@ final class Acceptance {
     boolean isCopy() {
       return !owner.equals(CopyName.SELF);
     }
+
+    /** A payment that has been replaced could otherwise never be copied again (N15.2). */
+    boolean isKeptIfOutbid() {
+      return isCopy() && !owner.equals(CopyName.NOBODY);
+    }
   }
 
   private static final int MAX_OTHER_OWNERS = 8;
@@ -89,7 +94,7 @@ final class Acceptance {
     // nothing, and so counts as behind a gap.
     if (request.isCopy() && answer.name() != null && TransactionPool.isLackOfFunds(reason)) {
       SavedTransaction saved = savedAs(request, claim, Validity.Valid.NO_EXPIRY, 0);
-      return !hasRivalOf(request.owner, claim)
+      return !request.isKeptIfOutbid()
               && pool.leaderRefuses(claim, request.transaction, answer.tip())
                   instanceof SubmitResult outbid
           ? outbid
@@ -146,7 +151,7 @@ final class Acceptance {
     }
     SubmitResult result =
         toPool == null ? new SubmitResult.Known() : pool.add(transaction, toPool, true);
-    if (result instanceof SubmitResult.Outbid && hasRivalOf(request.owner, saved.claim())) {
+    if (result instanceof SubmitResult.Outbid && request.isKeptIfOutbid()) {
       return join(keep(saved, tip, place), request, new SubmitResult.Known());
     }
     if (!result.isTaken()) {
@@ -159,15 +164,6 @@ final class Acceptance {
     }
     kept.earnsCredit = toPool != null;
     return join(kept, request, result);
-  }
-
-  /** A payment that a peer's client has replaced could otherwise never be copied again (N15.2). */
-  private boolean hasRivalOf(CopyName peer, @Nullable Claim claim) {
-    return !peer.equals(CopyName.SELF)
-        && !peer.equals(CopyName.NOBODY)
-        && claim != null
-        && pool.records.of(claim) instanceof NonceRecord record
-        && record.rivals.stream().anyMatch(rival -> rival.owners.contains(peer));
   }
 
   private KeptTransaction keep(SavedTransaction saved, long tip, AcceptedRoom.Place place) {

@@ -148,17 +148,16 @@ class KeptTest extends PoolFixture {
   }
 
   @Test
-  void aCopyOfAReplacedPaymentIsKeptBesideItsReplacementButOnlyForTheSameNode() {
+  void aCopyOfAReplacedPaymentIsKeptBesideItsReplacementWhicheverNodeTookThat() {
     CopyName owner = new CopyName(7, 1);
-    pool.acceptCopy(replacement, "node", owner);
-    for (CopyName other : List.of(new CopyName(7, 2), CopyName.NOBODY)) {
-      assertThat(pool.acceptCopy(first, "node", other)).isInstanceOf(SubmitResult.Outbid.class);
-    }
+    pool.acceptCopy(replacement, "other", new CopyName(7, 2));
+    assertThat(pool.acceptCopy(first, "node", CopyName.NOBODY))
+        .isInstanceOf(SubmitResult.Outbid.class);
 
     assertThat(pool.acceptCopy(first, "node", owner).isTaken()).isTrue();
     assertThat(pool.keptFor(owner))
         .extracting(SavedTransaction::transaction)
-        .containsExactly(replacement, first);
+        .containsExactly(first);
     assertThat(pool.offered(PLACES, Set.of())).containsOnlyKeys(replacement);
   }
 

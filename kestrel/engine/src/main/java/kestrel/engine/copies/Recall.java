@@ -75,7 +75,9 @@ final class Recall {
 
   void receive(Peer peer, KeptPage page) {
     for (Reading reading : unfinished) {
-      if (peer.id.equals(reading.asked) && page.from().equals(reading.from)) {
+      if (peer.id.equals(reading.asked)
+          && page.name().equals(reading.keeper.name())
+          && page.from().equals(reading.from)) {
         take(reading, page, peer);
         return;
       }
@@ -121,22 +123,17 @@ final class Recall {
                     || roster.book.leadsTo(keeper.address(), each.identity()))
             .findFirst()
             .orElse(null);
-    if (roster.book.leadsTo(keeper.address(), context.settings.identity())
+    // An address that a keeper gave may mean this node here, which does not make it that keeper.
+    if ((keeper.identity() == null
+            && roster.book.leadsTo(keeper.address(), context.settings.identity()))
         || (peer != null && !peer.understands(Feature.KEEPERS))) {
       finish(reading);
     } else if (peer != null
-        && (!peer.id.equals(reading.asked) || context.now() >= reading.dueMillis)
-        && !isAskedForAnother(peer, reading)) {
+        && (!peer.id.equals(reading.asked) || context.now() >= reading.dueMillis)) {
       reading.asked = peer.id;
       reading.dueMillis = context.now() + context.slots(PATIENCE_SLOTS) + PATIENCE_EXTRA_MILLIS;
       context.send(peer, new GetKept(keeper.name(), reading.from));
     }
-  }
-
-  /** A page does not say for which name it is, so one peer is read for one name at a time. */
-  private boolean isAskedForAnother(Peer peer, Reading reading) {
-    return unfinished.stream()
-        .anyMatch(other -> !other.equals(reading) && peer.id.equals(other.asked));
   }
 
   private void finish(Reading reading) {

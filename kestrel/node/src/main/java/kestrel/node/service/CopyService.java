@@ -127,7 +127,7 @@ public final class CopyService implements Copies {
         transactions.pool().keptFor(make.request().name()).stream()
             .map(SavedTransaction::transaction)
             .toList();
-    events.accept(new Event.PageMade(make.peer(), KeptPage.of(kept, make.request().from())));
+    events.accept(new Event.PageMade(make.peer(), KeptPage.of(kept, make.request())));
   }
 
   private void finished(ListedKeeper keeper) {

@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param next where the next page begins, or null if this is the last
  */
-public record KeptPage(Hash from, List<Transaction> transactions, @Nullable Hash next)
+public record KeptPage(
+    CopyName name, Hash from, List<Transaction> transactions, @Nullable Hash next)
     implements CopyMessage {
   private static final int PAGE_BYTES = 256 << 10;
 
-  /** The page that begins at this hash, of all that is kept under one name. */
-  public static KeptPage of(Collection<Transaction> kept, Hash from) {
+  /** The page that was asked for, of all that is kept under that name. */
+  public static KeptPage of(Collection<Transaction> kept, GetKept request) {
+    Hash from = request.from();
     List<Transaction> rest =
         kept.stream()
             .filter(each -> each.hash().compareTo(from) >= 0)
@@ -30,16 +32,17 @@ public record KeptPage(Hash from, List<Transaction> transactions, @Nullable Hash
     long bytes = 0;
     for (Transaction each : rest) {
       if (bytes >= PAGE_BYTES || page.size() == Transactions.MAX_COUNT) {
-        return new KeptPage(from, page, each.hash());
+        return new KeptPage(request.name(), from, page, each.hash());
       }
       page.add(each);
       bytes += each.encodedLength();
     }
-    return new KeptPage(from, page, null);
+    return new KeptPage(request.name(), from, page, null);
   }
 
   static KeptPage read(ScaleReader in) {
     return new KeptPage(
+        CopyName.read(in),
         in.hash(),
         in.list(Transactions.MAX_COUNT, Transaction::read),
         in.option(ScaleReader::hash));
@@ -52,6 +55,6 @@ public record KeptPage(Hash from, List<Transaction> transactions, @Nullable Hash
 
   @Override
   public void writeFields(ScaleWriter out) {
-    out.hash(from).list(transactions, ScaleWriter::put).option(next, ScaleWriter::hash);
+    out.put(name).hash(from).list(transactions, ScaleWriter::put).option(next, ScaleWriter::hash);
   }
 }
