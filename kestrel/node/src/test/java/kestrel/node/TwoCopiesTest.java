@@ -10,6 +10,7 @@ import kestrel.crypto.Hex;
 import kestrel.execution.Scribe;
 import kestrel.node.loop.NodeThread;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.CopyName;
 import kestrel.protocol.wire.KeepFor;
 import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.Transactions;
@@ -128,7 +129,10 @@ class TwoCopiesTest {
   @Test
   void aKeeperNamesNothingThatItRefuses() {
     validator.wires().lose(Transactions.class::isInstance);
-    validator.pool().offer(Scribe.transaction(2));
+    // It has room for no more names.
+    for (int other = 0; other < 8; other++) {
+      validator.pool().acceptCopy(PAYMENT, "other", new CopyName(7, other));
+    }
     validator.threads().stick(NodeThread.POOL_NEWS);
     CompletableFuture<JsonNode> answer = full.rpc().begin(SUBMIT, HEX);
     network.settle();
