@@ -14,6 +14,7 @@ import java.util.zip.CRC32C;
 /** A WebSocket that costs its client less than its server, as a load generator's must. */
 final class BareSocket implements AutoCloseable {
   private static final int TEXT = 0x81;
+  private static final int EMPTY_PING = 0x8900;
   private static final int MASKED = 0x80;
   private static final int TWO_BYTE_LENGTH = 126;
   private static final int END_OF_HEADERS = 0x0d0a0d0a;
@@ -89,6 +90,9 @@ final class BareSocket implements AutoCloseable {
 
   private int nextLength() throws IOException {
     int start = in.readUnsignedShort();
+    while (start == EMPTY_PING) {
+      start = in.readUnsignedShort();
+    }
     if (start >> 8 != TEXT) {
       throw new IOException("the node sent something other than a whole text message");
     }

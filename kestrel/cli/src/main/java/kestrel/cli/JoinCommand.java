@@ -66,8 +66,8 @@ public final class JoinCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Config config = options.read();
-    if (config.network().bootNodes().isEmpty()) {
-      throw new OperatorError("joining needs network.boot_nodes");
+    if (config.network().firstPeers().isEmpty()) {
+      throw new OperatorError("joining needs network.boot_nodes, or addresses in network.pinned");
     }
     StoreOptions storage =
         config.storeOptions().withCacheBytes(Math.min(config.storage().cacheBytes(), CACHE_BYTES));
@@ -76,7 +76,7 @@ public final class JoinCommand implements Callable<Integer> {
             new NetworkSyncPeers(
                 store.genesis(),
                 config.network().listen(),
-                config.network().bootNodes(),
+                config.network().firstPeers(),
                 config.network().discovery())) {
       if (store.divergence() != null) {
         throw new OperatorError(

@@ -31,6 +31,7 @@ public final class Main {
           JoinCommand.class,
           CheckpointCommand.class,
           StatusCommand.class,
+          PeersCommand.class,
           KeysCommand.class,
           ValidatorCommand.class,
           CouncilCommand.class,

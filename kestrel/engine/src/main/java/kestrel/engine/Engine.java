@@ -6,12 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.NetworkSettings;
 import kestrel.engine.api.PeerSummary;
+import kestrel.engine.api.PinnedPeer;
 import kestrel.engine.api.StartState;
+import kestrel.engine.api.Unreached;
 import kestrel.engine.consensus.Consensus;
 import kestrel.engine.pair.RemoteKeys;
 import kestrel.engine.validator.KeyHolder;
@@ -35,6 +38,7 @@ import kestrel.protocol.wire.Peers;
 public final class Engine {
   private final Consensus consensus;
   private final MessageRouter protocol;
+  private final Key identity;
 
   /** The bodies that this node has built, by root, until their headers are sealed. */
   private final Map<Hash, Body> built = new BoundedMap<>(2);
@@ -58,6 +62,7 @@ public final class Engine {
 
   private Engine(Consensus consensus, NetworkSettings settings, RandomGenerator random) {
     this.consensus = consensus;
+    this.identity = settings.identity();
     this.protocol = new MessageRouter(consensus, settings, random);
   }
 
@@ -77,6 +82,11 @@ public final class Engine {
   /** Before the first event: the {@link #addresses} of an earlier run. */
   public void restore(Peers addresses) {
     protocol.restore(addresses);
+  }
+
+  /** Before the first event: the pinned peers, and whether they are the only ones (N5.1). */
+  public void pin(List<PinnedPeer> peers, boolean only) {
+    protocol.roster.pin(peers, only);
   }
 
   /** Before the first event: the rules in F's state, which hold the lock (F12). */
@@ -109,7 +119,8 @@ public final class Engine {
       case Event.WallClockMoved moved ->
           complete(() -> consensus.wallClockMoved(moved.offsetMillis()));
       case Event.Connected connection -> protocol.connected(connection);
-      case Event.DialFailed failure -> protocol.dialFailed(failure.address());
+      case Event.DialFailed failure -> protocol.roster.dialFailed(failure);
+      case Event.OfOperator order -> protocol.roster.obey(order);
       case Event.Disconnected end -> protocol.disconnected(end);
       case Event.Received received -> protocol.received(received);
       case Event.Checked result -> protocol.checked(result);
@@ -150,6 +161,20 @@ public final class Engine {
 
   public List<PeerSummary> peers() {
     return protocol.peers();
+  }
+
+  /** All that the operator has named, and the first few of the others. */
+  public List<Unreached> unreached() {
+    return protocol.roster.unreached();
+  }
+
+  public Key identity() {
+    return identity;
+  }
+
+  /** Whether it has lately met another process with its identity. */
+  public boolean isIdentityShared() {
+    return protocol.roster.isIdentityShared();
   }
 
   /** Whether it has a peer that it may ask for a copy (R5.3). */

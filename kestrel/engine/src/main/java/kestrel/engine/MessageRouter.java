@@ -41,7 +41,6 @@ import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
-import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Answer;
 import kestrel.protocol.wire.AskEcho;
@@ -71,7 +70,7 @@ public final class MessageRouter {
   private final PeerContext context;
   private final Consensus consensus;
   private final RecentTransactions recent = new RecentTransactions();
-  private final PeerConnections roster;
+  final PeerConnections roster;
   private final StatusBeacon beacon;
   private final VoteSources voteSources;
   private final VoteGossip votes;
@@ -172,12 +171,8 @@ public final class MessageRouter {
     roster.connected(connection, beacon.current());
   }
 
-  public void dialFailed(Address address) {
-    roster.dialFailed(address);
-  }
-
   public void disconnected(Event.Disconnected end) {
-    withPeer(end.peer(), end.garbled() ? roster::removeOffender : roster::remove);
+    withPeer(end.peer(), peer -> roster.disconnected(peer, end));
   }
 
   public void received(Event.Received received) {

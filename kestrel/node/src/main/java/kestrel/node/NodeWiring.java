@@ -43,6 +43,7 @@ import kestrel.protocol.stake.StatementSigner;
 import kestrel.rpc.ChainApi;
 import kestrel.rpc.ChainView;
 import kestrel.rpc.RecentBlocks;
+import kestrel.rpc.json.CallRate;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcAccess;
 import kestrel.rpc.json.Service;
@@ -111,6 +112,7 @@ final class NodeWiring {
     }
     shadow = startShadowing();
     addresses = new SavedAddresses(config.data(), threads.executor(NodeThread.FILES));
+    engine.pin(config.network().pinned(), config.network().pinnedOnly());
     engine.restore(addresses.read());
     RecentBlocks recent = new RecentBlocks(chain.store(), chain.importer());
     Header genesis = chain.store().genesis();
@@ -260,7 +262,14 @@ final class NodeWiring {
   Service rpc() {
     Config.Rpc rpc = config.rpc();
     return new Service(
-        api.methods(), rpc.access(), rpc.limits(), activity::refused, activity::readFailed);
+        api.methods(),
+        rpc.access(),
+        rpc.limits(),
+        activity::refused,
+        activity::readFailed,
+        rpc.proxies(),
+        new CallRate(rpc.callsPerSecond(), clock::timerMillis),
+        activity.rpcLoad());
   }
 
   Service operatorsRpc() {

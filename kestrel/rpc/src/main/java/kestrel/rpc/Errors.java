@@ -1,12 +1,25 @@
 package kestrel.rpc;
 
 import java.math.BigInteger;
+import java.util.function.Supplier;
 import kestrel.crypto.Hash;
 import kestrel.rpc.json.RpcError;
+import org.jspecify.annotations.Nullable;
 
 /** The errors of R3. */
 final class Errors {
+  private static final int CATCHING_UP = 4001;
+
   private Errors() {}
+
+  /** For what a stock library asks as it connects, since it never recovers from an error (R3.2). */
+  static <T extends @Nullable Object> T onceCaughtUp(Supplier<T> answer) {
+    try {
+      return answer.get();
+    } catch (RpcError error) {
+      throw error.code() == CATCHING_UP ? error.worthWaitingOut() : error;
+    }
+  }
 
   static RpcError refused(String reason) {
     return new RpcError(1010, "Invalid Transaction", reason);
@@ -33,7 +46,7 @@ final class Errors {
 
   static RpcError catchingUp() {
     return new RpcError(
-        4001,
+        CATCHING_UP,
         "catching up",
         "no block has been finalized since this node started, or by its clock the last has expired");
   }

@@ -1,6 +1,7 @@
 package kestrel.rpc;
 
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import kestrel.chain.BlockImporter;
 import kestrel.crypto.Hash;
@@ -37,7 +38,8 @@ record ProgramMethods(ChainView view, BlockImporter importer, PoolMethods pool) 
     if (block == null && name.equals(NEXT_NONCE) && data.length == Key.BYTES) {
       return Hex.encode(new ScaleWriter().u32(pool.nextNonce(Key.fromBytes(data))).toBytes());
     }
-    return Hex.encode(view.at(block, at -> answer(at, name, data)));
+    Supplier<String> answer = () -> Hex.encode(view.at(block, at -> answer(at, name, data)));
+    return name.startsWith("Metadata_") ? Errors.onceCaughtUp(answer) : answer.get();
   }
 
   private byte[] answer(Header at, String name, byte[] data) {

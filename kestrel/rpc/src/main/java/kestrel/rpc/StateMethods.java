@@ -27,8 +27,12 @@ record StateMethods(
     methods.add(
         "state_getMetadata",
         arguments ->
-            view.at(arguments.optionalHash(0), at -> JsonShapes.hex(importer.metadata(at))));
-    methods.add("state_getRuntimeVersion", arguments -> versionAt(arguments.optionalHash(0)));
+            Errors.<@Nullable Object>onceCaughtUp(() ->
+                view.at(arguments.optionalHash(0), at -> JsonShapes.hex(importer.metadata(at)))));
+    methods.add(
+        "state_getRuntimeVersion",
+        arguments ->
+            Errors.<@Nullable Object>onceCaughtUp(() -> versionAt(arguments.optionalHash(0))));
   }
 
   @Nullable Object version(Header at) {

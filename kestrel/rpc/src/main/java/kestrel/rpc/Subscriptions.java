@@ -67,7 +67,9 @@ final class Subscriptions {
         methods,
         "state_subscribeRuntimeVersion",
         "state_runtimeVersion",
-        (client, to) -> start(client, Topic.STATE, to, new OnChange(to, state::version)));
+        (client, to) ->
+            Errors.onceCaughtUp(
+                () -> start(client, Topic.STATE, to, new OnChange(to, state::version))));
     add(methods, "state_subscribeStorage", "state_storage", this::startStorage);
   }
 

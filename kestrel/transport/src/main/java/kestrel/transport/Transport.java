@@ -16,13 +16,16 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -116,9 +119,20 @@ public final class Transport implements PeerNetwork, AutoCloseable {
   public void dial(Address address, boolean mayBePrivate) {
     // Looking up a name blocks, which the thread that carries votes must never do.
     Thread.startVirtualThread(() -> {
-      InetSocketAddress remote = new InetSocketAddress(address.host(), address.port());
+      InetSocketAddress remote = lookUp(address);
       onLoop(() -> connect(address, remote, mayBePrivate));
     });
+  }
+
+  /** Draws one of a name's addresses, so that dialling again gets past one that is down (N5.1). */
+  private static InetSocketAddress lookUp(Address address) {
+    try {
+      InetAddress[] all = InetAddress.getAllByName(address.host());
+      return new InetSocketAddress(
+          all[ThreadLocalRandom.current().nextInt(all.length)], address.port());
+    } catch (UnknownHostException _) {
+      return InetSocketAddress.createUnresolved(address.host(), address.port());
+    }
   }
 
   @Override

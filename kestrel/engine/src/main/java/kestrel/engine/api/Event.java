@@ -55,6 +55,16 @@ public sealed interface Event {
   /** Answers {@link Effect.Dial}. */
   record DialFailed(Address address, String reason) implements Event {}
 
+  /** What the operator says of a peer while the node runs. */
+  sealed interface OfOperator extends Event {}
+
+  record PeerPinned(PinnedPeer peer) implements OfOperator {}
+
+  /** Whoever is at this address is to be kept connected, room or not. */
+  record AddressAdded(Address address) implements OfOperator {}
+
+  record PeerDropped(Key identity) implements OfOperator {}
+
   /**
    * A connection has ended, whichever side ended it. {@code garbled} if for bytes that did not
    * decode.

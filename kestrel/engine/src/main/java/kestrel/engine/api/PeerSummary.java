@@ -18,11 +18,13 @@ public record PeerSummary(
     String address,
     boolean dialled,
     boolean member,
+    boolean pinned,
     Status status,
     @Nullable Long wallOffsetMillis) {
   /** Those whose word may raise a warning: the vetted ones (N14), or all if there are none. */
   public static List<PeerSummary> mostCredible(List<PeerSummary> peers) {
-    List<PeerSummary> vetted = peers.stream().filter(peer -> peer.dialled || peer.member).toList();
+    List<PeerSummary> vetted =
+        peers.stream().filter(peer -> peer.dialled || peer.member || peer.pinned).toList();
     return vetted.isEmpty() ? peers : vetted;
   }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import kestrel.crypto.Key;
+import kestrel.engine.api.Unreached;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.Peers;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The addresses that the node has heard of, those that failed included (N5). */
 public final class AddressBook {
   private static final int CAPACITY = 4096;
+  private static final int MAX_DISCOVERED_SHOWN = 16;
   private static final long FIRST_BACK_OFF_MILLIS = 100;
   private static final long MAX_BACK_OFF_MILLIS = 5000;
 
@@ -37,8 +39,14 @@ public final class AddressBook {
     /** A boot node that was a peer, and has not been reached since. */
     boolean isMissed;
 
-    /** For how many reasons it is kept connected, room or not: it is a keeper's (R5.5, N15). */
+    /**
+     * For how many reasons it is kept connected, room or not: as a keeper's (R5.5, N15), or by the
+     * operator's word.
+     */
     int wants;
+
+    /** Why the last dial did not give a peer that is still there. */
+    @Nullable String trouble;
 
     int failures;
     long nextDialMillis = Long.MIN_VALUE;
@@ -56,6 +64,8 @@ public final class AddressBook {
       return new Peers.Entry(address.toString(), validator);
     }
   }
+
+  final Pins pins = new Pins();
 
   private final PeerContext context;
   private final List<Entry> entries = new ArrayList<>();
@@ -143,8 +153,9 @@ public final class AddressBook {
   }
 
   /** A dial has failed, or its connection has ended. */
-  void backOff(Address address, boolean hadLasted) {
+  void backOff(Address address, boolean hadLasted, String why) {
     Entry entry = entryOf(address);
+    entry.trouble = why;
     entry.failures = hadLasted ? 0 : Math.min(entry.failures + 1, 16);
     long most = Math.min(MAX_BACK_OFF_MILLIS, FIRST_BACK_OFF_MILLIS << entry.failures);
     entry.nextDialMillis = context.now() + context.random.nextLong(most / 2, most);
@@ -165,7 +176,7 @@ public final class AddressBook {
             .filter(entry ->
                 !entry.isBoot && !Objects.equals(entry.identity, context.settings.identity()))
             // The next run dials whatever it finds saved, private or not.
-            .filter(Entry::isVouchedFor)
+            .filter(entry -> entry.isVouchedFor() && !isSecret(entry))
             .sorted(
                 Comparator.<Entry, Boolean>comparing(entry -> !connected.contains(entry.identity))
                     .thenComparing(entry -> !entry.isProved)
@@ -183,17 +194,46 @@ public final class AddressBook {
     List<Peers.Entry> sample = new ArrayList<>();
     for (int i = 0; i < entries.size() && sample.size() < Peers.MAX_COUNT; i++) {
       Collections.swap(entries, i, context.random.nextInt(i, entries.size()));
-      if (!asker.isPrivate() || entries.get(i).isVouchedFor()) {
+      if ((!asker.isPrivate() || entries.get(i).isVouchedFor()) && !isSecret(entries.get(i))) {
         sample.add(entries.get(i).listed());
       }
     }
     return new Peers(sample);
   }
 
-  private Entry entryOf(Address address) {
+  private boolean isSecret(Entry entry) {
+    return pins.has(entry.address) || pins.has(entry.identity);
+  }
+
+  /** The addresses whose last dial came to nothing, but for those of these identities. */
+  List<Unreached> unreached(Set<Key> connected) {
+    List<Unreached> all = new ArrayList<>();
+    int discovered = 0;
+    for (Entry entry : entries) {
+      if (entry.trouble != null && !(entry.isProved && connected.contains(entry.identity))) {
+        Unreached.Kind kind = kindOf(entry);
+        if (kind != Unreached.Kind.DISCOVERED || discovered++ < MAX_DISCOVERED_SHOWN) {
+          all.add(new Unreached(entry.address.toString(), kind, entry.trouble));
+        }
+      }
+    }
+    return all;
+  }
+
+  private Unreached.Kind kindOf(Entry entry) {
+    if (isSecret(entry)) {
+      return Unreached.Kind.PINNED;
+    }
+    if (entry.isBoot) {
+      return Unreached.Kind.BOOT;
+    }
+    return entry.wants > 0 ? Unreached.Kind.WANTED : Unreached.Kind.DISCOVERED;
+  }
+
+  Entry entryOf(Address address) {
     Entry entry = byAddress.get(address);
     if (entry == null) {
-      if (entries.size() >= CAPACITY + context.settings.bootNodes().size()) {
+      if (entries.size() >= CAPACITY + context.settings.bootNodes().size() + wants) {
         forgetOne();
       }
       entry = new Entry(address);

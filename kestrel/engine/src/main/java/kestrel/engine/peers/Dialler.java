@@ -50,9 +50,9 @@ final class Dialler {
     timer.paced(PACE_MILLIS);
   }
 
-  void failed(Address address) {
+  void failed(Address address, String why) {
     dialling.remove(address);
-    book.backOff(address, false);
+    book.backOff(address, false, why);
     reconsider();
   }
 
@@ -66,11 +66,11 @@ final class Dialler {
     reconsider();
   }
 
-  void left(Peer peer) {
+  void left(Peer peer, String why) {
     boolean hadLasted = context.now() - peer.connectedMillis >= LASTING_MILLIS;
     if (peer.dialled != null) {
       dialling.remove(peer.dialled);
-      book.backOff(peer.dialled, hadLasted);
+      book.backOff(peer.dialled, hadLasted, why);
     }
     if (hadLasted && peer.isAdmitted()) {
       book.miss(peer.identity);
@@ -193,6 +193,7 @@ final class Dialler {
     for (AddressBook.Entry entry : book.entries()) {
       if ((entry.isBoot || entry.wants > 0 || context.settings.discovery())
           && !(entry.isProved && connected.contains(entry.identity))
+          && book.pins.mayDial(entry)
           && !dialling.containsKey(entry.address)) {
         entries.add(entry);
       }

@@ -183,8 +183,7 @@ public final class Lookup {
 
   /** Anyone can give an address and be dialled, so members are a kind of their own. */
   private static boolean areOfOneKind(Peer one, Peer other) {
-    return one.isVetted() == other.isVetted()
-        && (one.payingMember == null) == (other.payingMember == null);
+    return one.isVetted() == other.isVetted() && (one.payer == null) == (other.payer == null);
   }
 
   private static void blame(Turn turn) {

@@ -29,6 +29,8 @@ public final class Peer {
     ORDINARY,
     /** In one of the places kept for validators. */
     RESERVED,
+    /** In a place of its own (N5.1). */
+    PINNED,
     /** About to be closed. */
     LEAVING
   }
@@ -44,6 +46,7 @@ public final class Peer {
   public final Origin origin;
   final @Nullable Address dialled;
   boolean isBootNode;
+  boolean isPinned;
   final long connectedMillis;
 
   /** A small number that no other open connection has, to stand for this one in bitmaps. */
@@ -57,8 +60,8 @@ public final class Peer {
   List<Key> provedKeys = List.of();
   public WorkLedger.Account account;
 
-  /** The member that pays for it, if its address does not. */
-  @Nullable Key payingMember;
+  /** The member or the pinned identity that pays for it, if its address does not. */
+  @Nullable Key payer;
 
   /** What it wants from this node, and what this node has said that it wants from it (N13). */
   public Wants wants = Wants.NOTHING;
@@ -113,7 +116,7 @@ public final class Peer {
   }
 
   boolean isAdmitted() {
-    return standing == Standing.ORDINARY || standing == Standing.RESERVED;
+    return standing != Standing.GREETING && standing != Standing.LEAVING;
   }
 
   public boolean isLeaving() {
@@ -147,7 +150,7 @@ public final class Peer {
 
   /** N14: whether it is a peer that nobody can become just by connecting. */
   public boolean isVetted() {
-    return dialled != null || isBootNode || payingMember != null;
+    return dialled != null || isBootNode || payer != null;
   }
 
   /** Lower is asked sooner: vetted peers before strangers, and each kind by its recent misses. */
@@ -172,7 +175,7 @@ public final class Peer {
 
   public PeerSummary summary(ValidatorSet set) {
     Hello greeting = requireNonNull(hello);
-    String address = dialled == null ? greeting.address() : dialled.toString();
+    String address = dialled == null ? origin.address() : dialled.toString();
     return new PeerSummary(
         id,
         identity,
@@ -180,6 +183,7 @@ public final class Peer {
         address,
         dialled != null,
         isMemberOf(set),
+        isPinned,
         status(),
         wallOffsetMillis);
   }

@@ -3,17 +3,22 @@ package kestrel.engine.peers;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.NetworkSettings;
+import kestrel.engine.api.PinnedPeer;
 import kestrel.engine.api.SignatureCheck;
+import kestrel.engine.api.Unreached;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.Feature;
@@ -45,6 +50,7 @@ public final class PeerConnections {
 
   private final PeerSlots room;
   private final Dialler dialler;
+  private final OwnIdentity ownIdentity;
   private final Timer timer;
   private final Timer silenceTimer;
   private final Consumer<Peer> whenActive;
@@ -57,6 +63,7 @@ public final class PeerConnections {
     this.book = new AddressBook(context);
     this.room = new PeerSlots(context, book);
     this.dialler = new Dialler(context, book, room);
+    this.ownIdentity = new OwnIdentity(context::now);
     this.timer = context.newTimer();
     this.silenceTimer = context.newTimer();
     this.whenActive = whenActive;
@@ -70,20 +77,24 @@ public final class PeerConnections {
     context.charge(peer, Prices.CONNECTION);
     seats.set(peer.seat);
     context.connections.put(peer.id, peer);
-    if (peer.dialled != null) {
+    peer.isPinned = book.pins.has(peer.identity);
+    choosePayer(peer);
+    if (peer.dialled != null && !book.pins.expectsAnother(peer.dialled, peer.identity)) {
       book.reached(peer.dialled, peer.identity);
     }
     if (book.isBootNode(peer.identity)) {
       // N1 may keep the connection that the boot node made, and not this node's own.
-      context.connections.values().stream()
-          .filter(each -> each.identity.equals(peer.identity))
+      connectionsOf(peer.identity)
           .forEach(each -> {
             each.isBootNode = true;
             tellIfVetted(each);
           });
     }
     if (peer.identity.equals(context.settings.identity())) {
-      close(peer, "it is this node");
+      ownIdentity.met(peer.wasDialled());
+      close(peer, "it is this node, or a copy of it");
+    } else if (book.pins.refusalOf(peer.identity, peer.dialled) instanceof String refusal) {
+      close(peer, refusal);
     } else if (bannedUntilMillis.getOrDefault(peer.identity, Long.MIN_VALUE) > context.now()) {
       close(peer, "it misbehaved a moment ago");
     } else if (outlivesDuplicates(peer)) {
@@ -103,8 +114,74 @@ public final class PeerConnections {
     book.stopWanting(address);
   }
 
-  public void dialFailed(Address address) {
-    dialler.failed(address);
+  public void pin(List<PinnedPeer> peers, boolean only) {
+    book.pins.admitsOthers = !only;
+    peers.forEach(this::pin);
+  }
+
+  private void pin(PinnedPeer pinned) {
+    book.pins.add(pinned);
+    if (pinned.address() != null) {
+      book.want(pinned.address(), true);
+    }
+    for (Peer peer : connectionsOf(pinned.identity())) {
+      peer.isPinned = true;
+      peer.standing = peer.isAdmitted() ? Peer.Standing.PINNED : peer.standing;
+      choosePayer(peer);
+    }
+  }
+
+  public void obey(Event.OfOperator order) {
+    switch (order) {
+      case Event.PeerPinned(PinnedPeer pinned) -> pin(pinned);
+      case Event.AddressAdded(Address address) -> {
+        book.want(address, true);
+        book.pins.readmit(book.entryOf(address).identity);
+      }
+      case Event.PeerDropped(Key identity) -> {
+        book.pins.drop(identity);
+        connectionsOf(identity).forEach(peer -> close(peer, Pins.DROPPED));
+      }
+    }
+    dialler.reconsider();
+  }
+
+  private List<Peer> connectionsOf(Key identity) {
+    return context.connections.values().stream()
+        .filter(peer -> peer.identity.equals(identity))
+        .toList();
+  }
+
+  public List<Unreached> unreached() {
+    Set<Key> connected = context.peers().stream().map(Peer::identity).collect(Collectors.toSet());
+    return Stream.concat(
+            book.pins.callers().stream()
+                .filter(identity -> !connected.contains(identity))
+                .map(identity ->
+                    new Unreached(identity.toString(), Unreached.Kind.PINNED, "it has not called")),
+            book.unreached(connected).stream())
+        .sorted(Comparator.comparing(Unreached::kind).thenComparing(Unreached::peer))
+        .toList();
+  }
+
+  public boolean isIdentityShared() {
+    return ownIdentity.isShared();
+  }
+
+  public void dialFailed(Event.DialFailed failure) {
+    dialler.failed(failure.address(), failure.reason());
+  }
+
+  public void disconnected(Peer peer, Event.Disconnected end) {
+    if (end.garbled()) {
+      removeOffender(peer, end.reason());
+    } else {
+      remove(
+          peer,
+          peer.hello == null
+              ? "it hung up before its greeting, as one does that takes only pinned peers"
+              : "the connection ended: " + end.reason());
+    }
   }
 
   public void receive(Peer peer, Hello hello) {
@@ -171,23 +248,23 @@ public final class PeerConnections {
   }
 
   public void punish(Peer peer, String reason) {
-    context.emit(new Effect.Disconnect(peer.id, reason, true));
-    removeOffender(peer);
+    context.emit(new Effect.Disconnect(peer.id, reason + ", at " + peer.origin.address(), true));
+    removeOffender(peer, reason);
   }
 
   /** Honest nodes may share its address, so that is fined, and only the identity is shut out. */
-  public void removeOffender(Peer peer) {
+  private void removeOffender(Peer peer, String reason) {
     bannedUntilMillis.put(peer.identity, context.now() + BAN_MILLIS);
     peer.account.fine();
-    remove(peer);
+    remove(peer, reason);
   }
 
-  public void remove(Peer peer) {
+  private void remove(Peer peer, String reason) {
     peer.account.close();
     context.connections.remove(peer.id);
     context.peersChanged();
     seats.clear(peer.seat);
-    dialler.left(peer);
+    dialler.left(peer, reason);
     whenGone.accept(peer);
   }
 
@@ -209,13 +286,16 @@ public final class PeerConnections {
     dialler.advance();
   }
 
-  /** A member pays for itself, so that no stranger at its address can run up its debts. */
+  /**
+   * A member or a pinned peer pays for itself, so that no stranger at its address can run up its
+   * debts.
+   */
   private void choosePayer(Peer peer) {
-    Key member = peer.keyIn(context.currentSet());
-    if (!Objects.equals(member, peer.payingMember)) {
-      peer.payingMember = member;
+    Key payer = peer.isPinned ? peer.identity : peer.keyIn(context.currentSet());
+    if (!Objects.equals(payer, peer.payer)) {
+      peer.payer = payer;
       peer.account.close();
-      peer.account = context.ledger.open(peer.origin, member);
+      peer.account = context.ledger.open(peer.origin, payer);
       context.charge(peer, Prices.CONNECTION);
       tellIfVetted(peer);
     }
@@ -229,17 +309,14 @@ public final class PeerConnections {
   }
 
   private @Nullable Key memberKeyOf(Peer peer) {
-    return Stream.concat(
-            Stream.of(context.currentSet()), context.consensus.announcedSets().stream())
-        .map(peer::keyIn)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
+    return room.knownSets().map(peer::keyIn).filter(Objects::nonNull).findFirst().orElse(null);
   }
 
   private void closeOneVisitorIfTooMany() {
     List<Peer> visitors =
-        context.connections.values().stream().filter(peer -> !peer.isAdmitted()).toList();
+        context.connections.values().stream()
+            .filter(peer -> !peer.isAdmitted() && !peer.isPinned)
+            .toList();
     if (visitors.size() >= MAX_VISITORS) {
       close(Crowds.largest(visitors).getFirst(), "too many wait for a place");
     }
@@ -258,9 +335,15 @@ public final class PeerConnections {
   private Hello hello(Address local) {
     NetworkSettings settings = context.settings;
     Address address = settings.advertise() == null ? local : settings.advertise();
+    boolean isHidden =
+        !book.pins.admitsOthers || (settings.advertise() == null && !settings.discovery());
     Hash genesisHash = context.consensus.genesis().hash();
     return new Hello(
-        Hello.VERSION, genesisHash, settings.client(), address.toString(), settings.proofs());
+        Hello.VERSION,
+        genesisHash,
+        settings.client(),
+        isHidden ? "" : address.toString(),
+        settings.proofs());
   }
 
   /** N1: both ends come to keep the same one of two connections, without a word about it. */
@@ -345,6 +428,6 @@ public final class PeerConnections {
 
   private void close(Peer peer, String reason) {
     context.emit(new Effect.Disconnect(peer.id, reason, false));
-    remove(peer);
+    remove(peer, reason);
   }
 }

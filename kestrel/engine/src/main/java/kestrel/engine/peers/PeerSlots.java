@@ -31,10 +31,14 @@ final class PeerSlots {
     return Math.max(1, context.settings.maxPeers() / 2);
   }
 
+  Stream<ValidatorSet> knownSets() {
+    return Stream.concat(
+        Stream.of(context.currentSet()), context.consensus.announcedSets().stream());
+  }
+
   /** The current and announced sets in which this node has a key. */
   List<ValidatorSet> ownSets() {
-    return Stream.concat(
-            Stream.of(context.currentSet()), context.consensus.announcedSets().stream())
+    return knownSets()
         .filter(
             set -> context.settings.proofs().stream().anyMatch(proof -> set.contains(proof.key())))
         .distinct()
@@ -66,7 +70,10 @@ final class PeerSlots {
 
   /** The place that there is for a newcomer, which is {@code LEAVING} if there is none. */
   Peer.Standing placeFor(Peer newcomer) {
-    if (ownSets().stream().anyMatch(newcomer::isMemberOf) && hasReservedPlace(newcomer)) {
+    if (newcomer.isPinned) {
+      return Peer.Standing.PINNED;
+    }
+    if (mayHaveReservedPlace(newcomer) && hasReservedPlace(newcomer)) {
       return Peer.Standing.RESERVED;
     }
     if (isUnwelcome(newcomer)) {
@@ -122,10 +129,14 @@ final class PeerSlots {
     return false;
   }
 
-  /** The peers in reserved places that no longer share a set with this node. */
+  /** The peers in reserved places that no longer have a claim to one. */
   List<Peer> formerFellows() {
-    List<ValidatorSet> sets = ownSets();
-    return reserved().stream().filter(peer -> sets.stream().noneMatch(peer::isMemberOf)).toList();
+    return reserved().stream().filter(peer -> !mayHaveReservedPlace(peer)).toList();
+  }
+
+  /** A node that a member calls may be its only way in, whether or not they share a set (N5). */
+  private boolean mayHaveReservedPlace(Peer peer) {
+    return (peer.wasDialled() ? ownSets().stream() : knownSets()).anyMatch(peer::isMemberOf);
   }
 
   /** Whether one address holds most of the places that this node fills by dialling. */

@@ -6,8 +6,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import kestrel.chain.Blockchain;
 import kestrel.crypto.Key;
+import kestrel.engine.api.PinnedPeer;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.wire.Address;
@@ -45,19 +47,40 @@ public record Config(
       Address listen,
       @Nullable Address advertise,
       List<Address> bootNodes,
+      List<PinnedPeer> pinned,
+      boolean pinnedOnly,
       int maxPeers,
       int validatorPeers,
       boolean discovery,
       boolean followVotes) {
 
+    /** Where a node that knows nothing yet can begin. */
+    public List<Address> firstPeers() {
+      return Stream.concat(
+              bootNodes.stream(),
+              pinned.stream().flatMap(peer -> Stream.ofNullable(peer.address())))
+          .toList();
+    }
+
     static Network from(TomlTable table) {
+      List<PinnedPeer> pinned = table.pinnedPeers("pinned");
+      // On, nobody else can reach the node or learn where it is. Off, since the node then depends
+      // on those peers alone. Turn it on for a validator behind sentries of your own. See
+      // journal/pinned-peers.md.
+      boolean pinnedOnly = table.flag("pinned_only", false);
+      if (pinnedOnly && (pinned.isEmpty() || !table.addresses("boot_nodes").isEmpty())) {
+        throw table.wrong(
+            "pinned_only", "needs its peers in network.pinned, and no network.boot_nodes");
+      }
       return new Network(
           table.address("listen", "0.0.0.0:30333"),
           table.optionalAddress("advertise"),
           table.addresses("boot_nodes"),
+          pinned,
+          pinnedOnly,
           table.number("max_peers", 25, 1, 1_000),
           table.number("validator_peers", 10, 1, 100),
-          table.flag("discovery", true),
+          table.flag("discovery", true) && !pinnedOnly,
           // On, a full node always receives votes, so `status` can say whose are missing. Off,
           // since that costs it a validator's traffic of votes, and justifications are enough for
           // it to finalize. Neither gain nor cost was measured on a full node. Turn it on for a
@@ -71,7 +94,17 @@ public record Config(
       Address operatorListen,
       List<Address> keepers,
       RpcAccess access,
+      TrustedProxies proxies,
+      int callsPerSecond,
       RpcLimits limits) {
+    private static TrustedProxies proxies(TomlTable table) {
+      try {
+        return new TrustedProxies(table.texts("proxies"));
+      } catch (IllegalArgumentException _) {
+        throw table.wrong("proxies", "must list IP addresses or subnets, such as \"10.0.0.0/24\"");
+      }
+    }
+
     static Rpc from(TomlTable table) {
       RpcLimits fallback = RpcLimits.DEFAULT;
       return new Rpc(
@@ -83,6 +116,16 @@ public record Config(
           // a node that takes payments for others. See journal/lost-disk-gives-out-nonce.md.
           table.addresses("keepers"),
           new RpcAccess(table.texts("origins"), table.texts("hosts")),
+          // With proxies named, each client behind one has its own shares and limits. None by
+          // default, since whoever is trusted can pose as any address. Name yours on a public node.
+          // See journal/public-rpc.md.
+          proxies(table),
+          // With a limit, a client cannot keep the node busy. None by default, since addresses
+          // share
+          // the node's time anyway, and a limit would only slow its operator's own programs. Set
+          // one
+          // on a public node. See journal/public-rpc.md.
+          table.number("calls_per_second", 0, 0, 1 << 24),
           new RpcLimits(
               table.number("connections", fallback.connections(), 1, 1 << 16),
               table.number("connections_per_address", fallback.connectionsPerAddress(), 1, 1 << 16),

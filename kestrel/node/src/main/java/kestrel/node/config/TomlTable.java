@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import kestrel.crypto.Key;
+import kestrel.engine.api.PinnedPeer;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.wire.Address;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,18 @@ final class TomlTable {
         .valueStream()
         .map(JsonNode::stringValue)
         .toList();
+  }
+
+  List<PinnedPeer> pinnedPeers(String name) {
+    return texts(name).stream().map(text -> parsePinned(name, text)).toList();
+  }
+
+  private PinnedPeer parsePinned(String name, String text) {
+    PinnedPeer peer = PinnedPeer.parse(text);
+    if (peer == null) {
+      throw wrong(name, "must list " + PinnedPeer.FORMS + ", not " + text);
+    }
+    return peer;
   }
 
   @Nullable Key optionalKey(String name) {

@@ -104,6 +104,15 @@ final class Metrics {
             "Allowed for in a slot. Below a full block means overload.",
             now.throttle()),
         gauge("member_peers", "Peers that are validators.", now.memberPeers()),
+        gauge(
+            "absent_pinned_peers",
+            "Pinned peers that are not connected.",
+            now.peers().absentPinned()),
+        gauge(
+            "shared_identity",
+            "1 if another node with this one's identity was met in the last hour.",
+            now.peers().sharedIdentity() ? 1 : 0),
+        gauge("version", "1 for the version that runs.", "version", Map.of(now.version(), 1L)),
         gauge("peers", "Connected peers.", "client", now.peersByClient()),
         gauge("round_votes", "Members who have voted in this round.", "kind", voters(finality)),
         gauge("keys", "This node's validator keys.", "state", keys(now)),

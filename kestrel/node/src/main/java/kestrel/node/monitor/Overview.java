@@ -22,6 +22,7 @@ public record Overview(
     List<Duty> duties,
     Map<String, Long> peersByClient,
     long memberPeers,
+    PeerReport peers,
     long bestPeerNumber,
     int pooled,
     int throttle,

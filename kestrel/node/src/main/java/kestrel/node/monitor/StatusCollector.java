@@ -123,6 +123,7 @@ public record StatusCollector(
         duties(now.status(), slot),
         peers.stream().collect(groupingBy(StatusCollector::clientOf, TreeMap::new, counting())),
         peers.stream().filter(PeerSummary::member).count(),
+        loop.ask(PeerReport::discreet),
         peers.stream().mapToLong(peer -> peer.status().head().number()).max().orElse(0),
         pool.size(),
         now.throttle(),

@@ -28,6 +28,7 @@ public final class Warnings {
   private final Set<Key> overtaken = new HashSet<>();
   private volatile ClockReport report = new ClockReport(0, 0, 0, 0);
   private final HistoryGap gap = new HistoryGap();
+  private final PeerWarnings peerWarnings = new PeerWarnings();
   private volatile boolean mustJoin;
   private long wallOffsetMillis;
   private long jumps;
@@ -63,6 +64,7 @@ public final class Warnings {
       status.keys().forEach(this::note);
       noteGap(status, engine.consensus().awaitedNumber(), PeerSummary.mostCredible(engine.peers()));
       note(conditionOf.apply(status));
+      peerWarnings.look(engine);
     }
   }
 

@@ -27,6 +27,7 @@ import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.rpc.json.Refusal;
+import kestrel.rpc.json.RpcMeter;
 import kestrel.txpool.SubmitResult;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ public final class Activity implements Reasons {
   private static final int SIGNERS_VOTES = 8192;
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final RpcLoad rpcLoad = new RpcLoad(registry);
   private final Deque<Timing> recent = new ArrayDeque<>();
   private final Set<Vote> signersVotes = BoundedMap.newSet(SIGNERS_VOTES);
 
@@ -193,6 +195,10 @@ public final class Activity implements Reasons {
 
   public synchronized List<Timing> recent() {
     return List.copyOf(recent);
+  }
+
+  public RpcMeter rpcLoad() {
+    return rpcLoad;
   }
 
   public PrometheusRegistry registry() {

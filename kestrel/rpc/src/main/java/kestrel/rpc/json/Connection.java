@@ -29,6 +29,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -53,19 +54,21 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   /** A reply in its frame or response, on its way to the I/O thread. */
   private record Letter(Outgoing reply, Object wrapped, boolean isAnswer, boolean isLast) {}
 
+  /** Whose requests the connection carries, which behind a proxy can change with each. */
+  private record Caller(
+      InetAddress address, String name, Session overHttp, Session overWebSocket) {}
+
   private final Channel channel;
-  private final InetAddress address;
   private final Service service;
   private final SharedResources resources;
   private final HttpTurns httpTurns = new HttpTurns();
-  private final Session overHttp;
-  private final Session overWebSocket;
   private final RequestQueue requests;
   private final Intake intake;
   private final Outflow outflow;
   private final Queue<Letter> letters = new ConcurrentLinkedQueue<>();
   private final AtomicLong letterBytes = new AtomicLong();
   private final AtomicBoolean isWoken = new AtomicBoolean();
+  private volatile Caller caller;
   private volatile long activeAtNanos = System.nanoTime();
 
   // The rest is the I/O thread's.
@@ -86,29 +89,56 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
     this.channel = channel;
     this.resources = resources;
     this.service = resources.service();
-    this.address = machineOf(((InetSocketAddress) channel.remoteAddress()).getAddress());
+    this.caller = callerAt(clientOf(List.of()));
+    this.requests =
+        new RequestQueue(channel, () -> caller.name, resources, this::isCongested, this::wake);
+    this.intake = new Intake(work -> readTurns.accept(caller.name, work));
+    this.outflow = new Outflow(writeTurns, this::settle);
+  }
+
+  private Caller callerAt(InetAddress address) {
     String name = address.getHostAddress();
-    this.overHttp = new Session(service, name, null, channel::close, resources.subscriptions());
-    this.overWebSocket =
+    return new Caller(
+        address,
+        name,
+        new Session(service, name, null, channel::close, resources.subscriptions()),
         new Session(
             service,
             name,
             message -> sendFrame(Outgoing.of(message), false),
             channel::close,
-            resources.subscriptions());
-    this.requests = new RequestQueue(channel, name, resources, this::isCongested, this::wake);
-    this.intake = new Intake(work -> readTurns.accept(name, work));
-    this.outflow = new Outflow(writeTurns, this::settle);
+            resources.subscriptions()));
+  }
+
+  /**
+   * Takes a trusted proxy's word for who makes the next request, and says if that one has a place.
+   */
+  boolean passTo(List<String> forwardedFor, Places places) {
+    InetAddress address = clientOf(forwardedFor);
+    if (address.equals(caller.address)) {
+      return true;
+    }
+    places.release(this);
+    caller = callerAt(address);
+    return channel.isOpen() && places.take(this);
+  }
+
+  private InetAddress clientOf(List<String> forwardedFor) {
+    InetAddress remote = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+    InetAddress client = service.proxies().clientOf(remote, forwardedFor);
+    return service.proxies().has(client) ? client : machineOf(client);
   }
 
   @Override
   public InetAddress address() {
-    return address;
+    return caller.address;
   }
 
   @Override
   public boolean isIdle() {
-    return requests.size() == 0 && outflow.queuedBytes() == 0 && !overWebSocket.hasSubscriptions();
+    return requests.size() == 0
+        && outflow.queuedBytes() == 0
+        && !caller.overWebSocket.hasSubscriptions();
   }
 
   @Override
@@ -151,13 +181,16 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
     activeAtNanos = System.nanoTime();
     if (message instanceof WebSocketFrame frame) {
       dispatch(
-          overWebSocket, ByteBufUtil.getBytes(frame.content()), answer -> sendFrame(answer, true));
+          caller.overWebSocket,
+          ByteBufUtil.getBytes(frame.content()),
+          answer -> sendFrame(answer, true));
     } else if (message instanceof FullHttpRequest request) {
       boolean wellFormed = request.decoderResult().isSuccess();
       boolean keepAlive = wellFormed && HttpUtil.isKeepAlive(request);
       if (wellFormed && request.method().equals(HttpMethod.POST)) {
         byte[] body = ByteBufUtil.getBytes(request.content());
-        dispatch(overHttp, body, answer -> respond(HttpResponseStatus.OK, answer, keepAlive));
+        dispatch(
+            caller.overHttp, body, answer -> respond(HttpResponseStatus.OK, answer, keepAlive));
       } else if (wellFormed && request.method().equals(HttpMethod.OPTIONS)) {
         respond(HttpResponseStatus.OK, Outgoing.NONE, keepAlive);
       } else {
@@ -176,9 +209,9 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
     resources
         .workers()
         .add(
-            address.getHostAddress(),
+            caller.name,
             () -> {
-              overWebSocket.close();
+              caller.overWebSocket.close();
               return false;
             });
   }
@@ -206,7 +239,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   }
 
   private void dispatch(Session session, byte[] message, Consumer<Outgoing> send) {
-    requests.add(new RequestQueue.Request(session, message, send));
+    requests.add(new RequestQueue.Request(session, message, send, System.nanoTime()));
   }
 
   private void sendFrame(Outgoing message, boolean isAnswer) {

@@ -27,6 +27,7 @@ final class Exchange {
   private Response reply = new Response(false);
 
   // These are of the call that is being answered.
+  boolean isEarly;
   private @Nullable Subscription started;
   private @Nullable CompletableFuture<Optional<RpcError>> hold;
 
@@ -50,6 +51,11 @@ final class Exchange {
   /** Call when no work is left. It does not refer to the parsed batch. */
   Response reply() {
     return reply;
+  }
+
+  /** Whether the message is to be tried again later, in place of sending this reply (R3.2). */
+  boolean shouldWait() {
+    return isEarly && batch == null;
   }
 
   /** What a half-answered batch holds besides its text. */

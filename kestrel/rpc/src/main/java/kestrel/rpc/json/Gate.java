@@ -15,13 +15,20 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.ReferenceCountUtil;
+import java.util.List;
+import java.util.function.Predicate;
 
 /** Judges each HTTP request by its headers, before its body is kept or it becomes a WebSocket. */
 final class Gate extends ChannelInboundHandlerAdapter {
   private final Service service;
+  private final Predicate<List<String>> hasPlace;
   private boolean shut;
 
-  Gate(Service service) {
+  /**
+   * @param hasPlace is given the request's {@code X-Forwarded-For}
+   */
+  Gate(Service service, Predicate<List<String>> hasPlace) {
+    this.hasPlace = hasPlace;
     this.service = service;
   }
 
@@ -42,16 +49,24 @@ final class Gate extends ChannelInboundHandlerAdapter {
       refuse(context, Refusal.ORIGIN, "this Origin is not in rpc.origins");
     } else if (!service.access().allowsHost(headers.get(HttpHeaderNames.HOST))) {
       refuse(context, Refusal.HOST, "this Host is not in rpc.hosts");
+    } else if (!hasPlace.test(headers.getAll("X-Forwarded-For"))) {
+      shut(
+          context,
+          HttpResponseStatus.TOO_MANY_REQUESTS,
+          "there is no room for another connection from your address");
     }
   }
 
   private void refuse(ChannelHandlerContext context, Refusal refusal, String why) {
-    shut = true;
     service.count(refusal);
+    shut(context, HttpResponseStatus.FORBIDDEN, why);
+  }
+
+  private void shut(ChannelHandlerContext context, HttpResponseStatus status, String why) {
+    shut = true;
     byte[] body = ("{\"error\":\"" + why + "\"}").getBytes(UTF_8);
     FullHttpResponse response =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, HttpResponseStatus.FORBIDDEN, Unpooled.wrappedBuffer(body));
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
     HttpUtil.setContentLength(response, body.length);
     HttpUtil.setKeepAlive(response, false);
     context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);

@@ -37,7 +37,9 @@ final class Places {
   synchronized boolean take(Client newcomer) {
     InetAddress address = newcomer.address();
     boolean hasItsShare =
-        !LOCALHOST.contains(address) && heldBy(address) >= service.limits().connectionsPerAddress();
+        !LOCALHOST.contains(address)
+            && !service.proxies().has(address)
+            && heldBy(address) >= service.limits().connectionsPerAddress();
     if (hasItsShare || clients.size() >= service.limits().connections()) {
       Client displaced = leastDeserving(address, hasItsShare);
       if (displaced == null) {

@@ -10,5 +10,6 @@ public enum Refusal {
   REQUEST_SIZE,
   ANSWER_SIZE,
   BATCH_LENGTH,
+  CALL_RATE,
   BACKLOG
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import kestrel.protocol.FairWorkers;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,10 @@ final class RequestQueue {
   /** About what a waiting request costs beyond its bytes. */
   private static final int OVERHEAD_BYTES = 128;
 
-  record Request(Session session, byte[] message, Consumer<Outgoing> send) {
+  private static final long EARLY_PAUSE_MILLIS = 250;
+  private static final long EARLY_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  record Request(Session session, byte[] message, Consumer<Outgoing> send, long cameAtNanos) {
     long heldBytes() {
       return (long) message.length + OVERHEAD_BYTES;
     }
@@ -38,7 +42,7 @@ final class RequestQueue {
   private record Begun(Request request, Exchange exchange) {}
 
   private final Channel channel;
-  private final String address;
+  private final Supplier<String> address;
   private final SharedResources resources;
   private final BooleanSupplier isCongested;
   private final Runnable changed;
@@ -52,7 +56,7 @@ final class RequestQueue {
 
   RequestQueue(
       Channel channel,
-      String address,
+      Supplier<String> address,
       SharedResources resources,
       BooleanSupplier isCongested,
       Runnable changed) {
@@ -88,7 +92,7 @@ final class RequestQueue {
     for (int i = 0; i < 2 && turns.size() < most && !waiting.isEmpty() && mayWork(); i++) {
       Turns next = new Turns();
       turns.add(next);
-      (isBulk() ? resources.bulkWorkers() : resources.workers()).add(address, next);
+      (isBulk() ? resources.bulkWorkers() : resources.workers()).add(address.get(), next);
     }
   }
 
@@ -147,7 +151,11 @@ final class RequestQueue {
       if (!exchange.step()) {
         begun = null;
         count(0);
-        replyWhenReleased(request, exchange.reply());
+        if (exchange.shouldWait()) {
+          tryAgainLater(request);
+        } else {
+          replyWhenReleased(request, exchange.reply());
+        }
       }
       return true;
     }
@@ -188,6 +196,22 @@ final class RequestQueue {
       unansweredBytes.addAndGet(-countedBytes);
       return () -> answers.sendTo(whole -> take(asked, whole));
     }
+  }
+
+  /**
+   * R3.2. A library gives a call up for good if it takes long, but connects again if it is cut off.
+   */
+  private void tryAgainLater(Request request) {
+    if (System.nanoTime() - request.cameAtNanos >= EARLY_PATIENCE_NANOS) {
+      channel.close();
+      return;
+    }
+    Runnable again =
+        () -> {
+          waiting.add(request);
+          changed.run();
+        };
+    channel.eventLoop().schedule(again, EARLY_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private void replyWhenReleased(Request request, Response reply) {

@@ -6,9 +6,16 @@ import org.jspecify.annotations.Nullable;
 public final class RpcError extends RuntimeException {
   private final int code;
   private final @Nullable String data;
+  private final boolean isWorthWaitingOut;
 
   public RpcError(int code, String message, @Nullable String data) {
+    this(code, message, data, false);
+  }
+
+  private RpcError(
+      int code, @Nullable String message, @Nullable String data, boolean isWorthWaitingOut) {
     super(message, null, false, false);
+    this.isWorthWaitingOut = isWorthWaitingOut;
     this.code = code;
     this.data = data;
   }
@@ -35,6 +42,15 @@ public final class RpcError extends RuntimeException {
 
   static RpcError internal(String why) {
     return new RpcError(-32603, "Internal error", why);
+  }
+
+  /** The same error, but a WebSocket's call is tried again for a while, and never gets it. */
+  public RpcError worthWaitingOut() {
+    return new RpcError(code, getMessage(), data, true);
+  }
+
+  boolean isWorthWaitingOut() {
+    return isWorthWaitingOut;
   }
 
   public int code() {

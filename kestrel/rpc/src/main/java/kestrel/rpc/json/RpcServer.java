@@ -127,7 +127,13 @@ public final class RpcServer implements AutoCloseable {
 
   private void accept(Channel channel) {
     Connection connection = channel.attr(CONNECTION).get();
-    channel.closeFuture().addListener(_ -> places.release(connection));
+    service.meter().connectionsChanged(1);
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          places.release(connection);
+          service.meter().connectionsChanged(-1);
+        });
     resources.backlog().open(channel);
     resources.sharedAnswers().open(channel);
     channel
@@ -136,7 +142,7 @@ public final class RpcServer implements AutoCloseable {
         .addLast(connection.intake())
         .addLast(connection.meter())
         .addLast(connection.httpTurns(), connection.httpTurns().encoder())
-        .addLast(new Gate(service))
+        .addLast(new Gate(service, forwardedFor -> connection.passTo(forwardedFor, places)))
         .addLast(new Aggregator())
         .addLast(new Upgrade())
         .addLast(connection);
@@ -171,6 +177,7 @@ public final class RpcServer implements AutoCloseable {
                 .build();
         context
             .pipeline()
+            .addAfter(context.name(), null, new KeepAlive())
             .addAfter(context.name(), null, new WebSocketFrameAggregator(requestBytes))
             .addAfter(context.name(), null, new WebSocketServerProtocolHandler(config));
       }

@@ -12,7 +12,28 @@ public record Service(
     RpcAccess access,
     RpcLimits limits,
     Consumer<Refusal> refusals,
-    Consumer<RuntimeException> failures) {
+    Consumer<RuntimeException> failures,
+    TrustedProxies proxies,
+    CallRate rate,
+    RpcMeter meter) {
+  /** For clients that come directly, and are neither limited in their calls nor counted. */
+  public Service(
+      Methods methods,
+      RpcAccess access,
+      RpcLimits limits,
+      Consumer<Refusal> refusals,
+      Consumer<RuntimeException> failures) {
+    this(
+        methods,
+        access,
+        limits,
+        refusals,
+        failures,
+        TrustedProxies.NONE,
+        CallRate.UNLIMITED,
+        RpcMeter.NONE);
+  }
+
   void count(Refusal refusal) {
     refusals.accept(refusal);
   }

@@ -125,6 +125,7 @@ final class Session {
             "the answer would pass " + service.limits().answerBytes() + " bytes");
       }
     } catch (RpcError error) {
+      exchange.isEarly = socket != null && error.isWorthWaitingOut();
       answer = failure(id, error);
     } catch (RuntimeException e) {
       log.error("{} failed", name.stringValue(), e);
@@ -136,13 +137,23 @@ final class Session {
 
   private @Nullable Object call(String name, JsonNode params, Exchange exchange) {
     Methods.Method method = service.methods().find(name);
+    // A client that could not unsubscribe would only go on costing more.
+    if (!(method instanceof Methods.Unsubscribe) && !service.rate().allows(address)) {
+      service.count(Refusal.CALL_RATE);
+      throw service.rate().refusal();
+    }
     if (!params.isArray() && !params.isMissingNode() && !params.isNull()) {
       throw RpcError.invalidParams("parameters are positional");
     }
     Arguments arguments = new Arguments(params, address, exchange.accepted);
-    Object result = call(method, arguments, exchange);
-    exchange.holdUntil(arguments.hold());
-    return result;
+    long startNanos = System.nanoTime();
+    try {
+      Object result = call(method, arguments, exchange);
+      exchange.holdUntil(arguments.hold());
+      return result;
+    } finally {
+      service.meter().answered(name, System.nanoTime() - startNanos);
+    }
   }
 
   private @Nullable Object call(Methods.Method method, Arguments arguments, Exchange exchange) {
