@@ -6,10 +6,10 @@
 # cannot be installed, these two go into the checkout's folder .tools instead.
 
 readonly BUILD_TOOLS=(jdk mvn node npm)
-readonly TEST_TOOLS=(strace patch script ip taskset shellcheck)
+readonly TEST_TOOLS=(strace patch script ip taskset shellcheck curl openssl)
 # The tests that need these are skipped without them. Only .ci/run installs them, since one is large
-# and the other starts a service.
-readonly OPTIONAL_TOOLS=(chromium prometheus)
+# and others start a service.
+readonly OPTIONAL_TOOLS=(chromium prometheus nginx)
 
 readonly OWN_TOOLS=$ROOT/.tools
 readonly OLDEST_NODE=20.19
@@ -27,6 +27,7 @@ package_of() {
     node) echo nodejs ;;
     script) echo bsdutils ;;
     ip) echo iproute2 ;;
+    nginx) echo nginx-light ;;
     taskset) echo util-linux ;;
     *) echo "$1" ;;
   esac
@@ -85,6 +86,7 @@ find_tool() {
     jdk) find_jdk ;;
     mvn) find_maven ;;
     node) find_node ;;
+    nginx) [[ -x /usr/sbin/nginx ]] ;;
     *) command -v "$1" >/dev/null ;;
   esac
 }

@@ -105,11 +105,44 @@ groups:
         annotations:
           summary: "An elected key on {{ $labels.instance }} is not voting."
       - alert: KestrelFewValidatorPeers
-        expr: kestrel_member_peers < 3 and on(instance) kestrel_keys{state="voting"} > 0 and on(instance) kestrel_validators > 3
+        expr: kestrel_member_peers < 3 and on(instance) kestrel_keys{state="voting"} > 0 and on(instance) kestrel_validators > 3 and on(instance) kestrel_pinned_peers == 0
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} reaches only {{ $value }} other validators."
+      - alert: KestrelPinnedPeerAbsent
+        expr: kestrel_absent_pinned_peers > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} of its pinned peers. `kestrel peers` says why."
+      - alert: KestrelSharedIdentity
+        expr: kestrel_shared_identity == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "Another node has the identity of {{ $labels.instance }}. Delete `identity` in the copied data folder."
+      - alert: KestrelMissesBlocks
+        expr: delta(kestrel_missed_blocks[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has missed a turn to make a block in the last hour."
+      - alert: KestrelMissesVotes
+        expr: delta(kestrel_missed_votes[10m]) > 0.1 * delta(kestrel_finalized_number[10m])
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} misses a vote for every ten blocks, or more."
+      - alert: KestrelSlashed
+        expr: delta(kestrel_slashed_tsr[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The stake behind a key of {{ $labels.instance }} has been slashed."
+      - alert: KestrelRefusesClients
+        expr: rate(kestrel_rpc_refusals_total{reason="connections"}[5m]) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps turning RPC connections away."
       - alert: KestrelSlowImport
         expr: histogram_quantile(0.99, rate(kestrel_import_seconds_bucket[10m])) > 1
         for: 10m

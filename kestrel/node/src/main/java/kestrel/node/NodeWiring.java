@@ -1,5 +1,7 @@
 package kestrel.node;
 
+import kestrel.node.monitor.MissedBlocks;
+import kestrel.crypto.Hash;
 import java.io.IOException;
 import java.util.List;
 import kestrel.chain.Blockchain;
@@ -176,6 +178,7 @@ final class NodeWiring {
             activity,
             new Warnings(clock),
             new Participation(),
+            new MissedBlocks(genesis, engine.consensus().checkpoint(), this::finalizedHeader),
             disk.waiting(),
             new DiskRoom(
                 List.of(config.data(), config.chainFolder(), config.validator().mirror()),
@@ -281,6 +284,10 @@ final class NodeWiring {
         config.rpc().limits(),
         activity::refused,
         activity::readFailed);
+  }
+
+  private @Nullable Header finalizedHeader(long number) {
+    return chain.store().blocks().finalizedHash(number) instanceof Hash hash ? chain.store().blocks().header(hash) : null;
   }
 
   /** The keys that an operator would expect this node to sign with, though it cannot. */

@@ -31,7 +31,11 @@ public final class Amounts {
   }
 
   public static String format(BigInteger amount) {
-    return new BigDecimal(amount, DECIMALS).stripTrailingZeros().toPlainString() + " TSR";
+    return inTokens(amount).stripTrailingZeros().toPlainString() + " TSR";
+  }
+
+  public static BigDecimal inTokens(BigInteger amount) {
+    return new BigDecimal(amount, DECIMALS);
   }
 
   public static ScaleWriter writeCompact(ScaleWriter out, BigInteger amount) {

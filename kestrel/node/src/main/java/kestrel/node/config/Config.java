@@ -1,5 +1,6 @@
 package kestrel.node.config;
 
+import kestrel.rpc.json.TrustedProxies;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

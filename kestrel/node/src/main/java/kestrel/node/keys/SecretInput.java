@@ -22,7 +22,9 @@ public final class SecretInput {
     try {
       String text = Files.readString(file);
       Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
-      if (permissions.contains(PosixFilePermission.GROUP_READ)
+      // A service manager lends a secret to the process by its group, or by an ACL that shows as that.
+      boolean isLent = !Files.isWritable(file.toRealPath().getParent());
+      if ((permissions.contains(PosixFilePermission.GROUP_READ) && !isLent)
           || permissions.contains(PosixFilePermission.OTHERS_READ)) {
         throw new OperatorError("other users can read the " + what + ". Run: chmod 600 " + file);
       }

@@ -1,5 +1,8 @@
 package kestrel.node.monitor;
 
+import java.util.function.Function;
+import java.util.Objects;
+import java.math.BigDecimal;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -84,6 +87,10 @@ final class Metrics {
             "missed_votes",
             "Rounds that lacked one of this node's keys, since it started.",
             now.participation().missedVotes()),
+        gauge("missed_blocks", "First turns of this node's keys that gave no final block, since it started.", now.missedBlocks()),
+        stake("stake_tsr", "Bonded behind this node's keys.", now, StakeReport::bonded),
+        stake("slashed_tsr", "Taken from the accounts of this node's keys.", now, StakeReport::slashed),
+        gauge("pinned_peers", "Pinned peers that are connected.", now.peers().connected().stream().filter(PeerReport.Present::pinned).count()),
         gauge(
             "partner_present",
             "1 if the signer waits for the other node of this pair.",
@@ -149,8 +156,13 @@ final class Metrics {
                 Condition::toString, each -> now.conditions().contains(each) ? 1L : 0L));
   }
 
-  private static MetricSnapshot gauge(String name, String help, long value) {
-    var point = GaugeSnapshot.GaugeDataPointSnapshot.builder().value((double) value).build();
+  /** Two keys of one account, as during a rotation, count once. */
+  private static MetricSnapshot stake(String name, String help, Overview now, Function<StakeReport, BigDecimal> amount) {
+    return gauge(name, help, now.duties().stream().map(Overview.Duty::stake).filter(Objects::nonNull).distinct().map(amount).reduce(BigDecimal.ZERO, BigDecimal::add));
+  }
+
+  private static MetricSnapshot gauge(String name, String help, Number value) {
+    var point = GaugeSnapshot.GaugeDataPointSnapshot.builder().value(value.doubleValue()).build();
     return GaugeSnapshot.builder().name("kestrel_" + name).help(help).dataPoint(point).build();
   }
 

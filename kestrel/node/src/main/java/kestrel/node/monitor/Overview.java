@@ -1,5 +1,6 @@
 package kestrel.node.monitor;
 
+import kestrel.node.service.RpcLoad;
 import java.util.List;
 import java.util.Map;
 import kestrel.node.service.Activity;
@@ -20,10 +21,12 @@ public record Overview(
     ClockReport clock,
     FinalityReport finality,
     List<Duty> duties,
+    long missedBlocks,
     Map<String, Long> peersByClient,
     long memberPeers,
     PeerReport peers,
     long bestPeerNumber,
+    RpcLoad.Figures rpc,
     int pooled,
     int throttle,
     StoreStats storage,
@@ -44,5 +47,6 @@ public record Overview(
       boolean trusted,
       boolean voting,
       boolean contested,
-      @Nullable Long nextSlot) {}
+      @Nullable Long nextSlot,
+      @Nullable StakeReport stake) {}
 }

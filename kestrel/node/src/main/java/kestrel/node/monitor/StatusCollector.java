@@ -1,5 +1,6 @@
 package kestrel.node.monitor;
 
+import static java.util.stream.Collectors.toSet;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -47,6 +48,7 @@ public record StatusCollector(
     Activity activity,
     Warnings warnings,
     Participation participation,
+    MissedBlocks missedBlocks,
     DiskWait diskWait,
     DiskRoom diskRoom,
     List<Key> silentKeys) {
@@ -121,10 +123,12 @@ public record StatusCollector(
         warnings.clockReport(),
         finality(now),
         duties(now.status(), slot),
+        missedBlocks.upTo(now.status().finalized(), now.status().keys().stream().map(KeyState::key).collect(toSet())),
         peers.stream().collect(groupingBy(StatusCollector::clientOf, TreeMap::new, counting())),
         peers.stream().filter(PeerSummary::member).count(),
         loop.ask(PeerReport::discreet),
         peers.stream().mapToLong(peer -> peer.status().head().number()).max().orElse(0),
+        activity.rpcLoad().figures(),
         pool.size(),
         now.throttle(),
         chain.store().stats(),
@@ -280,7 +284,8 @@ public record StatusCollector(
                 key.trusted(),
                 key.voting() && status.signing() && !hasLostSigner(),
                 key.contested(),
-                nextSlots.get(key.key())))
+                key.contested() ? null : nextSlots.get(key.key()),
+ StakeReport.of(key.key(), chain.store())))
         .toList();
   }
 

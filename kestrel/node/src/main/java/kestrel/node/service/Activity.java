@@ -197,7 +197,7 @@ public final class Activity implements Reasons {
     return List.copyOf(recent);
   }
 
-  public RpcMeter rpcLoad() {
+  public RpcLoad rpcLoad() {
     return rpcLoad;
   }
 

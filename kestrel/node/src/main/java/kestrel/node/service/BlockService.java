@@ -213,7 +213,7 @@ public final class BlockService {
   private void announce(String verb, Block block, long tookMillis) {
     Header header = block.header();
     times.note(header.hash(), Moment.IMPORTED, clock.wallMillis());
-    log.info(
+    BlockLog.about(header, log).addKeyValue("transactions", block.body().size()).addKeyValue("millis", tookMillis).log(
         "{} {}  slot {}{}  {} transactions in {} ms  root {}",
         verb,
         header,

@@ -117,7 +117,7 @@ public record DiskService(
 
   private static void logFinality(Effect.Finalize finalize) {
     Header last = finalize.checkpoint().header();
-    log.info("Finalized {}  round {}", last, finalize.justification().round());
+    BlockLog.about(last, log).log("Finalized {}  round {}", last, finalize.justification().round());
     if (last.announcement() != null) {
       log.info("A new set of {} validators takes over", finalize.checkpoint().set().size());
     }

@@ -1,12 +1,16 @@
 package kestrel.node.service;
 
+import java.util.concurrent.atomic.LongAdder;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import kestrel.rpc.json.RpcMeter;
 
 /** The metrics of what RPC clients ask. */
-final class RpcLoad implements RpcMeter {
+public final class RpcLoad implements RpcMeter {
+  public record Figures(long connections, long calls) {}
+
+  private final LongAdder callCount = new LongAdder();
   private final Histogram calls;
   private final Gauge connections;
 
@@ -28,8 +32,13 @@ final class RpcLoad implements RpcMeter {
             .register(registry);
   }
 
+  public Figures figures() {
+    return new Figures((long) connections.get(), callCount.sum());
+  }
+
   @Override
   public void answered(String method, long nanos) {
+    callCount.increment();
     calls.labelValues(method).observe(nanos / 1e9);
   }
 

@@ -3,17 +3,14 @@
 const WIDTH = 480;
 const SVG_TAGS = new Set(["svg", "g", "rect", "circle", "path", "text"]);
 
+// Any other is shown by its name and its advice.
 const CONDITIONS = {
   healthy: (now) => ["Healthy.", `${now.advice} ${turnout(now)}`],
   no_margin: (now) => ["No margin.", `${now.advice} ${turnout(now)}`],
   not_voting: (now) => ["Not voting.", `${now.advice} ${turnout(now)}`],
   disk_low: (now) => ["Disk almost full.", now.advice],
   expired: (now) => ["Needs a checkpoint.", now.advice],
-  wrong_checkpoint: (now) => ["Wrong checkpoint.", now.advice],
   seeking_checkpoint: (now) => ["Seeking the checkpoint.", now.advice],
-  must_join: (now) => ["Must join.", now.advice],
-  cut_off: (now) => ["Cut off.", now.advice],
-  behind: (now) => ["Behind.", now.advice],
   catching_up: (now) => [
     "Catching up.",
     `At block ${now.finality.head.number}; the best peer claims ${now.bestPeerNumber}. It will answer clients once a block from after its start is final.`,
@@ -60,6 +57,8 @@ const CONDITIONS = {
   ],
 };
 
+const titleOf = (name) => `${name[0].toUpperCase()}${name.slice(1).replaceAll("_", " ")}.`;
+
 function describeDivergence({ number, rule, headerRoot, computedRoot, report }) {
   const computed = computedRoot ? `; this node computed ${brief(computedRoot)}` : "";
   const next = report ? ` Run: kestrel explain ${report}` : "";
@@ -98,13 +97,14 @@ function showCondition(name, [title, detail]) {
   fill("condition", make("p", {}, make("strong", {}, title), " ", detail));
 }
 
-function figures({ finality, slot, pooled }) {
+function figures({ finality, slot, pooled, freeDiskBytes }) {
   const all = {
     Head: finality.head.number,
     Finalized: finality.finalized.number,
     Slot: slot,
     Validators: finality.members,
     Pooled: pooled,
+    "Free disk": `${Math.floor(freeDiskBytes / 2 ** 30).toLocaleString("en")} GiB`,
   };
   return Object.entries(all).map(([name, value]) =>
     make("div", {}, make("dt", {}, name), make("dd", {}, value.toLocaleString("en"))),
@@ -193,28 +193,59 @@ function times(millis) {
 
 function duties(now) {
   if (now.duties.length === 0) {
-    return faint("This node holds no validator key.");
+    return [faint("This node holds no validator key.")];
   }
   const state = (duty) => (!duty.member ? "not elected" : duty.voting ? "voting" : "silent");
   const next = ({ nextSlot }) =>
     nextSlot === null
       ? "not soon"
       : `in ${Math.round(((nextSlot - now.slot) * now.slotMillis) / 1000)} s`;
-  return table(
-    ["Key", "State", "Log", "Next block"],
-    now.duties.map((duty) => [
-      brief(duty.key),
-      state(duty),
-      duty.trusted ? "trusted" : "untrusted",
-      next(duty),
-    ]),
-  );
+  const rows = now.duties.map((duty) => [
+    brief(duty.key),
+    state(duty),
+    duty.trusted ? "trusted" : "untrusted",
+    duty.stake ? `${duty.stake.bonded.toLocaleString("en")} TSR` : "none",
+    next(duty),
+  ]);
+  return [
+    table(["Key", "State", "Log", "Stake", "Next block"], rows),
+    faint(`Missed since the start: ${now.missedBlocks} blocks, ${now.participation.missedVotes} votes`),
+  ];
+}
+
+let lastCalls;
+
+function clients({ connections, calls }) {
+  const before = lastCalls;
+  lastCalls = { calls, millis: performance.now() };
+  const rate = before && calls >= before.calls ? Math.round((1000 * (calls - before.calls)) / (lastCalls.millis - before.millis)) : "";
+  return table(["Connections", "Calls a second", "Calls in all"], [[connections, rate, calls.toLocaleString("en")]]);
+}
+
+function peers({ peers: { identity, sharedIdentity, connected, unreached }, peersByClient, memberPeers }) {
+  const counts = Object.entries(peersByClient).map((each) => each.join(" "));
+  const role = (peer) => [peer.pinned && "pinned", peer.member && "validator"].filter(Boolean).join(", ");
+  const present = connected.map((peer) => [
+    brief(peer.identity),
+    `${peer.dialled ? "to" : "from"} ${peer.address}`,
+    peer.client,
+    role(peer),
+    peer.head,
+    peer.finalized,
+  ]);
+  const absent = unreached.map(({ peer, kind, why }) => [peer, kind, why]);
+  return [
+    make("p", {}, `${counts.join(", ") || "None"}. Validators among them: ${memberPeers}`),
+    present.length > 0 ? table(["Identity", "Connected", "Client", "Role", "Head", "Finalized"], present) : "",
+    absent.length > 0 ? table(["Not connected", "Kind", "Why"], absent) : "",
+    faint(`This node is ${identity}.${sharedIdentity ? " Another node has the same identity." : ""}`),
+  ];
 }
 
 function show(now) {
   const { finality, recent } = now;
   document.title = `${now.name}: #${finality.finalized.number}, ${now.condition}`;
-  showCondition(now.condition, CONDITIONS[now.condition](now));
+  showCondition(now.condition, CONDITIONS[now.condition]?.(now) ?? [titleOf(now.condition), now.advice]);
   fill("name", `${now.name}, version ${now.version}`);
   fill("figures", ...figures(now));
   const asleep = finality.tallies.every((each) => each.targets.length === 0);
@@ -223,12 +254,9 @@ function show(now) {
   fill("forks", ...forkTree(finality));
   fill("finality-times", ...times(recent.map((block) => block.finalityMillis)));
   fill("import-times", ...times(recent.flatMap((block) => block.importMillis ?? [])));
-  fill("duties", duties(now));
-  fill(
-    "peers",
-    table(["Client", "Connected"], Object.entries(now.peersByClient)),
-    faint(`Validators among them: ${now.memberPeers}`),
-  );
+  fill("duties", ...duties(now));
+  fill("clients", clients(now.rpc));
+  fill("peers", ...peers(now));
 }
 
 async function refresh() {

@@ -1,5 +1,7 @@
 package kestrel.rpc.json;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.Scanner;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -72,6 +74,12 @@ class RpcServerTest {
           arguments.holdReply(release);
           return "held";
         });
+    methods.add("early", _ -> {
+      if (!release.isDone()) {
+        throw new RpcError(4001, "not yet", null).worthWaitingOut();
+      }
+      return "in time";
+    });
     methods.addFeed(
         "sub",
         "unsub",
@@ -104,6 +112,19 @@ class RpcServerTest {
     assertThat(post(call("nothing", "")).at("/error/code").intValue()).isEqualTo(-32601);
     assertThat(post(SUBSCRIBE).at("/error/code").intValue()).isEqualTo(-32601);
     assertThat(post(call("length", "\"0x1\"")).at("/error/code").intValue()).isEqualTo(-32602);
+  }
+
+  @Test
+  void aCallThatComesTooSoonWaitsOnlyOnAWebSocketAndHoldsUpNoOther() throws Exception {
+    assertThat(post(call("early", "")).at("/error/code").intValue()).isEqualTo(4001);
+    try (Socket socket = deafClient()) {
+      Scanner heard = new Scanner(socket.getInputStream(), ISO_8859_1);
+      socket.getOutputStream().write(frame(call("early", "")));
+      socket.getOutputStream().write(frame(call("number", "77")));
+      assertThat(heard.findWithinHorizon(":77|4001|in time", 0)).isEqualTo(":77");
+      release.complete(Optional.empty());
+      assertThat(heard.findWithinHorizon("4001|in time", 0)).isEqualTo("in time");
+    }
   }
 
   @Test

@@ -1,0 +1,55 @@
+package kestrel.node.monitor;
+
+import java.util.Set;
+import java.util.function.LongFunction;
+import kestrel.crypto.Key;
+import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Checkpoint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the slots in which one of this node's keys had the first turn, and of which the finalized
+ * chain has no block by any of them. It reads the chain when it is asked, and costs nothing between.
+ */
+public final class MissedBlocks {
+  /** So that one look stays short after a long catch-up or stall. Earlier slots are not counted. */
+  private static final int MAX_SLOTS_PER_LOOK = 4096;
+
+  private final Header genesis;
+  private final LongFunction<@Nullable Header> finalizedAt;
+  private Checkpoint counted;
+  private long missed;
+
+  public MissedBlocks(Header genesis, Checkpoint start, LongFunction<@Nullable Header> finalizedAt) {
+    this.genesis = genesis;
+    this.counted = start;
+    this.finalizedAt = finalizedAt;
+  }
+
+  synchronized long upTo(Checkpoint finalized, Set<Key> own) {
+    long last = finalized.header().number();
+    long fromSlot = finalized.header().slot() - MAX_SLOTS_PER_LOOK;
+    while (counted.header().number() < last) {
+      long number = counted.header().number() + 1;
+      if (!own.isEmpty() && last - number < MAX_SLOTS_PER_LOOK && finalizedAt.apply(number) instanceof Header block) {
+        count(block, fromSlot, own);
+        counted = counted.movedTo(block);
+      } else {
+        counted = finalized;
+      }
+    }
+    return missed;
+  }
+
+  private void count(Header block, long fromSlot, Set<Key> own) {
+    Header parent = counted.header();
+    ValidatorSet set = counted.set();
+    boolean isOwn = own.contains(AuthorSchedule.authorOf(genesis, set, parent, block));
+    long endSlot = block.slot() + (isOwn ? 0 : 1);
+    for (long slot = Math.max(fromSlot, parent.slot() + 1); slot < endSlot; slot++) {
+      missed += own.contains(AuthorSchedule.authors(genesis, set, parent, slot).getFirst()) ? 1 : 0;
+    }
+  }
+}
