@@ -15,16 +15,23 @@ describe("a reader of the guides to exposed nodes", () => {
   before(() => checkout.startNetwork("bin/lab up", QUICK));
   after(() => checkout.close());
 
-  test("serves each client by its own address through nginx", needs("/usr/sbin/nginx"), async (t) => {
-    const guide = new Guide("docs/public-rpc.md");
-    const terminal = checkout.terminal();
-    t.after(() => terminal.close());
-    await terminal.run(guide.block("rpc.proxies"));
-    await terminal.run(guide.block("nginx.conf"));
-    await terminal.repeat(guide.block("curl"), /"result":"0x/);
-    guide.assertFollowed();
-    assert.match(await terminal.run(`node ${ROOT}checks/dist/clients/through-proxy.js`), /as promised/);
-  });
+  test(
+    "serves each client by its own address through nginx",
+    needs("/usr/sbin/nginx"),
+    async (t) => {
+      const guide = new Guide("docs/public-rpc.md");
+      const terminal = checkout.terminal();
+      t.after(() => terminal.close());
+      await terminal.run(guide.block("rpc.proxies"));
+      await terminal.run(guide.block("nginx.conf"));
+      await terminal.repeat(guide.block("curl"), /"result":"0x/);
+      guide.assertFollowed();
+      assert.match(
+        await terminal.run(`node ${ROOT}checks/dist/clients/through-proxy.js`),
+        /as promised/,
+      );
+    },
+  );
 
   test("hides a validator, which goes on voting through either sentry", async (t) => {
     const guide = new Guide("docs/sentries.md");
@@ -48,7 +55,10 @@ describe("a reader of the guides to exposed nodes", () => {
 
     await terminal.run("kill -KILL ${SENTRY[2]}");
     await terminal.run("kestrel peers add ${IDENTITY[1]}@127.0.0.1:30421 --config node.toml");
-    await terminal.repeat(guide.block("kestrel peers"), /Connected: 1\n.*:30421 .*\n.*\n.*:30422 .*refused/);
+    await terminal.repeat(
+      guide.block("kestrel peers"),
+      /Connected: 1\n.*:30421 .*\n.*\n.*:30422 .*refused/,
+    );
     await finalizesMore();
   });
 });

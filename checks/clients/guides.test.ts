@@ -34,6 +34,10 @@ describe("a reader of the guide to validating", () => {
     await run("validator register");
     await awaitStatus(/Standing +validating/);
     await terminal.repeat(validating.block("grep Authored"), /Authored/);
+    await terminal.repeat(
+      "curl --silent 127.0.0.1:9690/metrics | grep ^kestrel_stake_tsr",
+      / 1000\.0/,
+    );
 
     await run("--offline");
     await terminal.run(`echo ${PASSWORD} > typed

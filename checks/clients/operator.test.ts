@@ -112,7 +112,9 @@ describe("a network from bin/lab up", () => {
   );
 
   test("the archive, unpacked elsewhere, joins from a peer of each client and follows", async (t) => {
-    const archive = execFileSync(`${ROOT}bin/package`, HAS_DPKG ? ["--deb"] : [], { encoding: "utf8" }).trim();
+    const archive = execFileSync(`${ROOT}bin/package`, HAS_DPKG ? ["--deb"] : [], {
+      encoding: "utf8",
+    }).trim();
     execFileSync("tar", [
       "-xzf",
       archive,
@@ -162,20 +164,29 @@ describe("a network from bin/lab up", () => {
     }
   });
 
-  test("the Debian package has sound checksums, settings and units", needs("dpkg-deb"), async (t) => {
-    const run = (script: string) => execFileSync("bash", ["-ec", script], { cwd: `${ROOT}target/package`, encoding: "utf8" });
-    const root = `${folder}/installed`;
-    assert.match(run("sha256sum --check SHA256SUMS"), /(?=.*deb: OK)(?=.*tar.gz: OK)/s);
-    run(`dpkg-deb --extract kestrel_*.deb ${root}`);
-    for (const name of ["node", "signer"]) {
-      const settings = `--config ${root}/etc/kestrel/${name}.toml --set data=${root}/${name}`;
-      assert.match(run(`${root}/opt/kestrel/bin/kestrel identity ${settings}`), /^0x\w{64}$/m);
-    }
-    await t.test("by systemd's own measure", needs("systemd-analyze"), () => {
-      const units = `${root}/usr/lib/systemd/system/*.service`;
-      assert.equal(run(`systemd-analyze security --offline=true ${units}`).match(/exposure level.* OK/g)?.length, 2);
-    });
-  });
+  test(
+    "the Debian package has sound checksums, settings and units",
+    needs("dpkg-deb"),
+    async (t) => {
+      const run = (script: string) =>
+        execFileSync("bash", ["-ec", script], { cwd: `${ROOT}target/package`, encoding: "utf8" });
+      const root = `${folder}/installed`;
+      assert.match(run("sha256sum --check SHA256SUMS"), /(?=.*deb: OK)(?=.*tar.gz: OK)/s);
+      run(`dpkg-deb --extract kestrel_*.deb ${root}`);
+      for (const name of ["node", "signer"]) {
+        const settings = `--config ${root}/etc/kestrel/${name}.toml --set data=${root}/${name}`;
+        assert.match(run(`${root}/opt/kestrel/bin/kestrel identity ${settings}`), /^0x\w{64}$/m);
+      }
+      await t.test("by systemd's own measure", needs("systemd-analyze"), () => {
+        const units = `${root}/usr/lib/systemd/system/*.service`;
+        assert.equal(
+          run(`systemd-analyze security --offline=true ${units}`).match(/exposure level.* OK/g)
+            ?.length,
+          2,
+        );
+      });
+    },
+  );
 
   test("no node outlives it", async () => {
     assert.ok(nodes.every((node) => isAlive(node.pid)));

@@ -17,8 +17,12 @@ async function connectFrom(localAddress: string): Promise<WebSocket> {
 
 /** The error of each call of a batch, if it had one. */
 async function errorsOf(socket: WebSocket, method: string, calls: number) {
-  socket.send(JSON.stringify(Array.from({ length: calls }, (_, id) => ({ jsonrpc: "2.0", id, method }))));
-  const answers: { error?: { code: number } }[] = JSON.parse(String(await once(socket, "message").then(([text]) => text)));
+  socket.send(
+    JSON.stringify(Array.from({ length: calls }, (_, id) => ({ jsonrpc: "2.0", id, method }))),
+  );
+  const answers: { error?: { code: number } }[] = JSON.parse(
+    String(await once(socket, "message").then(([text]) => text)),
+  );
   return answers.map((answer) => answer.error?.code);
 }
 
@@ -29,7 +33,11 @@ await assert.rejects(connectFrom("127.0.0.2"), /429/);
 
 // It ends however slowly the calls are answered, unless that is at under 100 a second.
 const greedy = await connectFrom("127.0.0.3");
-for (let batches = 1; !(await errorsOf(greedy, "system_chain", BATCH)).includes(-32005); batches++) {
+for (
+  let batches = 1;
+  !(await errorsOf(greedy, "system_chain", BATCH)).includes(-32005);
+  batches++
+) {
   assert.ok(batches < 20, "no call was refused");
 }
 assert.deepEqual(await errorsOf(await connectFrom("127.0.0.4"), "system_chain", 1), [undefined]);

@@ -63,10 +63,6 @@
       <artifactId>kestrel-conformance</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.tessera</groupId>
-      <artifactId>kestrel-wallet</artifactId>
-    </dependency>
-    <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

@@ -36,7 +36,10 @@ const ROWS: [RegExp, Partial<Needs>][] = [
   [/^checks\/clients\/rivals\./, { seconds: 70 }],
   [/^checks\/bugs\/suite/, { seconds: 60, isSplit: true }],
   [/^checks\/clients\/(libraries|mixed-network|quotes)\./, { cores: 3, seconds: 110 }],
-  [/^checks\/clients\/(guides|exposed-guides|pairs-guide|operator|commands)\./, { cores: 4, seconds: 130 }],
+  [
+    /^checks\/clients\/(guides|exposed-guides|pairs-guide|operator|commands)\./,
+    { cores: 4, seconds: 130 },
+  ],
   [/^checks\/attacks\/short-forms/, { cores: 4, seconds: 50, isSplit: true }],
   [/#from (rpc-from-a-web-page|foreign-evidence)$/, { seconds: 400 }],
 

@@ -47,7 +47,10 @@ export class Suites {
       case "module":
         return null; // Maven checks them all together.
       case "scripts":
-        return this.check("shell", "shellcheck --external-sources bin/* .ci/run packaging/kestrel packaging/debian/p*");
+        return this.check(
+          "shell",
+          "shellcheck --external-sources bin/* .ci/run packaging/kestrel packaging/debian/p*",
+        );
       case "package":
         return this.checkPackage(choice);
       case "class":

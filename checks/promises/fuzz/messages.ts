@@ -125,7 +125,14 @@ const MESSAGES: (() => Buffer)[] = [
   () => message(Tag.Kept, listOf(hash, 0, 1, 20)),
   () => message(Tag.KeepFor, field.nonce16(), listOf(field.transaction, 0, 1, 8)),
   () => message(Tag.GetKept, field.nonce16(), hash()),
-  () => message(Tag.KeptPage, field.nonce16(), hash(), listOf(field.transaction, 0, 1, 8), optional(hash)),
+  () =>
+    message(
+      Tag.KeptPage,
+      field.nonce16(),
+      hash(),
+      listOf(field.transaction, 0, 1, 8),
+      optional(hash),
+    ),
   () => answer(dice.pick(REQUESTS), requestId()),
   () => field.recent(real.messages, 200, () => message(Tag.GetPeers)),
 ];

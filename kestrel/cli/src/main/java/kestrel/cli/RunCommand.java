@@ -36,6 +36,7 @@ public final class RunCommand implements Callable<Integer> {
   public static void runUntilStopped(KestrelNode node) throws Exception {
     try (Lifetime lifetime = new Lifetime(node::stop)) {
       node.whenEnding(lifetime::ending);
+      node.showStakes(new ShippedStakes());
       node.run();
       LoggerFactory.getLogger(RunCommand.class).info("Stopped");
     }

@@ -13,6 +13,7 @@ import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.SystemThreads;
 import kestrel.node.monitor.DiskSpeed;
 import kestrel.node.monitor.MonitorServer;
+import kestrel.node.monitor.StakeReport;
 import kestrel.node.monitor.StatusCollector;
 import kestrel.node.service.JournalFile;
 import kestrel.protocol.Version;
@@ -43,6 +44,7 @@ public final class KestrelNode {
   private final Launch launch;
   private final Deque<AutoCloseable> listeners = new ArrayDeque<>();
   private final Deque<AutoCloseable> files = new ArrayDeque<>();
+  private StakeReport.Reader stakes = StakeReport.Reader.NONE;
 
   public KestrelNode(Config config) {
     this(config, Surroundings.real(config));
@@ -75,6 +77,11 @@ public final class KestrelNode {
     } finally {
       close(threads);
     }
+  }
+
+  /** Call before {@link #run}. */
+  public void showStakes(StakeReport.Reader reader) {
+    stakes = reader;
   }
 
   /** The listener hears of a stop or a failure at once, before anything is closed. */
@@ -120,7 +127,11 @@ public final class KestrelNode {
     StatusCollector status = node.collector();
     listeners.push(
         new MonitorServer(
-            config.http(), rpc.access(), status::take, status.activity(), transport.traffic()));
+            config.http(),
+            rpc.access(),
+            () -> status.take(stakes),
+            status.activity(),
+            transport.traffic()));
     serveOperator(node.operatorsRpc(), threads);
     listeners.push(
         new RpcServer(

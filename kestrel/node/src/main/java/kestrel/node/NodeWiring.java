@@ -1,11 +1,10 @@
 package kestrel.node;
 
-import kestrel.node.monitor.MissedBlocks;
-import kestrel.crypto.Hash;
 import java.io.IOException;
 import java.util.List;
 import kestrel.chain.Blockchain;
 import kestrel.chain.ChainHead;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.Engine;
 import kestrel.engine.api.Event;
@@ -16,6 +15,7 @@ import kestrel.node.loop.EventLoop;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.node.monitor.DiskRoom;
+import kestrel.node.monitor.MissedBlocks;
 import kestrel.node.monitor.OperatorMethods;
 import kestrel.node.monitor.Participation;
 import kestrel.node.monitor.StatusCollector;
@@ -287,7 +287,9 @@ final class NodeWiring {
   }
 
   private @Nullable Header finalizedHeader(long number) {
-    return chain.store().blocks().finalizedHash(number) instanceof Hash hash ? chain.store().blocks().header(hash) : null;
+    return chain.store().blocks().finalizedHash(number) instanceof Hash hash
+        ? chain.store().blocks().header(hash)
+        : null;
   }
 
   /** The keys that an operator would expect this node to sign with, though it cannot. */

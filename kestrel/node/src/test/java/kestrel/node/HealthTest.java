@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.monitor.Condition;
 import kestrel.protocol.wire.Votes;
@@ -42,6 +43,29 @@ class HealthTest {
       network.runSlots(4);
       assertThat(node.overview().condition()).isEqualTo(Condition.CUT_OFF);
       assertThat(node.overview().participation().missedVotes()).isZero();
+    }
+  }
+
+  @Test
+  void onlyTheTurnsThatGaveNoFinalBlockCountAsMissed() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 2)) {
+      TestNode node = network.start(0);
+      TestNode other = network.start(1);
+      network.runSlots(20);
+      assertThat(node.overview().missedBlocks()).isZero();
+
+      long before = node.durable().number();
+      node.threads().stick(NodeThread.BUILD);
+      network.runSlots(20);
+      long byBackups =
+          Stream.iterate(
+                  node.durable(),
+                  block -> block.number() > before,
+                  block -> node.chain().blocks().header(block.parentHash()))
+              .filter(block -> block.rank() > 0)
+              .count();
+      assertThat(node.overview().missedBlocks()).isPositive().isEqualTo(byBackups);
+      assertThat(other.overview().missedBlocks()).isZero();
     }
   }
 

@@ -22,6 +22,7 @@ import kestrel.node.config.Config;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.SteppedThreads;
 import kestrel.node.monitor.Overview;
+import kestrel.node.monitor.StakeReport;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.Address;
@@ -186,7 +187,7 @@ final class TestNode {
   }
 
   Overview overview() {
-    return life().wiring().collector().take();
+    return life().wiring().collector().take(StakeReport.Reader.NONE);
   }
 
   TransactionPool pool() {

@@ -1,6 +1,5 @@
 package kestrel.node.config;
 
-import kestrel.rpc.json.TrustedProxies;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.wire.Address;
 import kestrel.rpc.json.RpcAccess;
 import kestrel.rpc.json.RpcLimits;
+import kestrel.rpc.json.TrustedProxies;
 import kestrel.store.Store;
 import kestrel.store.api.StoreOptions;
 import kestrel.transport.Identity;

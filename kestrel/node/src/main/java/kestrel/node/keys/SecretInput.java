@@ -22,7 +22,8 @@ public final class SecretInput {
     try {
       String text = Files.readString(file);
       Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
-      // A service manager lends a secret to the process by its group, or by an ACL that shows as that.
+      // A service manager lends a secret to the process by its group, or by an ACL that shows as
+      // that.
       boolean isLent = !Files.isWritable(file.toRealPath().getParent());
       if ((permissions.contains(PosixFilePermission.GROUP_READ) && !isLent)
           || permissions.contains(PosixFilePermission.OTHERS_READ)) {

@@ -1,8 +1,5 @@
 package kestrel.node.monitor;
 
-import java.util.function.Function;
-import java.util.Objects;
-import java.math.BigDecimal;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -15,11 +12,14 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -87,10 +87,20 @@ final class Metrics {
             "missed_votes",
             "Rounds that lacked one of this node's keys, since it started.",
             now.participation().missedVotes()),
-        gauge("missed_blocks", "First turns of this node's keys that gave no final block, since it started.", now.missedBlocks()),
+        gauge(
+            "missed_blocks",
+            "First turns of this node's keys that gave no final block, since it started.",
+            now.missedBlocks()),
         stake("stake_tsr", "Bonded behind this node's keys.", now, StakeReport::bonded),
-        stake("slashed_tsr", "Taken from the accounts of this node's keys.", now, StakeReport::slashed),
-        gauge("pinned_peers", "Pinned peers that are connected.", now.peers().connected().stream().filter(PeerReport.Present::pinned).count()),
+        stake(
+            "slashed_tsr",
+            "Taken from the accounts of this node's keys.",
+            now,
+            StakeReport::slashed),
+        gauge(
+            "pinned_peers",
+            "Pinned peers that are connected.",
+            now.peers().connected().stream().filter(PeerReport.Present::pinned).count()),
         gauge(
             "partner_present",
             "1 if the signer waits for the other node of this pair.",
@@ -157,8 +167,17 @@ final class Metrics {
   }
 
   /** Two keys of one account, as during a rotation, count once. */
-  private static MetricSnapshot stake(String name, String help, Overview now, Function<StakeReport, BigDecimal> amount) {
-    return gauge(name, help, now.duties().stream().map(Overview.Duty::stake).filter(Objects::nonNull).distinct().map(amount).reduce(BigDecimal.ZERO, BigDecimal::add));
+  private static MetricSnapshot stake(
+      String name, String help, Overview now, Function<StakeReport, BigDecimal> amount) {
+    return gauge(
+        name,
+        help,
+        now.duties().stream()
+            .map(Overview.Duty::stake)
+            .filter(Objects::nonNull)
+            .distinct()
+            .map(amount)
+            .reduce(BigDecimal.ZERO, BigDecimal::add));
   }
 
   private static MetricSnapshot gauge(String name, String help, Number value) {

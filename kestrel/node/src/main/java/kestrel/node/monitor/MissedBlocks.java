@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the slots in which one of this node's keys had the first turn, and of which the finalized
- * chain has no block by any of them. It reads the chain when it is asked, and costs nothing between.
+ * chain has no block by any of them. It reads the chain when it is asked, and costs nothing
+ * between.
  */
 public final class MissedBlocks {
   /** So that one look stays short after a long catch-up or stall. Earlier slots are not counted. */
@@ -22,7 +23,8 @@ public final class MissedBlocks {
   private Checkpoint counted;
   private long missed;
 
-  public MissedBlocks(Header genesis, Checkpoint start, LongFunction<@Nullable Header> finalizedAt) {
+  public MissedBlocks(
+      Header genesis, Checkpoint start, LongFunction<@Nullable Header> finalizedAt) {
     this.genesis = genesis;
     this.counted = start;
     this.finalizedAt = finalizedAt;
@@ -33,7 +35,9 @@ public final class MissedBlocks {
     long fromSlot = finalized.header().slot() - MAX_SLOTS_PER_LOOK;
     while (counted.header().number() < last) {
       long number = counted.header().number() + 1;
-      if (!own.isEmpty() && last - number < MAX_SLOTS_PER_LOOK && finalizedAt.apply(number) instanceof Header block) {
+      if (!own.isEmpty()
+          && last - number < MAX_SLOTS_PER_LOOK
+          && finalizedAt.apply(number) instanceof Header block) {
         count(block, fromSlot, own);
         counted = counted.movedTo(block);
       } else {

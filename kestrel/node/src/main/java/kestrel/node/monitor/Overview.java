@@ -1,10 +1,10 @@
 package kestrel.node.monitor;
 
-import kestrel.node.service.RpcLoad;
 import java.util.List;
 import java.util.Map;
 import kestrel.node.service.Activity;
 import kestrel.node.service.PairReport;
+import kestrel.node.service.RpcLoad;
 import kestrel.store.api.StoreStats;
 import org.jspecify.annotations.Nullable;
 

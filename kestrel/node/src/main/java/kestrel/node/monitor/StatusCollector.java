@@ -1,8 +1,8 @@
 package kestrel.node.monitor;
 
-import static java.util.stream.Collectors.toSet;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -28,11 +28,13 @@ import kestrel.node.service.DiskWait;
 import kestrel.node.service.DivergenceService;
 import kestrel.node.service.PairReport;
 import kestrel.node.service.PairService;
+import kestrel.protocol.LocalFault;
 import kestrel.protocol.Version;
 import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.store.api.StateGone;
 import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +107,7 @@ public record StatusCollector(
     return Math.max(0, now.status().slot());
   }
 
-  public Overview take() {
+  public Overview take(StakeReport.Reader stakes) {
     Reading now = loop.ask(Reading::new);
     long slot = slot(now);
     List<PeerSummary> peers = now.peers();
@@ -122,8 +124,10 @@ public record StatusCollector(
         params().slotMillis(),
         warnings.clockReport(),
         finality(now),
-        duties(now.status(), slot),
-        missedBlocks.upTo(now.status().finalized(), now.status().keys().stream().map(KeyState::key).collect(toSet())),
+        duties(now.status(), slot, stakes),
+        missedBlocks.upTo(
+            now.status().finalized(),
+            now.status().keys().stream().map(KeyState::key).collect(toSet())),
         peers.stream().collect(groupingBy(StatusCollector::clientOf, TreeMap::new, counting())),
         peers.stream().filter(PeerSummary::member).count(),
         loop.ask(PeerReport::discreet),
@@ -267,7 +271,7 @@ public record StatusCollector(
     return status.keys().stream().anyMatch(key -> key.tenure() == tenure);
   }
 
-  private List<Overview.Duty> duties(ConsensusStatus status, long slot) {
+  private List<Overview.Duty> duties(ConsensusStatus status, long slot, StakeReport.Reader stakes) {
     Map<Key, Long> nextSlots = new HashMap<>();
     for (long ahead = 1; ahead <= SLOTS_LOOKED_AHEAD && !status.keys().isEmpty(); ahead++) {
       List<Key> authors =
@@ -285,8 +289,19 @@ public record StatusCollector(
                 key.voting() && status.signing() && !hasLostSigner(),
                 key.contested(),
                 key.contested() ? null : nextSlots.get(key.key()),
- StakeReport.of(key.key(), chain.store())))
+                stakeOf(key.key(), status.finalized().header(), stakes)))
         .toList();
+  }
+
+  private @Nullable StakeReport stakeOf(Key key, Header finalized, StakeReport.Reader stakes) {
+    try {
+      return stakes.read(key, chain.store().state(finalized.hash())::get);
+    } catch (StateGone _) {
+      return null;
+    } catch (LocalFault fault) {
+      activity.readFailed(fault);
+      return null;
+    }
   }
 
   /** Peers choose their own names, which must not become metric labels without bound. */

@@ -27,7 +27,6 @@ import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.rpc.json.Refusal;
-import kestrel.rpc.json.RpcMeter;
 import kestrel.txpool.SubmitResult;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -213,15 +213,18 @@ public final class BlockService {
   private void announce(String verb, Block block, long tookMillis) {
     Header header = block.header();
     times.note(header.hash(), Moment.IMPORTED, clock.wallMillis());
-    BlockLog.about(header, log).addKeyValue("transactions", block.body().size()).addKeyValue("millis", tookMillis).log(
-        "{} {}  slot {}{}  {} transactions in {} ms  root {}",
-        verb,
-        header,
-        header.slot(),
-        header.rank() == 0 ? "" : " (backup " + header.rank() + ")",
-        block.body().size(),
-        tookMillis,
-        header.stateRoot().brief());
+    BlockLog.about(header, log)
+        .addKeyValue("transactions", block.body().size())
+        .addKeyValue("millis", tookMillis)
+        .log(
+            "{} {}  slot {}{}  {} transactions in {} ms  root {}",
+            verb,
+            header,
+            header.slot(),
+            header.rank() == 0 ? "" : " (backup " + header.rank() + ")",
+            block.body().size(),
+            tookMillis,
+            header.stateRoot().brief());
   }
 
   private static void explainShortfall(BuildResult.Draft draft, boolean isLate) {

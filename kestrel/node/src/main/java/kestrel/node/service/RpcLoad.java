@@ -1,9 +1,9 @@
 package kestrel.node.service;
 
-import java.util.concurrent.atomic.LongAdder;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.concurrent.atomic.LongAdder;
 import kestrel.rpc.json.RpcMeter;
 
 /** The metrics of what RPC clients ask. */

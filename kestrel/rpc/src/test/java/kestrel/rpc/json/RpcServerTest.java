@@ -1,7 +1,6 @@
 package kestrel.rpc.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.Scanner;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +23,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Scanner;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -74,12 +74,14 @@ class RpcServerTest {
           arguments.holdReply(release);
           return "held";
         });
-    methods.add("early", _ -> {
-      if (!release.isDone()) {
-        throw new RpcError(4001, "not yet", null).worthWaitingOut();
-      }
-      return "in time";
-    });
+    methods.add(
+        "early",
+        _ -> {
+          if (!release.isDone()) {
+            throw new RpcError(4001, "not yet", null).worthWaitingOut();
+          }
+          return "in time";
+        });
     methods.addFeed(
         "sub",
         "unsub",
