@@ -9,7 +9,7 @@ set -euo pipefail
 ROOT=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd -P)
 readonly ROOT
 # shellcheck disable=SC2034 # bin/format reads it.
-readonly NPM_PACKAGES=(runtime ordo checks runner)
+readonly NPM_PACKAGES=(runtime ordo checks runner light)
 readonly BUILDS_KEPT=8
 readonly QUIET_NPM=(--ignore-scripts --no-audit --no-fund --no-update-notifier --loglevel=error)
 
@@ -161,7 +161,7 @@ is_npm_package() {
   [[ -f $ROOT/$1/package.json ]]
 }
 
-# ensure_npm runtime|ordo|checks|runner
+# ensure_npm runtime|ordo|checks|runner|light
 ensure_npm() {
   if [[ ${TESSERA_NO_BUILD:-} != 1 ]] && npm_is_stale "$1"; then
     locked "$1" build_npm "$1"

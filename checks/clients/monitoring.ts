@@ -12,18 +12,22 @@ export const needs = (program: string) => ({
   skip: spawnSync(program, ["--version"]).error ? `${program} is not installed` : false,
 });
 
-/** The page's text once its script has run. */
-export function textInBrowser(url: string, folder: string): string {
+export function browserFlags(folder: string): string[] {
   const flags = [
     "--headless",
     "--disable-gpu",
     "--disable-background-networking",
     "--disable-component-update",
     "--no-first-run",
-    "--virtual-time-budget=900",
     `--user-data-dir=${folder}/browser`,
   ];
   if (process.getuid?.() === 0) flags.push("--no-sandbox");
+  return flags;
+}
+
+/** The page's text once its script has run. */
+export function textInBrowser(url: string, folder: string): string {
+  const flags = [...browserFlags(folder), "--virtual-time-budget=900"];
   const html = execFileSync("chromium", [...flags, "--dump-dom", url], { stdio: "pipe" });
   return html
     .toString()

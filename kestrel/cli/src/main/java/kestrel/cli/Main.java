@@ -4,6 +4,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.math.BigInteger;
 import java.util.List;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.Version;
 import kestrel.wallet.Amounts;
@@ -32,6 +33,7 @@ public final class Main {
           CheckpointCommand.class,
           StatusCommand.class,
           PeersCommand.class,
+          LightCommand.class,
           KeysCommand.class,
           ValidatorCommand.class,
           CouncilCommand.class,
@@ -58,6 +60,7 @@ public final class Main {
     commandsFor(args).forEach(kestrel::addSubcommand);
     execute(
         kestrel
+            .registerConverter(Hash.class, Hash::fromHex)
             .registerConverter(Key.class, Key::fromHex)
             .registerConverter(BigInteger.class, Amounts::parse),
         args);

@@ -70,8 +70,7 @@ final class PeersCommand implements Callable<Integer> {
             peer.client());
   }
 
-  /** A peer chooses its own name, and must not be able to steer the terminal with it. */
   private static void say(String line) {
-    System.out.println(line.replaceAll("\\p{C}", "?"));
+    System.out.println(PlainErrors.printable(line));
   }
 }

@@ -33,6 +33,11 @@ public final class PlainErrors implements CommandLine.IExecutionExceptionHandler
     return 1;
   }
 
+  /** For text that quotes a stranger, who must not be able to steer the terminal with it. */
+  static String printable(String text) {
+    return text.replaceAll("\\p{C}", "?");
+  }
+
   private static @Nullable String adviceFor(Throwable failure) {
     return switch (failure) {
       case OperatorError _, StoreRefused _, StateGone _, SignerException _ -> failure.getMessage();

@@ -5,31 +5,49 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import kestrel.conformance.Json;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.stake.StakeRules;
+import kestrel.trie.State;
 import kestrel.wallet.AccountState;
 import kestrel.wallet.ProgramEvent;
 import kestrel.wallet.StorageItem;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** A finalized block and its state, as a running node of either client gives them. */
-record RemoteBlock(RunningNode node, String hash, long number) {
+/**
+ * A finalized block and its state, as a running node of either client gives them.
+ *
+ * @param stateRoot against which every value is proved, or null if the node is believed
+ */
+record RemoteBlock(RunningNode node, String hash, long number, @Nullable Hash stateRoot) {
   private static final int PRUNED = 4002;
 
   static RemoteBlock lastFinalized(RunningNode node) throws InterruptedException {
     String hash = node.ask("chain_getFinalizedHead").asString();
     String number = node.ask("chain_getHeader", hash).required("number").asString();
-    return new RemoteBlock(node, hash, Long.decode(number));
+    return new RemoteBlock(node, hash, Long.decode(number), null);
   }
 
   static RemoteBlock numbered(RunningNode node, long number) throws InterruptedException {
-    return new RemoteBlock(node, node.ask("chain_getBlockHash", number).asString(), number);
+    return new RemoteBlock(node, node.ask("chain_getBlockHash", number).asString(), number, null);
+  }
+
+  static RemoteBlock proven(RunningNode node, Header header) {
+    return new RemoteBlock(node, header.hash().toString(), header.number(), header.stateRoot());
   }
 
   Optional<byte[]> read(byte[] key) throws InterruptedException {
+    if (stateRoot != null) {
+      JsonNode proof =
+          node.ask("state_getReadProof", List.of(Hex.encode(key)), hash).required("proof");
+      return Optional.ofNullable(
+          State.ofProof(stateRoot, proof.valueStream().map(Json::bytes).toList()).get(key));
+    }
     JsonNode value = node.ask("state_getStorage", Hex.encode(key), hash);
     return value.isNull() ? Optional.empty() : Optional.of(Json.bytes(value));
   }

@@ -10,6 +10,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import kestrel.node.config.Config;
 import kestrel.protocol.OperatorError;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** The options that name a running node, and the way to ask it over RPC. */
 final class RunningNode {
   private static final Duration PATIENCE = Duration.ofSeconds(20);
+  private static final int WHOLE_ANSWER_SECONDS = 60;
+  private static final int MAX_ANSWER_BYTES = 256 << 20;
   private static final int METHOD_NOT_FOUND = -32601;
 
   @Option(names = "--config", paramLabel = "FILE", description = "Ask the node of this TOML file.")
@@ -31,6 +36,12 @@ final class RunningNode {
       paramLabel = "HOST:PORT",
       description = "Or this one (${DEFAULT-VALUE}).")
   private String rpc = "127.0.0.1:9944";
+
+  static RunningNode at(String address) {
+    RunningNode node = new RunningNode();
+    node.rpc = address;
+    return node;
+  }
 
   /** The settings, if they are a signer's, which has a status page and no RPC. */
   Optional<Config> signer() {
@@ -86,16 +97,34 @@ final class RunningNode {
                 Map.of("jsonrpc", "2.0", "id", 1, "method", method, "params", parameters));
     try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       HttpRequest request =
-          HttpRequest.newBuilder(URI.create("http://" + address.replaceFirst("^\\w+://", "")))
+          HttpRequest.newBuilder(uriOf(address))
               .header("Content-Type", "application/json")
               .timeout(PATIENCE)
               .POST(HttpRequest.BodyPublishers.ofString(body))
               .build();
-      return JsonMapper.shared()
-          .readTree(client.send(request, HttpResponse.BodyHandlers.ofString()).body());
-    } catch (IOException | JacksonException | IllegalArgumentException e) {
+      // A stranger's node could otherwise answer without end.
+      var answer =
+          client.sendAsync(
+              request,
+              HttpResponse.BodyHandlers.limiting(
+                  HttpResponse.BodyHandlers.ofString(), MAX_ANSWER_BYTES));
+      try {
+        return JsonMapper.shared()
+            .readTree(answer.get(WHOLE_ANSWER_SECONDS, TimeUnit.SECONDS).body());
+      } finally {
+        client.shutdownNow();
+      }
+    } catch (ExecutionException
+        | TimeoutException
+        | JacksonException
+        | IllegalArgumentException e) {
       throw new OperatorError("no node answers RPC at " + address + ". Is it running?", e);
     }
+  }
+
+  private static URI uriOf(String address) {
+    String scheme = address.matches("(https|wss)://.*") ? "https://" : "http://";
+    return URI.create(scheme + address.replaceFirst("^\\w+://", ""));
   }
 
   private String address() {

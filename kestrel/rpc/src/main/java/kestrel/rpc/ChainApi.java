@@ -37,6 +37,7 @@ public final class ChainApi {
     new NonceFates(view, importer, nonces).addTo(methods);
     new ProgramMethods(view, importer, poolMethods).addTo(methods);
     new BlockMethods(view, results).addTo(methods);
+    new FinalityProofs(view).addTo(methods);
     poolMethods.addTo(methods);
 
     methods.add("system_chain", _ -> "Tessera");

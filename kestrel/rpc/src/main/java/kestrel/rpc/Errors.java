@@ -65,6 +65,10 @@ final class Errors {
         "this node's data may be old, and it waits for its keepers " + keepers + "; ask again");
   }
 
+  static RpcError setUnknown() {
+    return new RpcError(4005, "behind", "that set has not begun, as far as this node knows");
+  }
+
   static RpcError indexBehind() {
     return new RpcError(
         4005, "behind", "that nonce is used, in a block that this node has yet to read; ask again");

@@ -7,7 +7,7 @@ import kestrel.crypto.Key;
 import kestrel.protocol.scale.ScaleWriter;
 
 /** Addresses as wallets write them: base 58 of a network prefix, the key and a checksum. */
-final class Ss58 {
+public final class Ss58 {
   static final int PREFIX = 42;
 
   private static final String DIGITS = "123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz";
@@ -17,7 +17,7 @@ final class Ss58 {
   private Ss58() {}
 
   /** Takes an SS58 address or a hex key. */
-  static Key account(String text) {
+  public static Key account(String text) {
     if (text.startsWith("0x")) {
       return Key.fromHex(text);
     }

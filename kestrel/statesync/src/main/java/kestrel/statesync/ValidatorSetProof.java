@@ -8,7 +8,6 @@ import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Justification;
-import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.wire.Blocks;
 import kestrel.protocol.wire.GetBlocks;
 import kestrel.protocol.wire.GetJustifications;
@@ -126,7 +125,7 @@ public final class ValidatorSetProof {
             && (header.announcement() == null || header.number() > last.header().number());
     return fits
             && saved.justification() instanceof Justification justification
-            && follows(before, new Justifications.Item(header, justification))
+            && new Justifications.Item(header, justification).follows(before, genesisHash)
         ? new FinalHeader(header, justification, before.movedTo(header).setId())
         : null;
   }
@@ -146,7 +145,7 @@ public final class ValidatorSetProof {
   }
 
   private boolean accept(Justifications.Item item) {
-    if (!follows(last, item)) {
+    if (!item.follows(last, genesisHash)) {
       return false;
     }
     if (!proven.isEmpty() && proven.getLast().header().announcement() == null) {
@@ -155,21 +154,6 @@ public final class ValidatorSetProof {
     last = last.movedTo(item.header());
     proven.add(new FinalHeader(item.header(), item.justification(), last.setId()));
     return true;
-  }
-
-  private boolean follows(Checkpoint before, Justifications.Item item) {
-    return item.justification().target().equals(item.header().id())
-        && !item.header().isMalformed()
-        && isOnChain(before, item)
-        && ValidJustification.check(item.justification(), before.setId(), before.set()).isPresent();
-  }
-
-  /** Only votes for blocks that name this chain could be held against their signers (B3, F8). */
-  private boolean isOnChain(Checkpoint before, Justifications.Item item) {
-    Header header = item.header();
-    boolean needsSeed = before.header().seed() != null || header.seed() != null;
-    return (!needsSeed || header.names(genesisHash))
-        && item.justification().staysOnChain(header, genesisHash);
   }
 
   private static List<Justifications.Item> items(SyncPeers.Reply reply) {

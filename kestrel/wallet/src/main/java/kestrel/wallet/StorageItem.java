@@ -38,6 +38,9 @@ public enum StorageItem {
   CODE(HexFormat.of().formatHex(":code".getBytes(US_ASCII))),
   NEXT_CODE(HexFormat.of().formatHex(":code:next".getBytes(US_ASCII)));
 
+  /** How many of its ancestors' hashes a block's state holds. */
+  public static final int KEPT_BLOCK_HASHES = 4096;
+
   private final byte[] prefix;
 
   StorageItem(String hex) {
