@@ -68,7 +68,7 @@ const LIES: [what: string, method: string, change: (result: any) => unknown][] =
 describe("a light client", () => {
   before(async () => {
     const sizes =
-      "--kestrel 1 --ordo 1 --slot-millis 1000 --epoch-blocks 4 --lock-slots 100000 --rate 5";
+      "--kestrel 1 --ordo 4 --slot-millis 1000 --epoch-blocks 4 --lock-slots 100000 --rate 5";
     const ports = `--rpc-port ${PORT} --http-port ${PORT + 10} --peer-port ${PORT + 20}`;
     lab = shell.launch(`lab up ${sizes} ${ports} --dir up`).child;
     await eventually(
@@ -90,15 +90,18 @@ describe("a light client", () => {
   });
 
   test("is given a payment, one that fails, and two changes of set", async (t) => {
-    const { accounts } = JSON.parse(readFileSync(`${shell.folder}/up/network.json`, "utf8"));
+    const { accounts, nodes } = JSON.parse(readFileSync(`${shell.folder}/up/network.json`, "utf8"));
     const payer = {
       pair: new Keyring({ type: "ed25519" }).addFromSeed(hexToU8a(accounts[0].seed)),
     } as Person;
     const api = await connect(t, { url: NODE.replace("http", "ws") } as Node);
-    await eventually(
-      "the set changed twice",
-      async () => (await rpc("tessera_status")).set >= setOf(trust.checkpoint) + 2,
-    );
+    for (const changes of [1, 2]) {
+      process.kill(nodes.at(-changes).pid);
+      await eventually(
+        "a validator that stopped lost its seat",
+        async () => (await rpc("tessera_status")).set >= setOf(trust.checkpoint) + changes,
+      );
+    }
     const pay = async (amount: bigint) =>
       (
         await sendUntilFinal(payer, api.tx.balances.transferKeepAlive(payee.id, amount))

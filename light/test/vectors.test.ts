@@ -15,7 +15,8 @@ function vectors(file: string, op: string) {
     .split("\n")
     .map((line) => JSON.parse(line));
   const found = all.filter(
-    ({ request, expect }) => request.op === op && !request.scheme && !expect.error,
+    ({ request, expect }) =>
+      request.op === op && !request.sr25519 && !request.ecdsa && !expect.error,
   );
   assert.ok(found.length > 10);
   return found;
