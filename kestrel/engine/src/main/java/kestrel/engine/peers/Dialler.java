@@ -187,12 +187,13 @@ final class Dialler {
   /** A peer may claim another's address, so only a dial shows who is there. */
   private List<AddressBook.Entry> unconnected() {
     Set<Key> connected = new HashSet<>();
-    connected.add(context.settings.identity());
     context.connections.values().forEach(peer -> connected.add(peer.identity));
     List<AddressBook.Entry> entries = new ArrayList<>();
     for (AddressBook.Entry entry : book.entries()) {
       if ((entry.isBoot || entry.wants > 0 || context.settings.discovery())
           && !(entry.isProved && connected.contains(entry.identity))
+          // A keeper's address may lead here today, and to the keeper tomorrow (R5.5).
+          && (entry.wants > 0 || !(entry.isProved && context.settings.identity().equals(entry.identity)))
           && book.pins.mayDial(entry)
           && !dialling.containsKey(entry.address)) {
         entries.add(entry);

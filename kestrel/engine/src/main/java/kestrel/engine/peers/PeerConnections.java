@@ -44,6 +44,8 @@ public final class PeerConnections {
   /** Connections without a place: those that are still greeting, or are about to be closed. */
   private static final int MAX_VISITORS = 256;
 
+  private record Ban(long untilMillis, String reason) {}
+
   public final AddressBook book;
 
   private final PeerContext context;
@@ -56,7 +58,7 @@ public final class PeerConnections {
   private final Consumer<Peer> whenActive;
   private final Consumer<Peer> whenGone;
   private final BitSet seats = new BitSet();
-  private final Map<Key, Long> bannedUntilMillis = new BoundedMap<>(1024);
+  private final Map<Key, Ban> bans = new BoundedMap<>(1024);
 
   public PeerConnections(PeerContext context, Consumer<Peer> whenActive, Consumer<Peer> whenGone) {
     this.context = context;
@@ -95,8 +97,8 @@ public final class PeerConnections {
       close(peer, "it is this node, or a copy of it");
     } else if (book.pins.refusalOf(peer.identity, peer.dialled) instanceof String refusal) {
       close(peer, refusal);
-    } else if (bannedUntilMillis.getOrDefault(peer.identity, Long.MIN_VALUE) > context.now()) {
-      close(peer, "it misbehaved a moment ago");
+    } else if (bans.get(peer.identity) instanceof Ban ban && ban.untilMillis > context.now()) {
+      close(peer, ban.reason);
     } else if (outlivesDuplicates(peer)) {
       context.send(peer, hello(connection.local()));
       context.send(peer, status);
@@ -179,7 +181,7 @@ public final class PeerConnections {
       remove(
           peer,
           peer.hello == null
-              ? "it hung up before its greeting, as one does that takes only pinned peers"
+              ? "it hung up at once, so it may be on another chain, or take only pinned peers"
               : "the connection ended: " + end.reason());
     }
   }
@@ -254,7 +256,7 @@ public final class PeerConnections {
 
   /** Honest nodes may share its address, so that is fined, and only the identity is shut out. */
   private void removeOffender(Peer peer, String reason) {
-    bannedUntilMillis.put(peer.identity, context.now() + BAN_MILLIS);
+    bans.put(peer.identity, new Ban(context.now() + BAN_MILLIS, reason));
     peer.account.fine();
     remove(peer, reason);
   }
