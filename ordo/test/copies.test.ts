@@ -323,7 +323,7 @@ test("a keeper's Status goes before a page that leaves out what is final for it"
   );
 });
 
-test("a keeper takes a replaced one too, but only under a name that its record has", async () => {
+test("a keeper takes a replaced one too, under any name, but not without one", async () => {
   const { join, move, finalize, ready } = newNode();
   const { peer, asks, asksFor, recalls } = join("stranger");
   const other = `0x${"ac".repeat(16)}`;
@@ -332,10 +332,28 @@ test("a keeper takes a replaced one too, but only under a name that its record h
   asks("a 0 3");
   await until("it has been read", () => peer.keepingBytes === 0);
   const given = (name: string) => recalls(name).transactions.map(String).sort();
-  assert.deepEqual([given(NAME), given(other), ready()], [["a 0 1", "a 0 9 5"], [], ["a 0 9 5"]]);
+  assert.deepEqual(
+    [given(NAME), given(other), ready()],
+    [["a 0 1", "a 0 9 5"], ["a 0 2"], ["a 0 9 5"]],
+  );
   await move({ number: 5 }, [], []);
   await finalize({ number: 5 }, []);
   await move({ number: 6 }, [], []);
+  assert.deepEqual(ready(), ["a 0 2"]);
+});
+
+test("a keeper takes one that is outbid by a rival which it has only pooled", async () => {
+  const { join, submit, move, ready } = newNode();
+  const { heard, asksFor, recalls } = join("stranger");
+  submit("a 0 9 5");
+  asksFor(NAME, "a 0 1");
+  assert.deepEqual(await until("it answers", () => heard.pop()), {
+    type: "kept",
+    hashes: hashesOf("a 0 1"),
+  });
+  const { name, transactions } = recalls(NAME);
+  assert.deepEqual([name, transactions.map(String), ready()], [NAME, ["a 0 1"], ["a 0 9 5"]]);
+  await move({ number: 5 }, [], []);
   assert.deepEqual(ready(), ["a 0 1"]);
 });
 

@@ -3,10 +3,13 @@
 import assert from "node:assert/strict";
 import { EventEmitter } from "node:events";
 import { cpSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { connect, createServer } from "node:net";
 import { join } from "node:path";
+import { pipeline } from "node:stream";
 import { test, type TestContext } from "node:test";
 import { setImmediate as breathe } from "node:timers/promises";
 import { ZERO_HASH } from "../src/codec/block.js";
+import { parseAddress } from "../src/network/addresses.js";
 import type { Peers } from "../src/network/peers.js";
 import { Recall } from "../src/network/recall.js";
 import type { Node } from "../src/node/node.js";
@@ -120,11 +123,12 @@ test("one that has passed over a slow keeper gets back what each of the two kept
   assert.equal((await nextNonce()).result, 3);
 });
 
-test("a recall lasts until F is as high as the keeper's was at its last page", async () => {
+/** With one keeper, which is listed under each of those names, and whose F is 9. */
+function toyRecall(...names: string[]) {
   const keeper = { identity: "k", address: "keeper:1" };
-  const keepers = { isRecalling: true, atStart: [keeper], note: async () => true };
+  const atStart = names.map((name) => ({ ...keeper, name }));
   const node = {
-    keepers,
+    keepers: { isRecalling: true, atStart, note: async () => true },
     told: { finalized: { number: 0 } },
     consensus: { slots: { millis: 300 } },
   };
@@ -136,17 +140,55 @@ test("a recall lasts until F is as high as the keeper's was at its last page", a
   });
   const recall = new Recall(node as unknown as Node, peers as unknown as Peers);
   peers.emit("joined");
-  peers.emit("keptPage", peer, { from: ZERO_HASH, transactions: [], next: null });
+  return {
+    ...{ peer, peers },
+    giveLastPage: (name: string) =>
+      peers.emit("keptPage", peer, { name, from: ZERO_HASH, transactions: [], next: null }),
+    async obstacleAt(number: number) {
+      node.told.finalized.number = number;
+      peers.emit("lap");
+      await breathe();
+      return recall.obstacle;
+    },
+  };
+}
+
+test("a recall lasts until F is as high as the keeper's was at its last page", async () => {
+  const { peer, peers, giveLastPage, obstacleAt } = toyRecall("name");
+  giveLastPage("name");
   peer.status.finalizedNumber = 20;
   peers.connected.clear();
-  async function obstacleAt(number: number) {
-    node.told.finalized.number = number;
-    peers.emit("lap");
-    await breathe();
-    return recall.obstacle;
-  }
   assert.match(String(await obstacleAt(8)), /keeper:1 .*block 9/);
   assert.equal(await obstacleAt(9), undefined);
+});
+
+test("a page that comes twice for one name does not stand for another's", async () => {
+  const { giveLastPage, obstacleAt } = toyRecall("old", "new");
+  giveLastPage("old");
+  giveLastPage("old");
+  assert.match(String(await obstacleAt(9)), /keeper:1/);
+  giveLastPage("new");
+  assert.equal(await obstacleAt(9), undefined);
+});
+
+test("a keeper whose address leads back to the node is awaited, and dialled again", async (context) => {
+  const { entry, keeper, data, pay, nextNonce, stopAll } = await start(context);
+  await pay(1);
+  await stopAll();
+  rmSync(data, { recursive: true });
+  let dials = 0;
+  const loop = createServer((socket) => {
+    pipeline(socket, connect(parseAddress(entry.address)!), socket, () => dials++);
+  }).listen(parseAddress(keeper.address)!);
+  context.after(() => loop.close());
+  await caughtUp(entry.start());
+  await until("it has met itself twice", async () => dials >= 2 || !(await nextNonce()).error);
+  assert.equal((await nextNonce()).error?.code, 4005);
+  loop.close();
+  keeper.start();
+  await until("it gives a nonce", async () => !(await nextNonce()).error);
+  await pay(0);
+  assert.equal((await nextNonce()).result, 2);
 });
 
 test("a plain restart waits for nobody", async (context) => {

@@ -89,6 +89,6 @@ export class Keeping {
     peer.allowance.wantedBytes -= bytes;
     // The page leaves out what is final here, so the peer must know how far that goes.
     peer.send(this.peers.status());
-    peer.send({ type: "keptPage", from, transactions, next });
+    peer.send({ type: "keptPage", name, from, transactions, next });
   }
 }

@@ -154,6 +154,7 @@ const FIELDS = {
   keepFor: struct({ name: NodeName, transactions: vec(Transaction, MAX_TRANSACTIONS) }),
   getKept: struct({ name: NodeName, from: Hash }),
   keptPage: struct({
+    name: NodeName,
     from: Hash,
     transactions: vec(Transaction, MAX_TRANSACTIONS),
     next: option(Hash),

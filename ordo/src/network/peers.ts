@@ -301,10 +301,12 @@ export class Peers extends EventEmitter<Events> {
   }
 
   private unconnected(): Contact[] {
-    const identities = new Set([this.identity.key, ...[...this.all].map((peer) => peer.identity)]);
+    const identities = new Set([...this.all].map((peer) => peer.identity));
     return [...this.book.contacts.values()].filter(
       ({ identity, isDialling, isBoot, insistence }) => {
-        const mayDial = isBoot || insistence > 0 || this.node.config.discovery;
+        const isOfUse = (isBoot || this.node.config.discovery) && identity !== this.identity.key;
+        // A keeper's address that led back here may lead to the keeper next time.
+        const mayDial = isOfUse || insistence > 0;
         return mayDial && !isDialling && !identities.has(identity!);
       },
     );

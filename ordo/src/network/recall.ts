@@ -3,7 +3,7 @@
 import { ZERO_HASH, type Hash } from "../codec/block.js";
 import type { Node } from "../node/node.js";
 import { weightOf } from "../pool/arrivals.js";
-import type { Keeper } from "../pool/keepers.js";
+import { UNKNOWN, type Keeper } from "../pool/keepers.js";
 import { report } from "../report.js";
 import type { Contact } from "./addresses.js";
 import type { Message } from "./messages.js";
@@ -71,7 +71,7 @@ export class Recall {
       if (this.node.told.finalized.number >= finalizedNumber) this.finish(errand);
       return;
     }
-    if (this.peers.isSelf(contact)) return this.finish(errand);
+    if (keeper.identity === UNKNOWN && this.peers.isSelf(contact)) return this.finish(errand);
     // Another node may have taken over the address, so the one that is listed comes first.
     const open = [...this.peers.connected].filter(({ closedBy }) => !closedBy);
     const peer =
@@ -79,18 +79,20 @@ export class Recall {
       open.findLast(({ identity }) => identity === contact?.identity);
     if (!peer) return;
     if (!peer.knows("keepers")) return this.finish(errand);
-    // A page does not say which name it is for.
-    if ([...this.errands].some((it) => it !== errand && it.asked?.peer === peer)) return;
     const timeoutMillis = 2 * this.node.consensus.slots.millis + 2000;
     if (asked?.peer === peer && performance.now() < asked.millis + timeoutMillis) return;
     errand.asked = { peer, millis: performance.now() };
     peer.send({ type: "getKept", name: keeper.name, from });
   }
 
-  private takePage(peer: Peer, { from, transactions, next }: Message<"keptPage">): void {
+  private takePage(peer: Peer, { name, from, transactions, next }: Message<"keptPage">): void {
     const { accepted, keepers } = this.node;
-    const errand = [...this.errands].find((it) => it.asked?.peer === peer && it.from === from);
+    const errand = [...this.errands].find(
+      (it) => it.asked?.peer === peer && it.keeper.name === name && it.from === from,
+    );
     if (!errand) return;
+    // It is listed so, or a later recall would give it up if its address led back here.
+    if (errand.keeper.identity === UNKNOWN) errand.keeper.identity = peer.identity;
     for (const transaction of transactions) {
       errand.weight += weightOf(transaction);
       if (errand.weight > accepted.table.rooms.capacity) break;

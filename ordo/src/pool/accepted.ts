@@ -139,10 +139,7 @@ export class Accepted extends EventEmitter<{
         ? pool.submit(transaction, true, validation)
         : pool.refusalAsRival(transaction, hash, name);
       // N15.2: what that node has replaced may yet run, so it needs its copy too.
-      const isReplaced =
-        refusal?.why === "pooled" &&
-        !!owner &&
-        table.record(name).some(({ owners }) => owners.includes(owner));
+      const isReplaced = refusal?.why === "pooled" && !!owner;
       if (refusal && !isReplaced) return refusal;
     }
 

@@ -25,7 +25,7 @@ const FORMAT = "ordo keepers 1";
 const REPORT_EVERY_MILLIS = 60_000;
 
 /** Nobody has this identity. A named keeper is whoever a dial of its address reaches. */
-const UNKNOWN = toHex(Buffer.alloc(32));
+export const UNKNOWN = toHex(Buffer.alloc(32));
 
 type Settings = Pick<Config, "name" | "data" | "mirror" | "keepers">;
 

@@ -108,8 +108,8 @@ const TYPICAL: Record<string, Buffer> = {
   Kept: join(26, vec([hash])),
   KeepFor: join(27, filled(16), vec([transaction, bytes()])),
   GetKept: join(28, filled(16), hash),
-  KeptPage: join(29, hash, vec([transaction]), 1, hash),
-  "the last KeptPage": join(29, hash, vec([]), 0),
+  KeptPage: join(29, filled(16), hash, vec([transaction]), 1, hash),
+  "the last KeptPage": join(29, filled(16), hash, vec([]), 0),
   Claims: join(32, vec([join(challenge, 0), join(filled(16), 4)])),
 };
 
@@ -166,8 +166,14 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
   "Claims' greatest count": [claimsOf(16, 0), claimsOf(17, 0)],
   "Kept's count": [join(26, many(4096, hash)), join(26, many(4097, hash))],
   "KeepFor's count": [join(27, filled(16), many(4096, 0)), join(27, filled(16), many(4097, 0))],
-  "KeptPage's count": [join(29, hash, many(4096, 0), 0), join(29, hash, many(4097, 0), 0)],
-  "KeptPage's next": [join(29, hash, 0, 1, hash), join(29, hash, 0, 2, hash)],
+  "KeptPage's count": [
+    join(29, filled(16), hash, many(4096, 0), 0),
+    join(29, filled(16), hash, many(4097, 0), 0),
+  ],
+  "KeptPage's next": [
+    join(29, filled(16), hash, 0, 1, hash),
+    join(29, filled(16), hash, 0, 2, hash),
+  ],
   "the tag": [join(26, 0), join(30, 0)],
 };
 
