@@ -25,7 +25,7 @@ import tools.jackson.databind.JsonNode;
 /** When each node could do its duty, and when a quorum could. */
 final class Availability {
   /** A node that has started may not sign for a while (S2, S5), nor is it held to. */
-  private static final int COMEBACK_SLOTS = 8;
+  private static final int COMEBACK_UNITS = 8;
 
   private static final long COMEBACK_MILLIS = 5_000;
 
@@ -89,7 +89,7 @@ final class Availability {
     long since =
         Math.max(
             history.params().genesisMillis(),
-            fromMillis - COMEBACK_SLOTS * history.params().slotMillis() - COMEBACK_MILLIS);
+            fromMillis - COMEBACK_UNITS * history.params().unitMillis() - COMEBACK_MILLIS);
     return outages(node).stream().noneMatch(outage -> outage.overlaps(since, untilMillis))
         && stalls.stream().noneMatch(stall -> stall.overlaps(since, untilMillis))
         && partitions.subMap(partitions.floorKey(since), true, untilMillis, true).values().stream()

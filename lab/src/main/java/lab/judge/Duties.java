@@ -138,7 +138,7 @@ final class Duties {
     if (period.holds(dueMillis)
         && availability.owner(key) instanceof Member node
         && !node.group().byzantine()
-        && availability.isSettled(node, dueMillis, dueMillis + history.params().slotMillis())) {
+        && availability.isSettled(node, dueMillis, dueMillis + history.params().unitMillis())) {
       add(node, duty + "_due", 1);
       add(node, duty + "_late", onTime ? 0 : 1);
     }

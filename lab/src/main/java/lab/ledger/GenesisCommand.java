@@ -53,8 +53,15 @@ public final class GenesisCommand implements Callable<Integer> {
   @Option(names = "--item-bytes", description = "The mean length of an item.")
   private int itemBytes = 128;
 
-  @Option(names = "--slot-millis", description = "The length of a slot.")
-  private long slotMillis = 6000;
+  @Option(
+      names = "--preset",
+      description = "full, or fast, whose timings suit slots of under a second.")
+  private Preset preset = Preset.FULL;
+
+  @Option(
+      names = "--slot-millis",
+      description = "The length of a slot. Default: 6000, or 250 if fast.")
+  private @Nullable Long slotMillis;
 
   @Option(names = "--genesis-millis", description = "Unix time of slot 0. Default: now.")
   private @Nullable Long genesisMillis;
@@ -67,8 +74,9 @@ public final class GenesisCommand implements Callable<Integer> {
 
   @Option(
       names = "--lock-slots",
-      description = "How long stake stays locked after its last term. Default: 403200.")
-  private long lockSlots = Terms.FULL_LOCK_SLOTS;
+      description =
+          "How long stake stays locked after its last term. Default: 403200, or 28 days if fast.")
+  private @Nullable Long lockSlots;
 
   @Option(names = "--notice-blocks", description = "The least notice of an upgrade.")
   private int noticeBlocks = 2;
@@ -82,11 +90,13 @@ public final class GenesisCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     long start = genesisMillis == null ? System.currentTimeMillis() : genesisMillis;
+    ChainParams params = preset.params(start, slotMillis);
     Genesis genesis =
-        new Genesis(seed, ChainParams.preset(start, slotMillis), validators, users)
+        new Genesis(seed, params, validators, users)
             .fillers(fillers)
             .userStorage(owners, items, itemBytes)
-            .elections(new Terms(epochBlocks, lockSlots), requireNonNullElse(seats, validators))
+            .elections(
+                Terms.of(epochBlocks, lockSlots, params), requireNonNullElse(seats, validators))
             .notice(noticeBlocks);
     System.out.printf("Writing %,d accounts to %s...%n", (long) users + fillers, file);
     Header header = genesis.launch(file);

@@ -1,9 +1,12 @@
 package lab.ledger;
 
+import java.time.Duration;
+import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.vote.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How often a chain holds elections, and how long stake stays locked.
@@ -14,9 +17,24 @@ public record Terms(int epochBlocks, long lockSlots) {
   private static final int REPORTS_PER_BLOCK = 100;
 
   /** That of a full network, which no run outlasts. */
-  public static final int FULL_LOCK_SLOTS = 403_200;
+  private static final Duration FULL_LOCK = Duration.ofDays(28);
 
   private static final long LAST_SLOT = 999_999_999_999_999L;
+
+  /** With the full lock, unless another is given. */
+  public static Terms of(int epochBlocks, @Nullable Long lockSlots, ChainParams params) {
+    return new Terms(epochBlocks, lockSlots == null ? fullLockSlots(params) : lockSlots);
+  }
+
+  public static int fullLockSlots(ChainParams params) {
+    return slotsIn(FULL_LOCK, params);
+  }
+
+  /** A genesis without timings runs the full preset faster or slower, and its terms with it. */
+  public static int slotsIn(Duration time, ChainParams params) {
+    long slotMillis = params.timings() == null ? Preset.FULL.slotMillis : params.slotMillis();
+    return Math.toIntExact(Math.ceilDiv(time.toMillis(), slotMillis));
+  }
 
   /** With a lock that a test can wait out. */
   public static Terms withShortLock(int epochBlocks) {
@@ -24,8 +42,8 @@ public record Terms(int epochBlocks, long lockSlots) {
   }
 
   /** Whether a slow start or an outage could outlast the lock, and so halt a node (F12). */
-  public boolean hasShortLock() {
-    return epochBlocks > 0 && lockSlots < FULL_LOCK_SLOTS;
+  public boolean hasShortLock(ChainParams params) {
+    return epochBlocks > 0 && lockSlots < fullLockSlots(params);
   }
 
   /** F13: trusts every set of a throw-away chain for good. */

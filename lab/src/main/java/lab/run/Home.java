@@ -176,7 +176,7 @@ public final class Home {
     Venue venue = site.venue();
     Map<String, Object> all = new HashMap<>(settings);
     all.put("network.advertise", venue.advertised(member).toString());
-    if (site.plan().scenario().chain().terms().hasShortLock()) {
+    if (site.plan().scenario().chain().terms().hasShortLock(site.scenario().chain().params())) {
       all.putIfAbsent(
           "checkpoint", Terms.lastingCheckpoint(GenesisFile.header(site.genesisFile())));
     }

@@ -197,16 +197,16 @@ public final class Host implements AutoCloseable {
           node.member().isPaired()
               || status.path("keys").valueStream().allMatch(key -> key.path("voting").asBoolean());
     }
-    return inTime && System.currentTimeMillis() < site.genesisMillis() + site.slotMillis();
+    return inTime && System.currentTimeMillis() < site.genesisMillis() + site.unitMillis();
   }
 
   /** Runs the load and the steps, lets the load drain, and ends the record. */
   public void run(Map<String, Action> actions) throws IOException, InterruptedException {
     activities.every("sampling", SAMPLE_MILLIS, new Usage(nodes, site.venue(), record)::sample);
     activities.every(
-        "following the load", Math.max(POLL_MILLIS, site.slotMillis() / 6), load::follow);
+        "following the load", Math.max(POLL_MILLIS, site.unitMillis() / 6), load::follow);
     signers.forEach(signer ->
-        activities.every("watching a signer", site.slotMillis() / 10, signer::noteStatus));
+        activities.every("watching a signer", site.unitMillis() / 10, signer::noteStatus));
     activities.every("showing progress", PROGRESS_MILLIS, this::showProgress);
     if (site.plan().voteHosts().contains(site.host())) {
       activities.start("listening", this::listen);
@@ -322,7 +322,7 @@ public final class Host implements AutoCloseable {
   private void finishRecord() throws IOException, InterruptedException {
     record.writeNow(Recorder.line("end").put("host", site.host()));
     nodes.forEach(node -> node.watcher().stop());
-    long graceMillis = site.isTimed() ? site.slotMillis() + 1_000 : POLL_MILLIS;
+    long graceMillis = site.isTimed() ? site.unitMillis() + 1_000 : POLL_MILLIS;
     Thread.sleep(graceMillis);
     if (chain.keepsBodies()) {
       nodes.stream()

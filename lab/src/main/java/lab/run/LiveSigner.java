@@ -107,7 +107,7 @@ public final class LiveSigner {
   void noteStatus() throws InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create("http://" + plan.http() + "/status.json"))
-            .timeout(Duration.ofMillis(site.slotMillis()))
+            .timeout(Duration.ofMillis(site.unitMillis()))
             .build();
     try {
       String status = http.send(request, HttpResponse.BodyHandlers.ofString()).body();

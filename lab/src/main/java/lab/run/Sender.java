@@ -26,7 +26,7 @@ import tools.jackson.databind.JsonNode;
 /** This host's share of one stream of transactions, from users that nobody else sends for. */
 final class Sender {
   private static final int PICKS_PER_DRIFT = 200;
-  private static final int REPLAY_SLOTS = 5;
+  private static final int REPLAY_UNITS = 5;
   private static final long AMPLE_TIP = 1_000_000_000;
 
   private final Host host;
@@ -132,11 +132,11 @@ final class Sender {
 
   private void send(TrafficMix.Order order, Transaction transaction, long dueMillis) {
     Traffic.Noise noise = stream.noise();
-    long slotMillis = host.site().slotMillis();
+    long unitMillis = host.site().unitMillis();
     Key sender = users.key(order.sender());
     if (random.nextDouble() < noise.reordered()) {
       // Held back, so that the sender's later transactions arrive first and leave a gap.
-      long delayMillis = random.nextLong(slotMillis);
+      long delayMillis = random.nextLong(unitMillis);
       Runnable sending =
           () -> host.load().send(transaction, sender, stream, nodes, dueMillis + delayMillis);
       after(delayMillis, host.load().holdBack(sending));
@@ -149,7 +149,7 @@ final class Sender {
     }
     if (random.nextDouble() < noise.replayed()) {
       LiveNode node = anyNode();
-      after(REPLAY_SLOTS * slotMillis, () -> submit(node, transaction));
+      after(REPLAY_UNITS * unitMillis, () -> submit(node, transaction));
     }
     if (random.nextDouble() < noise.invalid()) {
       sendInvalid(spoil(order));

@@ -17,8 +17,8 @@ public record Site(Plan plan, Venue venue, int host, Path folder, Path out, long
     return plan.scenario();
   }
 
-  public long slotMillis() {
-    return scenario().slotMillis();
+  public long unitMillis() {
+    return scenario().unitMillis();
   }
 
   public Path genesisFile() {

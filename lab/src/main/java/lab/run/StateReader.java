@@ -93,7 +93,7 @@ final class StateReader {
     question.accept(node);
     askIfFinal(anyNode(), block, question);
     LiveNode third = anyNode();
-    long delayMillis = random.nextLong(20 * host.site().slotMillis());
+    long delayMillis = random.nextLong(20 * host.site().unitMillis());
     CompletableFuture.delayedExecutor(delayMillis, MILLISECONDS)
         .execute(() -> askIfFinal(third, block, question));
   }

@@ -30,7 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Watcher {
   private static final long RETRY_MILLIS = 100;
   private static final long LEAST_STATUS_MILLIS = 2_000;
-  private static final int STATUS_SLOTS = 4;
+  private static final int STATUS_UNITS = 4;
 
   /** Every justification of a larger set would outweigh the rest of a host's record. */
   private static final int MAX_SEATS_FOR_JUSTIFICATIONS = 64;
@@ -147,7 +147,7 @@ public final class Watcher {
     if (explores) {
       followState(rpc, lost);
     }
-    long periodMillis = Math.max(LEAST_STATUS_MILLIS, STATUS_SLOTS * site.slotMillis());
+    long periodMillis = Math.max(LEAST_STATUS_MILLIS, STATUS_UNITS * site.unitMillis());
     while (!lost.await(periodMillis, MILLISECONDS) && process.isAlive() && !stopped) {
       askStatus(rpc);
     }

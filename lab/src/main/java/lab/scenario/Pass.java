@@ -27,9 +27,9 @@ public record Pass(Map<String, Long> deadlines, Map<String, Object> evidence, Li
   static Pass read(Section root) {
     Section in = root.section("deadlines");
     Map<String, Long> deadlines = new TreeMap<>();
-    deadlines.put(FINALITY, in.millis("finality", "8 slots + 5 s"));
-    deadlines.put("catch_up_millis", in.millis("catch_up", "10 slots + 30 s"));
-    deadlines.put("divergence_millis", in.millis("divergence", "10 slots + 10 s"));
+    deadlines.put(FINALITY, in.millis("finality", "8 U + 5 s"));
+    deadlines.put("catch_up_millis", in.millis("catch_up", "10 U + 30 s"));
+    deadlines.put("divergence_millis", in.millis("divergence", "10 U + 10 s"));
     return new Pass(deadlines, root.passedOn("evidence"), root.each("pass", Bound::read));
   }
 }

@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
+import lab.ledger.Preset;
 import lab.ledger.Terms;
 import lab.network.Build;
 import tools.jackson.databind.JsonNode;
@@ -39,13 +42,14 @@ public record Scenario(
   public record Periods(
       long warmup, long duration, long settle, long limit, long drain, int resumes) {
     static Periods read(Section in) {
-      long duration = in.millis("duration", "60 slots");
+      in.flag("slots_as_units", false); // It has had its effect on the times below.
+      long duration = in.millis("duration", "60 U");
       return new Periods(
-          in.millis("warmup", "5 slots"),
+          in.millis("warmup", "5 U"),
           duration,
-          in.millis("settle", "10 slots"),
+          in.millis("settle", "10 U"),
           in.millis("limit", 3 * duration + " ms"),
-          in.millis("drain", "20 slots + 20 s"),
+          in.millis("drain", "20 U + 20 s"),
           in.count("resumes", 0));
     }
   }
@@ -56,7 +60,8 @@ public record Scenario(
   public record Chain(
       ChainParams params, Terms terms, int spareSeats, int noticeBlocks, Build build) {
     static Chain read(Section in) {
-      ChainParams preset = ChainParams.preset(0, in.count("slot_millis", DEFAULT_SLOT_MILLIS));
+      Preset kind = preset(in);
+      ChainParams preset = kind.params(0, (long) in.count("slot_millis", kind.slotMillis));
       int ranks = in.count("ranks", preset.ranks());
       if (preset.slotMillis() < 60 || ranks < 1 || ranks > ChainParams.MAX_RANKS) {
         throw in.wrong("slot_millis", "must be at least 60, and ranks from 1 to 6");
@@ -71,15 +76,47 @@ public record Scenario(
               preset.beginFuel(),
               preset.admitFuel(),
               (long) in.number("end_fuel", (double) preset.endFuel()),
-              (long) in.number("block_fuel", (double) preset.blockFuel()));
+              (long) in.number("block_fuel", (double) preset.blockFuel()),
+              preset.timings());
+      params = withStatedTimings(params, in);
       int epoch = in.count("epoch_blocks", 0);
-      Terms terms = new Terms(epoch, in.count("lock_slots", Terms.FULL_LOCK_SLOTS));
+      Terms terms = new Terms(epoch, in.count("lock_slots", Terms.fullLockSlots(params)));
       return new Chain(
           params,
           terms,
           in.count("spare_seats", 0),
           in.count("notice_blocks", 0),
           Scenario.build(in));
+    }
+
+    /** An earlier commit may not know of timings. */
+    private static Preset preset(Section in) {
+      Preset implied =
+          Scenario.build(in).equals(Build.CURRENT)
+              ? Preset.suiting(in.count("slot_millis", Preset.FULL.slotMillis))
+              : Preset.FULL;
+      String name = in.text("preset", implied.toString());
+      return Stream.of(Preset.values())
+          .filter(each -> each.toString().equals(name))
+          .findAny()
+          .orElseThrow(() -> in.wrong("preset", "must be \"full\" or \"fast\""));
+    }
+
+    private static ChainParams withStatedTimings(ChainParams params, Section in) {
+      if (Stream.of("gossip_millis", "width_millis", "heard_millis").noneMatch(in::has)) {
+        return params;
+      }
+      ChainParams stated =
+          params.with(
+              new ChainParams.Timings(
+                  in.count("gossip_millis", (int) params.gossipMillis()),
+                  in.count("width_millis", (int) params.widthMillis()),
+                  in.count("heard_millis", (int) (params.heardSlots() * params.slotMillis()))));
+      try {
+        return ScaleReader.decode(stated.encode(), ChainParams::read);
+      } catch (DecodeException outOfRange) {
+        throw in.wrong("timings", "are refused: " + outOfRange.getMessage());
+      }
     }
 
     ChainParams startingAt(long genesisMillis) {
@@ -92,7 +129,8 @@ public record Scenario(
           params.beginFuel(),
           params.admitFuel(),
           params.endFuel(),
-          params.blockFuel());
+          params.blockFuel(),
+          params.timings());
     }
   }
 
@@ -150,10 +188,14 @@ public record Scenario(
   }
 
   static final String FOREVER = "10000000 min";
-  private static final int DEFAULT_SLOT_MILLIS = 6_000;
 
   public static Scenario of(JsonNode tree) {
-    Section in = new Section("", tree, tree.at("/chain/slot_millis").asLong(DEFAULT_SLOT_MILLIS));
+    // These say how long the units are in which all else is given.
+    Section untimed = new Section("", tree, 0, 0);
+    ChainParams params = Chain.read(untimed.section("chain")).params();
+    boolean stretches = untimed.section("run").flag("slots_as_units", false);
+    long slotMillis = stretches ? params.unitMillis() : params.slotMillis();
+    Section in = new Section("", tree, slotMillis, params.unitMillis());
     Section regions = in.section("regions");
     return new Scenario(
         in.text("name", "scenario"),
@@ -183,6 +225,11 @@ public record Scenario(
 
   public long slotMillis() {
     return chain.params().slotMillis();
+  }
+
+  /** The spec's U (B1.0), in which the lab too counts its waits. */
+  public long unitMillis() {
+    return chain.params().unitMillis();
   }
 
   public Stream<Step> steps(String action) {

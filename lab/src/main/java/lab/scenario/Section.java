@@ -18,19 +18,22 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** One table of a scenario. It remembers what was asked for, so that it can refuse the rest. */
 public final class Section {
-  private static final Pattern TERM = Pattern.compile("([0-9]+(?:\\.[0-9]+)?) *(ms|s|min|slots?)");
+  private static final Pattern TERM =
+      Pattern.compile("([0-9]+(?:\\.[0-9]+)?) *(ms|s|min|slots?|U)");
   private static final Pattern RANGE = Pattern.compile("([0-9]{1,4})(?:-([0-9]{1,4}))?");
 
   private final String prefix;
   private final JsonNode values;
   private final long slotMillis;
+  private final long unitMillis;
   private final Set<String> known = new TreeSet<>();
   private final List<Section> children = new ArrayList<>();
 
-  Section(String prefix, JsonNode values, long slotMillis) {
+  Section(String prefix, JsonNode values, long slotMillis, long unitMillis) {
     this.prefix = prefix;
     this.values = values;
     this.slotMillis = slotMillis;
+    this.unitMillis = unitMillis;
   }
 
   public boolean has(String name) {
@@ -152,7 +155,7 @@ public final class Section {
   }
 
   private Section child(String name, JsonNode table) {
-    Section child = new Section(prefix + name + ".", table, slotMillis);
+    Section child = new Section(prefix + name + ".", table, slotMillis, unitMillis);
     children.add(child);
     return child;
   }
@@ -169,6 +172,7 @@ public final class Section {
             case "ms" -> 1;
             case "s" -> 1_000;
             case "min" -> 60_000;
+            case "U" -> unitMillis;
             default -> slotMillis;
           };
       millis += Double.parseDouble(term.group(1)) * unit;

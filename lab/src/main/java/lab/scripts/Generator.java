@@ -56,7 +56,7 @@ final class Generator {
   private static ChainParams params(Dice dice) {
     int slotMillis = dice.oneOf(6000, 6000, 6000, 2000, 1003, 600, 61);
     return new ChainParams(
-        GENESIS_MILLIS, slotMillis, dice.oneOf(6, 6, 6, 5, 3, 2, 1), 1, 1, 1, 1, 1, 1);
+        GENESIS_MILLIS, slotMillis, dice.oneOf(6, 6, 6, 5, 3, 2, 1), 1, 1, 1, 1, 1, 1, null);
   }
 
   private static ObjectNode opening(Dice dice, Header genesis, List<Key> ownKeys) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import lab.AnySeed;
 import lab.Repository;
 import lab.ledger.Accounts;
 import lab.ledger.Genesis;
+import lab.ledger.Preset;
 import lab.ledger.Terms;
 import lab.ledger.TrafficMix;
 import lab.load.Arrivals;
@@ -42,7 +44,8 @@ public final class UpCommand implements Callable<Integer> {
   private static final int SPARE_SEATS = 4;
   private static final int GUESTS = 16;
   private static final int BOOT_NODES = 3;
-  private static final int OVERDUE_SLOTS = 10;
+  private static final int OVERDUE_UNITS = 10;
+  private static final Duration EPOCH = Duration.ofMinutes(1);
   private static final long MAX_LEAD_MILLIS = 300_000;
 
   /** About twice what a node took when ten started together on two cores. */
@@ -66,20 +69,30 @@ public final class UpCommand implements Callable<Integer> {
       description = "Validators that are a Kestrel and an Ordo behind one signer.")
   private int pairs = 0;
 
-  @Option(names = "--slot-millis", paramLabel = "MS", description = "The length of a slot.")
-  private long slotMillis = 6_000;
+  @Option(
+      names = "--preset",
+      paramLabel = "NAME",
+      description =
+          "full, or fast, in which a payment is final within a second. Default: fast if a slot is under a second.")
+  private @Nullable Preset preset;
+
+  @Option(
+      names = "--slot-millis",
+      paramLabel = "MS",
+      description = "The length of a slot. Default: 6000, or 250 if fast.")
+  private @Nullable Long slotMillis;
 
   @Option(
       names = "--epoch-blocks",
       paramLabel = "N",
-      description = "Blocks between elections; 0 for none.")
-  private int epochBlocks = 10;
+      description = "Blocks between elections; 0 for none. Default: 10, or 240 if fast.")
+  private @Nullable Integer epochBlocks;
 
   @Option(
       names = "--lock-slots",
       paramLabel = "N",
       description = "How long stake stays locked after its last term.")
-  private long lockSlots = Terms.FULL_LOCK_SLOTS;
+  private @Nullable Long lockSlots;
 
   @Option(names = "--rate", paramLabel = "TX_PER_S", description = "The load; 0 for none.")
   private double rate = 50;
@@ -129,7 +142,7 @@ public final class UpCommand implements Callable<Integer> {
       throw new OperatorError(
           "--kestrel, --ordo and twice --pairs must add up to between 1 and 300");
     }
-    if (slotMillis < 60 || rate < 0) {
+    if (params(0).slotMillis() < 60 || rate < 0) {
       throw new OperatorError("--slot-millis must be at least 60, and --rate at least 0");
     }
     List<NodePlan> ports = plans(Map.of());
@@ -154,7 +167,8 @@ public final class UpCommand implements Callable<Integer> {
       Header header = genesis.launch(file);
       String checkpoint = Terms.lastingCheckpoint(header);
       List<NodePlan> plans =
-          plans(terms().hasShortLock() ? Map.of("checkpoint", checkpoint) : Map.of());
+          plans(
+              terms().hasShortLock(genesis.params()) ? Map.of("checkpoint", checkpoint) : Map.of());
       try (LocalNetwork network =
           new LocalNetwork(plans.subList(0, kestrels + ordos), pairsAmong(plans), folder, file)) {
         if (network.awaitStart()) {
@@ -229,14 +243,20 @@ public final class UpCommand implements Callable<Integer> {
   }
 
   private Genesis genesis(long genesisMillis) {
-    Genesis genesis =
-        new Genesis(seed, ChainParams.preset(genesisMillis, slotMillis), seats(), USERS);
+    Genesis genesis = new Genesis(seed, params(genesisMillis), seats(), USERS);
     guests().keys().forEach(genesis::fund);
-    return genesis.elections(terms(), seats() + SPARE_SEATS).notice(epochBlocks);
+    return genesis.elections(terms(), seats() + SPARE_SEATS).notice(terms().epochBlocks());
   }
 
   private Terms terms() {
-    return new Terms(epochBlocks, lockSlots);
+    ChainParams params = params(0);
+    int blocks = epochBlocks == null ? Terms.slotsIn(EPOCH, params) : epochBlocks;
+    return Terms.of(blocks, lockSlots, params);
+  }
+
+  private ChainParams params(long genesisMillis) {
+    Preset implied = slotMillis == null ? Preset.FULL : Preset.suiting(slotMillis);
+    return (preset == null ? implied : preset).params(genesisMillis, slotMillis);
   }
 
   /** Scripts wait for this file, so it appears whole. */
@@ -307,14 +327,18 @@ public final class UpCommand implements Callable<Integer> {
     LiveTable table = new LiveTable();
     try (Traffic traffic =
         new Traffic(
-            new Arrivals(mix, rate, seed), entries, all, fromMillis, OVERDUE_SLOTS * slotMillis)) {
+            new Arrivals(mix, rate, seed),
+            entries,
+            all,
+            fromMillis,
+            OVERDUE_UNITS * params(0).unitMillis())) {
       while (System.currentTimeMillis() < untilMillis) {
         Traffic.Figures figures = traffic.figures();
         table.show(network, figures);
         if (report != null) {
           Json.write(report, figures);
         }
-        Thread.sleep(table.isTerminal() ? 1_000 : Math.max(2_000, slotMillis));
+        Thread.sleep(table.isTerminal() ? 1_000 : Math.max(2_000, params(0).slotMillis()));
       }
     }
   }

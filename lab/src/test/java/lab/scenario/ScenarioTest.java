@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import kestrel.protocol.block.ChainParams.Timings;
 import lab.Folders;
 import lab.Repository;
 import lab.network.Client;
@@ -66,11 +67,26 @@ class ScenarioTest {
                 "short/crash-loop.toml",
                 1,
                 1,
+                "chain.preset=full",
                 "chain.slot_millis=500",
                 "run.duration=1.5 min + 2 slots")
             .scenario();
     assertThat(scenario.periods().duration()).isEqualTo(91_000);
     assertThat(scenario.pass().deadlines()).containsEntry("finality_millis", 9_000L);
+  }
+
+  @Test
+  void aShortSlotGetsTimingsThatOutlastATripBetweenRegions() {
+    Scenario scenario = plan("crash-loop.toml", 1, 1, "chain.slot_millis=250").scenario();
+    assertThat(scenario.chain().params().timings()).isEqualTo(new Timings(500, 400, 1000));
+    assertThat(scenario.chain().terms().lockSlots()).isEqualTo(28 * 86_400 * 4);
+    assertThat(scenario.pass().deadlines()).containsEntry("finality_millis", 13_000L);
+  }
+
+  @Test
+  void aTimingOutOfRangeIsRefused() {
+    assertThatThrownBy(() -> plan("crash-loop.toml", 1, 1, "chain.gossip_millis=9"))
+        .hasMessageContaining("gossip_millis must be from 10");
   }
 
   @Test

@@ -89,7 +89,7 @@ record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boo
       return "%sWRONG CLOCK: by this node's clock, the last final block is %d slots old."
           .formatted(alarm, slots);
     }
-    if (slots >= Condition.STALL_SLOTS) {
+    if (slots >= status.path("stallSlots").asLong(Condition.STALL_UNITS)) {
       String state = status.path("caughtUp").asBoolean() ? "STALLED" : "CATCHING UP, or stalled";
       return "%s%s: the last final block is %d slots old. %s"
           .formatted(alarm, state, slots, cause());

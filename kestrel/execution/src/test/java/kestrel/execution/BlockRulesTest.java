@@ -53,7 +53,7 @@ class BlockRulesTest {
   void aBodyIsHeldToItsLimitsAsAWholeBeforeAnyCall(
       int count, int mostCount, int mostBytes, boolean fits) {
     ChainParams noBegin =
-        new ChainParams(0, 6000, 1, mostCount, mostBytes, 0, PLENTY, PLENTY, PLENTY);
+        new ChainParams(0, 6000, 1, mostCount, mostBytes, 0, PLENTY, PLENTY, PLENTY, null);
     Body body = new Body(Collections.nCopies(count, TINY));
 
     assertThat(outcome(noBegin, body)).isEqualTo(fits ? Rule.BEGIN : Rule.LIMITS);
@@ -63,7 +63,7 @@ class BlockRulesTest {
   @ParameterizedTest
   @CsvSource({"0, true", "1, false"})
   void soIsEachTransaction(int bytesOver, boolean fits) {
-    ChainParams noBegin = new ChainParams(0, 6000, 1, 9, 1 << 20, 0, PLENTY, PLENTY, PLENTY);
+    ChainParams noBegin = new ChainParams(0, 6000, 1, 9, 1 << 20, 0, PLENTY, PLENTY, PLENTY, null);
     Body body =
         new Body(List.of(Transaction.ofContent(new byte[Transaction.MAX_BYTES - 4 + bytesOver])));
 
@@ -113,7 +113,7 @@ class BlockRulesTest {
   }
 
   private static ChainParams withBlockFuel(long fuel) {
-    return new ChainParams(0, 6000, 1, 9, 1000, PLENTY, PLENTY, PLENTY, fuel);
+    return new ChainParams(0, 6000, 1, 9, 1000, PLENTY, PLENTY, PLENTY, fuel, null);
   }
 
   private Object outcome(ChainParams params, Body body) {

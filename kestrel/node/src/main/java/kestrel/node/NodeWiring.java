@@ -172,7 +172,7 @@ final class NodeWiring {
             pair,
             clock,
             activity,
-            new Warnings(clock),
+            new Warnings(clock, genesis.params()),
             new Participation(),
             disk.waiting(),
             new DiskRoom(

@@ -34,7 +34,7 @@ class HealthTest {
       assertThat(node.overview().participation().voted()).isEqualTo(3);
 
       others[1].kill();
-      network.runSlots(Condition.STALL_SLOTS + 1);
+      network.runSlots(Condition.STALL_UNITS + 1);
       assertThat(node.overview().condition()).isEqualTo(Condition.STALLED);
       assertThat(node.overview().participation().voted()).isZero();
 
@@ -52,7 +52,7 @@ class HealthTest {
       network.start(1, 2, 3);
       network.runSlots(6);
       node.wires().lose(Votes.class::isInstance);
-      network.runSlots(2 * Condition.STALL_SLOTS);
+      network.runSlots(2 * Condition.STALL_UNITS);
       assertThat(node.overview().condition()).isEqualTo(Condition.NOT_VOTING);
 
       node.wires().lose(_ -> false);
@@ -68,7 +68,7 @@ class HealthTest {
       network.start(1, 2, 3);
       network.runSlots(6);
       node.threads().stick(NodeThread.IMPORT);
-      network.runSlots(2 * Condition.STALL_SLOTS);
+      network.runSlots(2 * Condition.STALL_UNITS);
       assertThat(node.overview().condition()).isEqualTo(Condition.BEHIND);
       assertThat(node.overview().participation().missedVotes()).isPositive();
     }
@@ -81,12 +81,12 @@ class HealthTest {
       TestNode others = network.start(1, 2);
       network.runSlots(10);
       node.threads().stick(NodeThread.DISK);
-      network.runSlots(2 * Condition.STALL_SLOTS);
+      network.runSlots(2 * Condition.STALL_UNITS);
       assertThat(node.overview().conditions()).containsExactly(Condition.NOT_SIGNING);
       assertThat(others.overview().condition()).isEqualTo(Condition.STALLED);
 
       node.heal();
-      network.runSlots(2 * Condition.STALL_SLOTS);
+      network.runSlots(2 * Condition.STALL_UNITS);
       assertThat(node.overview().condition()).isEqualTo(Condition.NO_MARGIN);
     }
   }
@@ -123,12 +123,12 @@ class HealthTest {
       network.start(1, 2, 3);
       network.runSlots(6);
       node.threads().setWallClockBy(3000);
-      network.runSlots(Condition.STALL_SLOTS + 1);
+      network.runSlots(Condition.STALL_UNITS + 1);
       assertThat(node.overview().conditions()).containsExactly(Condition.WRONG_CLOCK);
       assertThat(node.overview().ready()).isTrue();
 
       node.wires().cut();
-      network.runSlots(Condition.STALL_SLOTS + 1);
+      network.runSlots(Condition.STALL_UNITS + 1);
       assertThat(node.overview().conditions()).contains(Condition.CUT_OFF);
       assertThat(node.overview().ready()).isFalse();
     }

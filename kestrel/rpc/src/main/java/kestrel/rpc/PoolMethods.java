@@ -29,7 +29,7 @@ record PoolMethods(
     Copies copies,
     LongSupplier wallSlot,
     Executor afterWinner) {
-  private static final int SLOTS_BEHIND = 8;
+  private static final int UNITS_BEHIND = 8;
 
   /** The program's reasons that no block could cure, short of an upgrade (R3.1). */
   private static final Set<String> LASTING_REASONS = Set.of("malformed", "fuel");
@@ -139,7 +139,7 @@ record PoolMethods(
 
   /** Wallets take 1010 as final, but any block above F may be missing here, or on another fork. */
   private boolean mayNotLast(Transaction transaction, String reason, Header finalized, long slot) {
-    if (pool.head().slot() <= slot - SLOTS_BEHIND) {
+    if (pool.head().slot() <= slot - view.store().genesis().params().slotsIn(UNITS_BEHIND)) {
       return true;
     }
     if (reason.equals(STALE)) {

@@ -153,7 +153,7 @@ final class Staking implements Action {
   private static long usualWaitMillis(Plan plan) {
     return EPOCHS_WAITED
         * plan.scenario().chain().terms().epochBlocks()
-        * plan.scenario().slotMillis();
+        * plan.scenario().unitMillis();
   }
 
   private static Call registration(Turn turn, Seat seat, SigningKey voter) {

@@ -23,8 +23,8 @@ final class Swap implements Action {
 
   Swap(Step step) {
     build = Scenario.build(step.options());
-    withinMillis = step.options().millis("within", "20 slots + 20 s");
-    restMillis = step.options().millis("rest", "4 slots");
+    withinMillis = step.options().millis("within", "20 U + 20 s");
+    restMillis = step.options().millis("rest", "4 U");
   }
 
   @Override

@@ -12,7 +12,7 @@ final class Trouble {
   private static final Pattern STACK_TRACE = Pattern.compile("^\\s+at \\S");
   private static final long POLL_MILLIS = 250;
   private static final long START_MILLIS = 20_000;
-  private static final int REJOIN_SLOTS = 20;
+  private static final int REJOIN_UNITS = 20;
 
   private final Action.Turn turn;
   private final LiveNode node;
@@ -59,6 +59,6 @@ final class Trouble {
   }
 
   private long patienceMillis() {
-    return START_MILLIS + REJOIN_SLOTS * turn.host().site().slotMillis();
+    return START_MILLIS + REJOIN_UNITS * turn.host().site().unitMillis();
   }
 }

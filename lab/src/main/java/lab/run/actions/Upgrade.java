@@ -14,7 +14,7 @@ import lab.scenario.Step;
 /** Schedules a program, through the target's nodes on the host of its first. */
 final class Upgrade implements Action {
   private static final long POLL_MILLIS = 25;
-  private static final int SETTLING_SLOTS = 2;
+  private static final int SETTLING_UNITS = 2;
 
   private final Program program;
   private final int block;
@@ -34,7 +34,7 @@ final class Upgrade implements Action {
       Accounts council = Accounts.council(site.plan().seed());
       byte[] code = program.code();
       Signatory approver = new Signatory(turn, council.signer(1), turn.nodes());
-      awaitOnChain(approver.send(new Call.Approve(Hash.of(code)), true), site.slotMillis());
+      awaitOnChain(approver.send(new Call.Approve(Hash.of(code)), true), site.unitMillis());
       long at = block > 0 ? block : turn.host().progress().head() + ahead;
       new Signatory(turn, council.signer(0), turn.nodes()).send(new Call.Upgrade(code, at), true);
     }
@@ -44,10 +44,10 @@ final class Upgrade implements Action {
    * Nothing orders two accounts' calls, and a schedule that runs before its approval fails. In a
    * partition nothing is finalized, so a block that has lasted for a while must do.
    */
-  private static void awaitOnChain(Ticket approval, long slotMillis) throws InterruptedException {
+  private static void awaitOnChain(Ticket approval, long unitMillis) throws InterruptedException {
     long sinceMillis = System.currentTimeMillis();
     while (!approval.hasEnded()
-        && System.currentTimeMillis() < sinceMillis + SETTLING_SLOTS * slotMillis) {
+        && System.currentTimeMillis() < sinceMillis + SETTLING_UNITS * unitMillis) {
       Thread.sleep(POLL_MILLIS);
       if (!approval.isInBlock()) {
         sinceMillis = System.currentTimeMillis();

@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** The peers that may be asked for a copy, and the order of their turns (N15.1). */
 final class CopyCandidates {
   /** Each new try of a peer that keeps nothing delays some answers by a timeout. */
-  private static final int DISGRACE_SLOTS = 64;
+  private static final int DISGRACE_UNITS = 64;
 
   /** A peer that is so far below this node's F is probably catching up, and so keeps nothing. */
-  private static final int BEHIND_BLOCKS = 8;
+  private static final int BEHIND_UNITS = 8;
 
   private final PeerContext context;
   private final PeerConnections roster;
@@ -115,9 +115,10 @@ final class CopyCandidates {
   }
 
   private boolean isUnlikely(Peer peer) {
-    return peer.status().finalized().number() + BEHIND_BLOCKS < context.finalizedNumber()
+    return peer.status().finalized().number() + context.params.slotsIn(BEHIND_UNITS)
+            < context.finalizedNumber()
         || failedMillis.getOrDefault(peer.id, Long.MIN_VALUE)
-            > context.now() - context.slots(DISGRACE_SLOTS);
+            > context.now() - context.units(DISGRACE_UNITS);
   }
 
   private @Nullable Address namedAddressOf(Peer peer) {

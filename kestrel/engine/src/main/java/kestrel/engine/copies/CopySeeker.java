@@ -31,7 +31,7 @@ import kestrel.protocol.wire.Transactions;
  */
 final class CopySeeker {
   private static final int MAX_DOUBLINGS = 16;
-  private static final int MAX_WAIT_SLOTS = 32;
+  private static final int MAX_WAIT_UNITS = 32;
   private static final long MESSAGE_BYTES = 1 << 20;
 
   private record Source(String address, boolean isSmall) {}
@@ -243,7 +243,7 @@ final class CopySeeker {
     if (isAwaited(own) && !own.transaction.isSmall()) {
       own.doublings = Math.min(own.doublings + 1, MAX_DOUBLINGS);
     }
-    return Math.min(context.timeoutMillis() << doublings, context.slots(MAX_WAIT_SLOTS));
+    return Math.min(context.timeoutMillis() << doublings, context.units(MAX_WAIT_UNITS));
   }
 
   private void ask(Peer peer, List<OwnTransaction> all) {

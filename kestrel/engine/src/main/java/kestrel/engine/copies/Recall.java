@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * never gives up on one, since that may hold the only copy.
  */
 final class Recall {
-  private static final int PATIENCE_SLOTS = 2;
+  private static final int PATIENCE_UNITS = 2;
   private static final long PATIENCE_EXTRA_MILLIS = 2000;
 
   /** What holding any transaction costs, counted as if it were this much longer. */
@@ -128,7 +128,7 @@ final class Recall {
         && (!peer.id.equals(reading.asked) || context.now() >= reading.dueMillis)
         && !isAskedForAnother(peer, reading)) {
       reading.asked = peer.id;
-      reading.dueMillis = context.now() + context.slots(PATIENCE_SLOTS) + PATIENCE_EXTRA_MILLIS;
+      reading.dueMillis = context.now() + context.units(PATIENCE_UNITS) + PATIENCE_EXTRA_MILLIS;
       context.send(peer, new GetKept(keeper.name(), reading.from));
     }
   }

@@ -52,7 +52,7 @@ final class Reliance {
       if (counts.compute(keeper, (_, count) -> count == null || count == 1 ? null : count - 1)
           == null) {
         // While payments flow, the next note does it at no cost.
-        timer.after(context.slots(1));
+        timer.after(context.units(1));
       }
     }
   }

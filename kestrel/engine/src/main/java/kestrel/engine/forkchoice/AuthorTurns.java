@@ -1,8 +1,10 @@
 package kestrel.engine.forkchoice;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import kestrel.crypto.Key;
@@ -11,9 +13,9 @@ import kestrel.protocol.block.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The order in which a slot's authors may build: first those that voted during the slot before, so
- * that a dead author costs no time (B8). The order is this node's own opinion. It decides when a
- * block stops being early, and never whether it is valid.
+ * The order in which a slot's authors may build: first those that have voted lately, so that a dead
+ * author costs no time (B8). The order is this node's own opinion. It decides when a block stops
+ * being early, and never whether it is valid.
  */
 public final class AuthorTurns {
 
@@ -27,7 +29,15 @@ public final class AuthorTurns {
   private final IntSupplier threshold;
 
   private long slot;
-  private Set<Key> hearing = new HashSet<>();
+
+  /** Counts the changes of the current slot. A span runs from one to the next. */
+  private long span;
+
+  /** The last span in which each key's vote arrived, for as long as that counts. */
+  private final Map<Key, Long> lastHeard = new HashMap<>();
+
+  /** The last span in which the set changed, or that ended with a jump of the clock. */
+  private long disturbedSpan = Long.MIN_VALUE;
 
   /** Null while all count as heard. */
   private @Nullable Set<Key> heard;
@@ -35,7 +45,6 @@ public final class AuthorTurns {
   private @Nullable Order lastOrder;
   private boolean followsVotes = true;
   private boolean hasFollowedAllSlot = true;
-  private boolean hasSetChanged;
 
   public AuthorTurns(Header genesis, SlotClock clock, IntSupplier threshold) {
     this.genesis = genesis;
@@ -46,12 +55,12 @@ public final class AuthorTurns {
   }
 
   public void noteVoteOf(Key voter) {
-    hearing.add(voter);
+    lastHeard.put(voter, span);
   }
 
   /** The old set's last votes are dropped, sooner on some nodes than on others. */
   public void noteSetChanged() {
-    hasSetChanged = true;
+    disturbedSpan = span;
   }
 
   /**
@@ -98,11 +107,14 @@ public final class AuthorTurns {
   private void followClock() {
     long current = clock.slot();
     if (current != slot) {
-      boolean isTelling =
-          current == slot + 1 && !hasSetChanged && hearing.size() >= threshold.getAsInt();
-      heard = isTelling ? hearing : null;
-      hearing = new HashSet<>();
-      hasSetChanged = false;
+      if (current != slot + 1) {
+        disturbedSpan = span;
+      }
+      span++;
+      long firstSpan = span - genesis.params().heardSlots();
+      lastHeard.values().removeIf(each -> each < firstSpan);
+      boolean isTelling = disturbedSpan < firstSpan && lastHeard.size() >= threshold.getAsInt();
+      heard = isTelling ? new HashSet<>(lastHeard.keySet()) : null;
       hasFollowedAllSlot = followsVotes;
       lastOrder = null;
       slot = current;

@@ -42,14 +42,14 @@ public final class ExecutionOrder {
     if (executable.isEmpty() || isExecutingDoubtful()) {
       return null;
     }
-    LiveBlock doubtful = LiveBlock.mostBuiltOn(executable, clock.slot() + 1);
+    LiveBlock doubtful = LiveBlock.mostBuiltOn(executable, clock.nextSlot());
     executable.remove(doubtful);
     lastDoubtful = doubtful.header.id();
     return doubtful;
   }
 
   private boolean isUrgent(LiveBlock block) {
-    return (!block.isRival && block.header.slot() >= clock.slot() - 1) || isBacked.test(block);
+    return (!block.isRival && clock.isRecent(block.header)) || isBacked.test(block);
   }
 
   private boolean isExecutingDoubtful() {

@@ -54,7 +54,7 @@ public final class HeaderAdmission {
   /** Since F last moved. The chain above such a header never connects, and so never comes. */
   private boolean hasAnyFailed;
 
-  private long lastLeftOutSlot = -1;
+  private long lastLeftOutUnit = -1;
   private long deadVersion;
 
   public HeaderAdmission(Header genesis, EngineLimits limits, BlockTree tree, Outbox outbox) {
@@ -305,16 +305,16 @@ public final class HeaderAdmission {
 
   /**
    * An honest chain may run through such a block, and nothing proves its children's authors until
-   * it has been executed. So a crowded tree takes one each slot, the oldest first (F10).
+   * it has been executed. So a crowded tree takes one in each U, the oldest first (F10).
    */
   private void admitOneLeftOut(long nowMillis) {
-    long slot = genesis.params().slotAt(nowMillis);
-    while (slot != lastLeftOutSlot && !leftOut.isEmpty()) {
+    long unit = genesis.params().unitAt(nowMillis);
+    while (unit != lastLeftOutUnit && !leftOut.isEmpty()) {
       if (waiting.find(leftOut.removeFirst()) instanceof Header header
           && tree.find(header.parentHash()) instanceof LiveBlock parent
           && AuthorSchedule.passes(genesis, parent.nextAuthors, parent.header, header)) {
         makeLive(header, parent);
-        lastLeftOutSlot = slot;
+        lastLeftOutUnit = unit;
         leftOut.removeIf(hash -> waiting.find(hash) == null);
       }
     }

@@ -114,7 +114,7 @@ public final class LiveHeaderBudget {
         if (!block.hasProvenAuthor() && !members.contains(author)) {
           author = authorOf(lowestChanges.getOrDefault(block, block));
         }
-        boolean isOfLaterSlot = block.header.slot() > clock.slot() + 1;
+        boolean isOfLaterSlot = block.header.slot() > clock.nextSlot();
         bests.merge(
             new Contender(author, isOfLaterSlot),
             block,

@@ -13,9 +13,9 @@ public final class SlotClock {
   /** The most by which two right clocks differ. */
   public static final long CLOCK_ERROR_MILLIS = 1000;
 
-  private static final int HEAD_LAG_SLOTS = 3;
-  private static final int LAG_SLOTS = 5;
-  private static final int PATIENCE_SLOTS = 100;
+  private static final int HEAD_LAG_UNITS = 3;
+  private static final int LAG_UNITS = 5;
+  private static final int PATIENCE_UNITS = 100;
 
   /** The chain clock read this when the timer read that. */
   private record Setting(long chainMillis, long timerMillis) {}
@@ -59,6 +59,16 @@ public final class SlotClock {
   /** The current slot, which is negative before genesis. */
   public long slot() {
     return params.slotAt(nowMillis());
+  }
+
+  /** F10's next slot: an author whose clock is a little ahead may have reached it. */
+  long nextSlot() {
+    return slot() + params.slotsIn(1);
+  }
+
+  /** F10: whether the block is so new that it may have come as fast as it could. */
+  public boolean isRecent(Header header) {
+    return header.slot() >= slot() - params.slotsIn(1);
   }
 
   /** The slot by the wall clock alone. */
@@ -138,8 +148,8 @@ public final class SlotClock {
     }
     boolean isUnconfirmed =
         finalized.number() == 0
-            || Math.abs(confirmedMillis() - localMillis()) > LAG_SLOTS * params.slotMillis();
-    boolean isMeant = slotsSince(local.partedMillis()) >= PATIENCE_SLOTS;
+            || Math.abs(confirmedMillis() - localMillis()) > LAG_UNITS * params.unitMillis();
+    boolean isMeant = timerMillis - local.partedMillis() >= PATIENCE_UNITS * params.unitMillis();
     boolean mayEndStall =
         hasFinalityStalled
             && (satOutMillis() < 0 || !isCaughtUp || isAheadOfUs(highestSlot.getAsLong()));
@@ -198,7 +208,9 @@ public final class SlotClock {
    * Wrong clocks' heartbeats can take a led node far past the others, whose blocks bring it back.
    */
   public void followHead(Header head) {
-    if (isLed() && head.slot() < slot() - HEAD_LAG_SLOTS && timerMillis >= resumingUntilMillis) {
+    if (isLed()
+        && head.slot() < slot() - params.slotsIn(HEAD_LAG_UNITS)
+        && timerMillis >= resumingUntilMillis) {
       setChainClock(params.windowMillis(head.slot(), head.rank()));
     }
   }
@@ -206,7 +218,7 @@ public final class SlotClock {
   /** At the start: a led node goes on from the last slot that it knew to be filled. */
   public void resumeFrom(long highSlot) {
     if (isLed() && highSlot > slot()) {
-      resumingUntilMillis = timerMillis + params.slotMillis();
+      resumingUntilMillis = timerMillis + params.unitMillis();
       leadTo(highSlot);
     }
   }

@@ -42,7 +42,7 @@ public final class WantedBodies {
 
   public boolean contains(LiveBlock block) {
     boolean isOrdinary =
-        !block.isSurplus && block.rejected == null && block.header.slot() <= clock.slot() + 1;
+        !block.isSurplus && block.rejected == null && block.header.slot() <= clock.nextSlot();
     return block.status == BlockStatus.HEADER
         && block.hasProvenAuthor()
         && ((isOrdinary && !isFilledTooHigh(block)) || isBacked.test(block));
@@ -69,13 +69,13 @@ public final class WantedBodies {
             .toList();
     if (!waiting.isEmpty()) {
       waiting.getFirst().isSurplus = false;
-      LiveBlock.mostBuiltOn(waiting, clock.slot() + 1).isSurplus = false;
+      LiveBlock.mostBuiltOn(waiting, clock.nextSlot()).isSurplus = false;
       nextTurnMillis = clock.timerMillis() + params.gossipMillis();
     }
   }
 
   private boolean couldMoveHead(LiveBlock block) {
     LiveBlock head = tree.head();
-    return block.countAbove(clock.slot() + 1, each -> each.isBetterThan(head), 1) > 0;
+    return block.countAbove(clock.nextSlot(), each -> each.isBetterThan(head), 1) > 0;
   }
 }

@@ -176,7 +176,7 @@ public final class AdmissionQueue {
 
   private boolean isBacklogged(Peer peer) {
     return lines.get(peer.id) instanceof Line line
-        && line.waiting.getFirst().sinceMillis < context.now() - context.slots(1) / 3;
+        && line.waiting.getFirst().sinceMillis < context.now() - context.units(1) / 3;
   }
 
   private @Nullable PeerId nextInTurn() {

@@ -31,7 +31,7 @@ public final class ChallengeFolding {
   private static final int PEERS_ASKED = 3;
 
   /** Each hop may wait a slot before it folds. */
-  private static final int PASSING_ON_SLOTS = AskEcho.MAX_HOPS + 1;
+  private static final int PASSING_ON_UNITS = AskEcho.MAX_HOPS + 1;
 
   /** The most lists that an honest peer can return for one fold, with room to spare. */
   private static final int MAX_PASSED_ON = 48;
@@ -71,7 +71,7 @@ public final class ChallengeFolding {
   public void receive(Peer peer, AskEcho ask) {
     asks.put(peer.id, ask);
     peer.awaitsFold = true;
-    foldTimer.paced(context.slots(1));
+    foldTimer.paced(context.units(1));
   }
 
   public void receive(Peer peer, Folded folded) {
@@ -101,13 +101,13 @@ public final class ChallengeFolding {
     }
     if (askTimer.fires() && context.consensus.needsEcho()) {
       ask(ownAsk());
-      if (slotsAsked++ >= PeerContext.RETRY_SLOTS) {
+      if (slotsAsked++ >= PeerContext.RETRY_UNITS) {
         context.noteIgnored();
       }
     }
     // A node that is caught up needs an echo again when its signer restarts (G8).
     if (context.consensus.needsEcho() || !context.consensus.isCaughtUp()) {
-      askTimer.paced(context.slots(1));
+      askTimer.paced(context.units(1));
     }
     if (foldTimer.fires() && !asks.isEmpty()) {
       fold();
@@ -129,7 +129,7 @@ public final class ChallengeFolding {
       for (Peer asked : ask(new AskEcho(folded.fold(), hops - 1))) {
         folds.put(asked, new HashSet<>(Set.of(folded.fold())));
       }
-      errands.add(new Errand(context.now() + context.slots(PASSING_ON_SLOTS), askers, folds));
+      errands.add(new Errand(context.now() + context.units(PASSING_ON_UNITS), askers, folds));
     }
   }
 

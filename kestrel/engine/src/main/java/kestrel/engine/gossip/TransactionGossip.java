@@ -109,7 +109,7 @@ public final class TransactionGossip {
       unoffered.clear();
     }
     if (repeatTimer.fires()) {
-      repeatTimer.after(context.slots(1));
+      repeatTimer.after(context.units(1));
       recent.forgetUnpooledBefore(context.staleMillis());
       repeatWhatIsLeftOver();
     }
@@ -125,8 +125,9 @@ public final class TransactionGossip {
    */
   private void pace(Timer timer) {
     long periodMillis = context.params.gossipMillis();
-    long untilHurryMillis = context.slots(1) - periodMillis - context.millisIntoSlot();
-    boolean isLate = context.consensus.head().number() > context.finalizedNumber();
+    long untilHurryMillis = context.params.slotMillis() - periodMillis - context.millisIntoSlot();
+    boolean isLate =
+        context.consensus.head().number() >= context.finalizedNumber() + context.params.slotsIn(1);
     if (context.load.isShedding() || (isLate && untilHurryMillis <= periodMillis)) {
       timer.paced(2 * context.timeoutMillis());
     } else if (untilHurryMillis <= 0 || context.millisIntoSlot() < periodMillis / 5) {
@@ -169,7 +170,7 @@ public final class TransactionGossip {
         context.noteIgnored();
       }
       long waits = (2L << Math.min(entry.repeats, MAX_DOUBLINGS)) - 1;
-      if (context.now() - entry.sinceMillis >= waits * context.slots(PeerContext.RETRY_SLOTS)) {
+      if (context.now() - entry.sinceMillis >= waits * context.units(PeerContext.RETRY_UNITS)) {
         entry.repeats++;
         entry.isForAll = true;
         entry.offered.clear();
@@ -186,7 +187,7 @@ public final class TransactionGossip {
     return entry.rank != null
         && entry.rank.isReady()
         && context.now() - Math.max(entry.sinceMillis, noRoomMillis)
-            >= context.slots(PeerContext.RETRY_SLOTS);
+            >= context.units(PeerContext.RETRY_UNITS);
   }
 
   /** The first of these that the peer wants and lacks, as far as its allowance goes. */
@@ -211,7 +212,7 @@ public final class TransactionGossip {
 
   private TokenBucket newAllowance() {
     int perBlock = Math.max(1, context.params.maxTransactions());
-    long perSecond = Math.ceilDiv(1000L * BLOCKS_A_SLOT * perBlock, context.slots(1));
+    long perSecond = Math.ceilDiv(1000L * BLOCKS_A_SLOT * perBlock, context.params.slotMillis());
     return new TokenBucket(perSecond, perBlock, context.now());
   }
 

@@ -112,7 +112,7 @@ public final class VoteFetch {
     if (forgetTimer.fires()) {
       // What came may have been dropped since (F10). Peers show it again, and it is asked for
       // again.
-      forgetTimer.after(context.slots(PeerContext.RETRY_SLOTS));
+      forgetTimer.after(context.units(PeerContext.RETRY_UNITS));
       searches.values().forEach(search -> search.claims.clear());
     }
     if (timer.firesAfterResting(context.params.gossipMillis() / 10)) {

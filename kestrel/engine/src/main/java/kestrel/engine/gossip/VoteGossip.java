@@ -111,12 +111,12 @@ public final class VoteGossip {
       Predicate<Ballot> isOver = ballot -> last.isAfter(ballot.position());
       known.values().forEach(ballots -> ballots.keySet().removeIf(isOver));
       own.keySet().removeIf(isOver);
-      repeatMillis = context.now() + context.slots(PeerContext.RETRY_SLOTS);
+      repeatMillis = context.now() + context.units(PeerContext.RETRY_UNITS);
       sendSoon();
     }
     if (repeatTimer.fires()) {
       if (context.now() >= repeatMillis) {
-        repeatMillis = context.now() + context.slots(PeerContext.RETRY_SLOTS);
+        repeatMillis = context.now() + context.units(PeerContext.RETRY_UNITS);
         sendHeldVotes(Occasion.REPEAT);
       }
       repeatTimer.at(repeatMillis);

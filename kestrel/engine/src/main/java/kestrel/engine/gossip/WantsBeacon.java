@@ -42,8 +42,9 @@ public final class WantsBeacon {
   public void advance() {
     if (rotationTimer.fires()) {
       // In the middle of a slot, when the last round is over and the next block is not yet near.
-      long slotMillis = context.slots(1);
-      rotationTimer.after(slotMillis - (context.millisIntoSlot() + slotMillis / 2) % slotMillis);
+      long slotMillis = context.params.slotMillis();
+      rotationTimer.after(
+          context.units(1) - (context.millisIntoSlot() + slotMillis / 2) % slotMillis);
       voteSources.rotate();
       entrySources.rotate();
       offerSources.rotate();

@@ -34,8 +34,8 @@ final class Dialler {
   /** Dials that have not yet ended in a failure, or in a greeted peer. */
   private final SequencedMap<Address, AddressBook.Entry> dialling = new LinkedHashMap<>();
 
-  private long healedInSlot = -1;
-  private long spreadInSlot = -1;
+  private long healedInUnit = -1;
+  private long spreadInUnit = -1;
   private long nextAskMillis = Long.MIN_VALUE;
   private long askIntervalMillis = FIRST_ASK_MILLIS;
 
@@ -83,6 +83,7 @@ final class Dialler {
       return;
     }
     long slot = context.slot();
+    long unit = context.unit();
     long nextSlotMillis =
         context.consensus.clock().timerAt(context.params.slotStartMillis(slot + 1));
     timer.at(Math.min(nextSlotMillis, context.now() + MAX_ASK_MILLIS));
@@ -95,12 +96,12 @@ final class Dialler {
     if (isShort && context.settings.discovery()) {
       askForAddresses();
     }
-    if (slot != spreadInSlot && room.isDiallingCrowded()) {
-      spreadInSlot = slot;
+    if (unit != spreadInUnit && room.isDiallingCrowded()) {
+      spreadInUnit = unit;
       dialAnotherHost();
     }
-    if (room.needsOtherPeers() && slot != healedInSlot) {
-      healedInSlot = slot;
+    if (room.needsOtherPeers() && unit != healedInUnit) {
+      healedInUnit = unit;
       dialSomeoneNew();
     }
   }

@@ -42,7 +42,7 @@ public final class Load {
     }
   }
 
-  private static final int LAGGING_SLOTS = 2;
+  private static final int LAGGING_UNITS = 2;
   private static final long LEAST_SLOW_MILLIS = 100;
   private static final List<Level> LEVELS = List.of(Level.values());
 
@@ -101,7 +101,8 @@ public final class Load {
   }
 
   public boolean isFinalityLagging() {
-    return context.slot() - context.consensus.checkpoint().header().slot() > LAGGING_SLOTS;
+    return context.slot() - context.consensus.checkpoint().header().slot()
+        > context.params.slotsIn(LAGGING_UNITS);
   }
 
   /** X11: whether the head is so far from full that whatever its author had must have gone in. */
@@ -138,7 +139,9 @@ public final class Load {
     finalityMillis = ageMillis(block);
   }
 
-  /** Judges each slot shortly before its end, so that the next author has the verdict. */
+  /**
+   * Judges once in each U, shortly before a slot's end, so that the next author has the verdict.
+   */
   public void advance() {
     if (isImporting()) {
       noteDelay(context.now() - imports.getFirst().sinceMillis);
@@ -146,16 +149,18 @@ public final class Load {
     if (!timer.fires()) {
       return;
     }
-    long slotMillis = context.slots(1);
-    timer.after(slotMillis - (context.millisIntoSlot() + slotMillis / 12) % slotMillis);
+    long slotMillis = context.params.slotMillis();
+    long unitMillis = context.units(1);
+    timer.after(unitMillis - (context.millisIntoSlot() + slotMillis / 12) % slotMillis);
     Header head = context.consensus.head();
     boolean isCatchingUp = context.isOld(head) && !context.consensus.isCaughtUp();
-    long due = head.number() - (ageMillis(head) < slotMillis * 2 / 3 ? 1 : 0);
-    boolean wasWorkSlow = slowMillis >= context.now() - context.slots(2);
+    long due =
+        head.number() - (ageMillis(head) < unitMillis * 2 / 3 ? context.params.slotsIn(1) : 0);
+    boolean wasWorkSlow = slowMillis >= context.now() - context.units(2);
     int level = LEVELS.indexOf(judged);
     if (wasWorkSlow && !isCatchingUp && context.finalizedNumber() < due) {
       level++;
-    } else if (!wasWorkSlow || finalityMillis < slotMillis / 2) {
+    } else if (!wasWorkSlow || finalityMillis < unitMillis / 2) {
       level--;
     }
     judged = LEVELS.get(Math.clamp(level, 0, LEVELS.indexOf(Level.SWAMPED)));
@@ -168,9 +173,9 @@ public final class Load {
     }
   }
 
-  /** It has taken half a slot, or the node is catching up with blocks of the past. */
+  /** It has taken half of U, or the node is catching up with blocks of the past. */
   private boolean isOverdue(Import work) {
-    return context.now() - work.sinceMillis >= context.slots(1) / 2 || context.isOld(work.header);
+    return context.now() - work.sinceMillis >= context.units(1) / 2 || context.isOld(work.header);
   }
 
   private long ageMillis(Header block) {

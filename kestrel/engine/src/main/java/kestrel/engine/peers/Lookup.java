@@ -56,7 +56,7 @@ public final class Lookup {
   public Lookup(PeerContext context, Timer timer) {
     this.context = context;
     this.timer = timer;
-    this.retryMillis = context.now() + context.slots(1);
+    this.retryMillis = context.now() + context.units(1);
     this.begunMillis = context.now();
     this.idleSinceMillis = context.now();
   }
@@ -113,7 +113,7 @@ public final class Lookup {
   /** The peer's turn lasts this many of its timeouts, which is more than one for a large answer. */
   public void asked(Peer peer, int timeouts) {
     long untilMillis =
-        context.now() + Math.min(timeouts * context.timeoutMillis(peer), context.slots(2));
+        context.now() + Math.min(timeouts * context.timeoutMillis(peer), context.units(2));
     if (isNew()) {
       firstTimeoutMillis = context.now() + timeouts * context.timeoutMillis();
     }
@@ -159,7 +159,7 @@ public final class Lookup {
 
   private void allowRetries() {
     if (context.now() >= retryMillis) {
-      retryMillis = context.now() + context.slots(1);
+      retryMillis = context.now() + context.units(1);
       tried.removeIf(peer -> !context.isConnected(peer));
       tried.stream()
           .filter(peer -> open.stream().noneMatch(turn -> turn.peer.equals(peer)))

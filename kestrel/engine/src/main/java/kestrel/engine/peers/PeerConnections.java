@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Opens, greets and closes connections (N1, N3, N5). */
 public final class PeerConnections {
   private static final long GREETING_MILLIS = 10_000;
-  private static final int SILENT_SLOTS = 2;
+  private static final int SILENT_UNITS = 2;
   private static final long SILENT_EXTRA_MILLIS = 2000;
 
   /** While finality lags a silent peer may only be busy, and greeting it again is more work. */
@@ -319,7 +319,7 @@ public final class PeerConnections {
 
   /** Silence is counted in beats of a timer, so a pause of this node's own is one at most (N3). */
   private void countSilence(Peer peer) {
-    long allowedMillis = context.slots(SILENT_SLOTS) + SILENT_EXTRA_MILLIS;
+    long allowedMillis = context.units(SILENT_UNITS) + SILENT_EXTRA_MILLIS;
     if (context.now() >= peer.pausedUntilMillis
         && peer.silentBeats++ * context.params.gossipMillis()
             >= allowedMillis * (context.load.isFinalityLagging() ? LENIENCE : 1)) {
@@ -332,7 +332,7 @@ public final class PeerConnections {
       return;
     }
     // A node that finds room nowhere could otherwise never catch up (N5).
-    long foldMillis = peer.awaitsFold ? context.slots(1) : 0;
+    long foldMillis = peer.awaitsFold ? context.units(1) : 0;
     long dueMillis =
         peer.isLeaving() ? peer.closeMillis + foldMillis : peer.connectedMillis + GREETING_MILLIS;
     String reason = peer.isLeaving() ? peer.closeReason : "it did not finish its greeting";

@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  * What all the parts share: consensus, the peers, the time, and the effects of the current event.
  */
 public final class PeerContext {
-  /** N5, N7 and N9 each try again after this many slots. */
-  public static final int RETRY_SLOTS = 5;
+  /** N5, N7 and N9 each try again after this many U. */
+  public static final int RETRY_UNITS = 5;
 
-  private static final int WATCHED_SLOTS = 20;
+  private static final int WATCHED_UNITS = 20;
 
   public final Consensus consensus;
 
@@ -58,7 +58,7 @@ public final class PeerContext {
     this.settings = settings;
     this.random = random;
     this.params = consensus.genesis().params();
-    this.ledger = new WorkLedger(this::now, slots(RETRY_SLOTS));
+    this.ledger = new WorkLedger(this::now, units(RETRY_UNITS));
     this.load = new Load(this);
   }
 
@@ -80,13 +80,24 @@ public final class PeerContext {
         consensus.clock().nowMillis() - params.genesisMillis(), params.slotMillis());
   }
 
-  public long slots(int count) {
-    return count * params.slotMillis();
+  /** So many U, in which waits are counted (B1.0), as milliseconds. */
+  public long units(int count) {
+    return count * params.unitMillis();
+  }
+
+  /** The number of the current U. */
+  public long unit() {
+    return params.unitAt(consensus.clock().nowMillis());
+  }
+
+  /** {@link #RETRY_UNITS}, as slots. */
+  public long retrySlots() {
+    return params.slotsIn(RETRY_UNITS);
   }
 
   /** What happened to a transaction before this is old enough to be tried again (N9). */
   public long staleMillis() {
-    return nowMillis - slots(2);
+    return nowMillis - units(2);
   }
 
   /** How long a small answer is waited for. Only this node's own load lengthens it (N14). */
@@ -103,17 +114,17 @@ public final class PeerContext {
    * Its clients will want to hear of finality, which votes show sooner than a justification does.
    */
   public void clientSubmitted() {
-    watchedUntilMillis = nowMillis + slots(WATCHED_SLOTS);
+    watchedUntilMillis = nowMillis + units(WATCHED_UNITS);
   }
 
-  /** N5: blocks keep leaving out its challenge, or a pooled transaction. Noted once a slot. */
+  /** N5: blocks keep leaving out its challenge, or a pooled transaction. Noted once in each U. */
   public void noteIgnored() {
-    ignoredUntilMillis = nowMillis + slots(2);
+    ignoredUntilMillis = nowMillis + units(2);
   }
 
   /** Whether the chain itself shows that this node's peers may pass on nothing that it says. */
   public boolean isIgnored() {
-    return nowMillis < ignoredUntilMillis && slot() >= RETRY_SLOTS;
+    return nowMillis < ignoredUntilMillis && slot() >= retrySlots();
   }
 
   public boolean followsVotes() {
@@ -160,7 +171,12 @@ public final class PeerContext {
 
   /** Whether the block is so old that only a node that is catching up would be busy with it. */
   public boolean isOld(Header header) {
-    return header.slot() < slot() - RETRY_SLOTS;
+    return header.slot() < slot() - retrySlots();
+  }
+
+  /** How many blocks may be too new to be old, with a few rivals. */
+  public int latestBlocks() {
+    return Math.toIntExact(retrySlots() + 3);
   }
 
   /** Lets consensus act on what it has been given. */

@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Whom the node has places for (N5). */
 final class PeerSlots {
-  private static final int TURN_SLOTS = 5;
+  private static final int TURN_UNITS = 5;
 
   private final PeerContext context;
   private final AddressBook book;
-  private long madeRoomForCallerInSlot = -1;
-  private long madeRoomForDialInSlot = -1;
+  private long madeRoomForCallerInUnit = -1;
+  private long madeRoomForDialInUnit = -1;
   private Position position = Position.ZERO;
   private long movedMillis;
 
@@ -53,13 +53,13 @@ final class PeerSlots {
     }
     long finalizedSlot = context.consensus.checkpoint().header().slot();
     boolean isMember = ownSets().contains(context.currentSet());
-    return slot - PeerContext.RETRY_SLOTS >= finalizedSlot
+    return slot - context.retrySlots() >= finalizedSlot
         || (isMember
-            && slot >= PeerContext.RETRY_SLOTS
-            && context.now() - movedMillis >= context.slots(PeerContext.RETRY_SLOTS));
+            && slot >= context.retrySlots()
+            && context.now() - movedMillis >= context.units(PeerContext.RETRY_UNITS));
   }
 
-  /** Whether the node dials someone new each slot, room or not (N5). */
+  /** Whether the node dials someone new in each U, room or not (N5). */
   boolean needsOtherPeers() {
     return isStalled() || context.isIgnored();
   }
@@ -103,20 +103,20 @@ final class PeerSlots {
       return context.pick(rivals);
     }
     Peer newest = rivals.getLast();
-    boolean hasHadTurn = context.now() - newest.connectedMillis >= context.slots(TURN_SLOTS);
+    boolean hasHadTurn = context.now() - newest.connectedMillis >= context.units(TURN_UNITS);
     boolean keepsSharesEven = Crowds.canReplace(newcomer.origin, newest.origin, rivals);
     return newcomer.dialled == null && hasHadTurn && keepsSharesEven ? newest : null;
   }
 
-  /** Once a slot each way, so that callers cannot use up the room for the node's own dial. */
+  /** Once in each U each way, so that callers cannot use up the room for the node's own dial. */
   private boolean makesRoomFor(Peer newcomer) {
-    long slot = context.slot();
-    if (newcomer.dialled == null && isStalled() && slot != madeRoomForCallerInSlot) {
-      madeRoomForCallerInSlot = slot;
+    long unit = context.unit();
+    if (newcomer.dialled == null && isStalled() && unit != madeRoomForCallerInUnit) {
+      madeRoomForCallerInUnit = unit;
       return true;
     }
-    if (newcomer.dialled != null && needsOtherPeers() && slot != madeRoomForDialInSlot) {
-      madeRoomForDialInSlot = slot;
+    if (newcomer.dialled != null && needsOtherPeers() && unit != madeRoomForDialInUnit) {
+      madeRoomForDialInUnit = unit;
       return true;
     }
     return false;

@@ -46,7 +46,7 @@ public final class StatusBeacon {
       for (Peer peer : context.connections.values()) {
         context.send(peer, timed);
       }
-      timer.after(context.slots(1));
+      timer.after(context.units(1));
     }
   }
 }

@@ -38,10 +38,11 @@ public final class BlockAnnouncer {
   private final PeerContext context;
   private final BlockIntake intake;
   private final RecentTransactions recent;
-  private final Map<Hash, Listing> listings = new BoundedMap<>(BlockIntake.LATEST_BODIES);
+  private final Map<Hash, Listing> listings;
 
   BlockAnnouncer(PeerContext context, BlockIntake intake, RecentTransactions recent) {
     this.context = context;
+    this.listings = new BoundedMap<>(context.latestBlocks());
     this.intake = intake;
     this.recent = recent;
   }

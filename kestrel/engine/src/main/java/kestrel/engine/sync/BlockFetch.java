@@ -155,24 +155,24 @@ final class BlockFetch {
 
   /**
    * In a long stall faulty authors can pile up blocks whose bodies never come. Then the old ones
-   * that nobody backs take turns, a slot each, so that none is left out for good (N14).
+   * that nobody backs take turns, for U each, so that none is left out for good (N14).
    */
   private List<Header> bodiesInTurn(long horizon) {
     List<Header> all = new ArrayList<>(consensus.missingBodies());
     all.removeIf(header -> header.number() > horizon);
     long turns = Math.ceilDiv(all.size(), BODIES_PER_TURN);
-    long slot = consensus.clock().slot();
+    long unit = context.unit();
     Set<Header> newest = turns == 1 ? Set.of() : lastWanted(all);
     List<Header> urgent = new ArrayList<>();
     List<Header> beforeTurn = new ArrayList<>();
     List<Header> inTurn = new ArrayList<>();
     for (Header header : all) {
-      if (turns == 1 || header.slot() >= slot - 1 || consensus.isBacked(header.hash())) {
+      if (turns == 1 || consensus.clock().isRecent(header) || consensus.isBacked(header.hash())) {
 
         urgent.add(header);
       } else if (newest.contains(header)) {
         beforeTurn.add(header);
-      } else if (Math.floorMod(header.hash().w0() + slot, turns) == 0) {
+      } else if (Math.floorMod(header.hash().w0() + unit, turns) == 0) {
         inTurn.add(header);
       }
     }
@@ -189,7 +189,7 @@ final class BlockFetch {
    */
   private Set<Header> lastWanted(List<Header> missing) {
     return missing.stream()
-        .filter(header -> lookupOfBody(header.hash()).ageMillis() < context.slots(1))
+        .filter(header -> lookupOfBody(header.hash()).ageMillis() < context.units(1))
         .sorted(Comparator.comparingLong(header -> lookupOfBody(header.hash()).ageMillis()))
         .limit(BODY_LOOKAHEAD)
         .collect(toSet());

@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** Gives consensus the headers and bodies that arrive, by whatever way. */
 public final class BlockIntake {
 
-  static final int LATEST_BODIES = PeerContext.RETRY_SLOTS + 3;
-
   private final PeerContext context;
   private final Consensus consensus;
 
@@ -33,7 +31,7 @@ public final class BlockIntake {
   private final SequencedMap<Hash, Block> early = new BoundedMap<>(4);
 
   /** For announcing, which follows at once. */
-  private final Map<Hash, Body> latestBodies = new BoundedMap<>(LATEST_BODIES);
+  private final Map<Hash, Body> latestBodies;
 
   private Header highest;
   private long highestRejected;
@@ -41,6 +39,7 @@ public final class BlockIntake {
 
   BlockIntake(PeerContext context) {
     this.context = context;
+    this.latestBodies = new BoundedMap<>(context.latestBlocks());
     this.consensus = context.consensus;
     this.highest = consensus.head();
   }

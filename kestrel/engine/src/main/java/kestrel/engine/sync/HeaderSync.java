@@ -112,7 +112,7 @@ final class HeaderSync {
    */
   private void beginAgainIfStuck() {
     boolean hasMoved = context.finalizedNumber() != notedNumber;
-    if (!hasMoved && context.now() - notedMillis < context.slots(PeerContext.RETRY_SLOTS)) {
+    if (!hasMoved && context.now() - notedMillis < context.units(PeerContext.RETRY_UNITS)) {
       return;
     }
     notedNumber = context.finalizedNumber();
@@ -236,7 +236,7 @@ final class HeaderSync {
     Header last = items.getLast().header();
     if (last.number() > context.finalizedNumber()
         && !context.consensus.statusOf(last.hash()).isPlaced()) {
-      trail.restUntilMillis = context.now() + context.slots(1);
+      trail.restUntilMillis = context.now() + context.units(1);
       return false;
     }
     trail.cursor = last.number() < intake.tipNumber() ? last.number() + 1 : FROM_TIP;

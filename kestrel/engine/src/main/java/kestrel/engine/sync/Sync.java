@@ -81,7 +81,7 @@ public final class Sync {
         || context.consensus.isDiverged()) {
       return;
     }
-    timer.after(context.slots(1));
+    timer.after(context.units(1));
     checkpoint.advance();
     if (canFinalize()) {
       intake.takeInEarlyBlocks();

@@ -159,9 +159,9 @@ public final class BlockAuthor {
     // The half keeps it out of step with a later backup that has not seen that header (B7).
     long due = params.windowMillis(slot, turn) + (isBodyComing ? 3 * params.widthMillis() / 2 : 0);
     if (maxTransactions < params.maxTransactions()) {
-      return Math.max(due, params.slotStartMillis(slot) + turn * params.slotMillis() / 2);
+      return Math.max(due, params.slotStartMillis(slot) + turn * params.unitMillis() / 2);
     }
-    boolean isLagging = head.number() > tree.finalized().number() + 1;
+    boolean isLagging = head.number() > tree.finalized().number() + params.slotsIn(1);
     return isLagging ? Math.max(due, params.thirdsMillis(slot, turn)) : due;
   }
 

@@ -72,8 +72,8 @@ public enum Condition {
       "Validators are missing, and one more would stop finality. Put off any restart, and tell the operators of those that are down."),
   HEALTHY(true, "Caught up, and finality is advancing.");
 
-  /** Finality has stalled when F is this many slots old. */
-  public static final int STALL_SLOTS = 5;
+  /** Finality has stalled when F is this many U (B1.0) old. */
+  public static final int STALL_UNITS = 5;
 
   private final boolean ready;
   private final String advice;

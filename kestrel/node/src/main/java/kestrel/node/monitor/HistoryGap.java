@@ -1,7 +1,6 @@
 package kestrel.node.monitor;
 
 import java.util.List;
-import kestrel.store.api.StoreOptions;
 
 /**
  * Tells when the blocks that a node needs are older than any that its peers keep (N11). A peer does
@@ -18,9 +17,17 @@ final class HistoryGap {
    */
   record Progress(long finalizedNumber, long headNumber, long headSlot, long awaitedNumber) {}
 
+  private final long servedBlocks;
   private Progress last = new Progress(-1, -1, -1, 0);
   private long stuckSinceMillis;
   private long stuckSinceSlot;
+
+  /**
+   * @param servedBlocks how many every peer keeps
+   */
+  HistoryGap(long servedBlocks) {
+    this.servedBlocks = servedBlocks;
+  }
 
   boolean isUnbridgeable(Progress now, List<Long> peersFinalized, long slot, long nowMillis) {
     // A head that was made since the wait began may be the node's own, and brings it no nearer.
@@ -36,10 +43,10 @@ final class HistoryGap {
   }
 
   /** One peer is enough if a justification bears it out, and otherwise it takes most. */
-  private static boolean isLeftBehind(Progress now, List<Long> peersFinalized) {
+  private boolean isLeftBehind(Progress now, List<Long> peersFinalized) {
     long farAhead =
         peersFinalized.stream()
-            .filter(number -> number - now.finalizedNumber > StoreOptions.MIN_KEPT_BODIES)
+            .filter(number -> number - now.finalizedNumber > servedBlocks)
             .count();
     return 2 * farAhead > peersFinalized.size()
         || (now.awaitedNumber > 0

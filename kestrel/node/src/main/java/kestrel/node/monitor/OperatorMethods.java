@@ -37,6 +37,7 @@ public record OperatorMethods(
     StatusCollector collector,
     ShadowRecord shadow) {
   record Status(
+      long stallSlots,
       String client,
       Condition condition,
       String advice,
@@ -172,6 +173,7 @@ public record OperatorMethods(
     Progress progress =
         new Progress(new Summary(now.head()), new Summary(now.finalized().header()));
     return new Status(
+        collector.stallSlots(),
         "kestrel",
         moment.condition(),
         moment.condition().advice(),

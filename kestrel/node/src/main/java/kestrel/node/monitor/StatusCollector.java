@@ -99,6 +99,10 @@ public record StatusCollector(
     return FinalityReport.of(now.status(), now.headers(), slot(now), config.followsVotes());
   }
 
+  long stallSlots() {
+    return params().slotsIn(Condition.STALL_UNITS);
+  }
+
   private static long slot(Reading now) {
     return Math.max(0, now.status().slot());
   }
@@ -175,8 +179,7 @@ public record StatusCollector(
         signer != null && !hasLostSigner() && status.keys().isEmpty());
     note(holding, Condition.CONTESTED, status.keys().stream().anyMatch(KeyState::contested));
     boolean isFenced = anyKeyIs(Tenure.FENCED, status);
-    boolean hasStalled =
-        status.slot() - status.finalized().header().slot() >= Condition.STALL_SLOTS;
+    boolean hasStalled = status.slot() - status.finalized().header().slot() >= stallSlots();
     note(
         holding,
         Condition.TAKEN_OVER,
@@ -204,7 +207,7 @@ public record StatusCollector(
         isClockWrong
             ? participation.millisSinceFinality(clock.timerMillis()) / params().slotMillis()
             : status.slot() - finalized.slot();
-    if (slotsOld >= Condition.STALL_SLOTS) {
+    if (slotsOld >= stallSlots()) {
       Condition cause = causeOfStall(finalized, PeerSummary.mostCredible(peers));
       // If its own vote is needed, a node whose disk hangs looks like one more victim of the stall.
       boolean isOwnFault = cause == Condition.STALLED && waitsForDisk(status);
@@ -212,7 +215,7 @@ public record StatusCollector(
     }
     ValidatorSet set = status.finalized().set();
     Participation.Report votes = votes();
-    boolean lacksOwnVotes = votes.blocksWithoutOwnVote() >= Condition.STALL_SLOTS;
+    boolean lacksOwnVotes = votes.blocksWithoutOwnVote() >= stallSlots();
     note(
         holding,
         Condition.NOT_VOTING,
@@ -224,7 +227,7 @@ public record StatusCollector(
 
   private boolean waitsForDisk(ConsensusStatus status) {
     return status.keys().stream().anyMatch(KeyState::member)
-        && diskWait.millis() >= Condition.STALL_SLOTS * params().slotMillis();
+        && diskWait.millis() >= Condition.STALL_UNITS * params().unitMillis();
   }
 
   private static void note(Set<Condition> holding, Condition condition, boolean holds) {
@@ -235,7 +238,7 @@ public record StatusCollector(
 
   Participation.Report votes() {
     return participation.reportSince(
-        clock.timerMillis() - Condition.STALL_SLOTS * params().slotMillis());
+        clock.timerMillis() - Condition.STALL_UNITS * params().unitMillis());
   }
 
   private static @Nullable Condition conditionOf(Expiry.Standing expiry) {

@@ -13,6 +13,8 @@ import kestrel.engine.consensus.ConsensusStatus;
 import kestrel.engine.validator.KeyState;
 import kestrel.engine.validator.Tenure;
 import kestrel.node.loop.Clock;
+import kestrel.protocol.block.ChainParams;
+import kestrel.store.api.StoreOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -27,14 +29,15 @@ public final class Warnings {
   private final Set<Key> contested = new HashSet<>();
   private final Set<Key> overtaken = new HashSet<>();
   private volatile ClockReport report = new ClockReport(0, 0, 0, 0);
-  private final HistoryGap gap = new HistoryGap();
+  private final HistoryGap gap;
   private volatile boolean mustJoin;
   private long wallOffsetMillis;
   private long jumps;
   private Condition condition = Condition.CATCHING_UP;
   private long lookedMillis = Long.MIN_VALUE;
 
-  public Warnings(Clock clock) {
+  public Warnings(Clock clock, ChainParams params) {
+    this.gap = new HistoryGap(params.slotsIn(StoreOptions.MIN_KEPT_BODIES));
     this.clock = clock;
   }
 
@@ -107,7 +110,7 @@ public final class Warnings {
     }
     if (now.isSatOut() && !report.isSatOut()) {
       log.warn(
-          "The clock has moved by {} ms. The node keeps the old time for up to 100 slots. Set the clock right; if it is right now, do nothing",
+          "The clock has moved by {} ms. The node keeps the old time for a while. Set the clock right; if it is right now, do nothing",
           now.satOutMillis());
     } else if (report.isSatOut() && !now.isSatOut()) {
       log.info("The node follows the clock again");

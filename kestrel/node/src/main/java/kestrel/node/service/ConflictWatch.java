@@ -92,7 +92,7 @@ public final class ConflictWatch {
       ahead.clear();
       shown.clear();
     } else if (!isLooking
-        && Math.abs(nowMillis - lookedMillis) >= store.genesis().params().slotMillis()) {
+        && Math.abs(nowMillis - lookedMillis) >= store.genesis().params().unitMillis()) {
       lookedMillis = nowMillis;
       look(consensus);
     }

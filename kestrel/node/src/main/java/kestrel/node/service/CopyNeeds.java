@@ -24,7 +24,7 @@ import kestrel.protocol.block.Transaction;
  * (R5.3). The tables here belong to one thread.
  */
 public final class CopyNeeds {
-  private static final int PATIENCE_SLOTS = 3;
+  private static final int PATIENCE_UNITS = 3;
   private static final long PATIENCE_EXTRA_MILLIS = 5000;
 
   /** A client that has left still waits here, so its connection's bounds are not enough. */
@@ -55,7 +55,7 @@ public final class CopyNeeds {
     this.threads = threads;
     this.thread = threads.executor(NodeThread.COPIES);
     this.events = events;
-    this.patienceMillis = PATIENCE_SLOTS * params.slotMillis() + PATIENCE_EXTRA_MILLIS;
+    this.patienceMillis = PATIENCE_UNITS * params.unitMillis() + PATIENCE_EXTRA_MILLIS;
     this.reportSoon = threads.coalescing(NodeThread.COPIES, this::report);
   }
 

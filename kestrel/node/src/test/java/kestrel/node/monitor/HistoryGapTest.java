@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class HistoryGapTest {
   private static final List<Long> FAR = List.of(9_000L, 9_000L, 10L);
 
-  private final HistoryGap gap = new HistoryGap();
+  private final HistoryGap gap = new HistoryGap(4096);
 
   @Test
   void aHeadThatStandsFarBelowMostPeersMustJoinUntilItMoves() {

@@ -1,5 +1,6 @@
 package kestrel.store.blocks;
 
+import static java.util.Objects.requireNonNull;
 import static kestrel.store.disk.RocksDatabase.Table.BULK;
 import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 
@@ -13,6 +14,7 @@ import kestrel.crypto.Hash;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
+import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleReader;
@@ -58,6 +60,7 @@ public final class BlockStore {
   private final RocksDatabase database;
   private final long historyBlocks;
   private volatile @Nullable Tip tip;
+  private volatile @Nullable ChainParams params;
 
   /** Moves before any block goes, so a reader that misses one can tell why. */
   private volatile long forgottenBelow;
@@ -101,6 +104,14 @@ public final class BlockStore {
         RECORDS,
         DatabaseKeys.of(UNFINALIZED, header.id()),
         new ScaleWriter(1).bool(whole).toBytes());
+  }
+
+  /** N11: what a node keeps is counted in U of blocks, so that short slots do not shorten it. */
+  public long blocksIn(long units) {
+    if (params == null) {
+      params = requireNonNull(header(requireNonNull(finalizedHash(0)))).params();
+    }
+    return params.slotsIn(Math.min(units, Integer.MAX_VALUE / 2));
   }
 
   public @Nullable Header header(Hash hash) {
@@ -297,8 +308,8 @@ public final class BlockStore {
     if (justification != null) {
       batch.put(RECORDS, DatabaseKeys.of(JUSTIFICATION, header.hash()), justification.encode());
     }
-    if (header.number() > historyBlocks) {
-      pruneJustification(batch, header.number() - historyBlocks - 1);
+    if (header.number() > historyBlocks && header.number() > blocksIn(historyBlocks)) {
+      pruneJustification(batch, header.number() - blocksIn(historyBlocks) - 1);
     }
   }
 

@@ -128,7 +128,7 @@ public final class BlockUpkeep implements AutoCloseable {
   private long keptFrom(long oldestState) {
     long bytesEach = blocks.bytesPerBlock();
     long heldBytes = bytesEach * (blocks.finalized().number() - blocks.oldest());
-    long kept = Math.max(keptBodies, room.bytes(heldBytes) / bytesEach);
+    long kept = Math.max(blocks.blocksIn(keptBodies), room.bytes(heldBytes) / bytesEach);
     long wanted = Math.min(blocks.finalized().number() - kept, oldestNeeded.getAsLong());
     long number = Math.clamp(wanted, 0, oldestState);
     return number - number % JUSTIFIED_SPAN;

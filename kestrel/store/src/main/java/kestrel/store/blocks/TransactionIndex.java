@@ -74,7 +74,7 @@ final class TransactionIndex {
 
   private boolean advanceOnce() {
     long finalized = blocks.finalized().number();
-    long wanted = Math.max(finalized - keptBodies, blocks.oldest());
+    long wanted = Math.max(finalized - blocks.blocksIn(keptBodies), blocks.oldest());
     long number = Math.max(indexed.last + 1, wanted);
     if (number > finalized) {
       return false;

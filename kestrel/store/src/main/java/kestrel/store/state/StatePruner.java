@@ -46,7 +46,7 @@ final class StatePruner implements AutoCloseable {
   /** Starts to prune what is too old, now that F is durably this block. */
   void advanceTo(long finalizedNumber) {
     pruner.check();
-    long target = finalizedNumber - historyBlocks;
+    long target = finalizedNumber - blocks.blocksIn(historyBlocks);
     if (target > oldest) {
       pruneTo = target;
       if (scheduled.compareAndSet(false, true)) {
