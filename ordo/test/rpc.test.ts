@@ -170,39 +170,6 @@ test("a call for gigabytes is refused, and the node carries on", async () => {
   await node.finalizesMore();
 });
 
-test("a long batch takes turns with other clients", async () => {
-  const [alice, bob] = net.users.slice(2);
-  const call = (method: string, ...params: unknown[]) => ({
-    jsonrpc: "2.0",
-    id: 1,
-    method,
-    params,
-  });
-  const submit = (hex: string) => call("author_submitExtrinsic", hex);
-  const [first, last] = [0, 1].map((nonce) => submit(net.transfer(alice, bob, nonce)));
-  const filler = Array(4000).fill(call("state_getKeysPaged", "0x", 20));
-  const body = JSON.stringify([first, ...filler, last]);
-  const answers = fetch(`http://${node.rpcAddress}`, { method: "POST", body });
-  let nonce = 0;
-  while (nonce === 0) nonce = await node.call("system_accountNextIndex", alice.key);
-  assert.equal(nonce, 1);
-  assert.equal((await (await answers).json()).length, 4002);
-});
-
-test("an address gets no more time by having more connections", async () => {
-  const call = { jsonrpc: "2.0", id: 1, method: "state_getKeysPaged", params: ["0x", 20] };
-  const body = JSON.stringify(Array(500).fill(call));
-  const finished: string[] = [];
-  async function post(localAddress: string) {
-    const posted = request(`http://${node.rpcAddress}`, { method: "POST", localAddress }).end(body);
-    const [response] = await once(posted, "response");
-    finished.push(localAddress);
-    await once(response.resume(), "end");
-  }
-  await Promise.all([...Array(30).fill("127.0.0.8"), "127.0.0.9"].map(post));
-  assert.equal(finished[0], "127.0.0.9");
-});
-
 test("a client that falls behind gets every answer once it reads again", async () => {
   const client = new WebSocket(`ws://${node.rpcAddress}`);
   clients.push(client);

@@ -1,0 +1,72 @@
+/**
+ * How the RPC server shares its time (R4). Its clock moves only when it answers a call, and each
+ * answer says how many came before it, so the machine's speed has no say.
+ */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import * as fs from "node:fs";
+import { request } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { json } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
+import type { Node } from "../src/node/node.js";
+import { RpcServer } from "../src/rpc/server.js";
+import { SHARES } from "../src/steps.js";
+import type { Json } from "./process.js";
+
+const CALL_MILLIS = 1;
+
+/** Gives what posts a batch, and tells the places of its first and last calls among all. */
+async function serving(context: TestContext) {
+  let calls = 0;
+  context.mock.method(performance, "now", () => calls * CALL_MILLIS);
+  context.mock.method(SHARES.clients, "charge", () => {});
+  const data = fs.mkdtempSync(join(tmpdir(), "ordo-sharing-"));
+  const anyPort = { host: "127.0.0.1", port: 0 };
+  const node = {
+    config: { data, rpc: anyPort, operatorRpc: anyPort, bootNodes: [] },
+    consensus: {},
+    on() {},
+    accepted: { on() {} },
+    get peers() {
+      return { size: calls++ };
+    },
+  };
+  const server = new RpcServer(node as unknown as Node);
+  context.after(() => {
+    server.stop();
+    fs.rmSync(data, { recursive: true });
+  });
+  await server.start();
+  const port = (server["open"]["http"].address() as Json).port;
+  return async (localAddress: string, length: number) => {
+    const batch = Array(length).fill({ jsonrpc: "2.0", id: 1, method: "system_health" });
+    const posted = request({ ...anyPort, port, method: "POST", localAddress });
+    const [response] = await once(posted.end(JSON.stringify(batch)), "response");
+    const answers = (await json(response)) as Json[];
+    assert.equal(answers.length, length);
+    return { first: answers[0].result.peers, last: answers[length - 1].result.peers };
+  };
+}
+
+test("an address gets no more time by having more connections", async (context) => {
+  const post = await serving(context);
+  const crowding = Array.from({ length: 30 }, () => post("127.0.0.8", 500));
+  const [lone, ...crowd] = await Promise.all([post("127.0.0.9", 500), ...crowding]);
+  const crowdCalls = lone.last + 1 - lone.first - 500;
+  assert.ok(Math.abs(crowdCalls - 500) <= 10, `the crowd had ${crowdCalls} calls to its 500`);
+  assert.ok(crowd.every(({ last }) => last > lone.last));
+});
+
+test("a long batch takes turns with other clients", async (context) => {
+  const post = await serving(context);
+  let isAnswered = false;
+  const long = post("127.0.0.1", 4002).finally(() => (isAnswered = true));
+  const places = [];
+  while (!isAnswered) places.push((await post("127.0.0.1", 1)).first);
+  const { first, last } = await long;
+  const turns = places.filter((place) => first < place && place < last).length;
+  assert.ok(turns >= 10, `another client of its address had ${turns} turns`);
+});
