@@ -58,6 +58,12 @@ The author of Ordo's side found two holes in the first text. A recall with no li
 
 So the answer probably comes about 7 ms later, which is inside the noise of these runs, and the keeper's CPU rose by about 4%. Gossip does not wait for the answer. A slow disk was not measured: a batch now takes four syncs where it took two.
 
+## Where the stamps are
+
+Kestrel first kept them in a file of their own, and erased that if it found both files of the journal damaged. That missed a cut of both between the same two entries: they looked whole, so the node asked nobody and gave out a nonce that it had accepted.
+Saving the journal's length beside the stamp would have shown the cut, but a rewrite changes the length, and a power cut between the two writes would have begun a needless recall.
+So a stamp is now an entry of the journal, the last of the write that it stands for, and counts only if its file is intact up to there. Nothing is erased, and a batch takes three syncs.
+
 ## Tests
 
 `LostDiskNonceTest` and `KeepersTest` have a case for each rule. With no recall, 9 of the first one's 12 cases failed; with no new copy after a keeper left, 2; and with a stamp that never changed, 1. `KeepersUnderFaultsTest` runs whole nodes, one task at a time, under cuts of power and links, with old and lost data. `checks/bugs/cases/lost-disk-gives-out-nonce.ts` plays a lost disk and a lost copy on both clients, each with the other as keeper.

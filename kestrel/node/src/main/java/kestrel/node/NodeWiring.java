@@ -130,7 +130,6 @@ final class NodeWiring {
         new KeeperList(
             world.keepers(),
             KeeperList.fileName(genesis.hash(), config.data()),
-            world.transactions(),
             config.name(),
             config.rpc().keepers());
     copies = new CopyService(copyNeeds, keepers, transactions, config.pool(), threads, loop::post);

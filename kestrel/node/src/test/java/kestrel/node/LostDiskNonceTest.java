@@ -1,6 +1,7 @@
 package kestrel.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -90,6 +91,19 @@ class LostDiskNonceTest {
     }
     restart(node);
     assertThat(nextNonce()).isEqualTo(2);
+  }
+
+  @Test
+  void orWhenBothAreCutBetweenTheSameTwoEntries() throws IOException {
+    accept(1);
+    byte[] firstEntries = requireNonNull(node.transactions.read("journal"));
+    accept(2);
+    node.kill();
+    for (String file : List.of("journal", "journal.copy")) {
+      node.transactions.write(file, firstEntries);
+    }
+    restart(node);
+    assertThat(nextNonce()).isEqualTo(3);
   }
 
   @Test

@@ -53,13 +53,13 @@ public final class CopyService implements Copies {
     this.transactions = transactions;
     this.threads = threads;
     this.events = events;
-    this.awaited = list.toAsk();
-    this.unfinished = new ArrayList<>(list.toAsk());
+    List<ListedKeeper> toAsk = list.toAsk(transactions.journal().stamps());
+    this.awaited = toAsk;
+    this.unfinished = new ArrayList<>(toAsk);
     // Twice what all of the node's rooms hold (R5.1).
     long maxRecallBytes = 8 * limits.bytes() + (64 << 20);
     events.accept(
-        new Event.CopiesBegun(
-            list.name(), list.named(), list.listed(), list.toAsk(), maxRecallBytes));
+        new Event.CopiesBegun(list.name(), list.named(), list.listed(), toAsk, maxRecallBytes));
     if (unfinished.isEmpty()) {
       needs.restored(() -> {});
     } else {
@@ -119,7 +119,7 @@ public final class CopyService implements Copies {
 
   /** The list follows the journal's next write, so no stamp is ever ahead of what it stands for. */
   private CompletableFuture<Boolean> note(List<ListedKeeper> keepers) {
-    return transactions.journal().saveAndThen(() -> list.write(keepers));
+    return transactions.journal().saveAndNote(() -> list.draft(keepers));
   }
 
   private void page(Effect.MakePage make) {

@@ -21,7 +21,8 @@ import org.slf4j.event.Level;
 
 /**
  * The file of accepted transactions (R5), and a copy of it, so that damage to either costs nothing
- * and a cut of either shows. Each write is durable in both when it returns.
+ * and a cut of either shows. Each write is durable in both when it returns. Stamps end the write
+ * that they stand for, so no cut takes a transaction and leaves its stamp.
  */
 public record JournalFile(Disk disk) implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(JournalFile.class);
@@ -36,9 +37,9 @@ public record JournalFile(Disk disk) implements AutoCloseable {
 
   /**
    * @param kept oldest first
-   * @param isWhole false if both files are damaged or empty, so that a transaction may be lost
+   * @param stamps all that was saved before these is there (R5.4)
    */
-  private record Contents(List<SavedTransaction> kept, boolean isWhole) {}
+  record Contents(List<SavedTransaction> kept, List<Long> stamps) {}
 
   /** Keeps other processes out until it is closed. */
   public static JournalFile lock(Disk disk) throws IOException {
@@ -50,16 +51,17 @@ public record JournalFile(Disk disk) implements AutoCloseable {
 
   /** The lines of an export (R5.2), oldest first. Some may be final by now. */
   public Stream<String> lines() {
-    return read().stream().map(SavedTransaction::toLine);
+    return read().kept.stream().map(SavedTransaction::toLine);
   }
 
   /** Adds what another client had accepted (R5.2), and says how many lines that was. */
   public int takeOver(Stream<String> lines, String source) throws IOException {
     List<SavedTransaction> given = lines.map(line -> parse(line, source)).toList();
     Map<Transaction, SavedTransaction> all = new LinkedHashMap<>();
-    Stream.concat(read().stream(), given.stream())
+    Contents before = read();
+    Stream.concat(before.kept.stream(), given.stream())
         .forEach(each -> all.merge(each.transaction(), each, JournalFormat::combine));
-    replace(List.copyOf(all.values()));
+    replace(List.copyOf(all.values()), before.stamps);
     return given.size();
   }
 
@@ -71,20 +73,10 @@ public record JournalFile(Disk disk) implements AutoCloseable {
     }
   }
 
-  /**
-   * Oldest first. If some may be lost, the data then counts as old, so that the node asks its
-   * keepers (R5.5). A file that cannot be read stops the node, which would otherwise write over it.
-   */
-  List<SavedTransaction> read() {
+  /** A file that cannot be read stops the node, which would otherwise write over it. */
+  Contents read() {
     try {
-      List<String> names = disk.names();
-      Contents contents = read(names.contains(COPY));
-      boolean isWhole = contents.isWhole && BOTH.stream().anyMatch(names::contains);
-      if (!isWhole && names.contains(KeeperList.STAMPS)) {
-        disk.delete(KeeperList.STAMPS);
-        disk.syncFolder();
-      }
-      return contents.kept;
+      return read(disk.names().contains(COPY));
     } catch (IOException e) {
       throw new LocalFault("cannot read clients' transactions in " + disk + ": " + e, e);
     }
@@ -97,10 +89,12 @@ public record JournalFile(Disk disk) implements AutoCloseable {
     try (var file = new JournalFormat.Reader(disk.open(FILE));
         var copy = new JournalFormat.Reader(disk.open(COPY))) {
       List<SavedTransaction> kept = JournalFormat.merge(file, copy);
-      boolean isFileWhole = inspect(FILE, file, copy.length);
-      boolean isCopyWhole = hasCopy && inspect(COPY, copy, file.length);
-      // Two emptied files look whole. If they are, asking the keepers costs little.
-      return new Contents(kept, (isFileWhole || isCopyWhole) && !kept.isEmpty());
+      inspect(FILE, file, copy.length);
+      if (hasCopy) {
+        inspect(COPY, copy, file.length);
+      }
+      return new Contents(
+          kept, Stream.concat(file.stamps.stream(), copy.stamps.stream()).distinct().toList());
     }
   }
 
@@ -122,17 +116,15 @@ public record JournalFile(Disk disk) implements AutoCloseable {
     if (isTorn.get()) {
       report(FILE, false);
     }
-    return new Contents(kept, !isTorn.get());
+    return new Contents(kept, List.of());
   }
 
-  /** Says whether a file is whole, and reports it if it is damaged, or shorter than the other. */
-  private boolean inspect(String name, JournalFormat.Reader read, long otherLength)
+  /** Reports a file if it is damaged, or shorter than the other. */
+  private void inspect(String name, JournalFormat.Reader read, long otherLength)
       throws IOException {
-    boolean isWhole = read.damage == JournalFormat.Damage.NONE && read.length >= otherLength;
-    if (!isWhole) {
+    if (read.damage != JournalFormat.Damage.NONE || read.length < otherLength) {
       report(name, read.damage == JournalFormat.Damage.WITHIN);
     }
-    return isWhole;
   }
 
   private void report(String name, boolean isWithin) throws IOException {
@@ -157,36 +149,45 @@ public record JournalFile(Disk disk) implements AutoCloseable {
             BOTH);
   }
 
-  void append(List<SavedTransaction> transactions) throws IOException {
-    if (!transactions.isEmpty()) {
-      appendDurably(transactions, "");
+  void append(List<SavedTransaction> transactions, List<Long> stamps) throws IOException {
+    if (!transactions.isEmpty() || !stamps.isEmpty()) {
+      appendDurably(transactions, stamps, "");
     }
   }
 
-  void replace(List<SavedTransaction> transactions) throws IOException {
+  void replace(List<SavedTransaction> transactions, List<Long> stamps) throws IOException {
     for (String name : BOTH) {
       disk.write(name + NEXT, new byte[0]);
     }
-    appendDurably(transactions, NEXT);
+    appendDurably(transactions, stamps, NEXT);
     for (String name : BOTH) {
       disk.rename(name + NEXT, name);
     }
     disk.syncFolder();
   }
 
-  private void appendDurably(List<SavedTransaction> transactions, String suffix)
+  private void appendDurably(List<SavedTransaction> transactions, List<Long> stamps, String suffix)
       throws IOException {
-    for (var rest = transactions.iterator(); rest.hasNext(); ) {
-      ByteArrayOutputStream piece = new ByteArrayOutputStream();
-      while (rest.hasNext() && piece.size() < PIECE_BYTES) {
-        JournalFormat.encode(rest.next(), piece);
+    ByteArrayOutputStream piece = new ByteArrayOutputStream();
+    for (SavedTransaction transaction : transactions) {
+      if (piece.size() >= PIECE_BYTES) {
+        appendToBoth(piece.toByteArray(), suffix);
+        piece.reset();
       }
-      for (String name : BOTH) {
-        disk.append(name + suffix, piece.toByteArray());
-      }
+      JournalFormat.encode(transaction, piece);
     }
+    if (!stamps.isEmpty()) {
+      JournalFormat.encodeStamps(stamps, piece);
+    }
+    appendToBoth(piece.toByteArray(), suffix);
     for (String name : BOTH) {
       disk.sync(name + suffix);
+    }
+  }
+
+  private void appendToBoth(byte[] piece, String suffix) throws IOException {
+    for (String name : BOTH) {
+      disk.append(name + suffix, piece);
     }
   }
 

@@ -44,6 +44,9 @@ final class JournalFormat {
     Damage damage = Damage.NONE;
     long length;
 
+    /** The last that came before any damage, since stamps stand for all before them (R5.4). */
+    List<Long> stamps = List.of();
+
     private final InputStream in;
     private final ByteBuffer buffer = ByteBuffer.allocate(1 << 16).limit(0);
     private @Nullable ScaleReader entry;
@@ -58,12 +61,24 @@ final class JournalFormat {
       while (entry == null && hasMore()) {
         entryStart = length;
         byte[] line = readLine();
-        entry = entryIn(line);
-        if (entry != null && damage != Damage.NONE) {
-          damage = Damage.WITHIN;
-        } else if (entry == null && line.length > 0 && damage == Damage.NONE) {
+        if (entryIn(line) instanceof byte[] intact) {
+          take(intact);
+        } else if (line.length > 0 && damage == Damage.NONE) {
           damage = Damage.AT_THE_END;
         }
+      }
+    }
+
+    private void take(byte[] intact) {
+      if (damage != Damage.NONE) {
+        damage = Damage.WITHIN;
+      }
+      ScaleReader fields = new ScaleReader(intact);
+      if (intact[0] != STAMPS) {
+        entry = fields;
+      } else if (damage == Damage.NONE) {
+        fields.u8();
+        stamps = fields.list(ScaleReader::u64);
       }
     }
 
@@ -95,6 +110,7 @@ final class JournalFormat {
   }
 
   private static final int KEPT = 0;
+  private static final int STAMPS = 2;
   private static final byte NEWLINE = '\n';
 
   private JournalFormat() {}
@@ -111,6 +127,14 @@ final class JournalFormat {
             .compact(0)
             .list(saved.owners(), ScaleWriter::put)
             .toBytes();
+    frame(entry, out);
+  }
+
+  static void encodeStamps(List<Long> stamps, ByteArrayOutputStream out) {
+    frame(new ScaleWriter().u8(STAMPS).list(stamps, ScaleWriter::u64).toBytes(), out);
+  }
+
+  private static void frame(byte[] entry, ByteArrayOutputStream out) {
     ByteBuffer checked = ByteBuffer.allocate(entry.length + Integer.BYTES);
     checked.put(entry).putInt(checksum(entry));
     out.write(NEWLINE);
@@ -197,7 +221,7 @@ final class JournalFormat {
   }
 
   /** Null if the line is damaged. */
-  private static @Nullable ScaleReader entryIn(byte[] line) {
+  private static byte @Nullable [] entryIn(byte[] line) {
     byte[] checked;
     try {
       checked = Base64.getDecoder().decode(line);
@@ -209,9 +233,7 @@ final class JournalFormat {
       return null;
     }
     byte[] entry = Arrays.copyOf(checked, length);
-    return checksum(entry) == ByteBuffer.wrap(checked).getInt(length)
-        ? new ScaleReader(entry)
-        : null;
+    return checksum(entry) == ByteBuffer.wrap(checked).getInt(length) ? entry : null;
   }
 
   private static int checksum(byte[] entry) {

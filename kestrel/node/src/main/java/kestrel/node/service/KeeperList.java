@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.ListedKeeper;
@@ -23,12 +24,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The file, outside the data folder, that names the peers which keep this node's copies (R5.4).
- * Each version of it has a new stamp, which is first saved beside the journal. So data that lacks
- * the list's stamp is old.
+ * Each version of it has a new stamp, which is first saved in the journal. So data that lacks the
+ * list's stamp is old.
  */
 public final class KeeperList {
-  /** Beside the journal. */
-  static final String STAMPS = "stamps";
+  /**
+   * A version that is yet to be written.
+   *
+   * @param stamps the journal must hold these first
+   * @param write says whether the list is now durable
+   */
+  record Draft(List<Long> stamps, BooleanSupplier write) {}
 
   private static final Logger log = LoggerFactory.getLogger(KeeperList.class);
 
@@ -59,23 +65,19 @@ public final class KeeperList {
 
   private final RandomGenerator random = new SecureRandom();
   private final RecordFile list;
-  private final RecordFile stamps;
   private final CopyName name;
   private final List<Address> named;
   private final List<ListedKeeper> listed;
-  private final boolean isDataCurrent;
   private long stamp;
 
   /** Nothing may be appended after a torn record. */
-  private boolean areFilesWhole;
+  private boolean isFileWhole;
 
   private boolean hasFailed;
 
-  /** Reads the files, and writes nothing, so that a node with no clients needs no such folder. */
-  public KeeperList(
-      Disk outside, String fileName, Disk journalFolder, String nodeName, List<Address> named) {
+  /** Reads the file, and writes nothing, so that a node with no clients needs no such folder. */
+  public KeeperList(Disk outside, String fileName, String nodeName, List<Address> named) {
     this.list = new RecordFile(outside, fileName);
-    this.stamps = new RecordFile(journalFolder, STAMPS);
     this.named = named;
     Version saved = readList();
     if (!named.isEmpty()) {
@@ -88,7 +90,6 @@ public final class KeeperList {
             ? saved.keepers()
             : named.stream().map(each -> new ListedKeeper(null, each, true, name)).toList();
     this.stamp = saved == null ? random.nextLong() : saved.stamp();
-    this.isDataCurrent = saved != null && dataHasStamp();
   }
 
   /** Nodes may share the folder, and only its path tells a lost data folder from another's. */
@@ -110,21 +111,28 @@ public final class KeeperList {
     return listed;
   }
 
-  /** R5.5. */
-  List<ListedKeeper> toAsk() {
-    return isDataCurrent ? List.of() : listed;
+  /** R5.5. Call before the first draft. */
+  List<ListedKeeper> toAsk(List<Long> stampsInData) {
+    return stampsInData.contains(stamp) ? List.of() : listed;
   }
 
-  /** Call once the journal is durable, on its thread. Says whether the list now is too. */
-  boolean write(List<ListedKeeper> keepers) {
+  /** Call on the journal's thread. */
+  Draft draft(List<ListedKeeper> keepers) {
     Version next = new Version(name, random.nextLong(), keepers);
+    return new Draft(List.of(stamp, next.stamp()), () -> write(next));
+  }
+
+  private boolean write(Version next) {
     try {
-      boolean mayAppend = areFilesWhole;
-      areFilesWhole = false;
-      save(stamps, new ScaleWriter().u64(stamp).u64(next.stamp()).toBytes(), mayAppend);
-      save(list, next.encode(), mayAppend);
+      boolean mayAppend = isFileWhole;
+      isFileWhole = false;
+      if (mayAppend) {
+        list.append(next.encode(), next::encode);
+      } else {
+        list.rewrite(next.encode());
+      }
       stamp = next.stamp();
-      areFilesWhole = true;
+      isFileWhole = true;
       hasFailed = false;
     } catch (IOException e) {
       if (!hasFailed) {
@@ -144,14 +152,6 @@ public final class KeeperList {
     return list.toString();
   }
 
-  private static void save(RecordFile file, byte[] record, boolean mayAppend) throws IOException {
-    if (mayAppend) {
-      file.append(record, () -> record);
-    } else {
-      file.rewrite(record);
-    }
-  }
-
   /** A torn last version was never noted, so the one before it stands. */
   private @Nullable Version readList() {
     try {
@@ -168,18 +168,6 @@ public final class KeeperList {
           list,
           e.toString());
       return null;
-    }
-  }
-
-  private boolean dataHasStamp() {
-    try {
-      return stamps.read() instanceof RecordFile.Contents contents
-          && contents.records().stream()
-              .map(ScaleReader::new)
-              .anyMatch(pair -> List.of(pair.u64(), pair.u64()).contains(stamp));
-    } catch (IOException e) {
-      log.warn("Cannot read {}, so the data counts as old: {}", stamps, e.toString());
-      return false;
     }
   }
 }

@@ -3,7 +3,7 @@ package kestrel.node.service;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
@@ -30,7 +30,8 @@ public final class TransactionJournal implements Journal {
   /** A write that took much longer was one during which the whole process stood still. */
   private static final long MAX_REST_MILLIS = 1000;
 
-  private record Batch(CompletableFuture<Boolean> synced, @Nullable BooleanSupplier afterwards) {}
+  private record Batch(
+      CompletableFuture<Boolean> synced, @Nullable Supplier<KeeperList.Draft> note) {}
 
   private final JournalFile file;
   private final TransactionPool pool;
@@ -40,7 +41,7 @@ public final class TransactionJournal implements Journal {
   // Guarded by this. All who ask while one sync runs share the next.
   private @Nullable CompletableFuture<Boolean> nextSynced;
   private CompletableFuture<Boolean> lastSynced = CompletableFuture.completedFuture(true);
-  private @Nullable BooleanSupplier afterwards;
+  private @Nullable Supplier<KeeperList.Draft> note;
   private boolean isBusy;
 
   /**
@@ -49,13 +50,17 @@ public final class TransactionJournal implements Journal {
    */
   private long writtenBytes = Long.MAX_VALUE / 2;
 
+  private volatile List<Long> stamps;
+
   /** Gives the pool what the file holds. Much of that is final by now, as the pool will find. */
   public TransactionJournal(Disk disk, TransactionPool pool, Threads threads, Clock clock) {
     this.file = new JournalFile(disk);
     this.pool = pool;
     this.threads = threads;
     this.clock = clock;
-    pool.restore(file.read());
+    JournalFile.Contents contents = file.read();
+    this.stamps = contents.stamps();
+    pool.restore(contents.kept());
     if (pool.acceptedBytes() > 0) {
       // Some may have only one intact record left.
       save();
@@ -79,12 +84,17 @@ public final class TransactionJournal implements Journal {
     return lastSynced;
   }
 
+  /** The last that were saved (R5.4). */
+  List<Long> stamps() {
+    return stamps;
+  }
+
   /**
-   * Saves, and then makes one more write on the journal's thread, and gives its result. A later
-   * call may put its own write in this one's place.
+   * Saves with the draft's stamps, then writes the draft, and gives its result. A later call may
+   * put its own draft in this one's place.
    */
-  synchronized CompletableFuture<Boolean> saveAndThen(BooleanSupplier write) {
-    afterwards = write;
+  synchronized CompletableFuture<Boolean> saveAndNote(Supplier<KeeperList.Draft> draft) {
+    note = draft;
     save();
     return lastSynced;
   }
@@ -95,32 +105,36 @@ public final class TransactionJournal implements Journal {
       return;
     }
     long beganMillis = clock.timerMillis();
+    KeeperList.Draft draft = batch.note == null ? null : batch.note.get();
+    if (draft != null) {
+      stamps = draft.stamps();
+    }
     try {
-      write(pool.takeUnsaved());
+      write(pool.takeUnsaved(), draft != null);
     } catch (IOException e) {
       throw new LocalFault("cannot save clients' transactions in " + file.disk() + ": " + e, e);
     }
-    boolean result = batch.afterwards == null || batch.afterwards.getAsBoolean();
+    boolean result = draft == null || draft.write().getAsBoolean();
     long restMillis = Math.min(REST_FACTOR * (clock.timerMillis() - beganMillis), MAX_REST_MILLIS);
     threads.after(NodeThread.JOURNAL, restMillis, this::saveBatch);
     batch.synced.complete(result);
   }
 
   private synchronized @Nullable Batch closeBatch() {
-    Batch batch = nextSynced == null ? null : new Batch(nextSynced, afterwards);
+    Batch batch = nextSynced == null ? null : new Batch(nextSynced, note);
     nextSynced = null;
-    afterwards = null;
+    note = null;
     isBusy = batch != null;
     return batch;
   }
 
-  private void write(List<SavedTransaction> changes) throws IOException {
+  private void write(List<SavedTransaction> changes, boolean areStampsNew) throws IOException {
     if (writtenBytes > 2 * pool.acceptedBytes() + SLACK_BYTES) {
       List<SavedTransaction> all = pool.toSave();
-      file.replace(all);
+      file.replace(all, stamps);
       writtenBytes = bytesOf(all);
     } else {
-      file.append(changes);
+      file.append(changes, areStampsNew ? stamps : List.of());
       writtenBytes += bytesOf(changes);
     }
   }

@@ -55,7 +55,7 @@ class JournalFileTest {
     disk.write("journal", FORMAT_2.getBytes(US_ASCII));
     disk.write("journal.copy", FORMAT_2.getBytes(US_ASCII));
     assertThat(file.lines()).containsExactlyElementsOf(EXPORT_2);
-    assertThat(file.read()).allMatch(saved -> saved.owners().equals(SavedTransaction.OWN));
+    assertThat(file.read().kept()).allMatch(saved -> saved.owners().equals(SavedTransaction.OWN));
     assertThat(disk.names()).noneMatch(name -> name.endsWith(".damaged"));
   }
 
@@ -69,7 +69,7 @@ class JournalFileTest {
   void aDamagedFileIsNeverTakenForFormat1() throws IOException {
     disk.write("journal", Hex.decode(FORMAT_1));
     disk.write("journal.copy", Hex.decode(FORMAT_1));
-    assertThat(file.read()).isEmpty();
+    assertThat(file.read().kept()).isEmpty();
     assertThat(disk.names()).contains("journal.damaged", "journal.copy.damaged");
   }
 
@@ -95,10 +95,10 @@ class JournalFileTest {
             .map(content -> SavedTransaction.unclaimed(Transaction.ofContent(content)))
             .toList();
     JournalFile large = new JournalFile(inPieces);
-    large.replace(all.subList(0, 20));
-    large.append(all.subList(20, 40));
+    large.replace(all.subList(0, 20), List.of());
+    large.append(all.subList(20, 40), List.of());
     disk.append("journal", new byte[3 << 20]);
-    assertThat(large.read()).isEqualTo(all);
+    assertThat(large.read().kept()).isEqualTo(all);
     assertThat(disk.names()).contains("journal.damaged");
   }
 }

@@ -163,8 +163,8 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     save(small(1, 2));
     JournalFile next = new JournalFile(new MemoryDisk());
     next.takeOver(new JournalFile(disk).lines(), "export");
-    assertThat(next.read()).isEqualTo(pool.toSave());
-    assertThat(next.read().getFirst().claim()).isNotNull();
+    assertThat(next.read().kept()).isEqualTo(pool.toSave());
+    assertThat(next.read().kept().getFirst().claim()).isNotNull();
   }
 
   @Test
@@ -275,6 +275,39 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
         cut.write(name, Arrays.copyOf(intact, length));
         assertThat(keptOn(cut)).containsExactly(small(1, 1), small(2, 1), small(1, 2));
         assertThat(cut.names()).contains(name + ".damaged");
+      }
+    }
+  }
+
+  @Test
+  void noCutOrFlippedBitInBothFilesTakesATransactionAndLeavesItsStamp() throws IOException {
+    save(small(1, 1));
+    note(1, 2);
+    submit(small(2, 1));
+    note(2, 3);
+    assertStampStandsForBoth();
+    start();
+    threads.runAll();
+    assertStampStandsForBoth();
+    new JournalFile(disk).takeOver(Stream.of(), "export");
+    assertStampStandsForBoth();
+  }
+
+  private void note(long present, long next) {
+    journal.saveAndNote(() -> new KeeperList.Draft(List.of(present, next), () -> true));
+    threads.runAll();
+  }
+
+  private void assertStampStandsForBoth() throws IOException {
+    assertThat(new JournalFile(disk).read().stamps()).containsExactly(2L, 3L);
+    byte[] intact = requireNonNull(disk.read("journal"));
+    for (int bit = 0; bit < Byte.SIZE * intact.length; bit++) {
+      for (byte[] left : List.of(flipped(intact, bit), Arrays.copyOf(intact, bit / Byte.SIZE))) {
+        MemoryDisk harmed = new MemoryDisk();
+        harmed.write("journal", left);
+        harmed.write("journal.copy", left);
+        JournalFile.Contents read = new JournalFile(harmed).read();
+        assertThat(read.kept().size() == 2 || !read.stamps().contains(3L)).isTrue();
       }
     }
   }
@@ -448,6 +481,6 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   }
 
   private static List<Transaction> keptOn(MemoryDisk disk) {
-    return new JournalFile(disk).read().stream().map(SavedTransaction::transaction).toList();
+    return new JournalFile(disk).read().kept().stream().map(SavedTransaction::transaction).toList();
   }
 }
