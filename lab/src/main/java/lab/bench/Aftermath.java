@@ -106,7 +106,7 @@ final class Aftermath {
   }
 
   private void upgrade() throws IOException {
-    Call.Upgrade upgrade = new Call.Upgrade(Program.V2.code(), tip.number() + 2);
+    Call.Upgrade upgrade = new Call.Upgrade(workload.code(Program.V2), tip.number() + 2);
     List<Transaction> body = new ArrayList<>(take(blockSize - 2));
     Accounts council = Accounts.council(workload.seed());
     body.addFirst(new Draft(committee.genesis().hash(), 0, upgrade).sign(council.signer(0)));
@@ -115,7 +115,7 @@ final class Aftermath {
     add(new Part(Role.TIMED, "upgrade_scheduled"), nextSlot(), body);
     add(new Part(Role.TIMED, "upgrade_enacted"), nextSlot(), take(blockSize));
     add(new Part(Role.TIMED, "first_block_after_upgrade"), nextSlot(), take(blockSize));
-    if (!maker.runs(tip, Program.V2)) {
+    if (!maker.runs(tip, workload.code(Program.V2))) {
       throw new IllegalStateException("the upgrade did not take place");
     }
   }
@@ -155,7 +155,7 @@ final class Aftermath {
   private List<Transaction> take(int count) {
     List<BlockMaker.Order> orders =
         Stream.generate(
-                () -> new BlockMaker.Order(users.signer(traffic.nextSender()), traffic.nextCall()))
+                () -> new BlockMaker.Order(users.payer(traffic.nextSender()), traffic.nextCall()))
             .limit(count)
             .toList();
     return maker.sign(tip, orders);

@@ -19,7 +19,6 @@ import kestrel.chain.BlockImporter;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
-import kestrel.crypto.SigningKey;
 import kestrel.execution.BuildResult;
 import kestrel.execution.ExecutionOptions;
 import kestrel.execution.Receipt;
@@ -34,13 +33,13 @@ import kestrel.store.Store;
 import kestrel.wallet.Call;
 import kestrel.wallet.Draft;
 import kestrel.wallet.StorageItem;
-import lab.ledger.Program;
+import lab.ledger.Payer;
 import lab.ledger.TrafficMix;
 import me.tongfei.progressbar.ProgressBar;
 
 /** Builds full blocks on a store, writes them to a file, and has Ordo check each one's root. */
 final class BlockMaker implements AutoCloseable {
-  record Order(SigningKey sender, Call call) {}
+  record Order(Payer sender, Call call) {}
 
   private static final int WITNESSES_AT_ONCE = 4;
 
@@ -56,6 +55,8 @@ final class BlockMaker implements AutoCloseable {
     this.store = store;
     this.importer = new BlockImporter(store, ExecutionOptions.defaults());
     this.committee = new Committee(workload, store.genesis());
+    // Another folder may share the old file, by a hard link.
+    Files.deleteIfExists(file);
     this.out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)));
     this.ordo = new WitnessCheck(Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 8));
     this.bar = Progress.of("Making blocks", count);
@@ -174,7 +175,7 @@ final class BlockMaker implements AutoCloseable {
     }
     return IntStream.range(0, orders.size())
         .parallel()
-        .mapToObj(i -> drafts.get(i).sign(orders.get(i).sender))
+        .mapToObj(i -> orders.get(i).sender.sign(drafts.get(i)))
         .toList();
   }
 
@@ -186,8 +187,8 @@ final class BlockMaker implements AutoCloseable {
     return importer.nonce(at, account).orElseThrow();
   }
 
-  boolean runs(Header at, Program program) {
-    return Arrays.equals(store.state(at.hash()).get(StorageItem.CODE.key()), program.code());
+  boolean runs(Header at, byte[] code) {
+    return Arrays.equals(store.state(at.hash()).get(StorageItem.CODE.key()), code);
   }
 
   /** Waits for every check. */

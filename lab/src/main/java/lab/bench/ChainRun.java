@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
@@ -23,6 +26,11 @@ final class ChainRun {
   /** After such a skip the node takes itself to have been frozen, and first listens (S6.2). */
   private static final long FROZEN_SLOTS = 3;
 
+  /** Of each round of paced blocks, the second and so many after it are pooled. */
+  private static final int POOLED_AHEAD = 7;
+
+  private static final int ROUND_BLOCKS = 12;
+
   private final Stage stage;
   private final MeasuredNode node;
   private final LabPeer peer;
@@ -39,7 +47,11 @@ final class ChainRun {
   private final Timings pooledCpu = new Timings("pooled_cpu");
   private final Timings unseenCpu = new Timings("unseen_cpu");
   private double catchUpBlocksPerSecond;
+  private double warmBlocksPerSecond;
+  private final Map<String, Usage> phases = new LinkedHashMap<>();
   private int shortBuilds;
+  private int shortPools;
+  private int latePools;
 
   /** {@code progress} hears the number of the node's head. */
   ChainRun(Stage stage, LongConsumer progress) {
@@ -51,18 +63,30 @@ final class ChainRun {
     this.progress = progress;
   }
 
-  /** The node fetches these by itself. The time runs from its greeting until all are imported. */
-  void catchUp(List<Header> blocks) {
+  /**
+   * The node fetches these by itself. The time runs from its greeting until all are imported. The
+   * second half counts as warm.
+   */
+  void catchUp(List<Header> blocks) throws IOException {
     long startNanos = courier.awaitGreeting();
+    Usage cold = Usage.of(node.proc(), 0);
+    Usage half = cold;
     Header last = blocks.getLast();
     for (BlockId head = peer.heard().head(); !hasReached(last); head = peer.heard().head()) {
       BlockId before = head;
+      if (before.number() <= blocks.size() / 2) {
+        half = Usage.of(node.proc(), before.number());
+      }
       progress.accept(before.number());
       node.await("catch up", () -> hasReached(last) || !peer.heard().head().equals(before));
     }
     long finalized = last.number() - Plan.FINALITY_LAG_BLOCKS;
     node.await("finalize", () -> peer.heard().finalized().number() >= finalized);
     catchUpBlocksPerSecond = 1000.0 * blocks.size() / Timings.millisSince(startNanos);
+    Usage end = Usage.of(node.proc(), blocks.size());
+    warmBlocksPerSecond = end.since(half).blocksPerSecond();
+    phases.put("catch_up", end.since(cold));
+    phases.put("warm_catch_up", end.since(half));
   }
 
   /** The gaps between imports, as far back as the node remembers them. */
@@ -89,36 +113,56 @@ final class ChainRun {
   }
 
   /**
-   * The three kinds are mixed, so that they meet the same sweeps and collections. The two kinds of
-   * import come first, so that even the shortest run has both. Their processor time is all that the
-   * node used since the block before, and so includes the pool's work.
+   * The three kinds are mixed, so that they meet the same sweeps and collections, and even three
+   * blocks have both kinds of import. A block's transactions are pooled before its parent comes, as
+   * on a busy chain. That cannot be so for the first of a series, whose import is not timed.
+   * Processor time is all that the node used since the block before. For a pooled block, that
+   * includes admitting a block's worth, and whatever the pool does about a new head.
    */
-  void keepPace(List<Header> blocks, long intervalMillis) throws InterruptedException {
+  void keepPace(List<Header> blocks, long intervalMillis) throws IOException, InterruptedException {
+    Usage start = Usage.of(node.proc(), 0);
     Pace pace = new Pace(MILLISECONDS.toNanos(intervalMillis));
-    boolean poolsNext = true;
-    for (Header block : blocks) {
+    for (int i = 0; i < blocks.size(); i++) {
+      Header block = blocks.get(i);
       long cpuBeforeMillis = node.proc().cpuMillis();
       Announce announcement = beginSlotOf(block);
       peer.finalizeBehind(stage.library().ancestor(block, 1));
-      if (followsALongSkip(block)) {
+      boolean opensSeries = isPooled(i) && !isPooled(i - 1);
+      boolean poolsNext = isPooled(i) && isPooled(i + 1) && i + 1 < blocks.size();
+      if (opensSeries) {
+        fillPool(block, 1);
+      }
+      if (poolsNext) {
+        fillPool(blocks.get(i + 1), 2);
+        if (!opensSeries && System.nanoTime() > pace.nextDueNanos()) {
+          // The lab has held the block back for the pool, which is no part of importing it.
+          latePools++;
+          pace = new Pace(MILLISECONDS.toNanos(intervalMillis));
+        }
+      }
+      if (opensSeries || followsALongSkip(block)) {
         courier.deliver(announcement);
         pace = new Pace(MILLISECONDS.toNanos(intervalMillis));
-      } else if (unseen.count() > 0 && canBuildInPlaceOf(block)) {
-        fillPool(block);
-        timeBuild(block, pace);
-        courier.deliver(announcement);
-      } else if (poolsNext) {
-        fillPool(block);
-        timeImport(announcement, pace, pooled, pooledOwn);
-        pooledCpu.add((double) (node.proc().cpuMillis() - cpuBeforeMillis));
-        poolsNext = false;
-      } else {
+      } else if (!isPooled(i)) {
         timeImport(announcement, pace, unseen, unseenOwn);
         unseenCpu.add((double) (node.proc().cpuMillis() - cpuBeforeMillis));
-        poolsNext = true;
+      } else if (pooled.count() > 0 && canBuildInPlaceOf(block)) {
+        timeBuild(block, pace);
+        courier.deliver(announcement);
+      } else {
+        timeImport(announcement, pace, pooled, pooledOwn);
+        if (poolsNext) {
+          pooledCpu.add((double) (node.proc().cpuMillis() - cpuBeforeMillis));
+        }
       }
       progress.accept(block.number());
     }
+    phases.put("paced", Usage.of(node.proc(), blocks.size()).since(start));
+  }
+
+  private static boolean isPooled(int pacedIndex) {
+    int place = pacedIndex % ROUND_BLOCKS;
+    return place >= 1 && place <= 1 + POOLED_AHEAD;
   }
 
   void report(ObjectNode report) {
@@ -126,8 +170,13 @@ final class ChainRun {
         List.of(
             catchUp, pooled, pooledOwn, unseen, unseenOwn, built, builtOwn, pooledCpu, unseenCpu);
     report.put("catch_up_blocks_per_s", catchUpBlocksPerSecond);
+    report.put("warm_catch_up_blocks_per_s", warmBlocksPerSecond);
+    phases.forEach(
+        (name, used) -> used.reportPerTransaction(report, name, params.maxTransactions()));
     all.forEach(timings -> timings.summarize(report));
     report.put("builds_not_full", shortBuilds);
+    report.put("pools_not_full", shortPools);
+    report.put("pools_late", latePools);
     report.put("votes_signed", peer.votesHeard());
     report.put("connections", peer.connections());
     all.forEach(timings -> timings.list(report));
@@ -172,14 +221,16 @@ final class ChainRun {
   }
 
   /** A pool that is still not full after that makes the block slow or short, and shows there. */
-  private void fillPool(Header header) throws InterruptedException {
-    Block block = stage.library().prepare(header);
+  private void fillPool(Header header, int blocksPooled) throws InterruptedException {
+    Block block = stage.library().block(header.hash());
     peer.gossip(block);
     long startNanos = System.nanoTime();
+    boolean isShort;
     do {
       Thread.sleep(POOL_POLL_MILLIS);
-    } while (node.overview().get("pooled").intValue() < block.body().size()
-        && Timings.millisSince(startNanos) < POOL_PATIENCE_MILLIS);
+      isShort = node.overview().get("pooled").intValue() < blocksPooled * block.body().size();
+    } while (isShort && Timings.millisSince(startNanos) < POOL_PATIENCE_MILLIS);
+    shortPools += isShort ? 1 : 0;
   }
 
   private void timeImport(Announce announcement, Pace pace, Timings outside, Timings own) {

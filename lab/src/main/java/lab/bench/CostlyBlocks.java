@@ -18,6 +18,7 @@ import kestrel.wallet.Draft;
 import lab.bench.BlockMaker.Order;
 import lab.ledger.Accounts;
 import lab.ledger.OddSigners;
+import lab.ledger.Payer;
 import lab.ledger.Sender;
 
 /**
@@ -121,7 +122,7 @@ final class CostlyBlocks {
     return switch (kind) {
       case TRANSFER_BATCHES -> fromAnyUsers(parent, TRANSFER_BATCHES, () -> batch(this::transfer));
       case ONE_SENDERS_BATCHES -> {
-        SigningKey sender = anyUser();
+        Payer sender = anyUser();
         yield maker.sign(
             parent, times(TRANSFER_BATCHES, _ -> new Order(sender, batch(this::transfer))));
       }
@@ -152,9 +153,9 @@ final class CostlyBlocks {
 
   private List<Order> relay(int senders, int payments, Supplier<Call> payment) {
     List<Order> orders = new ArrayList<>();
-    SigningKey sender = anyUser();
+    Payer sender = anyUser();
     for (int left = senders; left > 0; left--) {
-      SigningKey next = SigningKey.fromSeed(bytes(32));
+      Payer next = Payer.of(SigningKey.fromSeed(bytes(32)));
       List<Call> calls = new ArrayList<>(times(payments, _ -> payment.get()));
       calls.add(new Call.Transfer(next.key(), left * BATCH_COST));
       orders.add(new Order(sender, new Call.Batch(calls)));
@@ -196,8 +197,8 @@ final class CostlyBlocks {
     return new Order(ownerOf(first), new Call.Batch(puts));
   }
 
-  private SigningKey ownerOf(int comb) {
-    return users.signer(comb / Call.MAX_BATCH % users.count());
+  private Payer ownerOf(int comb) {
+    return users.payer(comb / Call.MAX_BATCH % users.count());
   }
 
   private static byte[] tooth(int comb, int index) {
@@ -211,8 +212,8 @@ final class CostlyBlocks {
     return maker.sign(parent, times(count, _ -> new Order(anyUser(), call.get())));
   }
 
-  private SigningKey anyUser() {
-    return users.signer(random.nextInt(users.count()));
+  private Payer anyUser() {
+    return users.payer(random.nextInt(users.count()));
   }
 
   private Call transfer() {

@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import kestrel.store.api.StoreOptions;
 import lab.AnySeed;
 import lab.Folders;
+import lab.network.Build;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -78,9 +79,15 @@ final class ImportBench implements Callable<Integer> {
   private Host client = Host.KESTREL;
 
   @Option(
+      names = "--commit",
+      description =
+          "Time the Kestrel and the on-chain program of this commit, not this checkout's.")
+  private String commit = "";
+
+  @Option(
       names = "--memory-mb",
       description =
-          "What Kestrel is told that the machine has. It fails if it uses more, page cache included.")
+          "What Kestrel's machine has. Its files keep only as much page cache as it leaves free.")
   private long memoryMb = 8192;
 
   @Option(names = "--interval-millis", description = "Between paced blocks; at most 2000.")
@@ -122,7 +129,9 @@ final class ImportBench implements Callable<Integer> {
     Cores shares = Cores.setAside(cores);
     Plan plan = plan();
     Workload workload =
-        new Workload(seed, accounts, halfStorage ? Workload.MANY_OWNERS : Workload.FEW_OWNERS);
+        new Workload(
+            seed, accounts, halfStorage ? Workload.MANY_OWNERS : Workload.FEW_OWNERS, plan.build());
+    plan.build().ensure();
     StoreOptions making = StoreOptions.defaults().withRowBytes(rowBytes);
     report.put("client", client.toString()).put("seed", seed);
     report.put("accounts", accounts).put("blocks", blocks).put("cores", cores);
@@ -161,6 +170,8 @@ final class ImportBench implements Callable<Integer> {
 
   private Plan plan() {
     return new Plan(
+        new Build(commit),
+        memoryMb << 20,
         blocks,
         paced < 0 ? blocks * 3 / 4 : paced,
         intervalMillis,

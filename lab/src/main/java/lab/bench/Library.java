@@ -110,7 +110,7 @@ final class Library {
     return file == null ? null : file.header(hash);
   }
 
-  private Block block(Hash hash) {
+  Block block(Hash hash) {
     Block ready = latest;
     return ready != null && ready.hash().equals(hash)
         ? ready

@@ -20,7 +20,7 @@ final class MeasuredKestrel {
   private final Plan plan;
   private final Cores cores;
   private final ObjectNode report;
-  private final Footprint footprint = new Footprint();
+  private final Footprint footprint;
 
   MeasuredKestrel(
       Workspace workspace, Workload workload, Plan plan, Cores cores, ObjectNode report) {
@@ -29,11 +29,12 @@ final class MeasuredKestrel {
     this.plan = plan;
     this.cores = cores;
     this.report = report;
+    this.footprint = new Footprint(plan.memoryBytes());
   }
 
   void measure(boolean useUpState) throws IOException, InterruptedException {
     Committee committee = new Committee(workload, workspace.install(workspace.node()));
-    MeasuredNode.trustNewKey(workspace.node(), committee.nodeSecret());
+    MeasuredNode.trustNewKey(plan.build(), workspace.node(), committee.nodeSecret());
     if (useUpState) {
       workspace.dropBase();
     }
@@ -78,7 +79,7 @@ final class MeasuredKestrel {
       run.keepPace(fresh.subList(plan.rejoinBlocks(), fresh.size()), plan.intervalMillis());
       run.report(report);
       reads.stop(report);
-      reportCosts(stage.node());
+      reportCosts(stage.node(), committee.genesis().params().maxTransactions());
     }
   }
 
@@ -134,7 +135,7 @@ final class MeasuredKestrel {
     }
   }
 
-  private void reportCosts(MeasuredNode node) throws IOException {
+  private void reportCosts(MeasuredNode node, int blockSize) throws IOException {
     int blocks = plan.chainBlocks();
     JsonNode storage = node.overview().get("storage");
     report.put("cpu_ms_per_block", node.proc().cpuMillis() / blocks);
@@ -143,6 +144,7 @@ final class MeasuredKestrel {
     report.put("row_bytes_written_per_block", storage.get("rowBytesWritten").asLong() / blocks);
     report.put("disk_bytes_read_per_block", node.proc().diskBytesRead() / blocks);
     report.put("disk_bytes_written_per_block", node.proc().diskBytesWritten() / blocks);
+    report.put("disk_bytes_written_per_tx", node.proc().diskBytesWritten() / blocks / blockSize);
   }
 
   private Path data() {

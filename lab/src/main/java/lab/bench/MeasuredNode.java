@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
 import kestrel.conformance.Json;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.Address;
+import lab.network.Build;
 import lab.network.Client;
 import lab.network.NodePlan;
 import lab.network.NodeProcess;
@@ -69,8 +70,9 @@ final class MeasuredNode implements AutoCloseable {
     rpc = new RpcClient(plan.rpcUri());
     startedNanos = System.nanoTime();
     process =
-        NodeProcess.startOn(
-            cores.measured(),
+        NodeProcess.startUnder(
+            List.of("taskset", "-c", cores.measured()),
+            run.build(),
             Client.KESTREL,
             home,
             Map.of("KESTREL_OPTS", run.javaOptions().replace("%STAGE", launch.stage)),
@@ -78,9 +80,11 @@ final class MeasuredNode implements AutoCloseable {
   }
 
   /** Without a log it would count as a key whose log was lost, and make no block for long (S5). */
-  static void trustNewKey(Path home, byte[] seed) throws IOException {
+  static void trustNewKey(Build build, Path home, byte[] seed) throws IOException {
     planOf(List.of(seed), List.of(), Map.of()).writeTo(home, home.resolve("genesis.bin"));
-    NodeProcess command = NodeProcess.start(Client.KESTREL, home, Map.of(), "history", "trust");
+    NodeProcess command =
+        NodeProcess.startUnder(
+            List.of(), build, Client.KESTREL, home, Map.of(), "history", "trust");
     if (command.exit().join() != 0) {
       throw new IllegalStateException("the node's key was not trusted. See " + command.log());
     }

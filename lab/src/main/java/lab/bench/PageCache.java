@@ -17,6 +17,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
 import lab.Folders;
 
 /** How much of a folder Linux holds in memory, which no figure of a process includes. */
@@ -48,14 +50,38 @@ final class PageCache {
   /** Leaves the folder as cold as after a reboot. */
   static void evict(Path folder) throws IOException {
     for (Path file : Folders.tree(folder).stream().filter(Files::isRegularFile).toList()) {
-      try (FileChannel channel = FileChannel.open(file);
-          Arena arena = Arena.ofConfined()) {
-        // Only pages that have been written out can be dropped.
+      try (FileChannel channel = FileChannel.open(file)) {
         channel.force(false);
-        int descriptor = call(OPEN, arena.allocateFrom(file.toString()), READ_ONLY);
-        call(ADVISE, descriptor, 0L, 0L, DONT_NEED);
-        call(CLOSE, descriptor);
       }
+      dropFile(file);
+    }
+  }
+
+  /**
+   * Drops whole files until so many bytes are free, and says how many it freed. It picks them at
+   * random, which serves a node worse than Linux would. Files may come and go meanwhile.
+   */
+  static long drop(Path path, long bytes) throws IOException {
+    File[] inside = path.toFile().listFiles();
+    if (inside == null) {
+      long before = residentBytesOfFile(path);
+      dropFile(path);
+      return before - residentBytesOfFile(path);
+    }
+    Collections.shuffle(Arrays.asList(inside));
+    long freed = 0;
+    for (int i = 0; i < inside.length && freed < bytes; i++) {
+      freed += drop(inside[i].toPath(), bytes - freed);
+    }
+    return freed;
+  }
+
+  /** Only pages that have been written out are dropped. */
+  private static void dropFile(Path file) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor = call(OPEN, arena.allocateFrom(file.toString()), READ_ONLY);
+      call(ADVISE, descriptor, 0L, 0L, DONT_NEED);
+      call(CLOSE, descriptor);
     }
   }
 

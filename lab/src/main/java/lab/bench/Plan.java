@@ -1,12 +1,17 @@
 package lab.bench;
 
+import lab.network.Build;
+
 /**
  * What a measured Kestrel is to do, and how it is set up.
  *
+ * @param memoryBytes what its machine has, for the process and the page cache together
  * @param pacedBlocks how many of the blocks, the last ones, come one to an interval
  * @param javaOptions flags after Kestrel's own
  */
 record Plan(
+    Build build,
+    long memoryBytes,
     int blocks,
     int pacedBlocks,
     long intervalMillis,

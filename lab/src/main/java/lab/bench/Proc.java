@@ -14,7 +14,15 @@ record Proc(long pid) {
   }
 
   long peakResidentBytes() throws IOException {
-    return 1024 * Long.parseLong(field("status", "VmHWM").replace(" kB", ""));
+    return memoryBytes("VmHWM");
+  }
+
+  long residentBytes() throws IOException {
+    return memoryBytes("VmRSS");
+  }
+
+  private long memoryBytes(String name) throws IOException {
+    return 1024 * Long.parseLong(field("status", name).replace(" kB", ""));
   }
 
   long diskBytesRead() throws IOException {

@@ -12,11 +12,18 @@ import kestrel.wallet.Amounts;
 import kestrel.wallet.StorageItem;
 import lab.ledger.Accounts;
 import lab.ledger.Genesis;
+import lab.ledger.Program;
 import lab.ledger.TrafficMix;
+import lab.network.Build;
 import me.tongfei.progressbar.ProgressBar;
 
-/** A large first state, from a seed. Up to a million of its accounts have keys and send. */
-record Workload(long seed, int accounts, int accountsPerOwner) {
+/**
+ * A large first state, from a seed. Up to a million of its accounts have keys and send, half of
+ * them on sr25519.
+ *
+ * @param build whose on-chain program it has
+ */
+record Workload(long seed, int accounts, int accountsPerOwner, Build build) {
   /** One account in so many has stored items, which are then a twentieth of the state. */
   static final int FEW_OWNERS = 100;
 
@@ -31,7 +38,7 @@ record Workload(long seed, int accounts, int accountsPerOwner) {
   private static final int AGED_PER_PART = 4000;
 
   Workload(long seed, int accounts) {
-    this(seed, accounts, FEW_OWNERS);
+    this(seed, accounts, FEW_OWNERS, Build.CURRENT);
   }
 
   int users() {
@@ -43,9 +50,18 @@ record Workload(long seed, int accounts, int accountsPerOwner) {
   }
 
   Genesis genesis() {
-    return new Genesis(seed, ChainParams.preset(0, 6000), VALIDATORS, users())
+    return new Genesis(
+            seed,
+            ChainParams.preset(0, 6000),
+            VALIDATORS,
+            Accounts.usersOfBothSchemes(seed, users()))
+        .put(StorageItem.CODE.key(), code(Program.V1))
         .fillers(fillers())
         .userStorage(accounts / accountsPerOwner, ITEMS_EACH, MEAN_ITEM_BYTES);
+  }
+
+  byte[] code(Program program) {
+    return program.codeIn(build.path(""));
   }
 
   TrafficMix traffic(Accounts senders, Hash genesis, long trafficSeed) {

@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
+import kestrel.crypto.SignatureScheme;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
@@ -14,6 +15,7 @@ import lab.ledger.Accounts;
 import lab.ledger.Genesis;
 import lab.ledger.OddSigners;
 import lab.ledger.Sender;
+import lab.ledger.Sr25519Signer;
 import lab.ledger.Terms;
 
 /** Everyone who sends on a run's chain, each kind with its part to play, and their genesis. */
@@ -58,7 +60,8 @@ final class Cast {
     sr25519Signers =
         IntStream.range(0, wallets.count())
             .mapToObj(wallets::secret)
-            .map(Sr25519Signer::sender)
+            .map(Sr25519Signer::fromSeed)
+            .map(signer -> new Sender(signer.key(), SignatureScheme.SR25519, signer::sign))
             .toList();
     voters = Accounts.validators(seed, 2 * OPERATORS);
     operators = IntStream.range(0, OPERATORS).mapToObj(this::operator).toList();

@@ -18,7 +18,15 @@ public final class Accounts {
   private final long seed;
   private final AtomicReferenceArray<SigningKey> derived;
 
+  /** By half of their index. It is empty if all use Ed25519. */
+  private final AtomicReferenceArray<Sr25519Signer> oddOnes;
+
   public Accounts(String family, long seed, int count) {
+    this(family, seed, count, 0);
+  }
+
+  private Accounts(String family, long seed, int count, int onSr25519) {
+    this.oddOnes = new AtomicReferenceArray<>(onSr25519);
     this.family = family;
     this.seed = seed;
     this.derived = new AtomicReferenceArray<>(count);
@@ -27,6 +35,11 @@ public final class Accounts {
   /** The accounts that send traffic. */
   public static Accounts users(long seed, int count) {
     return new Accounts("user", seed, count);
+  }
+
+  /** The same, but every second one is on sr25519, and so signs only as a {@link #payer}. */
+  public static Accounts usersOfBothSchemes(long seed, int count) {
+    return new Accounts("user", seed, count, count / 2);
   }
 
   /** Voting keys. */
@@ -71,13 +84,22 @@ public final class Accounts {
     return signer;
   }
 
+  public Payer payer(int index) {
+    if (index % 2 == 0 || oddOnes.length() == 0) {
+      return Payer.of(signer(index));
+    }
+    return Payer.of(
+        oddOnes.updateAndGet(
+            index / 2, known -> known == null ? Sr25519Signer.fromSeed(secret(index)) : known));
+  }
+
   public Key key(int index) {
-    return signer(index).key();
+    return payer(index).key();
   }
 
   /** Every key, by index. This derives those still missing, on all cores. */
   public List<Key> keys() {
-    IntStream.range(0, count()).parallel().forEach(this::signer);
+    IntStream.range(0, count()).parallel().forEach(this::key);
     return new AbstractList<>() {
       @Override
       public Key get(int index) {

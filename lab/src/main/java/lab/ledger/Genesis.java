@@ -62,10 +62,14 @@ public final class Genesis {
   private int meanValueBytes;
 
   public Genesis(long seed, ChainParams params, int validatorCount, int userCount) {
+    this(seed, params, validatorCount, Accounts.users(seed, userCount));
+  }
+
+  public Genesis(long seed, ChainParams params, int validatorCount, Accounts users) {
     this.seed = seed;
     this.params = params;
     this.validators = Accounts.validators(seed, validatorCount);
-    this.users = Accounts.users(seed, userCount);
+    this.users = users;
     List<Key> council = Accounts.council(seed).keys();
     put(StorageItem.CODE.key(), Program.V1.code());
     put(StorageItem.PARAMS.key(), params.encode());

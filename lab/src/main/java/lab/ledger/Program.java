@@ -24,7 +24,12 @@ public enum Program {
   }
 
   public byte[] code() {
-    Path path = Repository.path("runtime", "build", file);
+    return codeIn(Repository.path(""));
+  }
+
+  /** As another checkout has built it. */
+  public byte[] codeIn(Path checkout) {
+    Path path = checkout.resolve("runtime", "build", file);
     try {
       return Files.readAllBytes(path);
     } catch (IOException e) {

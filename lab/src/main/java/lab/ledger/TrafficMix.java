@@ -84,7 +84,7 @@ public final class TrafficMix {
   }
 
   public Transaction sign(Order order) {
-    return order.draft().sign(users.signer(order.sender()));
+    return users.payer(order.sender()).sign(order.draft());
   }
 
   /** The next transactions, in order, signed on all cores. */
