@@ -8,6 +8,7 @@ import kestrel.store.api.StoreOptions;
 import lab.AnySeed;
 import lab.Folders;
 import lab.network.Build;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -78,11 +79,14 @@ final class ImportBench implements Callable<Integer> {
       description = "kestrel; or ordo or smoldot, whose pooled_p99_ms is null.")
   private Host client = Host.KESTREL;
 
-  @Option(
-      names = "--commit",
-      description =
-          "Time the Kestrel and the on-chain program of this commit, not this checkout's.")
+  @Option(names = "--commit", description = "Time this commit's Kestrel, and not the checkout's.")
   private String commit = "";
+
+  @Option(
+      names = "--program-of",
+      description =
+          "The commit whose on-chain program the chain has. By default the one that is timed.")
+  private @Nullable String programOf;
 
   @Option(
       names = "--memory-mb",
@@ -130,8 +134,12 @@ final class ImportBench implements Callable<Integer> {
     Plan plan = plan();
     Workload workload =
         new Workload(
-            seed, accounts, halfStorage ? Workload.MANY_OWNERS : Workload.FEW_OWNERS, plan.build());
+            seed,
+            accounts,
+            halfStorage ? Workload.MANY_OWNERS : Workload.FEW_OWNERS,
+            programOf == null ? plan.build() : new Build(programOf));
     plan.build().ensure();
+    workload.build().ensure();
     StoreOptions making = StoreOptions.defaults().withRowBytes(rowBytes);
     report.put("client", client.toString()).put("seed", seed);
     report.put("accounts", accounts).put("blocks", blocks).put("cores", cores);
