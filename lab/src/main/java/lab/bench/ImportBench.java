@@ -7,6 +7,8 @@ import java.util.concurrent.Callable;
 import kestrel.store.api.StoreOptions;
 import lab.AnySeed;
 import lab.Folders;
+import lab.network.Build;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -77,10 +79,19 @@ final class ImportBench implements Callable<Integer> {
       description = "kestrel; or ordo or smoldot, whose pooled_p99_ms is null.")
   private Host client = Host.KESTREL;
 
+  @Option(names = "--commit", description = "Time this commit's Kestrel, and not the checkout's.")
+  private String commit = "";
+
+  @Option(
+      names = "--program-of",
+      description =
+          "The commit whose on-chain program the chain has. By default the one that is timed.")
+  private @Nullable String programOf;
+
   @Option(
       names = "--memory-mb",
       description =
-          "What Kestrel is told that the machine has. It fails if it uses more, page cache included.")
+          "What Kestrel's machine has. Its files keep only as much page cache as it leaves free.")
   private long memoryMb = 8192;
 
   @Option(names = "--interval-millis", description = "Between paced blocks; at most 2000.")
@@ -122,7 +133,13 @@ final class ImportBench implements Callable<Integer> {
     Cores shares = Cores.setAside(cores);
     Plan plan = plan();
     Workload workload =
-        new Workload(seed, accounts, halfStorage ? Workload.MANY_OWNERS : Workload.FEW_OWNERS);
+        new Workload(
+            seed,
+            accounts,
+            halfStorage ? Workload.MANY_OWNERS : Workload.FEW_OWNERS,
+            programOf == null ? plan.build() : new Build(programOf));
+    plan.build().ensure();
+    workload.build().ensure();
     StoreOptions making = StoreOptions.defaults().withRowBytes(rowBytes);
     report.put("client", client.toString()).put("seed", seed);
     report.put("accounts", accounts).put("blocks", blocks).put("cores", cores);
@@ -161,6 +178,8 @@ final class ImportBench implements Callable<Integer> {
 
   private Plan plan() {
     return new Plan(
+        new Build(commit),
+        memoryMb << 20,
         blocks,
         paced < 0 ? blocks * 3 / 4 : paced,
         intervalMillis,
