@@ -134,7 +134,6 @@ final class NodeWiring {
         new KeeperList(
             world.keepers(),
             KeeperList.fileName(genesis.hash(), config.data()),
-            world.transactions(),
             config.name(),
             config.rpc().keepers());
     copies = new CopyService(copyNeeds, keepers, transactions, config.pool(), threads, loop::post);
@@ -176,7 +175,7 @@ final class NodeWiring {
             pair,
             clock,
             activity,
-            new Warnings(clock),
+            new Warnings(clock, genesis.params()),
             new Participation(),
             new MissedBlocks(genesis, engine.consensus().checkpoint(), this::finalizedHeader),
             disk.waiting(),
