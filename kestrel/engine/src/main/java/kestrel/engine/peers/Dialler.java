@@ -194,7 +194,8 @@ final class Dialler {
       if ((entry.isBoot || entry.wants > 0 || context.settings.discovery())
           && !(entry.isProved && connected.contains(entry.identity))
           // A keeper's address may lead here today, and to the keeper tomorrow (R5.5).
-          && (entry.wants > 0 || !(entry.isProved && context.settings.identity().equals(entry.identity)))
+          && (entry.wants > 0
+              || !(entry.isProved && context.settings.identity().equals(entry.identity)))
           && book.pins.mayDial(entry)
           && !dialling.containsKey(entry.address)) {
         entries.add(entry);
