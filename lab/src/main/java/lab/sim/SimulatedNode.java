@@ -543,7 +543,7 @@ final class SimulatedNode {
     Scenario scenario = world.scenario;
     return new NetworkSettings(
         machine.identity,
-        Feature.append("kestrel", Set.of(Feature.CLAIMS)),
+        Feature.append("kestrel", Set.of(Feature.CLAIMS, Feature.ROUTES)),
         null,
         signer.peerProofs(machine.identity),
         List.copyOf(machine.bootNodes),

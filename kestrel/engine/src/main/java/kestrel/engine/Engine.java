@@ -120,6 +120,7 @@ public final class Engine {
       case Event.Congested congested -> protocol.congested(congested);
       case Event.Pooled pooled -> protocol.pooled(pooled.transactions(), pooled.local());
       case Event.Unpooled unpooled -> protocol.unpooled(unpooled.transactions());
+      case Event.PoolUsed _ -> protocol.clientCame();
       case Event.OfCopies news -> protocol.copies.handle(news);
       case Event.Executed verdict -> complete(() -> executed(verdict));
       case Event.Built block -> complete(() -> built(block));

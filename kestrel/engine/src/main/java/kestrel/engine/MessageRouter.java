@@ -30,6 +30,7 @@ import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerConnections;
 import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.Prices;
+import kestrel.engine.peers.Routes;
 import kestrel.engine.peers.StatusBeacon;
 import kestrel.engine.sync.RequestServer;
 import kestrel.engine.sync.Sync;
@@ -58,6 +59,7 @@ import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Peers;
 import kestrel.protocol.wire.Request;
+import kestrel.protocol.wire.Route;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.Votes;
@@ -73,6 +75,7 @@ public final class MessageRouter {
   private final RecentTransactions recent = new RecentTransactions();
   private final PeerConnections roster;
   private final StatusBeacon beacon;
+  private final Routes routes;
   private final VoteSources voteSources;
   private final VoteGossip votes;
   private final VoteFetch voteFetch;
@@ -91,6 +94,7 @@ public final class MessageRouter {
     this.context = new PeerContext(consensus, settings, random);
     this.consensus = consensus;
     this.beacon = new StatusBeacon(context);
+    this.routes = new Routes(context);
     this.voteSources = new VoteSources(context);
     this.votes = new VoteGossip(context);
     this.voteFetch = new VoteFetch(context, voteSources);
@@ -125,6 +129,7 @@ public final class MessageRouter {
     folding.advance();
     claims.advance();
     consensus.takeNews().forEach(this::spread);
+    routes.advance();
     beacon.advance();
     context.load.advance();
     admission.advance();
@@ -261,9 +266,16 @@ public final class MessageRouter {
     heartbeats.sendSoon();
   }
 
+  /** A client has a use for the pool, here or at a peer whose copies this node keeps (N13.1). */
+  public void clientCame() {
+    if (context.clientCame()) {
+      routes.reconsider();
+    }
+  }
+
   public void pooled(List<RankedTransaction> transactions, boolean local) {
     if (local) {
-      context.clientSubmitted();
+      clientCame();
     }
     for (RankedTransaction transaction : transactions) {
       RecentTransactions.Entry entry = recent.pool(transaction, context.now());
@@ -299,6 +311,7 @@ public final class MessageRouter {
         sync.lookAgain();
       }
       case Wants theirs -> receive(peer, theirs);
+      case Route route -> receive(peer, route);
       case WantEntries want -> sync.announcer.receive(peer, want);
       case Votes batch -> {
         if (voteFetch.receive(peer, batch)) {
@@ -331,6 +344,13 @@ public final class MessageRouter {
     transactionGossip.wantsChanged(peer, before);
   }
 
+  private void receive(Peer peer, Route route) {
+    peer.route = route;
+    routes.reconsider();
+    wants.reconsider();
+    votes.routesChanged();
+  }
+
   private void receive(Peer peer, Status status) {
     boolean isFirst = !peer.hasStatus();
     Position before = peer.status().position();
@@ -346,6 +366,8 @@ public final class MessageRouter {
       votes.forget(peer);
       heartbeats.forget(peer);
       heartbeats.sendSoon();
+      wants.reconsider();
+    } else if (before.round() > 0 && !status.followsVotes()) {
       wants.reconsider();
     }
     if (!before.equals(status.position())) {
@@ -384,6 +406,7 @@ public final class MessageRouter {
   }
 
   private void welcome(Peer peer) {
+    routes.reconsider();
     wants.reconsider();
     votes.sendSoon();
     heartbeats.sendSoon();
@@ -394,6 +417,7 @@ public final class MessageRouter {
   }
 
   private void forget(Peer peer) {
+    routes.forget(peer);
     votes.forget(peer);
     heartbeats.forget(peer);
     voteFetch.forget(peer);

@@ -199,6 +199,18 @@ class CatchingUpTest {
   }
 
   @Test
+  void bodiesAreAskedForNoFurtherThanEightyBlocksAheadOfExecution() {
+    isExecuting = false;
+    new Server().grow(100, 1).show();
+
+    run(1000);
+
+    assertThat(story.take(Effect.Store.class))
+        .hasSize(80)
+        .allMatch(store -> store.block().header().number() <= 80);
+  }
+
+  @Test
   void aNearHeadIsFetchedDownwardAndItsBodiesInRuns() {
     Server peer = new Server().grow(32, 1).show();
 
@@ -206,14 +218,15 @@ class CatchingUpTest {
 
     assertThat(node.head()).isEqualTo(peer.tip());
     assertThat(peer.askedFor(false)).containsExactly("down 32 x32");
-    assertThat(peer.askedFor(true)).containsExactly("down 16 x16", "down 32 x16");
+    List<String> runs = peer.askedFor(true);
+    assertThat(runs).startsWith("down 1 x1").hasSizeLessThan(16);
 
     peer.grow(2, 0).show();
     run(1000);
 
     assertThat(node.head()).isEqualTo(peer.tip());
     assertThat(peer.askedFor(false)).endsWith("down 34 x10");
-    assertThat(peer.askedFor(true)).hasSize(2);
+    assertThat(peer.askedFor(true)).isEqualTo(runs);
   }
 
   @Test

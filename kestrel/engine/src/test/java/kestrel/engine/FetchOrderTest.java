@@ -104,18 +104,6 @@ class FetchOrderTest {
   }
 
   @Test
-  void bodiesAreAskedForNoFurtherThanEightyBlocksAheadOfExecution() {
-    Header top = story.genesis;
-    for (long slot = 1; slot <= 81; slot++) {
-      top = story.block(top, slot, body).header();
-      place(top);
-    }
-
-    assertThat(look(100)).hasSize(5).contains(top.parentHash());
-    assertThat(open).extracting(GetBlocks::count).containsOnly(16);
-  }
-
-  @Test
   void bodiesThatHaveComeSlowNoLaterSearch() {
     rivals(160, Body.EMPTY);
     look(1);

@@ -14,7 +14,6 @@ import java.util.Queue;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
-import kestrel.crypto.KnownBug;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.engine.api.BlockStatus;
@@ -117,7 +116,6 @@ class FetchingTest {
   }
 
   @Test
-  @KnownBug("slow-link-never-catches-up")
   void aSlowLinkCarriesEachBodyAtMostTwice() {
     story.sleep(20 * PeerStory.SLOT_MILLIS);
     List<PeerId> peers = List.of(story.greetedPeer(), story.greetedPeer(), story.greetedPeer());

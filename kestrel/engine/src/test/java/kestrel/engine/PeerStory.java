@@ -66,8 +66,12 @@ public final class PeerStory {
   }
 
   PeerStory(int maxPeers, Address... bootNodes) {
+    this(settings(maxPeers, List.of(bootNodes)));
+  }
+
+  PeerStory(NetworkSettings settings) {
     StartState start = StartState.atGenesis(genesis, List.of(), Map.of(), 0);
-    engine = new Engine(start, settings(maxPeers, List.of(bootNodes)), new SplittableRandom(1));
+    engine = new Engine(start, settings, new SplittableRandom(1));
   }
 
   public static NetworkSettings settings(int maxPeers, List<Address> bootNodes) {

@@ -53,6 +53,9 @@ public final class TransactionPool {
 
     /** The record of one that was owned has closed. */
     default void disowned(Transaction transaction) {}
+
+    /** A client has asked for a next nonce, which counts what is pooled (N13.1). */
+    default void consulted() {}
   }
 
   /** What the program says of a transaction at one block (X7). */
@@ -238,6 +241,7 @@ public final class TransactionPool {
    * knows that those below {@code least} are used. It is empty while only finality can tell (R1.1).
    */
   public OptionalLong nextNonce(Key account, long least) {
+    listener.consulted();
     for (long passed = least; ; ) {
       Header at = head();
       long from = passed;

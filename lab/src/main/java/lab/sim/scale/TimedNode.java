@@ -80,7 +80,7 @@ final class TimedNode {
     NetworkSettings settings =
         new NetworkSettings(
             identity,
-            Feature.append("kestrel", Set.of(Feature.CLAIMS)),
+            Feature.append("kestrel", Set.of(Feature.CLAIMS, Feature.ROUTES)),
             null,
             signer.peerProofs(identity),
             Cluster.BOOT_NODES,

@@ -138,9 +138,13 @@ public final class TransactionFetch {
    */
   long leastPriority(Peer peer) {
     boolean hasGivenEnough =
-        !sourceOf(peer).deferred.isEmpty()
-            || (context.load.isShedding() && !offerSources.includes(peer));
+        !sourceOf(peer).deferred.isEmpty() || (context.load.isShedding() && !wantsOffersOf(peer));
     return admission.leastPriority(peer, hasGivenEnough);
+  }
+
+  /** This node may be the only way to the authors for a peer that asks (N13.1). */
+  boolean wantsOffersOf(Peer peer) {
+    return offerSources.includes(peer) || peer.route.asks();
   }
 
   public void forget(Peer peer) {

@@ -46,6 +46,10 @@ public final class VoteGossip {
   private final Timer repeatTimer;
   private final Map<Peer, Map<Ballot, Known>> known = new LinkedHashMap<>();
   private final Map<Ballot, BitSet> own = new HashMap<>();
+
+  /** The members whose keys were proved by peers that ask this node to relay (N13.1). */
+  private final BitSet asking = new BitSet();
+
   private Position position = Position.ZERO;
   private long repeatMillis;
 
@@ -82,15 +86,23 @@ public final class VoteGossip {
     }
   }
 
+  /**
+   * The vote of a member that asks may have no other way out, so it goes as the node's own (N7).
+   */
   public void held(Vote vote, boolean isOwn) {
-    if (isOwn) {
-      int member = context.currentSet().indexOf(vote.voter());
-      if (member >= 0) {
-        own.computeIfAbsent(vote.ballot(), _ -> new BitSet()).set(member);
-      }
+    int member = context.currentSet().indexOf(vote.voter());
+    if (member >= 0 && (isOwn || asking.get(member))) {
+      own.computeIfAbsent(vote.ballot(), _ -> new BitSet()).set(member);
       pushTimer.now();
     }
     sendSoon();
+  }
+
+  public void routesChanged() {
+    asking.clear();
+    context.peers().stream()
+        .filter(peer -> peer.route.asks())
+        .forEach(peer -> asking.or(peer.membersIn(context.currentSet())));
   }
 
   public void sendSoon() {
@@ -111,6 +123,7 @@ public final class VoteGossip {
       Predicate<Ballot> isOver = ballot -> last.isAfter(ballot.position());
       known.values().forEach(ballots -> ballots.keySet().removeIf(isOver));
       own.keySet().removeIf(isOver);
+      routesChanged();
       repeatMillis = context.now() + context.slots(PeerContext.RETRY_SLOTS);
       sendSoon();
     }

@@ -60,9 +60,10 @@ public final class WantsBeacon {
 
   /** The node has looked at its stock of transactions again. */
   public void stockTaken() {
-    if (context.peers().stream()
-        .anyMatch(peer ->
-            !Objects.equals(peer.wanted.leastPriority(), transactions.leastPriority(peer)))) {
+    if (followsVotes
+        && context.peers().stream()
+            .anyMatch(peer ->
+                !Objects.equals(peer.wanted.leastPriority(), transactions.leastPriority(peer)))) {
       reconsider();
     }
   }
@@ -73,11 +74,13 @@ public final class WantsBeacon {
     Map<Peer, MemberMask> members = voteSources.choose();
     for (Peer peer : context.peers()) {
       Wants wants =
-          new Wants(
-              entrySources.includes(peer),
-              offerSources.includes(peer),
-              transactions.leastPriority(peer),
-              members.getOrDefault(peer, MemberMask.NOBODY));
+          !followsVotes
+              ? Wants.NOTHING
+              : new Wants(
+                  entrySources.includes(peer),
+                  transactions.wantsOffersOf(peer),
+                  transactions.leastPriority(peer),
+                  members.getOrDefault(peer, MemberMask.NOBODY));
       if (!wants.equals(peer.wanted)) {
         peer.wanted = wants;
         context.send(peer, wants);

@@ -55,7 +55,7 @@ public final class Favourites {
   /** Draws peers for the places that are empty, or whose holders have gone. */
   public void fill() {
     List<Peer> others = new ArrayList<>(context.peers());
-    others.removeIf(Peer::isQuiet);
+    others.removeIf(peer -> peer.isQuiet() || !peer.relays());
     earned = earned.stream().filter(others::contains).toList();
     drawn.retainAll(others);
     others.removeIf(this::includes);

@@ -2,6 +2,7 @@ package kestrel.engine.peers;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import kestrel.crypto.Hash;
@@ -17,6 +18,7 @@ import kestrel.protocol.wire.Feature;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Route;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Wants;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,9 @@ public final class Peer {
 
   public Wants wanted = Wants.NOTHING;
 
+  /** The last that it sent (N13.1). */
+  public Route route = Route.UNKNOWN;
+
   /** While this is so, it is sent only what cannot wait. */
   public boolean isCongested;
 
@@ -97,6 +102,11 @@ public final class Peer {
   /** What belongs to a feature may be sent only to a peer whose greeting lists it (N3.1). */
   public boolean understands(Feature feature) {
     return features.contains(feature);
+  }
+
+  /** N13.1: whether it takes transactions, and so has some to pass on. */
+  public boolean relays() {
+    return status().followsVotes() || !understands(Feature.ROUTES);
   }
 
   public boolean hasStatus() {
@@ -158,6 +168,13 @@ public final class Peer {
 
   public boolean isMemberOf(ValidatorSet set) {
     return keyIn(set) != null;
+  }
+
+  /** The members whose keys it has proved, by their indices in this set. */
+  public BitSet membersIn(ValidatorSet set) {
+    BitSet members = new BitSet();
+    provedKeys.stream().mapToInt(set::indexOf).filter(index -> index >= 0).forEach(members::set);
+    return members;
   }
 
   /** The first key that it has proved of this set. */

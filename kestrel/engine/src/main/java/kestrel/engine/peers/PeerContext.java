@@ -13,6 +13,7 @@ import kestrel.engine.consensus.Consensus;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,12 @@ public final class PeerContext {
   /** Until then the node follows votes for the sake of its clients. */
   private long watchedUntilMillis = Long.MIN_VALUE;
 
+  /** Until then it does so for the sake of its peers. {@link Routes} decides. */
+  long relaysUntilMillis = Long.MIN_VALUE;
+
   private long ignoredUntilMillis = Long.MIN_VALUE;
+  private Position position = Position.ZERO;
+  private long movedMillis;
 
   public PeerContext(Consensus consensus, NetworkSettings settings, RandomGenerator random) {
     this.consensus = consensus;
@@ -101,9 +107,12 @@ public final class PeerContext {
 
   /**
    * Its clients will want to hear of finality, which votes show sooner than a justification does.
+   * Returns whether that need is new.
    */
-  public void clientSubmitted() {
+  public boolean clientCame() {
+    boolean isNew = !hasNeed();
     watchedUntilMillis = nowMillis + slots(WATCHED_SLOTS);
+    return isNew;
   }
 
   /** N5: blocks keep leaving out its challenge, or a pooled transaction. Noted once a slot. */
@@ -116,8 +125,23 @@ public final class PeerContext {
     return nowMillis < ignoredUntilMillis && slot() >= RETRY_SLOTS;
   }
 
-  public boolean followsVotes() {
+  /** Whether its position has stood still for as long as N5 allows. Asked at least once a slot. */
+  boolean hasRoundStalled() {
+    if (!position.equals(consensus.position())) {
+      position = consensus.position();
+      movedMillis = nowMillis;
+    }
+    return slot() >= RETRY_SLOTS && nowMillis - movedMillis >= slots(RETRY_SLOTS);
+  }
+
+  /** N13.1: whether the node needs votes and transactions for its own keys or clients. */
+  boolean hasNeed() {
     return settings.followsVotes() || nowMillis < watchedUntilMillis;
+  }
+
+  /** N13.1: whether it relays. If not it rests, and takes only blocks and justifications. */
+  public boolean followsVotes() {
+    return hasNeed() || nowMillis < relaysUntilMillis;
   }
 
   public Timer newTimer() {
@@ -142,7 +166,7 @@ public final class PeerContext {
     return peers;
   }
 
-  boolean isConnected(Peer peer) {
+  public boolean isConnected(Peer peer) {
     return connections.containsKey(peer.id);
   }
 

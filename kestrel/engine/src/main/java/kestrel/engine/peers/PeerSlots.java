@@ -8,7 +8,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ValidatorSet;
-import kestrel.protocol.vote.Position;
 import org.jspecify.annotations.Nullable;
 
 /** Whom the node has places for (N5). */
@@ -19,8 +18,6 @@ final class PeerSlots {
   private final AddressBook book;
   private long madeRoomForCallerInSlot = -1;
   private long madeRoomForDialInSlot = -1;
-  private Position position = Position.ZERO;
-  private long movedMillis;
 
   PeerSlots(PeerContext context, AddressBook book) {
     this.context = context;
@@ -47,16 +44,10 @@ final class PeerSlots {
    */
   boolean isStalled() {
     long slot = context.slot();
-    if (!position.equals(context.consensus.position())) {
-      position = context.consensus.position();
-      movedMillis = context.now();
-    }
+    boolean hasRoundStalled = context.hasRoundStalled();
     long finalizedSlot = context.consensus.checkpoint().header().slot();
     boolean isMember = ownSets().contains(context.currentSet());
-    return slot - PeerContext.RETRY_SLOTS >= finalizedSlot
-        || (isMember
-            && slot >= PeerContext.RETRY_SLOTS
-            && context.now() - movedMillis >= context.slots(PeerContext.RETRY_SLOTS));
+    return slot - PeerContext.RETRY_SLOTS >= finalizedSlot || (isMember && hasRoundStalled);
   }
 
   /** Whether the node dials someone new each slot, room or not (N5). */

@@ -35,12 +35,7 @@ final class BlockFetch {
   private static final int TARGETS_PER_MEMBER = 12;
 
   private static final int NEAR_HEADERS = 8;
-  private static final int BODIES_PER_REQUEST = 16;
-
-  /** How far bodies run ahead of execution, which bounds what waits to be stored. */
-  private static final int BODY_LOOKAHEAD = 5 * BODIES_PER_REQUEST;
-
-  private static final int BODIES_PER_TURN = 2 * BODY_LOOKAHEAD;
+  private static final int BODIES_PER_TURN = 2 * BodyWindow.MOST_HEIGHTS;
 
   /** One member's votes can name hundreds of made-up blocks, and the real ones must still come. */
   private static final int REQUESTS_KEPT_FOR_BODIES = 4;
@@ -51,6 +46,7 @@ final class BlockFetch {
   private final BlockIntake intake;
   private final BodyRebuilder rebuilder;
   private final Timer timer;
+  private final BodyWindow window;
   private final Map<BlockId, Lookup> headerLookups = new HashMap<>();
   private final Map<Hash, Lookup> bodyLookups = new HashMap<>();
 
@@ -66,6 +62,7 @@ final class BlockFetch {
     this.intake = intake;
     this.rebuilder = rebuilder;
     this.timer = timer;
+    this.window = new BodyWindow(context, timer);
   }
 
   Lookup lookupOfBody(Hash block) {
@@ -131,13 +128,14 @@ final class BlockFetch {
   }
 
   private void fetchBodies(long executed) {
-    long horizon = executed - executed % BODIES_PER_REQUEST + BODY_LOOKAHEAD;
+    window.forgetIf(block -> !intake.wantsBody(block));
+    long horizon = executed - executed % window.bodiesPerRequest() + window.heights();
     List<Header> missing = new ArrayList<>();
     Map<Hash, Header> children = new HashMap<>();
-    for (Header header : bodiesInTurn(horizon)) {
+    for (Header header : bodiesInTurn(executed + BodyWindow.MOST_HEIGHTS)) {
       if (header.hasEmptyBody()) {
         intake.body(new Block(header, Body.EMPTY));
-      } else {
+      } else if (header.number() <= horizon) {
         missing.add(header);
         children.putIfAbsent(header.parentHash(), header);
       }
@@ -191,14 +189,14 @@ final class BlockFetch {
     return missing.stream()
         .filter(header -> lookupOfBody(header.hash()).ageMillis() < context.slots(1))
         .sorted(Comparator.comparingLong(header -> lookupOfBody(header.hash()).ageMillis()))
-        .limit(BODY_LOOKAHEAD)
+        .limit(BodyWindow.MOST_HEIGHTS)
         .collect(toSet());
   }
 
   /** A second try is for one block alone, or a child that nobody has would hide its parent. */
   private List<Header> runFrom(Peer peer, Header first, Map<Hash, Header> children) {
     List<Header> run = new ArrayList<>(List.of(first));
-    while (run.size() < BODIES_PER_REQUEST && lookupOfBody(first.hash()).isNew()) {
+    while (run.size() < window.bodiesPerRequest() && lookupOfBody(first.hash()).isNew()) {
       Header child = children.get(run.getLast().hash());
       if (child == null
           || !lookupOfBody(child.hash()).isNew()
@@ -211,21 +209,22 @@ final class BlockFetch {
   }
 
   private void askForBodies(Peer peer, List<Header> run) {
-
+    BodyWindow.Flight flight = window.asked(peer, run);
     run.forEach(header -> lookupOfBody(header.hash()).asked(peer, run.size() == 1 ? 2 : 4));
     requests.ask(
         peer,
         id -> new GetBlocks(id, new GetBlocks.DownFrom(run.getLast().hash()), run.size(), true),
         Blocks.class,
-        answer -> takeBodies(peer, run, answer));
+        answer -> window.answered(flight, takeBodies(peer, run, answer)));
   }
 
-  private void takeBodies(Peer peer, List<Header> run, Blocks answer) {
-    boolean helped = false;
+  /** Returns how many were still lacked. */
+  private int takeBodies(Peer peer, List<Header> run, Blocks answer) {
+    int taken = 0;
     for (Blocks.Item item :
         answer.items().subList(0, Math.min(run.size(), answer.items().size()))) {
       if (item.body() != null && intake.body(new Block(item.header(), item.body()))) {
-        helped = true;
+        taken++;
         // Or a node that is catching up would slow down the peers that help it most.
         context.charge(peer, -Prices.ofReading(item.body()));
       }
@@ -236,7 +235,7 @@ final class BlockFetch {
         continue;
       }
       // An answer that was cut short, or to a run with a bad top, says nothing of the rest.
-      if (helped) {
+      if (taken > 0) {
         lookup.renew(peer);
       } else if (run.size() == 1 && peer.knownBlocks.contains(header.hash())) {
         lookup.failed(peer);
@@ -244,9 +243,13 @@ final class BlockFetch {
         lookup.answered(peer);
       }
     }
+    return taken;
   }
 
   private Lookup.@Nullable Claim claimOfBody(Peer peer, Header header) {
+    if (!rebuilder.canAsk(peer, header) && window.holdsBack(peer, header)) {
+      return null;
+    }
     Lookup.Claim claim = claimOf(peer, header.id(), 0);
     return claim != null && rebuilder.hasDraft(peer, header) ? Lookup.Claim.BEGUN : claim;
   }

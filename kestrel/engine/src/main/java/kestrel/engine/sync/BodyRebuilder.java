@@ -77,7 +77,9 @@ final class BodyRebuilder {
     }
     List<Announce.Entry> entries = announce.entries();
     if (entries == null) {
-      if (blocks.putIfAbsent(header.hash(), new Announced()) == null) {
+      // A node that rests has pooled nothing to rebuild from (N13.1).
+      Step first = context.followsVotes() ? new Announced() : new Spent();
+      if (blocks.putIfAbsent(header.hash(), first) == null) {
         lookup.renew(peer);
       }
       return;
@@ -94,6 +96,12 @@ final class BodyRebuilder {
 
   boolean hasDraft(Peer peer, Header header) {
     return stepsOf(peer).get(header.hash()) instanceof Draft;
+  }
+
+  /** Whether the peer can be asked for something less than the whole body. */
+  boolean canAsk(Peer peer, Header header) {
+    Step step = stepsOf(peer).get(header.hash());
+    return (step instanceof Announced || step instanceof Draft) && !context.isOld(header);
   }
 
   /** Asks the peer for something less than the whole body, if that would help, and says so. */

@@ -17,6 +17,7 @@ public sealed interface Message extends Encodable
         Folded,
         Claims,
         Wants,
+        Route,
         WantVotes,
         WantEntries,
         HaveTransactions,

@@ -39,7 +39,8 @@ public enum Tag {
   KEEP_FOR(27, Lane.BULK, KeepFor::read),
   GET_KEPT(28, Lane.URGENT, GetKept::read),
   KEPT_PAGE(29, Lane.BULK, KeptPage::read),
-  CLAIMS(32, Lane.URGENT, Claims::read);
+  CLAIMS(32, Lane.URGENT, Claims::read),
+  ROUTE(36, Lane.URGENT, Route::read);
 
   private static final Map<Integer, Tag> BY_NUMBER =
       Arrays.stream(values()).collect(Collectors.toUnmodifiableMap(Tag::number, tag -> tag));

@@ -1,0 +1,110 @@
+package kestrel.engine.peers;
+
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.wire.Feature;
+import kestrel.protocol.wire.Route;
+
+/**
+ * N13.1: finds the way to the validators, and has the full nodes along it relay.
+ *
+ * <p>A node that is only asked asks none but nearer peers. So no ring of nodes can keep one another
+ * relaying once the need has gone. A node that knows no way relays unasked, so that a network with
+ * no central member carries everything.
+ */
+public final class Routes {
+  private static final int CENTRAL_MEMBER_PEERS = 8;
+  private static final int WAYS = 3;
+
+  private final PeerContext context;
+  private final Timer timer;
+  private final Map<Peer, Route> sent = new HashMap<>();
+
+  public Routes(PeerContext context) {
+    this.context = context;
+    this.timer = context.newTimer();
+  }
+
+  /** The peers have changed, or their routes, or the node's own need. */
+  public void reconsider() {
+    timer.paced(context.params.gossipMillis() / 10);
+  }
+
+  public void forget(Peer peer) {
+    sent.remove(peer);
+    reconsider();
+  }
+
+  public void advance() {
+    if (!timer.fires()) {
+      return;
+    }
+    timer.after(context.slots(1));
+    int distance = isCentral() ? 0 : distanceByPeers();
+    boolean isAsked =
+        context.peers().stream()
+            .anyMatch(peer -> peer.route.asks() || !peer.understands(Feature.ROUTES));
+    if (isAsked || distance == Route.LOST) {
+      context.relaysUntilMillis = Long.MAX_VALUE;
+    } else {
+      // Each new beginning has the peers send their votes and offers again.
+      context.relaysUntilMillis =
+          Math.min(
+              context.relaysUntilMillis, context.now() + context.slots(PeerContext.RETRY_SLOTS));
+    }
+    List<Peer> asked = whomToAsk(distance, isAsked);
+    for (Peer peer : context.peers()) {
+      Route route = new Route(distance, asked.contains(peer));
+      if (peer.understands(Feature.ROUTES) && !route.equals(sent.put(peer, route))) {
+        context.send(peer, route);
+      }
+    }
+  }
+
+  private boolean isCentral() {
+    ValidatorSet set = context.currentSet();
+    BitSet near = new BitSet();
+    context.settings.proofs().stream()
+        .filter(proof -> set.contains(proof.key()))
+        .forEach(proof -> near.set(set.indexOf(proof.key())));
+    if (near.isEmpty() || context.hasRoundStalled()) {
+      return false;
+    }
+    List<Peer> members = context.peers().stream().filter(peer -> peer.isMemberOf(set)).toList();
+    members.forEach(peer -> near.or(peer.membersIn(set)));
+    return members.size() >= CENTRAL_MEMBER_PEERS || near.cardinality() >= set.threshold();
+  }
+
+  private int distanceByPeers() {
+    return context.peers().stream()
+        .filter(Peer::isVetted)
+        .mapToInt(peer -> peer.route.distance() + 1)
+        .reduce(Route.LOST, Math::min);
+  }
+
+  private List<Peer> whomToAsk(int distance, boolean isAsked) {
+    if (distance == 0) {
+      return context.peers().stream()
+          .filter(peer -> peer.isBootNode() && !peer.isMemberOf(context.currentSet()))
+          .toList();
+    }
+    List<Peer> ways =
+        context.peers().stream()
+            .filter(peer -> context.hasNeed() || (isAsked && peer.route.distance() < distance))
+            .toList();
+    if (distance == Route.LOST || context.isIgnored() || !context.settings.proofs().isEmpty()) {
+      return ways;
+    }
+    return ways.stream()
+        .filter(Peer::isVetted)
+        .sorted(
+            Comparator.<Peer>comparingInt(peer -> peer.route.distance())
+                .thenComparing(peer -> !sent.getOrDefault(peer, Route.UNKNOWN).asks()))
+        .limit(WAYS)
+        .toList();
+  }
+}

@@ -1,0 +1,156 @@
+package kestrel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.crypto.SigningKey;
+import kestrel.engine.api.Event;
+import kestrel.engine.api.NetworkSettings;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Announce;
+import kestrel.protocol.wire.GetBlocks;
+import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Route;
+import kestrel.protocol.wire.Status;
+import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.WantEntries;
+import kestrel.protocol.wire.Wants;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** N13.1, at a full node with no key and default settings. */
+class RoutesTest {
+  private final PeerStory story =
+      new PeerStory(
+          new NetworkSettings(
+              PeerStory.identity(100), "test", null, List.of(), List.of(), 16, 2, true, false));
+  private final List<PeerId> peers = new ArrayList<>();
+
+  @Test
+  void itRestsWhileItKnowsAWayAndNobodyAsks() {
+    PeerId central = dialled(0);
+    passSlots(6);
+
+    assertThat(relays()).isFalse();
+    assertThat(routeTo(central)).isEqualTo(new Route(1, false));
+    assertThat(story.sentTo(central, Wants.class).getLast()).isEqualTo(Wants.NOTHING);
+
+    Block block = story.block(story.genesis, 7, new Body(story.transactions(2)));
+    story.hear(central, new Announce(block.header(), null));
+    assertThat(story.sentTo(central, WantEntries.class)).isEmpty();
+    assertThat(story.sentTo(central, GetBlocks.class)).singleElement().matches(GetBlocks::bodies);
+  }
+
+  @Test
+  void aValidatorBehindItGetsTheVotesOfTheOthersAndTheyGetItsOwnAtOnce() {
+    PeerId central = dialled(0);
+    passSlots(6);
+    PeerId hidden = peer("test +4", null, story.members.get(3));
+    tell(hidden, new Route(2, true));
+    assertThat(routeTo(central).asks()).isTrue();
+    assertThat(routeTo(hidden).asks()).isFalse();
+
+    story.hear(central, story.prevotes(0));
+    story.verify();
+    story.pass(100);
+    assertThat(story.sentTo(hidden, Votes.class).getLast().signatures()).hasSize(1);
+
+    story.hear(central, Wants.NOTHING);
+    story.hear(hidden, story.prevotes(3));
+    story.verify();
+    assertThat(story.sentTo(central, Votes.class).getLast().signatures()).hasSize(1);
+  }
+
+  @Test
+  void whenAskedItAsksOnlyNearerPeersAndRestsAgainAfterwards() {
+    PeerId near = dialled(1);
+    PeerId level = dialled(2);
+    tell(level, new Route(2, true));
+    passSlots(6);
+    assertThat(relays()).isTrue();
+    assertThat(asked()).containsExactly(near);
+
+    tell(level, new Route(2, false));
+    assertThat(asked()).isEmpty();
+    passSlots(6);
+    assertThat(relays()).isFalse();
+  }
+
+  @Test
+  void forAWalletItAsksTheThreeNearestVettedPeersAndAllOnceItIsIgnored() {
+    dialled(4);
+    List<PeerId> nearest = List.of(dialled(3), dialled(0), dialled(1));
+    tell(peer("test +4", null), new Route(0, false));
+
+    story.handle(new Event.PoolUsed());
+    story.pass(100);
+    assertThat(asked()).isEqualTo(nearest);
+
+    passSlots(19);
+    assertThat(asked()).as("no block has echoed its challenge").isEqualTo(peers);
+    assertThat(relays()).isTrue();
+
+    passSlots(3);
+    assertThat(asked()).isEmpty();
+    assertThat(relays()).isFalse();
+  }
+
+  @Test
+  void aStrangersWordOfAWayDoesNotLetItRest() {
+    PeerId stranger = peer("test +4", null);
+    tell(stranger, new Route(0, false));
+    passSlots(6);
+
+    assertThat(relays()).isTrue();
+    assertThat(routeTo(stranger)).isEqualTo(Route.UNKNOWN);
+  }
+
+  @Test
+  void aPeerThatKnowsNothingOfRoutesCountsAsAskingAndIsSentNone() {
+    PeerId central = dialled(0);
+    PeerId older = peer("test", null);
+    passSlots(6);
+
+    assertThat(relays()).isTrue();
+    assertThat(routeTo(central).asks()).isTrue();
+    assertThat(story.sentTo(older, Route.class)).isEmpty();
+  }
+
+  private PeerId dialled(int distance) {
+    PeerId peer = peer("test +4", new Address("peer" + peers.size(), 1));
+    tell(peer, new Route(distance, false));
+    return peer;
+  }
+
+  private PeerId peer(String client, @Nullable Address address, SigningKey... keys) {
+    peers.add(story.peer(client, PeerStory.identity(200 + peers.size()), address, keys));
+    return peers.getLast();
+  }
+
+  private void tell(PeerId peer, Route route) {
+    story.hear(peer, route);
+    story.pass(250);
+  }
+
+  private void passSlots(int slots) {
+    for (int slot = 0; slot < slots; slot++) {
+      peers.forEach(peer -> story.hear(peer, story.atGenesis));
+      story.pass(PeerStory.SLOT_MILLIS);
+    }
+  }
+
+  private boolean relays() {
+    return story.sentTo(peers.getFirst(), Status.class).getLast().followsVotes();
+  }
+
+  private Route routeTo(PeerId peer) {
+    return story.sentTo(peer, Route.class).getLast();
+  }
+
+  private List<PeerId> asked() {
+    return peers.stream().filter(peer -> routeTo(peer).asks()).toList();
+  }
+}
