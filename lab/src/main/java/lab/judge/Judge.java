@@ -1,4 +1,5 @@
 package lab.judge;
+import lab.scenario.Member;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
@@ -158,10 +159,11 @@ public final class Judge {
               Math.min(loadEnd, genesisMillis + window.untilMillis()));
       ObjectNode during = latency.during(List.of(period));
       during.put("throughput_per_s", Happenings.throughput(history, period));
-      for (Client client : Client.values()) {
-        during.set(
-            client.toString(), Resources.ofClient(Resources.byNode(history, period), client));
-      }
+      ObjectNode used = Resources.byNode(history, period);
+ObjectNode byValidators = used.deepCopy().retain(plan.members().stream().filter(node -> !node.secrets().isEmpty()).map(Member::name).toList());
+for (Client client : Client.values()) { during.set(client.toString(), Resources.ofClient(used, client));
+during.withObjectProperty("validators").set(client.toString(), Resources.ofClient(byValidators, client)); }
+during.set("nodes", used);
       windows.set(window.name(), during);
     }
     Map<String, List<Period>> turns =
