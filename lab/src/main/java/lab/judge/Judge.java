@@ -1,5 +1,4 @@
 package lab.judge;
-import lab.scenario.Member;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
@@ -25,6 +24,7 @@ import lab.network.Client;
 import lab.record.Lines;
 import lab.record.RunInfo;
 import lab.run.Activities;
+import lab.scenario.Member;
 import lab.scenario.Pass;
 import lab.scenario.Plan;
 import lab.scenario.Scenario;
@@ -160,10 +160,20 @@ public final class Judge {
       ObjectNode during = latency.during(List.of(period));
       during.put("throughput_per_s", Happenings.throughput(history, period));
       ObjectNode used = Resources.byNode(history, period);
-ObjectNode byValidators = used.deepCopy().retain(plan.members().stream().filter(node -> !node.secrets().isEmpty()).map(Member::name).toList());
-for (Client client : Client.values()) { during.set(client.toString(), Resources.ofClient(used, client));
-during.withObjectProperty("validators").set(client.toString(), Resources.ofClient(byValidators, client)); }
-during.set("nodes", used);
+      ObjectNode byValidators =
+          used.deepCopy()
+              .retain(
+                  plan.members().stream()
+                      .filter(node -> !node.secrets().isEmpty())
+                      .map(Member::name)
+                      .toList());
+      for (Client client : Client.values()) {
+        during.set(client.toString(), Resources.ofClient(used, client));
+        during
+            .withObjectProperty("validators")
+            .set(client.toString(), Resources.ofClient(byValidators, client));
+      }
+      during.set("nodes", used);
       windows.set(window.name(), during);
     }
     Map<String, List<Period>> turns =

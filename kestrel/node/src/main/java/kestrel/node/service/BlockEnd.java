@@ -17,7 +17,8 @@ enum BlockEnd {
     this.reason = reason;
   }
 
-  static BlockEnd of(BuildResult.Draft draft, Effect.Build order, ChainParams params, boolean isLate) {
+  static BlockEnd of(
+      BuildResult.Draft draft, Effect.Build order, ChainParams params, boolean isLate) {
     if (draft.body().size() >= params.maxTransactions()
         || 10L * draft.body().encodedLength() >= 9L * params.maxBodyBytes()
         || draft.verdict().transactionsFuel() >= params.blockFuel() / 10 * 9) {

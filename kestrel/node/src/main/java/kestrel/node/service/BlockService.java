@@ -263,8 +263,12 @@ public final class BlockService {
     return switch (build) {
       case BuildResult.Draft draft -> {
         boolean isLate = clock.timerMillis() > deadlineMillis;
-explainShortfall(draft, isLate);
-log.info("Block {} ends at {} transactions: {}", draft.header().number(), draft.body().size(), BlockEnd.of(draft, order, params, isLate).reason);
+        explainShortfall(draft, isLate);
+        log.info(
+            "Block {} ends at {} transactions: {}",
+            draft.header().number(),
+            draft.body().size(),
+            BlockEnd.of(draft, order, params, isLate).reason);
         drafted = new Drafted(draft, startedMillis, clock.wallMillis());
         yield new Event.Built(draft.header(), draft.body());
       }
