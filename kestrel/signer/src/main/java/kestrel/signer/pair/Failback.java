@@ -66,6 +66,9 @@ final class Failback {
 
   private long askMillis;
 
+  /** The highest position that a present node has reached with no leap. */
+  private Position walked = Position.ZERO;
+
   Failback(ChainParams params, boolean failsOver, LongSupplier wallSlot) {
     this.params = params;
     this.failsOver = failsOver;
@@ -83,7 +86,9 @@ final class Failback {
       if (!(seat.progress instanceof Progress told)) {
         continue;
       }
-      if (position == null) {
+      walked = later(walked, highest);
+if (!isPast(told.position(), walked, OPEN_ROUNDS)) { walked = later(walked, told.position()); }
+if (position == null) {
         position = told.position();
         finalizedSlot = told.finalizedSlot();
       } else if (failsOver) {
@@ -170,7 +175,7 @@ final class Failback {
     }
     return movedSlot == null
         ? judgeSince(then, LEASE_SLOTS, log.key(), now, nowMillis)
-        : isPast(now, then, LEASE_SLOTS);
+        : isPast(now, later(then, walked), LEASE_SLOTS);
   }
 
   private boolean judgeSince(Position then, int rounds, Key key, Position now, long nowMillis) {
