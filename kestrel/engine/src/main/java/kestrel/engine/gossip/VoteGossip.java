@@ -124,12 +124,12 @@ public final class VoteGossip {
       known.values().forEach(ballots -> ballots.keySet().removeIf(isOver));
       own.keySet().removeIf(isOver);
       routesChanged();
-      repeatMillis = context.now() + context.slots(PeerContext.RETRY_SLOTS);
+      repeatMillis = context.now() + context.units(PeerContext.RETRY_UNITS);
       sendSoon();
     }
     if (repeatTimer.fires()) {
       if (context.now() >= repeatMillis) {
-        repeatMillis = context.now() + context.slots(PeerContext.RETRY_SLOTS);
+        repeatMillis = context.now() + context.units(PeerContext.RETRY_UNITS);
         sendHeldVotes(Occasion.REPEAT);
       }
       repeatTimer.at(repeatMillis);

@@ -43,7 +43,7 @@ public final class Routes {
     if (!timer.fires()) {
       return;
     }
-    timer.after(context.slots(1));
+    timer.after(context.units(1));
     int distance = isCentral() ? 0 : distanceByPeers();
     boolean isAsked =
         context.peers().stream()
@@ -54,7 +54,7 @@ public final class Routes {
       // Each new beginning has the peers send their votes and offers again.
       context.relaysUntilMillis =
           Math.min(
-              context.relaysUntilMillis, context.now() + context.slots(PeerContext.RETRY_SLOTS));
+              context.relaysUntilMillis, context.now() + context.units(PeerContext.RETRY_UNITS));
     }
     List<Peer> asked = whomToAsk(distance, isAsked);
     for (Peer peer : context.peers()) {

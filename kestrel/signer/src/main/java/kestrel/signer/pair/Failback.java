@@ -87,8 +87,10 @@ final class Failback {
         continue;
       }
       walked = later(walked, highest);
-if (!isPast(told.position(), walked, OPEN_ROUNDS)) { walked = later(walked, told.position()); }
-if (position == null) {
+      if (!isPast(told.position(), walked, OPEN_ROUNDS)) {
+        walked = later(walked, told.position());
+      }
+      if (position == null) {
         position = told.position();
         finalizedSlot = told.finalizedSlot();
       } else if (failsOver) {
