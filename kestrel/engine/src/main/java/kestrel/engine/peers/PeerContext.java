@@ -136,7 +136,9 @@ public final class PeerContext {
     return nowMillis < ignoredUntilMillis && slot() >= retrySlots();
   }
 
-  /** Whether its position has stood still for as long as N5 allows. Asked at least once in each U. */
+  /**
+   * Whether its position has stood still for as long as N5 allows. Asked at least once in each U.
+   */
   boolean hasRoundStalled() {
     if (!position.equals(consensus.position())) {
       position = consensus.position();
