@@ -7,6 +7,7 @@ import { authors } from "../src/chain/schedule.js";
 import { sealHeader, ZERO_CHALLENGE, ZERO_HASH, type Header } from "../src/codec/block.js";
 import { Consensus, emptyChain } from "../src/consensus/consensus.js";
 import type { Message } from "../src/network/messages.js";
+import { Pace } from "../src/network/pace.js";
 import type { Peer } from "../src/network/peer.js";
 import { Sync } from "../src/network/sync.js";
 import type { Node } from "../src/node/node.js";
@@ -45,7 +46,7 @@ function syncing(headers: Header[], head: Header, answer: (it: Message<"getBlock
       await answer(request);
       peer.room++;
     },
-    ...{ justifications: [], announced: [], credit: 0, room: 16, noteMiss() {} },
+    ...{ justifications: [], announced: [], credit: 0, room: 16, pace: new Pace(), noteMiss() {} },
   };
   const node = { consensus, tree, blocks: { isFinal: () => true, trim() {} }, wake() {} };
   const sync = new Sync(node as unknown as Node, new Set([peer as unknown as Peer]));
@@ -93,18 +94,14 @@ test("bodies that never come keep no other from being asked for, again and again
   await passUntil("it is asked for twice", () => asks >= 2);
 });
 
-test(
-  "bodies that are still on a slow link are not asked of that peer again",
-  { todo: "known bug slow-link-never-catches-up" },
-  async () => {
-    const chain = chainOf(20);
-    const asked: unknown[] = [];
-    const { passUntil } = syncing(chain, chain[19], ({ from }) => {
-      asked.push(from);
-      return new Promise(() => {});
-    });
-    let passes = 0;
-    await passUntil("the first answer is long overdue", () => ++passes > 60);
-    assert.equal(asked.length, new Set(asked).size);
-  },
-);
+test("bodies that are still on a slow link are not asked of that peer again", async () => {
+  const chain = chainOf(20);
+  const asked: unknown[] = [];
+  const { passUntil } = syncing(chain, chain[19], ({ from }) => {
+    asked.push(from);
+    return new Promise(() => {});
+  });
+  let passes = 0;
+  await passUntil("the first answer is long overdue", () => ++passes > 60);
+  assert.equal(asked.length, new Set(asked).size);
+});

@@ -94,10 +94,14 @@ export class Announces {
     const indices = [...body.keys()].filter((index) => !body[index]);
     if (indices.length === 0) return void blocks.add(header, found);
     if (!this.sync.mayAskForBody(hash, peer)) return;
-    void peer.request({ type: "getMissing", block: hash, indices }, ({ transactions }) => {
-      if (transactions.length !== indices.length) return;
-      for (const [place, index] of indices.entries()) body[index] = transactions[place];
-      blocks.add(header, body as Body);
-    });
+    const answer = peer.request(
+      { type: "getMissing", block: hash, indices },
+      ({ transactions }) => {
+        if (transactions.length !== indices.length) return;
+        for (const [place, index] of indices.entries()) body[index] = transactions[place];
+        blocks.add(header, body as Body);
+      },
+    );
+    void peer.pace.time(answer, this.sync.patienceMillis);
   }
 }

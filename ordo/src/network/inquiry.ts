@@ -8,7 +8,7 @@ import type { Slots } from "../consensus/slots.js";
 import { attentiveMillis } from "../steps.js";
 import type { Peer } from "./peer.js";
 
-export type Claimant = Pick<Peer, "credit" | "isMember" | "closedBy" | "noteMiss">;
+export type Claimant = Pick<Peer, "credit" | "isMember" | "isVetted" | "closedBy" | "noteMiss">;
 
 interface Turn {
   readonly peer: Claimant;
@@ -18,11 +18,13 @@ interface Turn {
   count: number;
   /** From when it may be asked. */
   againMillis: number;
+  owesAnswer?: boolean;
 }
 
 export class Inquiry {
-  /** When any peer was last asked. */
+  /** When any peer was last asked, and first. */
   askedMillis?: number;
+  private firstMillis?: number;
   private turns: Turn[] = [];
   /** Newcomers join the next lap, so that reconnecting keeps nobody from a turn. */
   private lap = 0;
@@ -48,6 +50,13 @@ export class Inquiry {
     return !!this.turnOf(peer)?.count;
   }
 
+  /** For something large: whether that peer is too slow to be asked beside one that stands as high. */
+  isCoveredFor({ isVetted, isMember, pace }: Peer): boolean {
+    const covers = ({ peer, owesAnswer }: Turn) =>
+      owesAnswer && !peer.closedBy && peer.isVetted >= isVetted && peer.isMember >= isMember;
+    return this.turns.some(covers) && !pace.mayOvertake(this.firstMillis!);
+  }
+
   /** Whom to ask now: the next in turn, and any who overrides it. The caller asks them all. */
   next<T extends Claimant>(claimants: T[], waitMillis: number): T[] {
     const now = this.now();
@@ -63,6 +72,8 @@ export class Inquiry {
       // An override comes out of turn, and does not end the lap for those who still wait in it.
       if (!this.open) this.lap = Math.max(this.lap, turn.lap);
       this.askedMillis = now;
+      this.firstMillis ??= now;
+      turn.owesAnswer = true;
       turn.lap = this.lap + 1;
       turn.againMillis = now + this.slots.backOff(waitMillis, ++turn.count);
       this.open = {
@@ -76,6 +87,8 @@ export class Inquiry {
 
   /** Another may be asked at once. An answer that took most of its wait is no better than none. */
   noteAnswer(peer: Claimant): void {
+    const turn = this.turnOf(peer);
+    if (turn) turn.owesAnswer = false;
     if (this.open?.peer === peer && this.now() < this.open.halfMillis) this.open = undefined;
   }
 

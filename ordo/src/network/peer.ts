@@ -17,6 +17,7 @@ import {
   type Answers,
   type Message,
 } from "./messages.js";
+import { Pace } from "./pace.js";
 
 export const MAX_OUTSTANDING = 16;
 /** Others are asked long before this, but a late answer is still taken (N6). */
@@ -70,6 +71,7 @@ export class Peer extends Link {
   /** How far its wall clock was ahead of this node's, by that Status. */
   leadMillis = 0;
 
+  readonly pace = new Pace();
   /** The last blocks that it announced. */
   announced: Hash[] = [];
   /** The last header that it announced, or gave by number. Its ancestors are worth fetching. */

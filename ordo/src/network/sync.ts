@@ -45,6 +45,8 @@ export interface Need {
   graceMillis?: number;
   /** After a request, before the next. */
   patienceMillis?: number;
+  /** Bodies can fill a slow link, so each peer is asked for them at its own pace. */
+  isLarge?: boolean;
 }
 
 /** A block that is sought, with its ancestors. */
@@ -76,6 +78,10 @@ function targetOf({ targetHash: hash, targetNumber: number }: Justification): Pl
   return { hash, number };
 }
 
+function keepsPace(peer: Peer, inquiry: Inquiry): boolean {
+  return !peer.pace.isOverdue && !inquiry.isCoveredFor(peer);
+}
+
 export class Sync {
   private inquiries = new Map<string, Inquiry>();
   /** The best of the head and the blocks that are not yet executed. */
@@ -92,7 +98,7 @@ export class Sync {
     this.descents = new Descents(node);
   }
 
-  private get patienceMillis(): number {
+  get patienceMillis(): number {
     return Math.max(2 * this.node.consensus.slots.T, 250);
   }
 
@@ -108,7 +114,8 @@ export class Sync {
     if (!block || !wantsBody(consensus, block)) return false;
     const inquiry = this.inquiries.get(`body/${hash}`) ?? new Inquiry(consensus.slots);
     this.inquiries.set(`body/${hash}`, inquiry);
-    return inquiry.awaited === peer || inquiry.next([peer], this.patienceMillis / 2).length > 0;
+    if (inquiry.awaited === peer) return true;
+    return keepsPace(peer, inquiry) && inquiry.next([peer], this.patienceMillis / 2).length > 0;
   }
 
   pass(): void {
@@ -146,11 +153,13 @@ export class Sync {
     for (const need of [...claimed, ...guesses]) this.pursue(need);
   }
 
-  private pursue({ key, claims, ask, patienceMillis = this.patienceMillis }: Need): void {
+  private pursue({ key, claims, ask, isLarge, patienceMillis = this.patienceMillis }: Need): void {
     const inquiry = this.inquiries.get(key)!;
     const reserved = claims && inquiry.askedMillis === undefined ? 0 : ROOM_FOR_CLAIMS;
     const claimants = [...this.peers].filter((peer) => {
-      return peer.room > reserved && (!claims || claims(peer));
+      return (
+        peer.room > reserved && (!claims || claims(peer)) && (!isLarge || keepsPace(peer, inquiry))
+      );
     });
     for (const peer of inquiry.next(claimants, patienceMillis)) {
       void ask(peer).then(() => {
@@ -305,13 +314,14 @@ export class Sync {
   private *runNeeds(name: string, top: TreeBlock, length: number, graceMillis: number) {
     const { hash, number } = top.header;
     const key = `${name}/${hash}`;
-    const ask = (peer: Peer) => this.getBlocks(peer, hash, length, true);
     const patienceMillis = this.patienceMillis * Math.min(length, 3);
+    const ask = (peer: Peer) =>
+      peer.pace.time(this.getBlocks(peer, hash, length, true), patienceMillis);
     const claims = ({ status, announced }: Peer) =>
       status.head === hash || status.headNumber > number || announced.includes(hash);
-    yield { key, ask, patienceMillis, graceMillis, claims } satisfies Need;
+    yield { key, ask, patienceMillis, graceMillis, claims, isLarge: true } satisfies Need;
     if ([...this.peers].some(claims)) graceMillis += 2 * patienceMillis;
-    yield { key: `any/${key}`, ask, patienceMillis, graceMillis } satisfies Need;
+    yield { key: `any/${key}`, ask, patienceMillis, graceMillis, isLarge: true } satisfies Need;
   }
 
   private *justificationNeed(): Generator<Need> {

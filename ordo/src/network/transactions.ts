@@ -96,7 +96,9 @@ export class TransactionGossip {
   /** Each is asked once. */
   private nextHolders(id: string, holders: Peer[]): Peer[] {
     const inquiry = this.awaited.get(id)!;
-    const unasked = holders.filter((peer) => !inquiry.hasAsked(peer));
+    const unasked = holders.filter(
+      (peer) => !inquiry.hasAsked(peer) && !inquiry.isCoveredFor(peer),
+    );
     const asked = inquiry.next(unasked, 2 * this.node.consensus.slots.T);
     if (asked.length > 0 && this.awaited.delete(id)) this.awaited.set(id, inquiry);
     return asked;
