@@ -15,10 +15,12 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import kestrel.crypto.Key;
 import kestrel.node.Launch;
@@ -114,10 +116,17 @@ public final class SignerProcess {
   public void run() throws IOException, SignerException, InterruptedException {
     Address address = config.serving().listen();
     steppedNanos = System.nanoTime();
+    // The page's port is bound before the launch, but it must not show the logs as they were.
+    CompletableFuture<Boolean> launched = new CompletableFuture<>();
+    Supplier<SignerStatus> shown = () -> launched.thenApply(_ -> status).join();
     try (signer;
         ServerSocket listener = listen(address);
-        var _ = new SignerPage(config, () -> status, this::isStuck)) {
-      launchIfDeclared();
+        var _ = new SignerPage(config, shown, this::isStuck)) {
+      try {
+        launchIfDeclared();
+      } finally {
+        launched.complete(true);
+      }
       log.info(
           "Signer {} serves {} keys ({} untrusted) on {}",
           identity.key(),
