@@ -30,6 +30,7 @@ import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerConnections;
 import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.Prices;
+import kestrel.engine.peers.Routes;
 import kestrel.engine.peers.StatusBeacon;
 import kestrel.engine.sync.RequestServer;
 import kestrel.engine.sync.Sync;
@@ -57,6 +58,7 @@ import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Peers;
 import kestrel.protocol.wire.Request;
+import kestrel.protocol.wire.Route;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.Votes;
@@ -72,6 +74,7 @@ public final class MessageRouter {
   private final RecentTransactions recent = new RecentTransactions();
   final PeerConnections roster;
   private final StatusBeacon beacon;
+  private final Routes routes;
   private final VoteSources voteSources;
   private final VoteGossip votes;
   private final VoteFetch voteFetch;
@@ -90,6 +93,7 @@ public final class MessageRouter {
     this.context = new PeerContext(consensus, settings, random);
     this.consensus = consensus;
     this.beacon = new StatusBeacon(context);
+    this.routes = new Routes(context);
     this.voteSources = new VoteSources(context);
     this.votes = new VoteGossip(context);
     this.voteFetch = new VoteFetch(context, voteSources);
@@ -124,6 +128,7 @@ public final class MessageRouter {
     folding.advance();
     claims.advance();
     consensus.takeNews().forEach(this::spread);
+    routes.advance();
     beacon.advance();
     context.load.advance();
     admission.advance();
@@ -256,9 +261,16 @@ public final class MessageRouter {
     heartbeats.sendSoon();
   }
 
+  /** A client has a use for the pool, here or at a peer whose copies this node keeps (N13.1). */
+  public void clientCame() {
+    if (context.clientCame()) {
+      routes.reconsider();
+    }
+  }
+
   public void pooled(List<RankedTransaction> transactions, boolean local) {
     if (local) {
-      context.clientSubmitted();
+      clientCame();
     }
     for (RankedTransaction transaction : transactions) {
       RecentTransactions.Entry entry = recent.pool(transaction, context.now());
@@ -294,6 +306,7 @@ public final class MessageRouter {
         sync.lookAgain();
       }
       case Wants theirs -> receive(peer, theirs);
+      case Route route -> receive(peer, route);
       case WantEntries want -> sync.announcer.receive(peer, want);
       case Votes batch -> {
         if (voteFetch.receive(peer, batch)) {
@@ -326,6 +339,13 @@ public final class MessageRouter {
     transactionGossip.wantsChanged(peer, before);
   }
 
+  private void receive(Peer peer, Route route) {
+    peer.route = route;
+    routes.reconsider();
+    wants.reconsider();
+    votes.routesChanged();
+  }
+
   private void receive(Peer peer, Status status) {
     boolean isFirst = !peer.hasStatus();
     Position before = peer.status().position();
@@ -341,6 +361,8 @@ public final class MessageRouter {
       votes.forget(peer);
       heartbeats.forget(peer);
       heartbeats.sendSoon();
+      wants.reconsider();
+    } else if (before.round() > 0 && !status.followsVotes()) {
       wants.reconsider();
     }
     if (!before.equals(status.position())) {
@@ -379,6 +401,7 @@ public final class MessageRouter {
   }
 
   private void welcome(Peer peer) {
+    routes.reconsider();
     wants.reconsider();
     votes.sendSoon();
     heartbeats.sendSoon();
@@ -389,6 +412,7 @@ public final class MessageRouter {
   }
 
   private void forget(Peer peer) {
+    routes.forget(peer);
     votes.forget(peer);
     heartbeats.forget(peer);
     voteFetch.forget(peer);
