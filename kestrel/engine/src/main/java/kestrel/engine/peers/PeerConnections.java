@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Opens, greets and closes connections (N1, N3, N5). */
 public final class PeerConnections {
   private static final long GREETING_MILLIS = 10_000;
-  private static final int SILENT_SLOTS = 2;
+  private static final int SILENT_UNITS = 2;
   private static final long SILENT_EXTRA_MILLIS = 2000;
 
   /** While finality lags a silent peer may only be busy, and greeting it again is more work. */
@@ -44,6 +44,8 @@ public final class PeerConnections {
   /** Connections without a place: those that are still greeting, or are about to be closed. */
   private static final int MAX_VISITORS = 256;
 
+  private record Ban(long untilMillis, String reason) {}
+
   public final AddressBook book;
 
   private final PeerContext context;
@@ -56,7 +58,7 @@ public final class PeerConnections {
   private final Consumer<Peer> whenActive;
   private final Consumer<Peer> whenGone;
   private final BitSet seats = new BitSet();
-  private final Map<Key, Long> bannedUntilMillis = new BoundedMap<>(1024);
+  private final Map<Key, Ban> bans = new BoundedMap<>(1024);
 
   public PeerConnections(PeerContext context, Consumer<Peer> whenActive, Consumer<Peer> whenGone) {
     this.context = context;
@@ -95,8 +97,8 @@ public final class PeerConnections {
       close(peer, "it is this node, or a copy of it");
     } else if (book.pins.refusalOf(peer.identity, peer.dialled) instanceof String refusal) {
       close(peer, refusal);
-    } else if (bannedUntilMillis.getOrDefault(peer.identity, Long.MIN_VALUE) > context.now()) {
-      close(peer, "it misbehaved a moment ago");
+    } else if (bans.get(peer.identity) instanceof Ban ban && ban.untilMillis > context.now()) {
+      close(peer, ban.reason);
     } else if (outlivesDuplicates(peer)) {
       context.send(peer, hello(connection.local()));
       context.send(peer, status);
@@ -179,7 +181,7 @@ public final class PeerConnections {
       remove(
           peer,
           peer.hello == null
-              ? "it hung up before its greeting, as one does that takes only pinned peers"
+              ? "it hung up at once, so it may be on another chain, or take only pinned peers"
               : "the connection ended: " + end.reason());
     }
   }
@@ -254,7 +256,7 @@ public final class PeerConnections {
 
   /** Honest nodes may share its address, so that is fined, and only the identity is shut out. */
   private void removeOffender(Peer peer, String reason) {
-    bannedUntilMillis.put(peer.identity, context.now() + BAN_MILLIS);
+    bans.put(peer.identity, new Ban(context.now() + BAN_MILLIS, reason));
     peer.account.fine();
     remove(peer, reason);
   }
@@ -402,7 +404,7 @@ public final class PeerConnections {
 
   /** Silence is counted in beats of a timer, so a pause of this node's own is one at most (N3). */
   private void countSilence(Peer peer) {
-    long allowedMillis = context.slots(SILENT_SLOTS) + SILENT_EXTRA_MILLIS;
+    long allowedMillis = context.units(SILENT_UNITS) + SILENT_EXTRA_MILLIS;
     if (context.now() >= peer.pausedUntilMillis
         && peer.silentBeats++ * context.params.gossipMillis()
             >= allowedMillis * (context.load.isFinalityLagging() ? LENIENCE : 1)) {
@@ -415,7 +417,7 @@ public final class PeerConnections {
       return;
     }
     // A node that finds room nowhere could otherwise never catch up (N5).
-    long foldMillis = peer.awaitsFold ? context.slots(1) : 0;
+    long foldMillis = peer.awaitsFold ? context.units(1) : 0;
     long dueMillis =
         peer.isLeaving() ? peer.closeMillis + foldMillis : peer.connectedMillis + GREETING_MILLIS;
     String reason = peer.isLeaving() ? peer.closeReason : "it did not finish its greeting";

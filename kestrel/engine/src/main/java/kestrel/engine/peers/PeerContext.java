@@ -13,6 +13,7 @@ import kestrel.engine.consensus.Consensus;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  * What all the parts share: consensus, the peers, the time, and the effects of the current event.
  */
 public final class PeerContext {
-  /** N5, N7 and N9 each try again after this many slots. */
-  public static final int RETRY_SLOTS = 5;
+  /** N5, N7 and N9 each try again after this many U. */
+  public static final int RETRY_UNITS = 5;
 
-  private static final int WATCHED_SLOTS = 20;
+  private static final int WATCHED_UNITS = 20;
 
   public final Consensus consensus;
 
@@ -51,14 +52,19 @@ public final class PeerContext {
   /** Until then the node follows votes for the sake of its clients. */
   private long watchedUntilMillis = Long.MIN_VALUE;
 
+  /** Until then it does so for the sake of its peers. {@link Routes} decides. */
+  long relaysUntilMillis = Long.MIN_VALUE;
+
   private long ignoredUntilMillis = Long.MIN_VALUE;
+  private Position position = Position.ZERO;
+  private long movedMillis;
 
   public PeerContext(Consensus consensus, NetworkSettings settings, RandomGenerator random) {
     this.consensus = consensus;
     this.settings = settings;
     this.random = random;
     this.params = consensus.genesis().params();
-    this.ledger = new WorkLedger(this::now, slots(RETRY_SLOTS));
+    this.ledger = new WorkLedger(this::now, units(RETRY_UNITS));
     this.load = new Load(this);
   }
 
@@ -80,13 +86,24 @@ public final class PeerContext {
         consensus.clock().nowMillis() - params.genesisMillis(), params.slotMillis());
   }
 
-  public long slots(int count) {
-    return count * params.slotMillis();
+  /** So many U, in which waits are counted (B1.0), as milliseconds. */
+  public long units(int count) {
+    return count * params.unitMillis();
+  }
+
+  /** The number of the current U. */
+  public long unit() {
+    return params.unitAt(consensus.clock().nowMillis());
+  }
+
+  /** {@link #RETRY_UNITS}, as slots. */
+  public long retrySlots() {
+    return params.slotsIn(RETRY_UNITS);
   }
 
   /** What happened to a transaction before this is old enough to be tried again (N9). */
   public long staleMillis() {
-    return nowMillis - slots(2);
+    return nowMillis - units(2);
   }
 
   /** How long a small answer is waited for. Only this node's own load lengthens it (N14). */
@@ -101,23 +118,43 @@ public final class PeerContext {
 
   /**
    * Its clients will want to hear of finality, which votes show sooner than a justification does.
+   * Returns whether that need is new.
    */
-  public void clientSubmitted() {
-    watchedUntilMillis = nowMillis + slots(WATCHED_SLOTS);
+  public boolean clientCame() {
+    boolean isNew = !hasNeed();
+    watchedUntilMillis = nowMillis + units(WATCHED_UNITS);
+    return isNew;
   }
 
-  /** N5: blocks keep leaving out its challenge, or a pooled transaction. Noted once a slot. */
+  /** N5: blocks keep leaving out its challenge, or a pooled transaction. Noted once in each U. */
   public void noteIgnored() {
-    ignoredUntilMillis = nowMillis + slots(2);
+    ignoredUntilMillis = nowMillis + units(2);
   }
 
   /** Whether the chain itself shows that this node's peers may pass on nothing that it says. */
   public boolean isIgnored() {
-    return nowMillis < ignoredUntilMillis && slot() >= RETRY_SLOTS;
+    return nowMillis < ignoredUntilMillis && slot() >= retrySlots();
   }
 
-  public boolean followsVotes() {
+  /**
+   * Whether its position has stood still for as long as N5 allows. Asked at least once in each U.
+   */
+  boolean hasRoundStalled() {
+    if (!position.equals(consensus.position())) {
+      position = consensus.position();
+      movedMillis = nowMillis;
+    }
+    return slot() >= retrySlots() && nowMillis - movedMillis >= units(RETRY_UNITS);
+  }
+
+  /** N13.1: whether the node needs votes and transactions for its own keys or clients. */
+  boolean hasNeed() {
     return settings.followsVotes() || nowMillis < watchedUntilMillis;
+  }
+
+  /** N13.1: whether it relays. If not it rests, and takes only blocks and justifications. */
+  public boolean followsVotes() {
+    return hasNeed() || nowMillis < relaysUntilMillis;
   }
 
   public Timer newTimer() {
@@ -142,7 +179,7 @@ public final class PeerContext {
     return peers;
   }
 
-  boolean isConnected(Peer peer) {
+  public boolean isConnected(Peer peer) {
     return connections.containsKey(peer.id);
   }
 
@@ -160,7 +197,12 @@ public final class PeerContext {
 
   /** Whether the block is so old that only a node that is catching up would be busy with it. */
   public boolean isOld(Header header) {
-    return header.slot() < slot() - RETRY_SLOTS;
+    return header.slot() < slot() - retrySlots();
+  }
+
+  /** How many blocks may be too new to be old, with a few rivals. */
+  public int latestBlocks() {
+    return Math.toIntExact(retrySlots() + 3);
   }
 
   /** Lets consensus act on what it has been given. */

@@ -37,6 +37,7 @@ public record OperatorMethods(
     StatusCollector collector,
     ShadowRecord shadow) {
   record Status(
+      long stallSlots,
       String client,
       Condition condition,
       String advice,
@@ -173,6 +174,7 @@ public record OperatorMethods(
     Progress progress =
         new Progress(new Summary(now.head()), new Summary(now.finalized().header()));
     return new Status(
+        collector.stallSlots(),
         "kestrel",
         moment.condition(),
         moment.condition().advice(),

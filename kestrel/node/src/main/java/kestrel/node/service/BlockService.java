@@ -265,7 +265,13 @@ public final class BlockService {
             () -> clock.timerMillis() > deadlineMillis);
     return switch (build) {
       case BuildResult.Draft draft -> {
-        explainShortfall(draft, clock.timerMillis() > deadlineMillis);
+        boolean isLate = clock.timerMillis() > deadlineMillis;
+        explainShortfall(draft, isLate);
+        log.info(
+            "Block {} ends at {} transactions: {}",
+            draft.header().number(),
+            draft.body().size(),
+            BlockEnd.of(draft, order, params, isLate).reason);
         drafted = new Drafted(draft, startedMillis, clock.wallMillis());
         yield new Event.Built(draft.header(), draft.body());
       }
