@@ -141,8 +141,8 @@ public final class DbCommand {
           progress.count(), added, chain.store().finalized());
       if (counts.get(BlockFileImport.Outcome.TOO_OLD) instanceof Long tooOld) {
         String leftOut =
-            ("%,d blocks were left out, since this node's history begins at block %,d and cannot be"
-                    + " extended backwards. To have them, import the file into an empty chain folder")
+            ("%,d blocks were left out, since this node's history begins at block %,d."
+                    + " A running archive fetches older ones from its peers. To have their states too, import the file into an empty chain folder")
                 .formatted(tooOld, chain.store().blocks().oldest());
         if (added == 0 || config.storage().archive()) {
           throw new OperatorError(leftOut);

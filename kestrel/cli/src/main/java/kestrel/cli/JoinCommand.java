@@ -1,5 +1,7 @@
 package kestrel.cli;
 
+import kestrel.store.SnapshotFile;
+import java.nio.file.Path;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import kestrel.chain.Blockchain;
@@ -63,6 +65,9 @@ public final class JoinCommand implements Callable<Integer> {
       description = "Join although this node is an archive, which deletes all that it has kept.")
   private boolean discardHistory;
 
+  @Option(names = "--snapshot", paramLabel = "FILE", description = "Begin with the state that kestrel snapshot wrote, and fetch only what has changed.")
+  private @Nullable Path snapshot;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Config config = options.read();
@@ -98,6 +103,10 @@ public final class JoinCommand implements Callable<Integer> {
           new ValidatorSetProof(store.genesis().hash(), peers, Blockchain.checkpointOf(store));
       if (checkpoint != null) {
         trust(store, setProof, checkpoint);
+      }
+      if (snapshot != null) {
+        System.out.println("Reading " + snapshot + "...");
+        System.out.println("The snapshot gives the root of " + SnapshotFile.load(snapshot, store));
       }
       new StateSync(store, peers, setProof, Pacing.USUAL).run();
       new HighestFinalized(config.data(), store).update();

@@ -30,6 +30,7 @@ public final class Main {
           IdentityCommand.class,
           InitCommand.class,
           JoinCommand.class,
+          SnapshotCommand.class,
           CheckpointCommand.class,
           StatusCommand.class,
           PeersCommand.class,

@@ -1,5 +1,7 @@
 package kestrel.node;
 
+import kestrel.node.service.SnapshotService;
+import kestrel.statesync.Backfill;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
@@ -132,12 +134,30 @@ public final class KestrelNode {
             () -> status.take(stakes),
             status.activity(),
             transport.traffic()));
-    serveOperator(node.operatorsRpc(), threads);
+    Service operatorsRpc = node.operatorsRpc();
+    SnapshotService snapshots = new SnapshotService(chain.store(), config.data(), threads.executor(NodeThread.SNAPSHOT));
+    listeners.push(snapshots);
+    snapshots.addTo(operatorsRpc.methods());
+    serveOperator(operatorsRpc, threads);
     listeners.push(
         new RpcServer(
             config.rpc().listen(), rpc, threads.executor(NodeThread.RPC), config.threads()));
     node.run(transport);
     logStart(finalized, signer);
+    if (config.storage().archive()) {
+      threads.executor(NodeThread.BACKFILL).execute(() -> backfill(chain));
+    }
+  }
+
+  private void backfill(Blockchain chain) {
+    Config.Network network = config.network();
+    try {
+      new Backfill(chain.store()).run(network.listen(), network.firstPeers(), network.discovery());
+    } catch (IOException e) {
+      log.warn("Older blocks will not be fetched until a restart: {}", e.getMessage());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void serveOperator(Service service, SystemThreads threads) throws IOException {

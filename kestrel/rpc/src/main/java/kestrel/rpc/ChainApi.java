@@ -38,6 +38,7 @@ public final class ChainApi {
     new ProgramMethods(view, importer, poolMethods).addTo(methods);
     new BlockMethods(view, results).addTo(methods);
     new FinalityProofs(view).addTo(methods);
+    new FeeMethods(view, importer).addTo(methods);
     poolMethods.addTo(methods);
 
     methods.add("system_chain", _ -> "Tessera");

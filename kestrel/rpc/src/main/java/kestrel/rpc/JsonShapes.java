@@ -49,6 +49,10 @@ final class JsonShapes {
       this(block.hash().toString(), new ArrayList<>());
     }
 
+    long characters() {
+      return changes.stream().flatMap(List::stream).mapToLong(text -> text == null ? 0 : text.length()).sum();
+    }
+
     void add(byte[] key, byte @Nullable [] value) {
       changes.add(Arrays.asList(Hex.encode(key), hex(value)));
     }

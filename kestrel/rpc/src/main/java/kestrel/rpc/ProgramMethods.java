@@ -72,7 +72,7 @@ record ProgramMethods(ChainView view, BlockImporter importer, PoolMethods pool) 
     return new ScaleReader(data).u32();
   }
 
-  private static byte[] present(byte @Nullable [] answer, String name) {
+  static byte[] present(byte @Nullable [] answer, String name) {
     if (answer == null) {
       throw RpcError.invalidParams(
           "the program has no query " + name + ", or it aborted on this input");

@@ -1,5 +1,7 @@
 package kestrel.rpc;
 
+import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import kestrel.chain.BlockImporter;
@@ -29,10 +31,12 @@ record StateMethods(
         arguments ->
             Errors.<@Nullable Object>onceCaughtUp(() ->
                 view.at(arguments.optionalHash(0), at -> JsonShapes.hex(importer.metadata(at)))));
-    methods.add(
-        "state_getRuntimeVersion",
-        arguments ->
-            Errors.<@Nullable Object>onceCaughtUp(() -> versionAt(arguments.optionalHash(0))));
+    Methods.Call version =         arguments ->
+            Errors.<@Nullable Object>onceCaughtUp(() -> versionAt(arguments.optionalHash(0)));
+    methods.add("state_getRuntimeVersion", version);
+    methods.add("chain_getRuntimeVersion", version);
+    methods.add("state_getKeys", this::allKeys);
+    methods.add("state_queryStorage", this::history);
   }
 
   @Nullable Object version(Header at) {
@@ -74,6 +78,46 @@ record StateMethods(
     byte[] after = arguments.has(2) ? arguments.bytes(2) : null;
     return view.at(
         arguments.optionalHash(3), at -> JsonShapes.hex(view.state(at).keys(prefix, after, count)));
+  }
+
+  /** A list that was cut short would pass for the whole. */
+  private List<String> allKeys(Arguments arguments) {
+    byte[] prefix = arguments.bytes(0);
+    List<byte[]> keys = view.at(arguments.optionalHash(1), at -> view.state(at).keys(prefix, null, MAX_KEYS + 1));
+    if (keys.size() > MAX_KEYS) {
+      throw RpcError.invalidParams("over " + MAX_KEYS + " keys have that prefix; use state_getKeysPaged");
+    }
+    return JsonShapes.hex(keys);
+  }
+
+  /** The values at the first block, and then what changed in each, up to the last. */
+  private List<JsonShapes.Changes> history(Arguments arguments) {
+    List<byte[]> keys = arguments.listOfBytes(0, MAX_KEYS);
+    Header first = view.at(arguments.parsed(1, Hash::fromHex), at -> at);
+    Header block = view.at(arguments.optionalHash(2), at -> at);
+    if ((block.number() - first.number() + 1) * Math.max(1, keys.size()) > MAX_KEYS) {
+      throw RpcError.invalidParams("keys times blocks may be at most " + MAX_KEYS);
+    }
+    List<JsonShapes.Changes> descending = new ArrayList<>();
+    long bytes = 0;
+    while (true) {
+      descending.add(view.at(block.hash(), at -> values(at, keys)));
+      bytes += descending.getLast().characters();
+      if (bytes > answerBytes) {
+        throw RpcError.invalidParams("these values are too large together; ask for fewer blocks");
+      }
+      if (block.number() <= first.number()) {
+        break;
+      }
+      block = view.at(block.parentHash(), at -> at);
+    }
+    if (!block.equals(first)) {
+      throw RpcError.invalidParams("the last block does not descend from the first");
+    }
+    for (int i = 0; i + 1 < descending.size(); i++) {
+      descending.get(i).changes().removeAll(new HashSet<>(descending.get(i + 1).changes()));
+    }
+    return descending.reversed().stream().filter(each -> !each.changes().isEmpty()).toList();
   }
 
   private List<JsonShapes.Changes> storageOfKeys(Arguments arguments) {

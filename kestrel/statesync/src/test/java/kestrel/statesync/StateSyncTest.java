@@ -1,5 +1,6 @@
 package kestrel.statesync;
 
+import kestrel.store.SnapshotFile;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -101,6 +102,51 @@ class StateSyncTest {
       assertThat(store.blocks().justification(change.hash())).isNull();
     }
     assertJoined();
+  }
+
+  @Test
+  void aSnapshotIsOnlyAHeadStartWhateverItHolds() throws Exception {
+    List<KeyValue> forged = new ArrayList<>(pairs.subList(1, pairs.size()));
+    forged.add(new KeyValue(new byte[] {7}, new byte[] {7}));
+    State other = State.of(forged);
+    Path file = folder.resolve("snapshot");
+    try (Store store = open()) {
+      SnapshotFile.write(file, GENESIS.hash(), header(5, null, other), other, () -> {});
+      SnapshotFile.load(file, store);
+    }
+    join(this::honest);
+    assertJoined();
+    try (Store store = open()) {
+      assertThat(store.state(pivot.hash()).get(new byte[] {7})).isNull();
+    }
+  }
+
+  @Test
+  void aSnapshotThatIsDamagedOrOfAnotherChainIsRefused() throws Exception {
+    Path file = folder.resolve("snapshot");
+    try (Store store = open()) {
+      SnapshotFile.write(file, Hash.ZERO, pivot, state, () -> {});
+      assertThatThrownBy(() -> SnapshotFile.load(file, store)).hasMessageContaining("another chain");
+      SnapshotFile.write(file, GENESIS.hash(), pivot, State.of(pairs.subList(0, 99)), () -> {});
+      assertThatThrownBy(() -> SnapshotFile.load(file, store)).hasMessageContaining("root");
+    }
+  }
+
+  @Test
+  void aSnapshotSparesAlmostAllOfTheFetch() throws Exception {
+    Path file = folder.resolve("snapshot");
+    try (Store store = open()) {
+      SnapshotFile.write(file, GENESIS.hash(), change, state, () -> {});
+      SnapshotFile.load(file, store);
+    }
+    AtomicInteger bytes = new AtomicInteger();
+    join(withId -> {
+      SyncPeers.Reply reply = honest(withId);
+      bytes.addAndGet(reply.answer().encode().length);
+      return reply;
+    });
+    assertJoined();
+    assertThat(bytes.get()).isLessThan(pairs.size() * 10);
   }
 
   @Test

@@ -70,7 +70,7 @@ public final class GenesisFile {
     try (InputStream in = open(file)) {
       return readHeader(in);
     } catch (IOException | DecodeException e) {
-      throw refused(file, e);
+      throw refused("the genesis file " + file, e);
     }
   }
 
@@ -82,6 +82,14 @@ public final class GenesisFile {
   public static Header read(Path file, BiConsumer<byte[], byte[]> pairs) {
     try (InputStream in = open(file)) {
       Header header = readHeader(in);
+      readPairs(in, pairs);
+      return header;
+    } catch (IOException | DecodeException e) {
+      throw refused("the genesis file " + file, e);
+    }
+  }
+
+  static void readPairs(InputStream in, BiConsumer<byte[], byte[]> pairs) throws IOException {
       byte[] previous = null;
       for (int first = in.read(); first >= 0; first = in.read()) {
         byte[] key = readBytes(in, first, MAX_KEY_BYTES, "a key");
@@ -91,13 +99,9 @@ public final class GenesisFile {
         pairs.accept(key, readBytes(in, in.read(), MAX_VALUE_BYTES, "a value"));
         previous = key;
       }
-      return header;
-    } catch (IOException | DecodeException e) {
-      throw refused(file, e);
-    }
   }
 
-  private static InputStream open(Path file) throws IOException {
+  static InputStream open(Path file) throws IOException {
     return new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES);
   }
 
@@ -113,7 +117,7 @@ public final class GenesisFile {
   }
 
   /** Reads {@code Bytes} (E1), of which the first byte has been taken, or was the file's end. */
-  private static byte[] readBytes(InputStream in, int first, int maxLength, String what)
+  static byte[] readBytes(InputStream in, int first, int maxLength, String what)
       throws IOException {
     int mode = first & 3;
     byte[] prefix = new byte[mode == 3 ? 5 : 1 << mode];
@@ -134,8 +138,8 @@ public final class GenesisFile {
     }
   }
 
-  private static StoreRefused refused(Path file, Exception cause) {
+  static StoreRefused refused(String what, Exception cause) {
     String reason = cause instanceof DecodeException ? cause.getMessage() : cause.toString();
-    return new StoreRefused("cannot use the genesis file " + file + ": " + reason, cause);
+    return new StoreRefused("cannot use " + what + ": " + reason, cause);
   }
 }

@@ -131,6 +131,17 @@ class OldBlocksTest {
     assertThat(find(1100).place()).isEqualTo(new Place(1100, 0));
   }
 
+  @Test
+  void anArchiveFindsATransactionHoweverOld() {
+    chain.close();
+    chain = new TestChain(temp, 1, OPTIONS.withHistoryBlocks(StoreOptions.ARCHIVE));
+    growTo(1100, Changes.builder().build());
+    chain.reopen();
+
+    assertThat(find(1)).isEqualTo(new TransactionSearch(1, 1100, new Place(1, 0)));
+    assertThat(chain.store.findTransaction(Hash.ZERO)).isEqualTo(new TransactionSearch(1, 1100, null));
+  }
+
   private TransactionSearch find(int number) {
     return chain.store.findTransaction(
         made.get(number - 1).body().transactions().getFirst().hash());

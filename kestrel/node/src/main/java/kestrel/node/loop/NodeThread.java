@@ -58,6 +58,10 @@ public enum NodeThread {
 
   /** Looks for finality that conflicts with this node's (D4). */
   CONFLICTS(Priority.BACKGROUND, 1, Wait.DISK),
+  /** Writes a snapshot of F's state, when the operator asks. */
+  SNAPSHOT(Priority.BACKGROUND, 1, Wait.DISK),
+  /** Fetches an archive's older blocks, on connections of its own. */
+  BACKFILL(Priority.BACKGROUND, 1, Wait.DISK),
   /** Writes the shadow's record, evidence and addresses, on which no signature depends. */
   FILES(Priority.BACKGROUND, 1, Wait.DISK);
 

@@ -66,6 +66,8 @@ public final class SystemThreads implements Threads {
   public boolean stop() throws InterruptedException {
     stopping = true;
     pools.values().forEach(ThreadPoolExecutor::shutdown);
+    // Only this one waits for peers. Interrupting another could close a file that all share.
+    requireNonNull(pools.get(NodeThread.BACKFILL)).shutdownNow();
     for (ThreadPoolExecutor pool : pools.values()) {
       if (!pool.awaitTermination(STOP_SECONDS, SECONDS)) {
         return false;

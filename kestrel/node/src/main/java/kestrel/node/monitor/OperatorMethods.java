@@ -1,5 +1,6 @@
 package kestrel.node.monitor;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -86,6 +87,8 @@ public record OperatorMethods(
 
   public void addTo(Methods methods) {
     methods.add("tessera_status", _ -> status());
+    long startingBlock = chain.store().finalized().number();
+    methods.add("system_syncState", _ -> loop.ask(engine -> syncState(engine, startingBlock)));
     methods.add("tessera_finality", _ -> collector.finality());
     methods.add("tessera_shadow", _ -> shadow.summary());
     methods.add(
@@ -100,6 +103,12 @@ public record OperatorMethods(
     methods.add(
         "tessera_rehearse",
         arguments -> rehearse(arguments.parsed(0, Hash::fromHex), arguments.bytes(1)));
+  }
+
+  private static Map<String, Long> syncState(Engine engine, long startingBlock) {
+    long head = engine.consensus().status().head().number();
+    long highest = PeerSummary.mostCredible(engine.peers()).stream().mapToLong(peer -> peer.status().head().number()).reduce(head, Math::max);
+    return Map.of("startingBlock", startingBlock, "currentBlock", head, "highestBlock", highest);
   }
 
   public int peers() {

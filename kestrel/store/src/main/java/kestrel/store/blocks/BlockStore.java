@@ -52,6 +52,9 @@ public final class BlockStore {
   private static final char OLDEST = 'o';
   private static final char CHANGE_BY_SET = 's';
 
+  /** The block of a join below which blocks have since been filled in, down to the oldest. */
+  private static final char FILLED_JOIN = '0';
+
   /** Marks a block above F, and says whether its body is held. */
   private static final char UNFINALIZED = 'u';
 
@@ -65,10 +68,13 @@ public final class BlockStore {
   /** Moves before any block goes, so a reader that misses one can tell why. */
   private volatile long forgottenBelow;
 
+  private volatile long filledJoin;
+
   public BlockStore(RocksDatabase database, long historyBlocks) {
     this.database = database;
     this.historyBlocks = historyBlocks;
     this.forgottenBelow = database.number(OLDEST, 0);
+    this.filledJoin = database.number(FILLED_JOIN, 0);
     this.tip =
         database.read(
             RECORDS, DatabaseKeys.of(FINALIZED), in -> new Tip(Header.read(in), in.u64()));
@@ -153,7 +159,53 @@ public final class BlockStore {
   /** Every finalized block from this number on is here, whole. */
   public long oldest() {
     long joinedAt = joinedAt();
-    return Math.max(forgottenBelow, joinedAt == 0 ? 0 : joinedAt + 1);
+    return joinedAt == filledJoin ? forgottenBelow : Math.max(forgottenBelow, joinedAt + 1);
+  }
+
+  /** The hash of the block just below the oldest, or null if there is none to be had. */
+  public @Nullable Hash nextToFill() {
+    long oldest = oldest();
+    if (oldest <= 1) {
+      return null;
+    }
+    return oldest > finalized().number()
+        ? finalizedHash(oldest - 1)
+        : requireNonNull(header(requireNonNull(finalizedHash(oldest)))).parentHash();
+  }
+
+  /**
+   * Durably takes these descending blocks for as long as each is the {@link #nextToFill}, whole, and
+   * says how many. Only for an archive, which forgets nothing meanwhile, and for one thread.
+   */
+  public int fill(List<Block> descending) {
+    List<Block> linked = new ArrayList<>();
+    Hash next = nextToFill();
+    for (Block block : descending) {
+      if (!block.hash().equals(next) || !block.bodyMatches()) {
+        break;
+      }
+      linked.add(block);
+      next = block.header().parentHash();
+    }
+    if (linked.isEmpty()) {
+      return 0;
+    }
+    long lowest = linked.getLast().header().number();
+    long oldest = lowest <= 1 ? 0 : lowest;
+    long joinedAt = joinedAt();
+    database.writeDurably(batch -> {
+      for (Block block : linked) {
+        Header header = block.header();
+        batch.put(RECORDS, DatabaseKeys.of(HEADER, header.hash()), header.encode());
+        batch.put(RECORDS, DatabaseKeys.of(HASH_BY_NUMBER, header.number()), header.hash().toBytes());
+        batch.put(BULK, DatabaseKeys.of(BODY, header.id()), block.body().encode());
+      }
+      batch.putNumber(OLDEST, oldest);
+      batch.putNumber(FILLED_JOIN, joinedAt);
+    });
+    forgottenBelow = oldest;
+    filledJoin = joinedAt;
+    return linked.size();
   }
 
   /** About how much disk a kept block takes, on average. */

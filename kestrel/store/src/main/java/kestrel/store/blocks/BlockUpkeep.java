@@ -38,8 +38,9 @@ public final class BlockUpkeep implements AutoCloseable {
   private final BlockStore blocks;
   private final RocksDatabase database;
   private final Object indexing = new Object();
-  private final TransactionIndex index;
-  private volatile @Nullable TransactionIndex nonces;
+  private final boolean isArchive;
+  private final TransactionFinder index;
+  private volatile @Nullable TransactionFinder nonces;
   private final States states;
   private final long keptBodies;
   private final HistoryRoom room;
@@ -55,18 +56,21 @@ public final class BlockUpkeep implements AutoCloseable {
       StoreOptions options,
       LongSupplier freeBytes) {
     this.blocks = blocks;
-    this.index =
-        new TransactionIndex(
-            database,
-            blocks,
-            options.keptBodies(),
-            indexing,
-            Letters.BY_HASH,
-            all -> all.stream().<@Nullable Hash>map(Transaction::hash).toList());
     this.database = database;
     this.states = states;
     this.keptBodies = options.keptBodies();
     this.room = new HistoryRoom(options.historyBytes(), freeBytes);
+    this.isArchive = options.historyBlocks() == StoreOptions.ARCHIVE;
+    this.index = finder(Letters.BY_HASH, Letters.ALL_BY_HASH, all -> all.stream().<@Nullable Hash>map(Transaction::hash).toList());
+  }
+
+  private TransactionFinder finder(Letters recent, Letters whole, Function<List<Transaction>, List<@Nullable Hash>> keysOf) {
+    if (!isArchive) {
+      TransactionIndex.delete(database, whole);
+    }
+    return new TransactionFinder(
+        new TransactionIndex(database, blocks, keptBodies, indexing, recent, keysOf),
+        isArchive ? new TransactionIndex(database, blocks, keptBodies, indexing, whole, keysOf) : null);
   }
 
   public void spareFrom(LongSupplier number) {
@@ -83,7 +87,7 @@ public final class BlockUpkeep implements AutoCloseable {
 
   /** Only the program can name a transaction, so this index waits for someone who runs it. */
   public void indexNoncesWith(Function<List<Transaction>, List<@Nullable Hash>> keysOf) {
-    nonces = new TransactionIndex(database, blocks, keptBodies, indexing, Letters.BY_NONCE, keysOf);
+    nonces = finder(Letters.BY_NONCE, Letters.ALL_BY_NONCE, keysOf);
     follow();
   }
 
@@ -101,7 +105,7 @@ public final class BlockUpkeep implements AutoCloseable {
     while (hasMore && !closing) {
       hasMore = forgetSome();
       hasMore |= index.advance();
-      hasMore |= nonces instanceof TransactionIndex byNonce && byNonce.advance();
+      hasMore |= nonces instanceof TransactionFinder byNonce && byNonce.advance();
     }
   }
 
@@ -110,7 +114,7 @@ public final class BlockUpkeep implements AutoCloseable {
    * blocks, so a block must outlive its state on disk.
    */
   private boolean forgetSome() {
-    if (keptFrom(states.oldest()) <= blocks.forgottenBelow()) {
+    if (isArchive || keptFrom(states.oldest()) <= blocks.forgottenBelow()) {
       return false;
     }
     long number = keptFrom(states.durableOldest());

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where the transactions of the recent finalized blocks are, by a hash of each or of its name. A
  * key begins with its block's span, so a search reads one key in each span, and an old span goes
- * without its bodies being read.
+ * without its bodies being read. An archive's whole index lets nothing go, and so is one span.
  */
 final class TransactionIndex {
   private static final int SPAN_BLOCKS = 1024;
@@ -30,9 +30,11 @@ final class TransactionIndex {
   private static final int HASH_PREFIX_BYTES = 20;
 
   /** The first bytes of one index's keys in the database. */
-  record Letters(char first, char last, char place) {
-    static final Letters BY_HASH = new Letters('I', 'i', 't');
-    static final Letters BY_NONCE = new Letters('P', 'p', 'q');
+  record Letters(char first, char last, char place, boolean isWhole) {
+    static final Letters BY_HASH = new Letters('I', 'i', 't', false);
+    static final Letters BY_NONCE = new Letters('P', 'p', 'q', false);
+    static final Letters ALL_BY_HASH = new Letters('1', '2', '3', true);
+    static final Letters ALL_BY_NONCE = new Letters('4', '5', '6', true);
   }
 
   /** The blocks that are indexed: none, if the first is above the last. */
@@ -65,6 +67,17 @@ final class TransactionIndex {
     this.indexed = new Range(database.number(letters.first, 1), database.number(letters.last, 0));
   }
 
+  /** For a node that has stopped being an archive. */
+  static void delete(RocksDatabase database, Letters letters) {
+    if (database.number(letters.last, 0) > 0) {
+      database.write(batch -> {
+        batch.deleteRange(RECORDS, DatabaseKeys.of(letters.place), DatabaseKeys.after(letters.place));
+        batch.putNumber(letters.first, 1);
+        batch.putNumber(letters.last, 0);
+      });
+    }
+  }
+
   /** Takes in one more finalized block, and says whether there was one. */
   boolean advance() {
     synchronized (lock) {
@@ -74,40 +87,63 @@ final class TransactionIndex {
 
   private boolean advanceOnce() {
     long finalized = blocks.finalized().number();
-    long wanted = Math.max(finalized - blocks.blocksIn(keptBodies), blocks.oldest());
+    // A whole index begins where a recent one does, and retreats from there.
+    long kept = letters.isWhole && indexed.last > 0 ? 0 : finalized - blocks.blocksIn(keptBodies);
+    long wanted = Math.max(kept, blocks.oldest());
     long number = Math.max(indexed.last + 1, wanted);
     if (number > finalized) {
       return false;
     }
+    long first = Math.max(indexed.first, wanted);
+    take(number, new Range(first, number - 1), new Range(first, number));
+    return true;
+  }
+
+  /** Takes in the block below the first, and says whether there was one. */
+  boolean retreat() {
+    synchronized (lock) {
+      long number = indexed.first - 1;
+      if (number < Math.max(1, blocks.oldest())) {
+        return false;
+      }
+      take(number, indexed, new Range(number, indexed.last));
+      return true;
+    }
+  }
+
+  private long spanOf(long number) {
+    return letters.isWhole ? 0 : number / SPAN_BLOCKS;
+  }
+
+  private void take(long number, Range meanwhile, Range after) {
     Hash hash = blocks.finalizedHash(number);
     Block block = hash == null ? null : blocks.block(hash);
     if (block == null) {
       throw database.corrupt("finalized block " + number + " is missing");
     }
     List<@Nullable Hash> hashes = hashesOf.apply(block.body().transactions());
-    long oldSpan = indexed.first / SPAN_BLOCKS;
-    long first = Math.max(indexed.first, wanted);
-    indexed = new Range(first, number - 1);
+    long oldSpan = spanOf(indexed.first);
+    long first = after.first;
+    indexed = meanwhile;
     database.write(batch -> {
-      if (oldSpan < first / SPAN_BLOCKS) {
+      if (oldSpan < spanOf(first)) {
         batch.deleteRange(
             RECORDS,
             DatabaseKeys.of(letters.place, oldSpan),
-            DatabaseKeys.of(letters.place, first / SPAN_BLOCKS));
+            DatabaseKeys.of(letters.place, spanOf(first)));
       }
       for (int index = 0; index < hashes.size(); index++) {
         if (hashes.get(index) instanceof Hash each) {
           batch.put(
               RECORDS,
-              key(number / SPAN_BLOCKS, each),
+              key(spanOf(number), each),
               new ScaleWriter(8).u32(number).u32(index).toBytes());
         }
       }
       batch.putNumber(letters.first, first);
-      batch.putNumber(letters.last, number);
+      batch.putNumber(letters.last, after.last);
     });
-    indexed = new Range(first, number);
-    return true;
+    indexed = after;
   }
 
   /** It catches up first, so that a client that has just heard of a block finds what is in it. */
@@ -117,7 +153,7 @@ final class TransactionIndex {
       advance();
     }
     Range range = indexed;
-    for (long span = range.last / SPAN_BLOCKS; span >= range.first / SPAN_BLOCKS; span--) {
+    for (long span = spanOf(range.last); span >= spanOf(range.first); span--) {
       Place place =
           database.read(RECORDS, key(span, transaction), in -> new Place(in.u32(), (int) in.u32()));
       if (place != null && place.number() >= range.first && place.number() <= range.last) {

@@ -1,0 +1,71 @@
+package kestrel.statesync;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.wire.Blocks;
+import kestrel.protocol.wire.GetBlocks;
+import kestrel.protocol.wire.Address;
+import kestrel.store.blocks.BlockStore;
+import kestrel.store.Store;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fetches the blocks below an archive's oldest. Each is proved by the hash in the one above it. */
+public record Backfill(Store store) {
+  private static final Logger log = LoggerFactory.getLogger(Backfill.class);
+  private static final int BLOCKS_PER_REQUEST = 256;
+
+  /** Peers are asked in turn, so this gives each of the twelve two chances. */
+  private static final int TRIES = 24;
+
+  private static final Duration FIRST_REST = Duration.ofSeconds(5);
+  private static final Duration LONGEST_REST = Duration.ofMinutes(20);
+
+  /** Returns once all are there. While nobody has them it holds no peer's place, and tries others later. */
+  public void run(Address listen, List<Address> firstPeers, boolean discovery) throws IOException, InterruptedException {
+    for (Duration rest = FIRST_REST; store.blocks().nextToFill() != null; ) {
+      try (NetworkSyncPeers peers = new NetworkSyncPeers(store.genesis(), listen, firstPeers, discovery)) {
+        if (!peers.peers().isEmpty() && fetch(peers)) {
+          log.info("The archive now has every block");
+          return;
+        }
+      }
+      log.info("No peer has given the blocks below #{}. Put an archive in network.boot_nodes", store.blocks().oldest());
+      Thread.sleep(rest);
+      rest = rest.compareTo(LONGEST_REST) < 0 ? rest.multipliedBy(2) : rest;
+    }
+  }
+
+  /** Says whether it got them all. */
+  boolean fetch(SyncPeers source) throws InterruptedException {
+    BlockStore blocks = store.blocks();
+    for (int tries = 0; blocks.nextToFill() instanceof Hash next; ) {
+      if (tries++ == TRIES) {
+        return false;
+      }
+      SyncPeers.Reply reply = source.ask(id -> new GetBlocks(id, new GetBlocks.DownFrom(next), BLOCKS_PER_REQUEST, true));
+      List<Block> whole = wholeBlocksIn((Blocks) reply.answer());
+      int taken = blocks.fill(whole);
+      if (taken < whole.size()) {
+        reply.blame().accept("it gave a block that was not asked for");
+      }
+      tries = taken > 0 ? 0 : tries;
+    }
+    return true;
+  }
+
+  private static List<Block> wholeBlocksIn(Blocks answer) {
+    List<Block> whole = new ArrayList<>();
+    for (Blocks.Item item : answer.items()) {
+      if (item.body() == null) {
+        break;
+      }
+      whole.add(new Block(item.header(), item.body()));
+    }
+    return whole;
+  }
+}

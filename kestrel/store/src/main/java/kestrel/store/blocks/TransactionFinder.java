@@ -1,0 +1,30 @@
+package kestrel.store.blocks;
+
+import kestrel.store.api.TransactionSearch;
+import kestrel.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds transactions by one kind of key.
+ *
+ * @param whole an archive's index of all its blocks, which grows downwards from where it began
+ */
+record TransactionFinder(TransactionIndex recent, @Nullable TransactionIndex whole) {
+  boolean advance() {
+    boolean hasMore = recent.advance();
+    return (whole != null && (whole.advance() || whole.retreat())) || hasMore;
+  }
+
+  TransactionSearch find(Hash key) {
+    TransactionSearch lately = recent.find(key);
+    if (whole == null || lately.place() != null) {
+      return lately;
+    }
+    TransactionSearch ever = whole.find(key);
+    if (ever.place() != null) {
+      return ever;
+    }
+    boolean isOneRange = ever.first() <= lately.first() && lately.first() <= ever.last() + 1;
+    return isOneRange ? new TransactionSearch(ever.first(), Math.max(ever.last(), lately.last()), null) : lately;
+  }
+}
