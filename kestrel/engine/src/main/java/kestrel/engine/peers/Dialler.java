@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -195,7 +196,7 @@ final class Dialler {
           && !(entry.isProved && connected.contains(entry.identity))
           // A keeper's address may lead here today, and to the keeper tomorrow (R5.5).
           && (entry.wants > 0
-              || !(entry.isProved && context.settings.identity().equals(entry.identity)))
+              || !(entry.isProved && Objects.equals(context.settings.identity(), entry.identity)))
           && book.pins.mayDial(entry)
           && !dialling.containsKey(entry.address)) {
         entries.add(entry);
