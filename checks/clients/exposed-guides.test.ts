@@ -43,11 +43,17 @@ describe("a reader of the guides to exposed nodes", () => {
     t.after(() => terminal.close());
     const rpc = async (port: number, method: string, ...params: unknown[]) => {
       const call = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
-      const shown = await terminal.repeat(`curl --silent 127.0.0.1:${port} --data '${call}'`, /"result":[^n]/);
+      const shown = await terminal.repeat(
+        `curl --silent 127.0.0.1:${port} --data '${call}'`,
+        /"result":[^n]/,
+      );
       return JSON.parse(/\{.*\}/.exec(shown)![0]).result;
     };
     const finalHash = async (port: number, number: number) => {
-      await eventually(`block ${number} was final`, async () => (await rpc(port, "tessera_status")).finalized?.number >= number);
+      await eventually(
+        `block ${number} was final`,
+        async () => (await rpc(port, "tessera_status")).finalized?.number >= number,
+      );
       return rpc(port, "chain_getBlockHash", number);
     };
     let extrinsics: string[] = [];
@@ -55,19 +61,32 @@ describe("a reader of the guides to exposed nodes", () => {
       ({ extrinsics } = (await rpc(9944, "chain_getBlock", await finalHash(9944, number))).block);
     }
     await terminal.run(`PAYMENT=${blake2AsHex(extrinsics[0])}`);
-    assert.match(await terminal.run(guide.block("kestrel snapshot")), /gives the root.*Ready to run from #[1-9]/s);
+    assert.match(
+      await terminal.run(guide.block("kestrel snapshot")),
+      /gives the root.*Ready to run from #[1-9]/s,
+    );
     await terminal.repeat(guide.block("findTransaction"), /"searchedFrom":1,.*"index":0/);
     guide.assertFollowed();
 
     const { partialFee } = await rpc(9975, "payment_queryInfo", extrinsics[0]);
-    const terms = Object.values<string>((await rpc(9975, "payment_queryFeeDetails", extrinsics[0])).inclusionFee);
-    assert.equal(terms.map(BigInt).reduce((sum, term) => sum + term), BigInt(partialFee));
+    const terms = Object.values<string>(
+      (await rpc(9975, "payment_queryFeeDetails", extrinsics[0])).inclusionFee,
+    );
+    assert.equal(
+      terms.map(BigInt).reduce((sum, term) => sum + term),
+      BigInt(partialFee),
+    );
     const { currentBlock } = await rpc(9975, "system_syncState");
-    const [from, to] = [await finalHash(9975, currentBlock), await finalHash(9975, currentBlock + 2)];
+    const [from, to] = [
+      await finalHash(9975, currentBlock),
+      await finalHash(9975, currentBlock + 2),
+    ];
     const [changing, steady] = [keyOf("system.number"), stringToHex(":stake")];
     const [first, ...later] = await rpc(9975, "state_queryStorage", [changing, steady], from, to);
     assert.deepEqual([first.changes.length, later.length], [2, 2]);
-    assert.ok(later.every(({ changes }: any) => changes.length === 1 && changes[0][0] === changing));
+    assert.ok(
+      later.every(({ changes }: any) => changes.length === 1 && changes[0][0] === changing),
+    );
     assert.deepEqual(await rpc(9975, "state_getKeys", steady), [steady]);
   });
 

@@ -1,8 +1,7 @@
 package kestrel.cli;
 
-import kestrel.store.SnapshotFile;
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import kestrel.chain.Blockchain;
 import kestrel.chain.HighestFinalized;
@@ -15,6 +14,7 @@ import kestrel.statesync.NetworkSyncPeers;
 import kestrel.statesync.Pacing;
 import kestrel.statesync.StateSync;
 import kestrel.statesync.ValidatorSetProof;
+import kestrel.store.SnapshotFile;
 import kestrel.store.Store;
 import kestrel.store.api.StoreOptions;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,11 @@ public final class JoinCommand implements Callable<Integer> {
       description = "Join although this node is an archive, which deletes all that it has kept.")
   private boolean discardHistory;
 
-  @Option(names = "--snapshot", paramLabel = "FILE", description = "Begin with the state that kestrel snapshot wrote, and fetch only what has changed.")
+  @Option(
+      names = "--snapshot",
+      paramLabel = "FILE",
+      description =
+          "Begin with the state that kestrel snapshot wrote, and fetch only what has changed.")
   private @Nullable Path snapshot;
 
   @Override

@@ -31,7 +31,7 @@ final class LightCommand {
   /** Apart from 1, for no proof, and 2, for a wrong command. */
   private static final int FAILED = 3;
 
-  private interface Question {
+  interface Question {
     int answer(RunningNode node) throws InterruptedException;
   }
 

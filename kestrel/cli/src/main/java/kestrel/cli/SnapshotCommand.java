@@ -7,7 +7,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
 
-@Command(name = "snapshot", description = "Has a running node write its finalized state, for `join --snapshot`, and prints the file's path.")
+@Command(
+    name = "snapshot",
+    description =
+        "Has a running node write its finalized state, for `join --snapshot`, and prints the file's path.")
 final class SnapshotCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofMillis(250);
   private static final int POLLS_PER_LINE = 20;

@@ -1,7 +1,5 @@
 package kestrel.node;
 
-import kestrel.node.service.SnapshotService;
-import kestrel.statesync.Backfill;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
@@ -18,6 +16,7 @@ import kestrel.node.monitor.MonitorServer;
 import kestrel.node.monitor.StakeReport;
 import kestrel.node.monitor.StatusCollector;
 import kestrel.node.service.JournalFile;
+import kestrel.node.service.SnapshotService;
 import kestrel.protocol.Version;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.Address;
@@ -26,6 +25,7 @@ import kestrel.rpc.json.Service;
 import kestrel.signer.FileDisk;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
+import kestrel.statesync.Backfill;
 import kestrel.transport.Identity;
 import kestrel.transport.SignerLink;
 import kestrel.transport.Transport;
@@ -135,7 +135,8 @@ public final class KestrelNode {
             status.activity(),
             transport.traffic()));
     Service operatorsRpc = node.operatorsRpc();
-    SnapshotService snapshots = new SnapshotService(chain.store(), config.data(), threads.executor(NodeThread.SNAPSHOT));
+    SnapshotService snapshots =
+        new SnapshotService(chain.store(), config.data(), threads.executor(NodeThread.SNAPSHOT));
     listeners.push(snapshots);
     snapshots.addTo(operatorsRpc.methods());
     serveOperator(operatorsRpc, threads);

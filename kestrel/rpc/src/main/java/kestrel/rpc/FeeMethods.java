@@ -5,9 +5,9 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.function.Function;
 import kestrel.chain.BlockImporter;
+import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
-import kestrel.protocol.scale.DecodeException;
 import kestrel.rpc.json.Arguments;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcError;
@@ -17,14 +17,19 @@ import org.jspecify.annotations.Nullable;
 record FeeMethods(ChainView view, BlockImporter importer) {
   void addTo(Methods methods) {
     methods.add("payment_queryInfo", arguments -> ask("query_info", arguments, FeeMethods::info));
-    methods.add("payment_queryFeeDetails", arguments -> ask("query_fee_details", arguments, FeeMethods::details));
+    methods.add(
+        "payment_queryFeeDetails",
+        arguments -> ask("query_fee_details", arguments, FeeMethods::details));
   }
 
   private Object ask(String query, Arguments arguments, Function<ScaleReader, Object> shape) {
     byte[] transaction = arguments.bytes(0);
     byte[] data = new ScaleWriter().raw(transaction).u32(transaction.length).toBytes();
     String name = "TransactionPaymentApi_" + query;
-    byte[] answer = view.at(arguments.optionalHash(1), at -> ProgramMethods.present(importer.query(at, name, data), name));
+    byte[] answer =
+        view.at(
+            arguments.optionalHash(1),
+            at -> ProgramMethods.present(importer.query(at, name, data), name));
     try {
       return ScaleReader.decode(answer, shape);
     } catch (DecodeException _) {
@@ -39,7 +44,15 @@ record FeeMethods(ChainView view, BlockImporter importer) {
   }
 
   private static Object details(ScaleReader in) {
-    Object terms = in.option(each -> Map.of("baseFee", hexAmount(each), "lenFee", hexAmount(each), "adjustedWeightFee", hexAmount(each)));
+    Object terms =
+        in.option(each ->
+            Map.of(
+                "baseFee",
+                hexAmount(each),
+                "lenFee",
+                hexAmount(each),
+                "adjustedWeightFee",
+                hexAmount(each)));
     var _ = amount(in); // The tip, which Polkadot's answer leaves out.
     return Collections.<String, @Nullable Object>singletonMap("inclusionFee", terms);
   }

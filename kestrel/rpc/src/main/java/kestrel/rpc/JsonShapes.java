@@ -50,7 +50,10 @@ final class JsonShapes {
     }
 
     long characters() {
-      return changes.stream().flatMap(List::stream).mapToLong(text -> text == null ? 0 : text.length()).sum();
+      return changes.stream()
+          .flatMap(List::stream)
+          .mapToLong(text -> text == null ? 0 : text.length())
+          .sum();
     }
 
     void add(byte[] key, byte @Nullable [] value) {

@@ -1,7 +1,7 @@
 package kestrel.rpc;
 
-import java.util.HashSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import kestrel.chain.BlockImporter;
@@ -31,7 +31,8 @@ record StateMethods(
         arguments ->
             Errors.<@Nullable Object>onceCaughtUp(() ->
                 view.at(arguments.optionalHash(0), at -> JsonShapes.hex(importer.metadata(at)))));
-    Methods.Call version =         arguments ->
+    Methods.Call version =
+        arguments ->
             Errors.<@Nullable Object>onceCaughtUp(() -> versionAt(arguments.optionalHash(0)));
     methods.add("state_getRuntimeVersion", version);
     methods.add("chain_getRuntimeVersion", version);
@@ -83,9 +84,11 @@ record StateMethods(
   /** A list that was cut short would pass for the whole. */
   private List<String> allKeys(Arguments arguments) {
     byte[] prefix = arguments.bytes(0);
-    List<byte[]> keys = view.at(arguments.optionalHash(1), at -> view.state(at).keys(prefix, null, MAX_KEYS + 1));
+    List<byte[]> keys =
+        view.at(arguments.optionalHash(1), at -> view.state(at).keys(prefix, null, MAX_KEYS + 1));
     if (keys.size() > MAX_KEYS) {
-      throw RpcError.invalidParams("over " + MAX_KEYS + " keys have that prefix; use state_getKeysPaged");
+      throw RpcError.invalidParams(
+          "over " + MAX_KEYS + " keys have that prefix; use state_getKeysPaged");
     }
     return JsonShapes.hex(keys);
   }

@@ -6,11 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Blocks;
 import kestrel.protocol.wire.GetBlocks;
-import kestrel.protocol.wire.Address;
-import kestrel.store.blocks.BlockStore;
 import kestrel.store.Store;
+import kestrel.store.blocks.BlockStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,16 +25,23 @@ public record Backfill(Store store) {
   private static final Duration FIRST_REST = Duration.ofSeconds(5);
   private static final Duration LONGEST_REST = Duration.ofMinutes(20);
 
-  /** Returns once all are there. While nobody has them it holds no peer's place, and tries others later. */
-  public void run(Address listen, List<Address> firstPeers, boolean discovery) throws IOException, InterruptedException {
+  /**
+   * Returns once all are there. While nobody has them it holds no peer's place, and tries others
+   * later.
+   */
+  public void run(Address listen, List<Address> firstPeers, boolean discovery)
+      throws IOException, InterruptedException {
     for (Duration rest = FIRST_REST; store.blocks().nextToFill() != null; ) {
-      try (NetworkSyncPeers peers = new NetworkSyncPeers(store.genesis(), listen, firstPeers, discovery)) {
+      try (NetworkSyncPeers peers =
+          new NetworkSyncPeers(store.genesis(), listen, firstPeers, discovery)) {
         if (!peers.peers().isEmpty() && fetch(peers)) {
           log.info("The archive now has every block");
           return;
         }
       }
-      log.info("No peer has given the blocks below #{}. Put an archive in network.boot_nodes", store.blocks().oldest());
+      log.info(
+          "No peer has given the blocks below #{}. Put an archive in network.boot_nodes",
+          store.blocks().oldest());
       Thread.sleep(rest);
       rest = rest.compareTo(LONGEST_REST) < 0 ? rest.multipliedBy(2) : rest;
     }
@@ -47,7 +54,9 @@ public record Backfill(Store store) {
       if (tries++ == TRIES) {
         return false;
       }
-      SyncPeers.Reply reply = source.ask(id -> new GetBlocks(id, new GetBlocks.DownFrom(next), BLOCKS_PER_REQUEST, true));
+      SyncPeers.Reply reply =
+          source.ask(
+              id -> new GetBlocks(id, new GetBlocks.DownFrom(next), BLOCKS_PER_REQUEST, true));
       List<Block> whole = wholeBlocksIn((Blocks) reply.answer());
       int taken = blocks.fill(whole);
       if (taken < whole.size()) {

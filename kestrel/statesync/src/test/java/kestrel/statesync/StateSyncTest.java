@@ -1,6 +1,5 @@
 package kestrel.statesync;
 
-import kestrel.store.SnapshotFile;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -40,6 +39,7 @@ import kestrel.protocol.wire.Justifications;
 import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.StateNodes;
 import kestrel.protocol.wire.Status;
+import kestrel.store.SnapshotFile;
 import kestrel.store.StateLoader;
 import kestrel.store.Store;
 import kestrel.store.api.StoreOptions;
@@ -126,7 +126,8 @@ class StateSyncTest {
     Path file = folder.resolve("snapshot");
     try (Store store = open()) {
       SnapshotFile.write(file, Hash.ZERO, pivot, state, () -> {});
-      assertThatThrownBy(() -> SnapshotFile.load(file, store)).hasMessageContaining("another chain");
+      assertThatThrownBy(() -> SnapshotFile.load(file, store))
+          .hasMessageContaining("another chain");
       SnapshotFile.write(file, GENESIS.hash(), pivot, State.of(pairs.subList(0, 99)), () -> {});
       assertThatThrownBy(() -> SnapshotFile.load(file, store)).hasMessageContaining("root");
     }

@@ -90,15 +90,15 @@ public final class GenesisFile {
   }
 
   static void readPairs(InputStream in, BiConsumer<byte[], byte[]> pairs) throws IOException {
-      byte[] previous = null;
-      for (int first = in.read(); first >= 0; first = in.read()) {
-        byte[] key = readBytes(in, first, MAX_KEY_BYTES, "a key");
-        if (previous != null && State.KEY_ORDER.compare(previous, key) >= 0) {
-          throw new DecodeException("its keys are not strictly ascending");
-        }
-        pairs.accept(key, readBytes(in, in.read(), MAX_VALUE_BYTES, "a value"));
-        previous = key;
+    byte[] previous = null;
+    for (int first = in.read(); first >= 0; first = in.read()) {
+      byte[] key = readBytes(in, first, MAX_KEY_BYTES, "a key");
+      if (previous != null && State.KEY_ORDER.compare(previous, key) >= 0) {
+        throw new DecodeException("its keys are not strictly ascending");
       }
+      pairs.accept(key, readBytes(in, in.read(), MAX_VALUE_BYTES, "a value"));
+      previous = key;
+    }
   }
 
   static InputStream open(Path file) throws IOException {

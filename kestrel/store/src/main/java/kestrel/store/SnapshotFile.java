@@ -11,8 +11,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.store.api.StoreRefused;
 import kestrel.trie.State;
 import kestrel.trie.TrieCursor;
@@ -24,7 +24,8 @@ public final class SnapshotFile {
 
   private SnapshotFile() {}
 
-  public static void write(Path file, Hash genesis, Header block, State state, Runnable afterPair) throws IOException {
+  public static void write(Path file, Hash genesis, Header block, State state, Runnable afterPair)
+      throws IOException {
     try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file), 1 << 20)) {
       out.write(new ScaleWriter().raw(MAGIC).hash(genesis).bytes(block.encode()).toBytes());
       for (TrieCursor cursor = new TrieCursor(state, new byte[0], null); cursor.advance(); ) {
@@ -48,11 +49,13 @@ public final class SnapshotFile {
       if (!Arrays.equals(in.readNBytes(Hash.BYTES), store.genesis().hash().toBytes())) {
         throw new DecodeException("it is of another chain");
       }
-      Header block = Header.decode(GenesisFile.readBytes(in, in.read(), MAX_HEADER_BYTES, "the header"));
+      Header block =
+          Header.decode(GenesisFile.readBytes(in, in.read(), MAX_HEADER_BYTES, "the header"));
       try (StateLoader loader = store.loader(false)) {
         GenesisFile.readPairs(in, loader::add);
         if (!loader.state().root().equals(block.stateRoot())) {
-          throw new DecodeException("it is damaged or cut short, since its root is not its block's");
+          throw new DecodeException(
+              "it is damaged or cut short, since its root is not its block's");
         }
         loader.checkpoint(new byte[0]);
       }

@@ -139,7 +139,8 @@ class OldBlocksTest {
     chain.reopen();
 
     assertThat(find(1)).isEqualTo(new TransactionSearch(1, 1100, new Place(1, 0)));
-    assertThat(chain.store.findTransaction(Hash.ZERO)).isEqualTo(new TransactionSearch(1, 1100, null));
+    assertThat(chain.store.findTransaction(Hash.ZERO))
+        .isEqualTo(new TransactionSearch(1, 1100, null));
   }
 
   private TransactionSearch find(int number) {

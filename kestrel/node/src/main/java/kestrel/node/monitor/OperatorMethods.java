@@ -1,9 +1,9 @@
 package kestrel.node.monitor;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Map;
 import kestrel.chain.Blockchain;
 import kestrel.chain.UpgradeRehearsal;
 import kestrel.crypto.Hash;
@@ -107,7 +107,10 @@ public record OperatorMethods(
 
   private static Map<String, Long> syncState(Engine engine, long startingBlock) {
     long head = engine.consensus().status().head().number();
-    long highest = PeerSummary.mostCredible(engine.peers()).stream().mapToLong(peer -> peer.status().head().number()).reduce(head, Math::max);
+    long highest =
+        PeerSummary.mostCredible(engine.peers()).stream()
+            .mapToLong(peer -> peer.status().head().number())
+            .reduce(head, Math::max);
     return Map.of("startingBlock", startingBlock, "currentBlock", head, "highestBlock", highest);
   }
 

@@ -1,21 +1,23 @@
 package kestrel.node.service;
 
-import kestrel.rpc.json.Methods;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import kestrel.protocol.block.Header;
-import kestrel.protocol.OperatorError;
 import kestrel.protocol.LocalFault;
-import kestrel.store.api.StateGone;
-import kestrel.store.Store;
+import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.Header;
+import kestrel.rpc.json.Methods;
 import kestrel.store.SnapshotFile;
+import kestrel.store.Store;
+import kestrel.store.api.StateGone;
 import org.jspecify.annotations.Nullable;
 
-/** Writes F's state to a file while the node runs, one at a time. A failure does not stop the node. */
+/**
+ * Writes F's state to a file while the node runs, one at a time. A failure does not stop the node.
+ */
 public final class SnapshotService implements AutoCloseable {
   private static final int KEYS_BETWEEN_LOOKS = 4096;
 
@@ -30,7 +32,8 @@ public final class SnapshotService implements AutoCloseable {
   private final Executor thread;
   private final AtomicLong keys = new AtomicLong();
   private volatile boolean isClosed;
-  private volatile Progress last = new Progress(0, 0, null, "none has been asked for since the node started");
+  private volatile Progress last =
+      new Progress(0, 0, null, "none has been asked for since the node started");
 
   public SnapshotService(Store store, Path data, Executor thread) {
     this.store = store;
@@ -71,7 +74,8 @@ public final class SnapshotService implements AutoCloseable {
     try {
       Files.createDirectories(folder);
       try {
-        SnapshotFile.write(partial, store.genesis().hash(), block, store.state(block.hash()), this::count);
+        SnapshotFile.write(
+            partial, store.genesis().hash(), block, store.state(block.hash()), this::count);
         Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
       } finally {
         Files.deleteIfExists(partial);

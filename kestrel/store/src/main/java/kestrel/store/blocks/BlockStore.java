@@ -174,8 +174,8 @@ public final class BlockStore {
   }
 
   /**
-   * Durably takes these descending blocks for as long as each is the {@link #nextToFill}, whole, and
-   * says how many. Only for an archive, which forgets nothing meanwhile, and for one thread.
+   * Durably takes these descending blocks for as long as each is the {@link #nextToFill}, whole,
+   * and says how many. Only for an archive, which forgets nothing meanwhile, and for one thread.
    */
   public int fill(List<Block> descending) {
     List<Block> linked = new ArrayList<>();
@@ -197,7 +197,8 @@ public final class BlockStore {
       for (Block block : linked) {
         Header header = block.header();
         batch.put(RECORDS, DatabaseKeys.of(HEADER, header.hash()), header.encode());
-        batch.put(RECORDS, DatabaseKeys.of(HASH_BY_NUMBER, header.number()), header.hash().toBytes());
+        batch.put(
+            RECORDS, DatabaseKeys.of(HASH_BY_NUMBER, header.number()), header.hash().toBytes());
         batch.put(BULK, DatabaseKeys.of(BODY, header.id()), block.body().encode());
       }
       batch.putNumber(OLDEST, oldest);

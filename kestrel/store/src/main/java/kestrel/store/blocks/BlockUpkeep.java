@@ -61,16 +61,23 @@ public final class BlockUpkeep implements AutoCloseable {
     this.keptBodies = options.keptBodies();
     this.room = new HistoryRoom(options.historyBytes(), freeBytes);
     this.isArchive = options.historyBlocks() == StoreOptions.ARCHIVE;
-    this.index = finder(Letters.BY_HASH, Letters.ALL_BY_HASH, all -> all.stream().<@Nullable Hash>map(Transaction::hash).toList());
+    this.index =
+        finder(
+            Letters.BY_HASH,
+            Letters.ALL_BY_HASH,
+            all -> all.stream().<@Nullable Hash>map(Transaction::hash).toList());
   }
 
-  private TransactionFinder finder(Letters recent, Letters whole, Function<List<Transaction>, List<@Nullable Hash>> keysOf) {
+  private TransactionFinder finder(
+      Letters recent, Letters whole, Function<List<Transaction>, List<@Nullable Hash>> keysOf) {
     if (!isArchive) {
       TransactionIndex.delete(database, whole);
     }
     return new TransactionFinder(
         new TransactionIndex(database, blocks, keptBodies, indexing, recent, keysOf),
-        isArchive ? new TransactionIndex(database, blocks, keptBodies, indexing, whole, keysOf) : null);
+        isArchive
+            ? new TransactionIndex(database, blocks, keptBodies, indexing, whole, keysOf)
+            : null);
   }
 
   public void spareFrom(LongSupplier number) {

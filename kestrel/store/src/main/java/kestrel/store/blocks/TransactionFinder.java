@@ -1,7 +1,7 @@
 package kestrel.store.blocks;
 
-import kestrel.store.api.TransactionSearch;
 import kestrel.crypto.Hash;
+import kestrel.store.api.TransactionSearch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,8 @@ record TransactionFinder(TransactionIndex recent, @Nullable TransactionIndex who
       return ever;
     }
     boolean isOneRange = ever.first() <= lately.first() && lately.first() <= ever.last() + 1;
-    return isOneRange ? new TransactionSearch(ever.first(), Math.max(ever.last(), lately.last()), null) : lately;
+    return isOneRange
+        ? new TransactionSearch(ever.first(), Math.max(ever.last(), lately.last()), null)
+        : lately;
   }
 }

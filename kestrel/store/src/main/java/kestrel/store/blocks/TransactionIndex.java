@@ -71,7 +71,8 @@ final class TransactionIndex {
   static void delete(RocksDatabase database, Letters letters) {
     if (database.number(letters.last, 0) > 0) {
       database.write(batch -> {
-        batch.deleteRange(RECORDS, DatabaseKeys.of(letters.place), DatabaseKeys.after(letters.place));
+        batch.deleteRange(
+            RECORDS, DatabaseKeys.of(letters.place), DatabaseKeys.after(letters.place));
         batch.putNumber(letters.first, 1);
         batch.putNumber(letters.last, 0);
       });
