@@ -1,38 +1,46 @@
 // The light client, as a library and as a command, on a real network and through a node that lies.
 
 import assert from "node:assert/strict";
-import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdirSync, readFileSync, symlinkSync } from "node:fs";
+import { mkdirSync, readFileSync, symlinkSync } from "node:fs";
 import { createServer, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { after, before, describe, test, type TestContext } from "node:test";
 import { promisify } from "node:util";
-import { Keyring } from "@polkadot/keyring";
-import { hexToU8a } from "@polkadot/util";
 import { Guide } from "./guide.js";
 import { browserFlags, needs } from "./monitoring.js";
-import type { Node } from "./network.js";
+import { Network } from "./network.js";
 import { connect, sendUntilFinal } from "./payments.js";
-import { claimPorts } from "./ports.js";
-import { post, request } from "./probes.js";
+import { post } from "./probes.js";
 import { ROOT } from "./repository.js";
 import { eventually, Shell } from "./shell.js";
-import { type Person, person } from "./wallet.js";
+import { elections, stakerOf } from "./stake.js";
+import { account, person } from "./wallet.js";
 
 const { LightClient } = await import(`${ROOT}light/dist/src/index.js`);
-const PORT = await claimPorts();
-const NODE = `http://127.0.0.1:${PORT}`;
 const AMOUNT = 7n * 10n ** 12n;
 
 const shell = Shell.temporary();
-const payee = person("payee");
-const rpc = async (method: string, ...params: unknown[]) =>
-  JSON.parse(await post(NODE, request(method, ...params))).result;
+const [payer, payee] = ["payer", "payee"].map(person);
+const validators = [0, 1, 2].map((index) => person(`validator ${index}`));
+const network = await Network.start(
+  ["kestrel", "ordo", "ordo"],
+  [
+    account(payer.id, 100n * AMOUNT),
+    ...elections(
+      { period: 4, lock: 100_000, seats: 3, minStake: AMOUNT },
+      validators.map((key) => [key, AMOUNT]),
+      AMOUNT,
+    ),
+  ],
+);
+const [kestrel] = network.nodes;
+const NODE = `http://127.0.0.1:${kestrel.port}`;
+const rpc = kestrel.rpc.bind(kestrel);
 const setOf = (checkpoint: string) => parseInt(checkpoint);
 
-let lab: ChildProcess;
 let trust: { genesisHash: string; checkpoint: string };
 let paid: string;
 let failed: string;
@@ -67,38 +75,21 @@ const LIES: [what: string, method: string, change: (result: any) => unknown][] =
 
 describe("a light client", () => {
   before(async () => {
-    const sizes =
-      "--kestrel 1 --ordo 4 --slot-millis 1000 --epoch-blocks 4 --lock-slots 100000 --rate 5";
-    const ports = `--rpc-port ${PORT} --http-port ${PORT + 10} --peer-port ${PORT + 20}`;
-    lab = shell.launch(`lab up ${sizes} ${ports} --dir up`).child;
-    await eventually(
-      "lab up started or failed",
-      () => existsSync(`${shell.folder}/up/network.json`) || lab.exitCode !== null,
-    );
-    await eventually(
-      "a block was final",
-      async () => (await rpc("tessera_status")).finalized?.number > 0,
-    );
+    await kestrel.finalizedHash(1);
     trust = {
       genesisHash: await rpc("chain_getBlockHash", 0),
       checkpoint: (await rpc("tessera_status")).checkpoint,
     };
   });
 
-  after(async () => {
-    if (lab.kill()) await once(lab, "exit");
-  });
+  after(() => network.stop());
 
   test("is given a payment, one that fails, and two changes of set", async (t) => {
-    const { accounts, nodes } = JSON.parse(readFileSync(`${shell.folder}/up/network.json`, "utf8"));
-    const payer = {
-      pair: new Keyring({ type: "ed25519" }).addFromSeed(hexToU8a(accounts[0].seed)),
-    } as Person;
-    const api = await connect(t, { url: NODE.replace("http", "ws") } as Node);
+    const api = await connect(t, kestrel);
     for (const changes of [1, 2]) {
-      process.kill(nodes.at(-changes).pid);
+      await sendUntilFinal(stakerOf(validators[changes]).owner, api.tx.staking.stepDown());
       await eventually(
-        "a validator that stopped lost its seat",
+        "a validator that stepped down lost its seat",
         async () => (await rpc("tessera_status")).set >= setOf(trust.checkpoint) + changes,
       );
     }
@@ -127,7 +118,7 @@ describe("a light client", () => {
 
   test("works as its guide says", async () => {
     const guide = new Guide("docs/light-client.md");
-    const here = (block: string) => block.replaceAll(":9944", `:${PORT}`);
+    const here = (block: string) => block.replaceAll(":9944", `:${kestrel.port}`);
     mkdirSync(`${shell.folder}/node_modules`);
     symlinkSync(`${ROOT}light`, `${shell.folder}/node_modules/tessera-light`);
     shell.write("wallet.mjs", here(new Guide(guide.page, "js").block("LightClient")));
