@@ -28,7 +28,7 @@ const hashesOf = (...texts: string[]) => texts.map((text) => hashOf(transaction(
 function newNode(ownKeys = "", places?: number) {
   const toy = newPool(places, undefined, places);
   Object.assign(toy.consensus, {
-    slots: { millis: 6000, T: 2 * HALF_T },
+    slots: { U: 6000, T: 2 * HALF_T },
     set: { t: 3, has: (key: string) => key <= "d" },
     signers: [...ownKeys].map((it) => ({
       key: it.toLowerCase(),

@@ -126,7 +126,7 @@ test("a recall lasts until F is as high as the keeper's was at its last page", a
   const node = {
     keepers,
     told: { finalized: { number: 0 } },
-    consensus: { slots: { millis: 300 } },
+    consensus: { slots: { U: 300 } },
   };
   const peer = { ...keeper, status: { finalizedNumber: 9 }, knows: () => true, send() {} };
   const peers = Object.assign(new EventEmitter(), {

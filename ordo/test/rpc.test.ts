@@ -10,11 +10,14 @@ import { ZERO_HASH } from "../src/codec/block.js";
 import { fromHex, toHex } from "../src/codec/scale.js";
 import { hashOf } from "../src/crypto.js";
 import type { Node } from "../src/node/node.js";
-import { invalid } from "../src/rpc/payments.js";
+import { Slots } from "../src/consensus/slots.js";
+import type { RpcError } from "../src/rpc/params.js";
+import { invalid, type Attempt } from "../src/rpc/payments.js";
+import { Postponed } from "../src/rpc/waits.js";
 import { parseAddress } from "../src/network/addresses.js";
 import { provenTrie } from "../src/trie/proof.js";
 import type { Json } from "./process.js";
-import { accountKey } from "./program.js";
+import { accountKey, FULL_PRESET } from "./program.js";
 import { Testnet, until } from "./testnet.js";
 
 const CODE_KEY = toHex(Buffer.from(":code"));
@@ -333,15 +336,34 @@ test("a node that lags refuses nothing for good, and denies no justification tha
   });
 });
 
+test("with short slots, a refusal waits for F of the slot in which it came (R3.1)", async () => {
+  const timings = { gossipMillis: 500, widthMillis: 400, heardMillis: 1000 };
+  const slots = new Slots({ ...FULL_PRESET, slotMillis: 250, timings });
+  const told = { finalized: { slot: 97 }, head: { slot: 99 } };
+  const node = { told, now: () => slots.start(told.head.slot + 1), consensus: { slots } };
+  let isOver = () => true;
+  const waits = { until: async (holds: () => boolean) => void (isOver = holds) };
+  const refuse = (postponed?: Postponed) =>
+    invalid(node as unknown as Node, "fee", undefined, { waits, postponed } as unknown as Attempt);
+  const postponed = refuse();
+  assert.ok(postponed instanceof Postponed);
+  const outcome = () => [isOver(), (refuse(postponed) as RpcError).toJSON().code];
+  [told.finalized.slot, told.head.slot] = [99, 102];
+  assert.deepEqual(outcome(), [false, 4005]);
+  told.finalized.slot = 100;
+  assert.deepEqual(outcome(), [true, 1010]);
+});
+
 test("a refusal that a missing block could change is final only with F of this slot (R3.1)", () => {
   function codes(finalizedSlot: number, headSlot: number, atF: object = { refused: "stale" }) {
     const told = { finalized: { slot: finalizedSlot }, head: { slot: headSlot } };
     const chain = {
       validate: (at: object) => (at === told.finalized ? atF : { refused: "stale" }),
     };
-    const lagging = { told, chain, now: () => 0, consensus: { slots: { at: () => 100 } } };
+    const slots = new Slots(FULL_PRESET);
+    const lagging = { told, chain, now: () => slots.start(100), consensus: { slots } };
     return ["signature", "malformed", "fuel", "stale"].map((reason) => {
-      return invalid(lagging as unknown as Node, reason).toJSON().code;
+      return (invalid(lagging as unknown as Node, reason) as RpcError).toJSON().code;
     });
   }
   assert.deepEqual(codes(100, 100), [1010, 1010, 1010, 1010]);

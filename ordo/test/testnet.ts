@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { stringify } from "smol-toml";
-import type { Header } from "../src/codec/block.js";
+import type { Header, Params } from "../src/codec/block.js";
 import { fromHex, toHex } from "../src/codec/scale.js";
 import { blake2b, KeyPair } from "../src/crypto.js";
 import { MAIN, type Json } from "./process.js";
@@ -142,7 +142,7 @@ export class Testnet {
   /** With stake, there is a free seat for each of the `candidates`, who follow the validators. */
   constructor(
     validators: number,
-    { slotMillis = 300, ageMillis = 0, users = 4, hasStake = false, candidates = 0 } = {},
+    { slotMillis = 300, ageMillis = 0, users = 4, hasStake = false, candidates = 0, timings = undefined as Params["timings"] } = {},
   ) {
     this.users = Array.from({ length: users }, (_, index) => new KeyPair(seed(`user ${index}`)));
     const pairs = new Map(this.users.map((user) => [accountKey(user), accountWith(10n ** 18n)]));
@@ -153,7 +153,7 @@ export class Testnet {
     for (const [key, value] of hasStake ? stakingPairs(members, validators, terms) : []) {
       pairs.set(key.toString("hex"), value);
     }
-    const params = { ...FULL_PRESET, genesisMillis: Date.now() - ageMillis, slotMillis };
+    const params = { ...FULL_PRESET, genesisMillis: Date.now() - ageMillis, slotMillis, timings };
     const set = Array.from({ length: validators }, (_, index) => memberKey(index));
     this.genesis = writeGenesis(join(this.folder, "genesis.bin"), params, set, pairs);
   }

@@ -84,7 +84,7 @@ export function newPool(
     answersClients: caughtUp,
     diverged: false,
     slot: 100,
-    slots: { millis: 6000 },
+    slots: { U: 6000, perUnit: 1 },
   };
   const node = Object.assign(new EventEmitter(), { pool, chain, store, told, consensus });
   const disk = diskOf(records);

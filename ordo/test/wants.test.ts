@@ -187,7 +187,7 @@ test("what a block that lost held is new again, to fetch and to offer (N9)", () 
   const transaction = Buffer.from("a payment");
   const id = shortId(hashOf(transaction));
   const node = Object.assign(new EventEmitter(), {
-    consensus: { slot: 1, slots: new Slots(FULL_PRESET), clock: { timerSlot: 0 } },
+    consensus: { slot: 1, slots: new Slots(FULL_PRESET), clock: { timerUnit: 0 } },
     store: { body: () => [transaction] },
     pool: { arrivals: { hasten() {} }, find() {} },
   });

@@ -20,8 +20,7 @@ export const ZERO_HASH: Hash = scale.toHex(Buffer.alloc(32));
 export const EMPTY_BODY_ROOT = bodyRoot([]);
 
 const below48Bits = Slot;
-export type Params = Decoded<typeof Params>;
-export const Params = struct({
+const Limits = struct({
   genesisMillis: below48Bits,
   slotMillis: ranged(u32, 60, Infinity),
   ranks: ranged(u8, 1, 6),
@@ -32,6 +31,25 @@ export const Params = struct({
   endFuel: below48Bits,
   blockFuel: below48Bits,
 });
+const Timings = struct({
+  gossipMillis: ranged(u32, 10, Infinity),
+  widthMillis: ranged(u32, 10, Infinity),
+  heardMillis: ranged(u32, 1, Infinity),
+});
+const MAX_HEARD_SLOTS = 64;
+
+export type Params = Decoded<typeof Limits> & { timings?: Decoded<typeof Timings> };
+/** It takes all the rest of its input, since only that shows whether it has timings. */
+export const Params: Codec<Params> = {
+  read(reader) {
+    const limits = Limits.read(reader);
+    if (reader.remaining === 0) return limits;
+    const timings = Timings.read(reader);
+    ensure(timings.heardMillis <= MAX_HEARD_SLOTS * limits.slotMillis, "heard_millis is too long");
+    return { ...limits, timings };
+  },
+  write: ({ timings, ...limits }) => Buffer.concat([Limits.write(limits), timings ? Timings.write(timings) : scale.EMPTY]),
+};
 
 /** For JSON from outside. It serves for keys too. */
 export function hashIn(value: unknown): Hash {

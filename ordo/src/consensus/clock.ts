@@ -6,14 +6,14 @@ import type { Slots } from "./slots.js";
 /** How far the wall clock may be from the steady clock, and still be followed. */
 const STEP_MILLIS = 500;
 export const AHEAD_SLOTS = 3;
-const LAG_SLOTS = 5;
-const PATIENCE_SLOTS = 100;
+const LAG_UNITS = 5;
+const PATIENCE_UNITS = 100;
 /** S7's `STALL`. */
 export const STALL_AGE = 3;
 /** How far apart two good clocks may be: S4's `SKEW`. */
 export const CLOCK_SPREAD_MILLIS = 1000;
 /** How far a led node may be past a new head. */
-const LED_PAST_HEAD_SLOTS = 3;
+const LED_PAST_HEAD_UNITS = 3;
 
 export class Clock {
   /** It starts with the process, and only runs forward. */
@@ -97,7 +97,17 @@ export class Clock {
     return Math.floor((this.timer - timer) / this.slots.millis);
   }
 
+  /** Likewise in U. */
+  unitsSince(timer: number): number {
+    return Math.floor((this.timer - timer) / this.slots.U);
+  }
+
   /** For the network's waits, which no jump of the wall clock may stretch. */
+  get timerUnit(): number {
+    return this.unitsSince(0);
+  }
+
+  /** And for its allowances, which follow the chain's capacity. */
   get timerSlot(): number {
     return this.slotsSince(0);
   }
@@ -105,6 +115,11 @@ export class Clock {
   /** The whole slots' time since F last moved. */
   get finalityAge(): number {
     return this.slotsSince(this.finalizedAtTimer);
+  }
+
+  /** Whether F has stood still for so many U. */
+  hasStoodFor(units: number): boolean {
+    return this.finalityAge >= this.slots.inSlots(units);
   }
 
   /** S7's `NEAR`. */
@@ -120,8 +135,8 @@ export class Clock {
   adoptIfDue(othersSlots: number[], isCaughtUp: boolean): void {
     const { slots, steady } = this;
     const isUnconfirmed =
-      this.finalizedSlot < 0 || Math.abs(this.confirmed - steady) > LAG_SLOTS * slots.millis;
-    const isMeant = this.slotsSince(this.partedAtTimer!) >= PATIENCE_SLOTS;
+      this.finalizedSlot < 0 || Math.abs(this.confirmed - steady) > LAG_UNITS * slots.U;
+    const isMeant = this.unitsSince(this.partedAtTimer!) >= PATIENCE_UNITS;
     const isAhead = (slot: number) => slots.start(slot) > steady + CLOCK_SPREAD_MILLIS;
     const mayEndStall =
       this.finalityAge >= STALL_AGE &&
@@ -165,17 +180,18 @@ export class Clock {
   resumeAt(highSlot: number): void {
     if (!this.isLed) return;
     this.setTo(highSlot);
-    this.meetsFromTimer = this.timer + this.slots.millis;
+    this.meetsFromTimer = this.timer + this.slots.U;
   }
 
   /** Whenever the head changes. A led node that is far past it has run ahead of the others. */
   meet({ slot, rank }: Header): void {
     if (this.timer < this.meetsFromTimer) return;
-    if (this.isLed && slot < this.slot - LED_PAST_HEAD_SLOTS) this.setTo(slot, rank);
+    if (this.isLed && slot < this.slot - this.slots.inSlots(LED_PAST_HEAD_UNITS)) this.setTo(slot, rank);
   }
 
   /** Sets the chain clock to the start of a slot, and a width for each lower rank. */
   setTo(slot: number, rank = 0): void {
-    this.chain = { setTo: this.slots.window(slot, rank), atTimer: this.timer };
+    const setTo = Math.min(this.slots.window(slot, rank), this.slots.start(slot + 1));
+    this.chain = { setTo, atTimer: this.timer };
   }
 }

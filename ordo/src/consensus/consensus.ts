@@ -18,7 +18,7 @@ import { Lease } from "./lease.js";
 import { OwnClaimant } from "./own-claimant.js";
 import { Rounds } from "./rounds.js";
 import { comparePositions, ValidatorSet, type Position } from "./set.js";
-import { LEASE_SLOTS, Slots, STALL_SLOTS } from "./slots.js";
+import { LEASE_SLOTS, Slots, STALE_UNITS } from "./slots.js";
 import { BlockTree, type Status, type TreeBlock } from "./tree.js";
 import { Turns } from "./turns.js";
 
@@ -229,7 +229,7 @@ export class Consensus {
   }
 
   get isStalled(): boolean {
-    return this.slot >= this.tree.finalized.header.slot + STALL_SLOTS;
+    return this.slot >= this.tree.finalized.header.slot + this.slots.inSlots(STALE_UNITS);
   }
 
   /** S4: the members may have skipped (S12) without the authors of a set that is yet to take over. */

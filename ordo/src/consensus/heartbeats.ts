@@ -4,7 +4,7 @@ import { ZERO_CHALLENGE, type Header, type Key } from "../codec/block.js";
 import { hexOf, type Heartbeat } from "../codec/votes.js";
 import type { Clock } from "./clock.js";
 import type { ValidatorSet } from "./set.js";
-import { STALL_SLOTS } from "./slots.js";
+import { STALE_UNITS } from "./slots.js";
 
 const HELD_SLOTS = 4;
 /** Of one member: a pair's two, and a twin's. */
@@ -94,7 +94,7 @@ export class Heartbeats {
       .sort((a, b) => b - a);
     const reached = slots.at(this.set.f) ?? -1;
     const isFarAhead =
-      reached < clock.slot - 1 && slots.length >= this.set.t && clock.finalityAge >= STALL_SLOTS;
+      reached < clock.slot - clock.slots.perUnit && slots.length >= this.set.t && clock.hasStoodFor(STALE_UNITS);
     if (reached <= clock.slot && !isFarAhead) return false;
     clock.setTo(reached);
     return true;

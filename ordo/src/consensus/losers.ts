@@ -38,13 +38,13 @@ export function nextLoser(node: Consensus, canGo: (block: TreeBlock) => boolean)
  * Each author's best block, if that is better than the head. Headers cost a faulty author nothing,
  * so it could make any number of forks lead. A fork that an honest author is on needs only that one.
  */
-function leaders({ tree, set, slot }: Consensus): Iterable<TreeBlock> {
+function leaders({ tree, set, slot, slots }: Consensus): Iterable<TreeBlock> {
   const best = new Map<string, TreeBlock>();
   for (const block of tree.live.values()) {
     const { author, header } = block;
     const holder = set.has(author) ? author : holderOf(block);
     const rival = best.get(holder) ?? tree.head;
-    if (header.slot <= slot + 1 && tree.isBetter(header, rival.header)) best.set(holder, block);
+    if (header.slot <= slot + slots.perUnit && tree.isBetter(header, rival.header)) best.set(holder, block);
   }
   return best.values();
 }

@@ -26,7 +26,7 @@ export function wantsBody({ clock, slots, tree }: Consensus, block: TreeBlock): 
   if (block.status !== "header" || !hasProvenAuthor(block)) return false;
   if (block.isBacked) return true;
   if (fillsDisk(tree, block)) return false;
-  const soonMillis = clock.now + Math.max(slots.millis, CLOCK_SPREAD_MILLIS);
+  const soonMillis = clock.now + Math.max(slots.U, CLOCK_SPREAD_MILLIS);
   const isSoon = slots.start(block.header.slot) <= soonMillis;
   return isSoon && !needsTurn(block) && block.firstNotValid!.status !== "rejected";
 }
@@ -50,9 +50,9 @@ export function noteLosers(node: Consensus): void {
 
 /** Which of the ready blocks to execute next. Faulty authors can seal more than there is time for. */
 export function nextToExecute(node: Consensus, ready: TreeBlock[]): TreeBlock | undefined {
-  const { tree, slot } = node;
+  const { tree, slot, slots } = node;
   const urgent = ready.filter(({ isBacked, earlierRivals, header }) => {
-    return isBacked || (earlierRivals === 0 && header.slot >= slot - 1);
+    return isBacked || (earlierRivals === 0 && header.slot >= slot - slots.perUnit);
   });
   return (
     tree.best(urgent, (block) => !tree.isEarly(block) && isUndoubted(block)) ??
@@ -63,24 +63,24 @@ export function nextToExecute(node: Consensus, ready: TreeBlock[]): TreeBlock | 
 }
 
 /** By the authors' first blocks among it and its descendants, of which a faulty author has few. */
-function heaviest({ tree, slot }: Consensus, blocks: TreeBlock[]): TreeBlock | undefined {
+function heaviest({ tree, slot, slots }: Consensus, blocks: TreeBlock[]): TreeBlock | undefined {
   if (blocks.length < 2) return blocks.at(0);
   const weights = new Map<TreeBlock, number>();
   const weightOf = (block: TreeBlock) => weights.get(block) ?? 0;
   for (const block of [...tree.unexecuted].reverse()) {
     const isFirst = block.earlierRivals === 0 && hasProvenAuthor(block);
-    weights.set(block, weightOf(block) + Number(isFirst && block.header.slot <= slot + 1));
+    weights.set(block, weightOf(block) + Number(isFirst && block.header.slot <= slot + slots.perUnit));
     weights.set(block.parent!, weightOf(block.parent!) + weightOf(block));
   }
   return blocks.reduce((a, b) => (weightOf(b) > weightOf(a) ? b : a));
 }
 
 /** The blocks that lead to one which is better than the head, and of no later slot than the next. */
-function leadingBlocks({ tree, slot }: Consensus): Set<TreeBlock> {
+function leadingBlocks({ tree, slot, slots }: Consensus): Set<TreeBlock> {
   const leading = new Set<TreeBlock>();
   for (const block of [...tree.unexecuted].reverse()) {
     const { header } = block;
-    if (header.slot <= slot + 1 && tree.isBetter(header, tree.head.header)) leading.add(block);
+    if (header.slot <= slot + slots.perUnit && tree.isBetter(header, tree.head.header)) leading.add(block);
     if (leading.has(block)) leading.add(block.parent!);
   }
   return leading;

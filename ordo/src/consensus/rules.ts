@@ -191,8 +191,8 @@ function isTurnOf({ tree, clock, slots }: Consensus, { signer, parent, slot }: D
   const isAwaited = ({ header, status, author }: TreeBlock) =>
     header.slot === slot && status === "header" && tree.turnOf(author, parent) < turn;
   const bodyMillis = parent.children.some(isAwaited) ? Math.floor((3 * slots.width) / 2) : 0;
-  const isLagging = parent.header.number > tree.finalized.header.number + 1;
-  const lagMillis = isLagging ? Math.floor((turn * slots.millis) / 3) : 0;
+  const isLagging = parent.header.number > tree.finalized.header.number + slots.perUnit;
+  const lagMillis = isLagging ? Math.floor((turn * slots.U) / 3) : 0;
   return clock.millisIntoSlot >= Math.max(turn * slots.width + bodyMillis, lagMillis);
 }
 

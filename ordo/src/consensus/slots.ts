@@ -1,9 +1,9 @@
-/** Slots (B1), their windows (B8), and the timer unit T (F1). */
+/** Slots (B1), their windows (B8), and the units of waits, T (F1) and U (B1.0). */
 
 import type { Params } from "../codec/block.js";
 
-/** F is stale, and the chain stalled, once F is this many slots old (N5). */
-export const STALL_SLOTS = 5;
+/** F is stale, and the chain stalled, once F is this many U old (N5). */
+export const STALE_UNITS = 5;
 
 /** For how long after F a key may seal with nobody on its side (S4). */
 export const LEASE_SLOTS = 16;
@@ -15,18 +15,30 @@ export class Slots {
   readonly half: number;
   readonly width: number;
   readonly T: number;
-  /** The unit of the waits that go with claims (S13). */
+  /** The unit of most waits, since a slot may be shorter than a trip across the network. */
   readonly U: number;
+  /** U, in slots or blocks. */
+  readonly perUnit: number;
+  /** For how many slots a voter counts as heard (B8). */
+  readonly heard: number;
   /** S13's `WINDOW`, in blocks. */
   readonly claimWindow: number;
 
   constructor(private readonly params: Params) {
+    const { timings } = params;
     this.millis = params.slotMillis;
     this.half = Math.floor(this.millis / 2);
-    this.width = Math.floor(this.millis / Math.max(params.ranks, 3));
-    this.T = Math.floor(this.millis / 6);
+    this.width = timings?.widthMillis ?? Math.floor(this.millis / Math.max(params.ranks, 3));
+    this.T = timings?.gossipMillis ?? Math.floor(this.millis / 6);
     this.U = Math.max(this.millis, 2 * this.T);
+    this.perUnit = this.inSlots(1);
+    this.heard = Math.ceil((timings?.heardMillis ?? this.millis) / this.millis);
     this.claimWindow = this.inSlots(WINDOW_UNITS);
+  }
+
+  /** The time for executing one block. Past a part of its slot, it would be too late to seal (S4). */
+  get blockMillis(): number {
+    return Math.min(this.T, this.millis / 3);
   }
 
   /** So many U, rounded up. */
@@ -43,9 +55,9 @@ export class Slots {
     return Math.floor((now - this.params.genesisMillis) / this.millis);
   }
 
-  /** A timeout that doubles with each retry, up to 2 slots (N6, N7, N9). */
+  /** A timeout that doubles with each retry, up to 2U (N6, N7, N9). */
   backOff(firstMillis: number, retries: number): number {
-    return Math.max(Math.min(firstMillis * 2 ** retries, 2 * this.millis), firstMillis);
+    return Math.max(Math.min(firstMillis * 2 ** retries, 2 * this.U), firstMillis);
   }
 
   window(slot: number, turn: number): number {

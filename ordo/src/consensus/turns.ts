@@ -1,4 +1,4 @@
-/** Which keys were heard to vote in the last slot, so that they author first in this one (B8). */
+/** Which keys were heard to vote lately, so that they author first in this slot (B8). */
 
 import type { Key } from "../codec/block.js";
 import type { Clock } from "./clock.js";
@@ -6,9 +6,13 @@ import type { Clock } from "./clock.js";
 export class Turns {
   /** Undefined while all count as heard. */
   private heard?: Set<Key>;
-  private hearing = new Set<Key>();
+  /** A span lasts as long as the current slot stays the same. This counts them. */
+  private span = 0;
+  /** The last span in which each key was heard. */
+  private readonly lastSpans = new Map<Key, number>();
+  /** The last in which the set changed, or after which the slot did not rise by one. */
+  private spoiledSpan = -Infinity;
   private slot?: number;
-  private hasSetChanged = false;
 
   constructor(
     private readonly clock: Clock,
@@ -17,13 +21,13 @@ export class Turns {
 
   hear(key: Key): void {
     this.keepTime();
-    this.hearing.add(key);
+    this.lastSpans.set(key, this.span);
   }
 
   /** Nodes enter a set at different times, and so would differ on whom they heard. */
   noteSetChange(): void {
     this.keepTime();
-    this.hasSetChanged = true;
+    this.spoiledSpan = this.span;
   }
 
   /** The current slot's authors, given by rank, in the order of their turns. */
@@ -36,11 +40,13 @@ export class Turns {
   /** Whenever the clock may have moved. */
   keepTime(): void {
     const { slot } = this.clock;
+    this.slot ??= slot;
     if (slot === this.slot) return;
-    const isKnown = slot - 1 === this.slot && this.hearing.size >= this.threshold();
-    this.heard = isKnown && !this.hasSetChanged ? this.hearing : undefined;
-    this.hearing = new Set();
-    this.hasSetChanged = false;
+    if (slot - 1 !== this.slot) this.spoiledSpan = this.span;
+    const firstSpan = ++this.span - this.clock.slots.heard;
+    for (const [key, span] of this.lastSpans) if (span < firstSpan) this.lastSpans.delete(key);
+    const isKnown = this.spoiledSpan < firstSpan && this.lastSpans.size >= this.threshold();
+    this.heard = isKnown ? new Set(this.lastSpans.keys()) : undefined;
     this.slot = slot;
   }
 }

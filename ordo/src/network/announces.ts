@@ -3,7 +3,7 @@
 import { isWithinLimits } from "../chain/execution.js";
 import { shortId, type Body, type Hash, type Header, type Transaction } from "../codec/block.js";
 import { byteLength, fromHex } from "../codec/scale.js";
-import { STALL_SLOTS } from "../consensus/slots.js";
+import { STALE_UNITS } from "../consensus/slots.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { Recent } from "../recent.js";
@@ -40,7 +40,8 @@ export class Announces {
 
   announce(header: Header, body: Body): void {
     // A block that is far from the current slot is fetched by those who need it.
-    if (Math.abs(header.slot - this.node.consensus.slot) > STALL_SLOTS) return;
+    const { slot, slots } = this.node.consensus;
+    if (Math.abs(header.slot - slot) > slots.inSlots(STALE_UNITS)) return;
     const full = this.announced.obtain(header.hash, () => this.compact(header, body));
     const bare = body.length > 0 ? frame({ type: "announce", header, entries: null }) : full;
     // The author's own block is not yet in its tree. Its peers can have had entries from nobody else.

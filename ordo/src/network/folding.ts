@@ -10,10 +10,10 @@ import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
 const ASKED_PEERS = 3;
-/** Each hop may wait a slot. */
-const ROUTE_SLOTS = 5;
+/** Each hop may wait U. */
+const ROUTE_UNITS = 5;
 /** A block that comes later than this is followed by one that echoes a newer value. */
-const VALUE_SLOTS = 16;
+const VALUE_UNITS = 16;
 /** For one fold, from each peer that it was sent to. More could use up this node's own allowance. */
 const MAX_PASSED_LISTS = 8;
 const MAX_STRANGERS_LISTS = 4;
@@ -44,8 +44,8 @@ export class Folding {
   private readonly learnt = new Map<Challenge, number>();
   private routes: Route[] = [];
   private hasFolded = false;
-  /** For how many slots in a row it has sent its challenge. */
-  askingSlots = 0;
+  /** For how many U in a row it has sent its challenge. */
+  askingUnits = 0;
 
   constructor(
     private readonly node: Node,
@@ -53,24 +53,24 @@ export class Folding {
   ) {
     peers.on("challenge", this.takeChallenge.bind(this));
     peers.on("folded", this.takeFolded.bind(this));
-    peers.on("slot", () => this.onSlot());
+    peers.on("unit", () => this.onUnit());
     peers.on("joined", (peer) => {
       if (peers.connected.size <= ASKED_PEERS || peer.isMember || peer.dialled) this.ask([peer]);
     });
   }
 
-  onSlot(): void {
+  onUnit(): void {
     const { clock, tree } = this.node.consensus;
-    this.routes = this.routes.filter(({ atTimer }) => clock.slotsSince(atTimer) < ROUTE_SLOTS);
+    this.routes = this.routes.filter(({ atTimer }) => clock.unitsSince(atTimer) < ROUTE_UNITS);
     for (const [value, atTimer] of this.learnt) {
-      if (clock.slotsSince(atTimer) < VALUE_SLOTS) continue;
+      if (clock.unitsSince(atTimer) < VALUE_UNITS) continue;
       this.learnt.delete(value);
       tree.freshValues.delete(value);
     }
     this.hasFolded = false;
     this.fold();
     this.ask(chooseCarriers([...this.peers.connected]));
-    this.askingSlots = this.wantsEcho && clock.slot >= 0 ? this.askingSlots + 1 : 0;
+    this.askingUnits = this.wantsEcho && clock.slot >= 0 ? this.askingUnits + 1 : 0;
   }
 
   takeChallenge(peer: Peer, message: Message<"challenge">): void {

@@ -1,7 +1,7 @@
 /** Puts the parts of the protocol together, sends the node's Status, and keeps their time. */
 
 import { isDeepStrictEqual } from "node:util";
-import { STALL_SLOTS } from "../consensus/slots.js";
+import { STALE_UNITS } from "../consensus/slots.js";
 import type { Node } from "../node/node.js";
 import { SHARES } from "../steps.js";
 import { Announces } from "./announces.js";
@@ -38,6 +38,7 @@ export class Network {
   private isSyncDue = false;
   private ticks = 0;
   private slot = -Infinity;
+  private unit = -Infinity;
 
   constructor(
     private readonly node: Node,
@@ -56,11 +57,11 @@ export class Network {
     new Announces(node, peers, transactions, this.sync);
     new ClaimGossip(node, peers);
     const folding = new Folding(node, peers);
-    peers.on("slot", () => {
-      peers.isIgnored = folding.askingSlots >= STALL_SLOTS || offers.overdue().length > 0;
+    peers.on("unit", () => {
+      peers.isIgnored = folding.askingUnits >= STALE_UNITS || offers.overdue().length > 0;
     });
     const stuck = new StuckWarning(node);
-    peers.on("slot", () => void stuck.onSlot([...peers.connected]));
+    peers.on("unit", () => void stuck.onUnit([...peers.connected]));
     peers.on("status", () => this.onChange());
     node.on("changed", () => this.onChange());
     node.on("voted", () => this.flushVotes());
@@ -123,12 +124,14 @@ export class Network {
     const { node, peers } = this;
     const connected = [...peers.connected];
     node.now();
-    if (node.consensus.clock.timerSlot !== this.slot) {
-      this.slot = node.consensus.clock.timerSlot;
+    const { timerSlot, timerUnit } = node.consensus.clock;
+    if (timerUnit !== this.unit) {
       this.sentStatus = undefined;
       node.time.compare(connected.flatMap((peer) => (peer.isVetted ? peer.leadMillis : [])));
-      peers.emit("slot", this.slot);
+      peers.emit("unit", timerUnit);
     }
+    if (timerSlot !== this.slot) peers.emit("slot");
+    [this.slot, this.unit] = [timerSlot, timerUnit];
     const turn = this.ticks++ % TICKS_PER_TURN;
     const served = connected.filter((_, index) => index % TICKS_PER_TURN === turn);
     this.flushVotes(served);

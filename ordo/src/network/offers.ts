@@ -2,7 +2,7 @@
 
 import Heap from "tinyqueue";
 import { shortId, type Hash } from "../codec/block.js";
-import { STALL_SLOTS } from "../consensus/slots.js";
+import { STALE_UNITS } from "../consensus/slots.js";
 import type { Node } from "../node/node.js";
 import {
   ABOVE_ALL,
@@ -106,7 +106,7 @@ class Queue {
   }
 
   push(offer: Offer): void {
-    (offer.isLocal || offer.waited >= STALL_SLOTS ? this.direct : this.relayed).push(offer);
+    (offer.isLocal || offer.waited >= STALE_UNITS ? this.direct : this.relayed).push(offer);
   }
 
   /** The next that the peer wants. */
@@ -133,7 +133,7 @@ export class Offers {
   private slotMillis = performance.now();
   private count = 0;
   /** In a row. */
-  private slotsWithRoom = 0;
+  private unitsWithRoom = 0;
 
   constructor(
     private readonly node: Node,
@@ -144,6 +144,7 @@ export class Offers {
     // A node with no room sends no Wants, but takes these.
     peers.on("joined", (peer) => peer.dialled && gossip.sendTransactions(peer, this.overdue()));
     peers.on("turn", this.flush.bind(this));
+    peers.on("unit", () => this.onUnit());
     peers.on("slot", () => this.onSlot());
     node.pool.on("added", (hash, isLocal) => this.add(hash, isLocal));
     // It ranked below every priority while it waited for a lower nonce.
@@ -172,8 +173,8 @@ export class Offers {
   overdue(): string[] {
     const { pool } = this.node;
     const ids = [];
-    for (const { id, waited } of this.slotsWithRoom >= STALL_SLOTS ? this.pooled.values() : []) {
-      const entry = waited >= STALL_SLOTS && pool.entries.get(id);
+    for (const { id, waited } of this.unitsWithRoom >= STALE_UNITS ? this.pooled.values() : []) {
+      const entry = waited >= STALE_UNITS && pool.entries.get(id);
       if (entry && pool.status(entry.hash) === "ready" && !pool.mayBeStale(entry)) ids.push(id);
       if (ids.length === MAX_HANDED_ON) break;
     }
@@ -190,18 +191,22 @@ export class Offers {
     this.queues.set(peer, queue);
   }
 
-  onSlot(): void {
-    const { chain, pool, store, tree } = this.node;
+  onUnit(): void {
+    const { chain, pool, tree } = this.node;
     const hasRoom = !chain.isFull(tree.head.header);
-    this.slotsWithRoom = hasRoom ? this.slotsWithRoom + 1 : 0;
+    this.unitsWithRoom = hasRoom ? this.unitsWithRoom + 1 : 0;
     for (const offer of this.pooled.values()) {
       const entry = pool.entries.get(offer.id);
       if (!entry) this.pooled.delete(offer.id);
       else if (pool.mayBeStale(entry)) continue;
-      // After 5 slots, 10 more, 20 more and so on.
-      else if (hasRoom && Math.log2(++offer.waited / STALL_SLOTS + 1) % 1 === 0)
+      // After 5U, 10 more, 20 more and so on.
+      else if (hasRoom && Math.log2(++offer.waited / STALE_UNITS + 1) % 1 === 0)
         this.enqueue(offer);
     }
+  }
+
+  onSlot(): void {
+    const { store } = this.node;
     for (const peer of this.peers.connected) {
       const queue = this.queues.get(peer)!;
       queue.beginSlot(peer.wants);
@@ -222,8 +227,8 @@ export class Offers {
       const { id, isLocal, waited } = offer;
       const entry = pool.entries.get(id);
       if (!entry || this.gossip.isHeldBy(peer, id)) continue;
-      if (waited >= STALL_SLOTS && pool.mayBeStale(entry)) continue;
-      (isLocal && waited < STALL_SLOTS ? own : ids).push(id);
+      if (waited >= STALE_UNITS && pool.mayBeStale(entry)) continue;
+      (isLocal && waited < STALE_UNITS ? own : ids).push(id);
       queue.offered++;
     }
     this.gossip.sendIds(peer, "haveTransactions", ids);

@@ -42,19 +42,23 @@ const ALLOWANCE = {
   /** Blocks past the first few of one author and slot. */
   rivals: 2,
 };
-const MISS_SLOTS = 8;
+const MISS_UNITS = 8;
 
 /** What is kept of an origin, so that reconnecting renews nothing (N4). */
 export class Ledger {
   readonly allowance = { ...ALLOWANCE };
-  /** For how many more slots its last miss counts. */
-  missSlots = 0;
+  /** For how many more U its last miss counts. */
+  missUnits = 0;
 
-  /** At each slot. Returns whether there is still anything to remember. */
-  renew(): boolean {
+  /** At each slot. */
+  renew(): void {
     Object.assign(this.allowance, ALLOWANCE);
-    this.missSlots = Math.max(this.missSlots - 1, 0);
-    return this.missSlots > 0;
+  }
+
+  /** Once in each U. Returns whether there is still anything to remember. */
+  age(): boolean {
+    this.missUnits = Math.max(this.missUnits - 1, 0);
+    return this.missUnits > 0;
   }
 }
 
@@ -81,7 +85,7 @@ export class Peer extends Link {
   /** Its last Wants, and this node's last to it. */
   wants = { entries: false, offers: false, leastPriority: null as bigint | null, members: 0n };
   toldWants?: object;
-  /** How many votes of the rounds in hand it was the first to bring, halved each slot. */
+  /** How many votes of the rounds in hand it was the first to bring, halved each U. */
   firsts = 0;
   /** Those it sent whose targets are not yet live. Kept by peer, so a forgery hides no other. */
   justifications: Justification[] = [];
@@ -144,12 +148,12 @@ export class Peer extends Link {
 
   /** How far its word is taken. Every vetted peer has more than any stranger. */
   get credit(): number {
-    return 2 * Number(this.isVetted) + Number(this.ledger.missSlots === 0);
+    return 2 * Number(this.isVetted) + Number(this.ledger.missUnits === 0);
   }
 
   /** It did not give in time what it was asked for. */
   noteMiss(): void {
-    this.ledger.missSlots = MISS_SLOTS;
+    this.ledger.missUnits = MISS_UNITS;
   }
 
   override get heldBytes(): number {

@@ -8,7 +8,7 @@ import type { Header, Key } from "../codec/block.js";
 import { ensure } from "../codec/scale.js";
 import { peerMessage } from "../codec/votes.js";
 import { comparePositions } from "../consensus/set.js";
-import { STALL_SLOTS } from "../consensus/slots.js";
+import { STALE_UNITS } from "../consensus/slots.js";
 import { verify } from "../crypto.js";
 import { inTurns } from "../intake.js";
 import { CLIENT, type Node } from "../node/node.js";
@@ -45,7 +45,7 @@ const DUPLICATE_MILLIS = 5000;
 const isAny = (_: Contact) => true;
 const isHinted = ({ validator }: Contact) => !!validator;
 const isLikely = (it: Contact) => it.isBoot || (it.isReached && isHinted(it));
-/** N5: where a node that is ignored looks for a member, slot by slot. */
+/** N5: where a node that is ignored looks for a member, one U after another. */
 const DRAWS_WHEN_IGNORED = [isLikely, isHinted, isLikely, isAny];
 
 /** A subnet's unanswered callers wait apart, or in a crowd all would begin before any could finish. */
@@ -58,7 +58,9 @@ type Events = { [T in Exclude<MessageType, "status">]: [Peer, Message<T>] } & {
   /** With the Status before it, unless the peer has just joined. */
   status: [Peer, earlier?: Message<"status">];
   joined: [Peer];
-  slot: [number];
+  slot: [];
+  /** With the timer, in U. */
+  unit: [number];
   /** Each peer has one turn in a lap, which is under T/2. */
   turn: [Peer];
   lap: [];
@@ -77,12 +79,12 @@ export class Peers extends EventEmitter<Events> {
   private readonly dialling;
   private readonly answering;
   private readonly proofs = new Map<Key, Buffer>();
-  private readonly madeRoomInSlot = { caller: -1, dial: -1 };
+  private readonly madeRoomInUnit = { caller: -1, dial: -1 };
   /** N5: the chain shows that its peers pass on nothing of its own. The network keeps this. */
   isIgnored = false;
   private askedMillis = 0;
   private drops = { minute: 0, count: 0 };
-  private lastPosition = { setId: 0, round: 0, slot: 0 };
+  private lastPosition = { setId: 0, round: 0, unit: 0 };
 
   constructor(
     private readonly node: Node,
@@ -119,7 +121,8 @@ export class Peers extends EventEmitter<Events> {
       if (!contact) throw new Error(`the boot node ${address} is not host:port`);
       contact.isBoot = contact.mayBePrivate = true;
     }
-    this.on("slot", () => this.onSlot());
+    this.on("slot", () => this.ledgers.forEach((ledger) => ledger.renew()));
+    this.on("unit", () => this.onUnit());
     this.on("lap", () => this.maintain());
     this.on("getPeers", (peer) => this.sendPeers(peer));
     node.on("finalized", (headers) => this.noteChanges(headers));
@@ -232,7 +235,7 @@ export class Peers extends EventEmitter<Events> {
     const now = performance.now();
     for (const peer of this.all) {
       const isSilent = peer.status
-        ? peer.silentMillis > 5 * consensus.slots.millis + 10_000
+        ? peer.silentMillis > 5 * consensus.slots.U + 10_000
         : attentiveMillis() - peer.openedMillis > 2 * HANDSHAKE_MILLIS;
       if (isSilent) peer.close("it fell silent");
     }
@@ -280,15 +283,15 @@ export class Peers extends EventEmitter<Events> {
   }
 
   /** Both sides of a partition may be full of their own peers, so a stalled node looks further. */
-  private onSlot(): void {
-    for (const [origin, ledger] of this.ledgers) if (!ledger.renew()) this.ledgers.delete(origin);
+  private onUnit(): void {
+    for (const [origin, ledger] of this.ledgers) if (!ledger.age()) this.ledgers.delete(origin);
     this.classify();
     const { position, clock } = this.node.consensus;
     const hasMoved = comparePositions(position, this.lastPosition) !== 0;
-    if (hasMoved) this.lastPosition = { ...position, slot: clock.timerSlot };
+    if (hasMoved) this.lastPosition = { ...position, unit: clock.timerUnit };
     if (!this.isCutOff && !this.isIgnored) return;
     const unconnected = this.unconnected();
-    const draw = this.isIgnored ? DRAWS_WHEN_IGNORED[clock.timerSlot % 4] : isAny;
+    const draw = this.isIgnored ? DRAWS_WHEN_IGNORED[clock.timerUnit % 4] : isAny;
     const drawn = unconnected.some(draw) ? unconnected.filter(draw) : unconnected;
     for (const contact of fairSample(drawn, 1)) this.dial(contact);
   }
@@ -296,7 +299,7 @@ export class Peers extends EventEmitter<Events> {
   /** N5: F is old, or this node is a member whose position has stood still. */
   private get isCutOff(): boolean {
     const { isStalled, slot, clock, signers, set } = this.node.consensus;
-    const isStuck = slot >= STALL_SLOTS && clock.timerSlot >= this.lastPosition.slot + STALL_SLOTS;
+    const isStuck = slot >= clock.slots.inSlots(STALE_UNITS) && clock.timerUnit >= this.lastPosition.unit + STALE_UNITS;
     return isStalled || (isStuck && signers.some(({ key }) => set.has(key)));
   }
 
@@ -483,7 +486,7 @@ export class Peers extends EventEmitter<Events> {
     this.giveLedger(peer);
     this.sendPeers(peer);
     setTimeout(() => {
-      const millis = peer.awaitsFold ? this.node.consensus.slots.millis : 0;
+      const millis = peer.awaitsFold ? this.node.consensus.slots.U : 0;
       setTimeout(() => peer.close("no room"), millis).unref();
     }, REFUSAL_MILLIS);
   }
@@ -526,9 +529,9 @@ export class Peers extends EventEmitter<Events> {
     }
     const kind = peer.dialled ? "dial" : "caller";
     const isLooking = this.isCutOff || (this.isIgnored && kind === "dial");
-    if (isCrowded || !isLooking || this.madeRoomInSlot[kind] === consensus.clock.timerSlot)
+    if (isCrowded || !isLooking || this.madeRoomInUnit[kind] === consensus.clock.timerUnit)
       return false;
-    this.madeRoomInSlot[kind] = consensus.clock.timerSlot;
+    this.madeRoomInUnit[kind] = consensus.clock.timerUnit;
     sample(this.connected, 1)[0]?.close("making room");
     return true;
   }
@@ -541,7 +544,7 @@ export class Peers extends EventEmitter<Events> {
       peers.filter((it) => !it.dialled && subnetOf(it) === subnetOf(one)).length;
     if (subnetOf(peer) !== subnetOf(newest) && places(peer) >= places(newest)) return false;
     const ageMillis = attentiveMillis() - newest.openedMillis;
-    return !peer.dialled && ageMillis >= STALL_SLOTS * this.node.consensus.slots.millis;
+    return !peer.dialled && ageMillis >= STALE_UNITS * this.node.consensus.slots.U;
   }
 
   private sendPeers(peer: Peer): void {

@@ -81,7 +81,7 @@ export class Recall {
     if (!peer.knows("keepers")) return this.finish(errand);
     // A page does not say which name it is for.
     if ([...this.errands].some((it) => it !== errand && it.asked?.peer === peer)) return;
-    const timeoutMillis = 2 * this.node.consensus.slots.millis + 2000;
+    const timeoutMillis = 2 * this.node.consensus.slots.U + 2000;
     if (asked?.peer === peer && performance.now() < asked.millis + timeoutMillis) return;
     errand.asked = { peer, millis: performance.now() };
     peer.send({ type: "getKept", name: keeper.name, from });

@@ -12,9 +12,9 @@ import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 import { batches } from "./transactions.js";
 
-const WAIT_SLOTS = 3;
+const WAIT_UNITS = 3;
 const WAIT_MILLIS = 5000;
-const LONGEST_TIMEOUT_SLOTS = 32;
+const LONGEST_TIMEOUT_UNITS = 32;
 /** Sending one transaction again costs a client nothing, so any more are told at once to retry. */
 const MAX_CLIENTS = 16;
 /** Of those that no client waits for, so many are looked at in a lap. */
@@ -71,7 +71,7 @@ export class Seeking {
     node.on("diverged", () => this.awaited.forEach((search) => this.answer(search, false)));
     peers.on("kept", this.takeKept.bind(this));
     peers.on("lap", () => this.onLap());
-    peers.on("slot", () => keepers.trim());
+    peers.on("unit", () => keepers.trim());
   }
 
   /** Such a node may be a network's only one. One whose keys are a signer's has a partner. */
@@ -116,7 +116,7 @@ export class Seeking {
       };
       const client = (isSafe: boolean) => (isSafe ? void saved.then(settle) : settle(false));
       clients.add(client);
-      const waitMillis = WAIT_SLOTS * consensus.slots.millis + WAIT_MILLIS;
+      const waitMillis = WAIT_UNITS * consensus.slots.U + WAIT_MILLIS;
       const timer = setTimeout(() => {
         if (clients.delete(client) && clients.size === 0) this.answer(search, false);
         resolve(false);
@@ -269,9 +269,9 @@ export class Seeking {
   private isDue(search: Search, now: number): boolean {
     const { kept, clients, asked, askedMillis, asks } = search;
     if (search.isBeingNoted) return false;
-    const { T, millis } = this.node.consensus.slots;
+    const { T, U } = this.node.consensus.slots;
     const halves = isSmall(kept) && clients.size > 0 ? 1 : 2 ** (asks - 1);
-    const waitMillis = Math.min((halves * T) / 2, LONGEST_TIMEOUT_SLOTS * millis);
+    const waitMillis = Math.min((halves * T) / 2, LONGEST_TIMEOUT_UNITS * U);
     return now - askedMillis >= waitMillis || !!asked.at(-1)?.closedBy;
   }
 

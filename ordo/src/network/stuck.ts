@@ -6,20 +6,20 @@ import type { Node } from "../node/node.js";
 import { describe, report } from "../report.js";
 import type { Peer } from "./peer.js";
 
-const PATIENCE_SLOTS = 10;
-const REPEAT_SLOTS = 100;
+const PATIENCE_UNITS = 10;
+const REPEAT_UNITS = 100;
 
 export class StuckWarning {
-  /** For how many slots F has stood still behind the peers'. */
-  private slots = 0;
-  /** What was last said of an expired F, and in which slot of the timer. */
-  private told?: { advice: string; slot: number };
+  /** For how many U F has stood still behind the peers'. */
+  private units = 0;
+  /** What was last said of an expired F, and in which U of the timer. */
+  private told?: { advice: string; unit: number };
 
   constructor(private readonly node: Node) {
-    node.on("finalized", () => (this.slots = 0));
+    node.on("finalized", () => (this.units = 0));
   }
 
-  async onSlot(peers: Peer[]): Promise<void> {
+  async onUnit(peers: Peer[]): Promise<void> {
     const { expiry } = this.node.consensus;
     this.tellExpiry();
     if (!expiry.hasExpired || expiry.knowsWay) await this.askForNextBlock(peers);
@@ -33,8 +33,8 @@ export class StuckWarning {
       return;
     }
     const advice = this.advice;
-    if (advice === this.told?.advice && clock.timerSlot < this.told.slot + REPEAT_SLOTS) return;
-    this.told = { advice, slot: clock.timerSlot };
+    if (advice === this.told?.advice && clock.timerUnit < this.told.unit + REPEAT_UNITS) return;
+    this.told = { advice, unit: clock.timerUnit };
     report(
       `WARNING: ${describe(tree.finalized.header)} has expired. It is older than the lock, so its ` +
         `members could forge any later chain, and this node signs and serves nothing. ${advice}`,
@@ -67,7 +67,7 @@ export class StuckWarning {
     const isLeftBehind = 2 * claimants.length > vetted.length || provers.length > 0;
     if (!isLeftBehind || consensus.diverged || executor.ready.length > 0) return;
     const ahead = [...new Set([...claimants, ...provers])];
-    if (++this.slots % REPEAT_SLOTS !== PATIENCE_SLOTS) return;
+    if (++this.units % REPEAT_UNITS !== PATIENCE_UNITS) return;
 
     const next = { type: "getBlocks" as const, from: header.number + 1, count: 1, bodies: true };
     const answers = await Promise.all(ahead.map((peer) => peer.request(next)));

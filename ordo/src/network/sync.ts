@@ -280,7 +280,7 @@ export class Sync {
     // Past a rejected block nothing is executed, but a justification may lie ahead (D3).
     const isFarAhead = this.tip.header.number > tree.head.header.number + HEADERS_AHEAD;
     if (!isFarAhead || this.tip.firstNotValid?.status === "rejected") yield after(this.tip, "tip");
-    if (this.tip !== tree.head) yield { ...after(tree.head, "head"), graceMillis: slots.millis };
+    if (this.tip !== tree.head) yield { ...after(tree.head, "head"), graceMillis: slots.U };
   }
 
   /**
@@ -307,7 +307,7 @@ export class Sync {
       const isTop = !block.children.some((child) => lengths.get(child) === length + 1);
       if (isTop) yield* this.runNeeds("body", block, length, 0);
       else if (block.parent!.status === "valid")
-        yield* this.runNeeds("one", block, 1, slots.millis);
+        yield* this.runNeeds("one", block, 1, slots.U);
     }
   }
 

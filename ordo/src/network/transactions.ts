@@ -11,12 +11,12 @@ import { MAX_TRANSACTIONS, type Message } from "./messages.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
-const SIGHTING_SLOTS = 4;
+const SIGHTING_UNITS = 4;
 const MAX_BATCH_BYTES = 2 ** 20;
 
 /** What is known of a short id that was heard of lately. Its first holder's allowance pays for it. */
 interface Sighting {
-  readonly slot: number;
+  readonly unit: number;
   /** The peers that say they have it. */
   readonly holders: Peer[];
   arrivedMillis?: number;
@@ -36,7 +36,7 @@ export class TransactionGossip {
     peers.on("wantTransactions", (peer, { ids }) => this.sendTransactions(peer, ids));
     peers.on("transactions", this.takeTransactions.bind(this));
     peers.on("lap", () => this.askOthers());
-    peers.on("slot", (slot) => this.onSlot(slot));
+    peers.on("unit", (unit) => this.onUnit(unit));
     node.on("head", ({ retracted, enacted }) => {
       // N9: what returns from a block that lost is new again.
       for (const id of this.recentIds(retracted)) this.forget(id);
@@ -47,7 +47,7 @@ export class TransactionGossip {
   private *recentIds(headers: Header[]): Generator<string> {
     const { consensus, store } = this.node;
     for (const { hash, slot } of headers) {
-      if (slot < consensus.slot - 2 * SIGHTING_SLOTS) continue;
+      if (slot < consensus.slot - consensus.slots.inSlots(2 * SIGHTING_UNITS)) continue;
       for (const transaction of store.body(hash)!) yield shortId(hashOf(transaction));
     }
   }
@@ -56,7 +56,7 @@ export class TransactionGossip {
     let sighting = this.sightings.get(id);
     if (!sighting) {
       if (holder && --holder.allowance.newIds < 0) return;
-      sighting = { slot: this.node.consensus.clock.timerSlot, holders: [] };
+      sighting = { unit: this.node.consensus.clock.timerUnit, holders: [] };
       this.sightings.set(id, sighting);
     }
     if (holder && !sighting.holders.includes(holder)) sighting.holders.push(holder);
@@ -135,9 +135,9 @@ export class TransactionGossip {
     this.awaited.delete(id);
   }
 
-  onSlot(slot: number): void {
+  onUnit(unit: number): void {
     for (const [id, sighting] of this.sightings) {
-      if (sighting.slot > slot - SIGHTING_SLOTS) break;
+      if (sighting.unit > unit - SIGHTING_UNITS) break;
       this.forget(id);
     }
   }

@@ -3,7 +3,7 @@
 import { byteLength, ensure } from "../codec/scale.js";
 import { PROPOSAL, type Ballot, type Heartbeat } from "../codec/votes.js";
 import type { Target } from "../consensus/poll.js";
-import { STALL_SLOTS } from "../consensus/slots.js";
+import { STALE_UNITS } from "../consensus/slots.js";
 import type { Node } from "../node/node.js";
 import { attentiveMillis, waive } from "../steps.js";
 import { Inquiry } from "./inquiry.js";
@@ -14,7 +14,7 @@ import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
 /** A gap is given up after this long. Peers show their votes again if the round goes on (N7). */
-const GAP_SLOTS = 3;
+const GAP_UNITS = 3;
 /** While no more are held, each is relayed to all that follow votes (N8). */
 const FEW_HEARTBEATS = 16;
 /** Every gap is looked at on every tick, and strangers are many. */
@@ -29,7 +29,7 @@ interface Gap {
   /** What the awaited peer was asked for. */
   asked: bigint;
   /** When a peer last showed more. */
-  slot: number;
+  unit: number;
 }
 
 function keyOf(round: number, kind: number, hash: string, number: number): string {
@@ -46,7 +46,7 @@ export class VoteGossip {
   private readonly gaps = new Map<string, Gap>();
   private readonly newHeartbeats: { heartbeat: Heartbeat; from?: Peer }[] = [];
   /** When the round last changed, or `have` was last repeated. */
-  private since = { setId: 0, round: 0, slot: 0 };
+  private since = { setId: 0, round: 0, unit: 0 };
   /** The members whose keys are here. */
   private own = 0n;
 
@@ -61,7 +61,7 @@ export class VoteGossip {
     peers.on("votes", this.takeVotes.bind(this));
     peers.on("wantVotes", this.takeWantVotes.bind(this));
     peers.on("heartbeats", this.takeHeartbeats.bind(this));
-    peers.on("slot", () => this.onSlot());
+    peers.on("unit", () => this.onUnit());
   }
 
   onStatus(peer: Peer, earlier?: Message<"status">): void {
@@ -78,13 +78,13 @@ export class VoteGossip {
     if (added) this.sendHeartbeats(peer, this.node.consensus.heartbeats.all, added);
   }
 
-  onSlot(): void {
+  onUnit(): void {
     const { rounds, clock } = this.node.consensus;
     for (const round of rounds.held) {
       if (!this.isKept(round) && !this.node.consensus.isReloaded(round)) rounds.polls.delete(round);
     }
-    if (clock.timerSlot < this.since.slot + STALL_SLOTS) return;
-    this.since.slot = clock.timerSlot;
+    if (clock.timerUnit < this.since.unit + STALE_UNITS) return;
+    this.since.unit = clock.timerUnit;
     for (const peer of this.peers.connected) peer.knownVotes.forEach((known) => (known.shown = 0n));
   }
 
@@ -158,14 +158,14 @@ export class VoteGossip {
       inquiry: new Inquiry(slots),
       showings: new Map(),
       asked: 0n,
-      slot: 0,
+      unit: 0,
     };
     const showings = gap.showings.get(peer) ?? [];
     const members = showings.reduce((rest, shown) => rest & ~shown.members, has & ~held);
     if (!members) return;
     showings.push({ members, dueMillis: attentiveMillis() + slots.T / 4 });
     gap.showings.set(peer, showings);
-    gap.slot = clock.timerSlot;
+    gap.unit = clock.timerUnit;
     this.gaps.set(key, gap);
   }
 
@@ -174,7 +174,7 @@ export class VoteGossip {
     for (const [key, gap] of this.gaps) {
       const { setId, round } = gap.message;
       const isOld = setId !== set.id || round < rounds.current - 1;
-      if (!isOld && clock.timerSlot < gap.slot + GAP_SLOTS && this.askFor(gap)) continue;
+      if (!isOld && clock.timerUnit < gap.unit + GAP_UNITS && this.askFor(gap)) continue;
       this.gaps.delete(key);
       if (!this.held(gap.message))
         for (const peer of gap.showings.keys()) peer.knownVotes.delete(key);
@@ -250,7 +250,7 @@ export class VoteGossip {
     for (const { knownVotes } of this.peers.connected) {
       for (const key of knownVotes.keys()) if (isOld(key)) knownVotes.delete(key);
     }
-    this.since = { ...position, slot: clock.timerSlot };
+    this.since = { ...position, unit: clock.timerUnit };
     this.own = set.bitsOf(signers.map(({ key }) => key));
   }
 

@@ -10,7 +10,7 @@ import { EVERYONE, toBitmap } from "./members.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
-/** These have most credit, and have been first most often. The others are drawn each slot. */
+/** These have most credit, and have been first most often. The others are drawn anew in each U. */
 const KEPT_SOURCES = 3;
 const VOTE_SOURCES = 4;
 const OFFER_SOURCES = 8;
@@ -28,10 +28,10 @@ export class Wants {
   ) {
     peers.on("joined", this.tell.bind(this));
     peers.on("turn", this.tell.bind(this));
-    peers.on("slot", () => this.onSlot());
+    peers.on("unit", () => this.onUnit());
   }
 
-  onSlot(): void {
+  onUnit(): void {
     const { connected } = this.peers;
     const shuffled = sample(connected, connected.size);
     const best = shuffled.toSorted((a, b) => b.credit - a.credit || b.firsts - a.firsts);
@@ -62,9 +62,9 @@ export class Wants {
 
   /** Judged by signed blocks and votes, since a Status can lie. */
   private get isBehind(): boolean {
-    const { tree, rounds, set } = this.node.consensus;
+    const { tree, rounds, set, slots } = this.node.consensus;
     const lagsInBlocks = [...tree.unexecuted].some((block) => {
-      const isFar = block.header.number > tree.head.header.number + 1 && !tree.isEarly(block);
+      const isFar = block.header.number > tree.head.header.number + slots.perUnit && !tree.isEarly(block);
       return isFar && block.firstNotValid?.status === "whole";
     });
     const lagsInVotes = [...rounds.polls].some(([round, polls]) => {

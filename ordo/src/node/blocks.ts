@@ -5,7 +5,7 @@ import { isBodyOf, type Body, type Hash, type Header } from "../codec/block.js";
 import type { Justification } from "../codec/votes.js";
 import { mayNeedDropping, nextLoser } from "../consensus/losers.js";
 import { back, wantsBody } from "../consensus/rationing.js";
-import { STALL_SLOTS } from "../consensus/slots.js";
+import { STALE_UNITS } from "../consensus/slots.js";
 import { surplus } from "../consensus/surplus.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { Recent } from "../recent.js";
@@ -108,9 +108,9 @@ export class Blocks {
     const { clock, caughtUp, expiry, tree } = this.node.consensus;
     if (!block.isOwn && !expiry.allowsHeader(header)) return false;
     // An author has no end of future slots, so its blocks for them are all rivals (F10).
-    const isFarAhead = header.slot > clock.slot + STALL_SLOTS;
+    const isFarAhead = header.slot > clock.slot + clock.slots.inSlots(STALE_UNITS);
     const place = isFarAhead ? tree.finalized.header.hash : `${header.slot}/${header.rank}`;
-    const isBehind = !caughtUp || clock.finalityAge >= STALL_SLOTS;
+    const isBehind = !caughtUp || clock.hasStoodFor(STALE_UNITS);
     const most = isFarAhead && isBehind ? MAX_FAR_AHEAD_WHEN_BEHIND : MAX_RIVALS;
     const rivals = this.rivals.obtain(`${patron}/${place}`, () => ({ count: 0 }));
     const sponsor = this.sponsors.get(block);
@@ -124,7 +124,7 @@ export class Blocks {
       !!sponsor?.isNeeded ||
       tree.reloaded.has(header.hash) ||
       (mayPay && sponsor.allowance.rivals-- > 0) ||
-      (!!sponsor && isProven && this.leftOut.admits(header.hash, clock.timerSlot));
+      (!!sponsor && isProven && this.leftOut.admits(header.hash, clock.timerUnit));
     if (!isAdmitted) return false;
     rivals.count++;
     this.counts.set(block, rivals);

@@ -11,7 +11,7 @@ import type { Node } from "./node.js";
 import type { Divergence } from "./records.js";
 import { describe, report } from "../report.js";
 
-const LAGGING_BLOCKS = 2;
+const LAGGING_UNITS = 2;
 /** B7: higher above F than this, a block gets no transactions, so that a stall fills no disk. */
 const LOADED_BLOCKS = 1024;
 
@@ -74,7 +74,7 @@ export class Executor {
 
   private get isLagging(): boolean {
     const { head, finalized } = this.node.tree;
-    return head.header.number >= finalized.header.number + LAGGING_BLOCKS;
+    return head.header.number >= finalized.header.number + this.node.consensus.slots.inSlots(LAGGING_UNITS);
   }
 
   private run(job: Promise<void>): void {
@@ -122,7 +122,7 @@ export class Executor {
     const startMillis = this.node.now();
     // A late block loses to a backup, and delays finality, so a slow author takes fewer.
     const beganMillis = performance.now();
-    const partOfTimeUsed = () => (performance.now() - beganMillis) / consensus.slots.T;
+    const partOfTimeUsed = () => (performance.now() - beganMillis) / consensus.slots.blockMillis;
     const { parent, slot, rank, signer } = duty;
     const isLoaded = parent.header.number < tree.finalized.header.number + LOADED_BLOCKS;
     const most = isLoaded ? Math.ceil(this.mostTransactions()) : 0;
@@ -148,7 +148,7 @@ export class Executor {
   mostTransactions(): number {
     const { tree, store, consensus } = this.node;
     const { maxTransactions } = store.params;
-    if (!this.isLagging || this.lastJobMillis <= consensus.slots.T) return maxTransactions;
+    if (!this.isLagging || this.lastJobMillis <= consensus.slots.blockMillis) return maxTransactions;
     return Math.max(store.body(tree.head.header.hash)!.length / 2, maxTransactions / 16);
   }
 

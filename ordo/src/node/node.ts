@@ -287,7 +287,8 @@ export class Node extends EventEmitter<Events> {
   private publish(): void {
     const { told, tree, blocks } = this;
     this.records.saveTips(tree);
-    if (told.head !== tree.head.header || told.finalized !== tree.finalized.header) {
+    const hasMoved = told.head !== tree.head.header || told.finalized !== tree.finalized.header;
+    if (hasMoved && tree.head.header.slot > tree.finalized.header.slot + this.consensus.slots.perUnit) {
       this.records.saveHighSlot(tree.head.header, tree.finalized.header);
     }
     if (told.head.hash !== tree.head.header.hash) {

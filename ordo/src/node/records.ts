@@ -76,9 +76,9 @@ export class Records {
     };
   }
 
-  /** B1.2, whenever the head or F has changed. Losing this write costs only time. */
+  /** B1.2, when the head is more than U above F. Losing this write costs only time. */
   saveHighSlot({ slot }: Header, finalized: Header): void {
-    if (slot <= finalized.slot + 1 || slot <= (this.highSlot(finalized) ?? 0)) return;
+    if (slot <= (this.highSlot(finalized) ?? 0)) return;
     this.store.write(HighSlot, "record/high", { finalized: finalized.hash, slot });
   }
 

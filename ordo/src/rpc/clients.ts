@@ -102,6 +102,16 @@ export class Client {
     this.enqueue(this.requests, bytes, work);
   }
 
+  /** For a call that was postponed. It waits its turn again. */
+  takeAgain<T>(work: Work<T>): Promise<T> {
+    return new Promise((resolve) => {
+      function* resolving() {
+        resolve(yield* work);
+      }
+      this.enqueue(this.requests, 0, resolving());
+    });
+  }
+
   takeNotification(work: Work<void>): void {
     this.enqueue(this.notifications, 0, work);
   }

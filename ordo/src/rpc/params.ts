@@ -24,7 +24,7 @@ const ERRORS = {
 
 export class RpcError extends Error {
   constructor(
-    private readonly kind: keyof typeof ERRORS,
+    readonly kind: keyof typeof ERRORS,
     private readonly data?: string,
   ) {
     super(ERRORS[kind][1]);

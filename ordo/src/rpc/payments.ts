@@ -5,9 +5,10 @@ import { tryDecode } from "../codec/scale.js";
 import type { Node } from "../node/node.js";
 import { asWork, type Work } from "./clients.js";
 import { asAccount, asBytes, asNumber, RpcError } from "./params.js";
+import { Postponed, type Waits } from "./waits.js";
 
 /** R3.1: a node whose head is this old may lack even an upgrade, so no refusal of its is sure. */
-const BEHIND_SLOTS = 8;
+const BEHIND_UNITS = 8;
 /** Only an upgrade could change these. */
 const LASTING_REASONS = ["malformed", "fuel"];
 /** R2.2 */
@@ -37,8 +38,17 @@ export interface Connection {
   readonly submitted: Set<Hash>;
 }
 
+/** One try at a call. */
+export interface Attempt {
+  readonly connection: Connection;
+  readonly waits: Waits;
+  /** Set if it has waited already. */
+  readonly postponed?: Postponed;
+}
+
 /** The client is answered once `confirmed` settles, which may be with an error. */
-export function submit(node: Node, { origin, submitted }: Connection, param: unknown) {
+export function submit(node: Node, attempt: Attempt, param: unknown) {
+  const { origin, submitted } = attempt.connection;
   if (node.divergence) throw new RpcError("diverged");
   requireRecalled(node);
   const transaction = tryDecode(Transaction, asBytes(param));
@@ -47,7 +57,7 @@ export function submit(node: Node, { origin, submitted }: Connection, param: unk
   const isAlone = !seeking.isSufficient && seeking.candidates.length === 0;
   const taken = accepted.accept(transaction, { origin, isOwn: true, isAlone });
   if ("why" in taken) {
-    if (taken.why === "invalid") throw invalid(node, taken.reason, transaction);
+    if (taken.why === "invalid") throw invalid(node, taken.reason, transaction, attempt);
     throw new RpcError(taken.why, taken.reason);
   }
   const { hash } = taken;
@@ -63,9 +73,11 @@ export function submit(node: Node, { origin, submitted }: Connection, param: unk
 }
 
 /** R3.1: wallets take 1010 as final, so it is not given if a block that the node lacks could matter. */
-export function invalid(node: Node, reason: string, transaction?: Transaction): RpcError {
+export function invalid(node: Node, reason: string, transaction?: Transaction, attempt?: Attempt): RpcError | Postponed {
   const { head, finalized } = node.told;
-  const slot = node.consensus.slots.at(node.now());
+  const { slots } = node.consensus;
+  const slot = slots.at(node.now());
+  const cameInSlot = attempt?.postponed?.slot ?? slot;
   const isStaleForGood = () => {
     const result = node.chain.validate(finalized, transaction!);
     return "refused" in result && result.refused === "stale";
@@ -73,8 +85,15 @@ export function invalid(node: Node, reason: string, transaction?: Transaction): 
   const mayChange =
     reason === "stale"
       ? !isStaleForGood()
-      : finalized.slot < slot && !LASTING_REASONS.includes(reason);
-  return new RpcError(mayChange || slot >= head.slot + BEHIND_SLOTS ? "behind" : "invalid", reason);
+      : finalized.slot < cameInSlot && !LASTING_REASONS.includes(reason);
+  const isHeadOld = slot >= head.slot + slots.inSlots(BEHIND_UNITS);
+  // With such short slots F is never of the current one, so no refusal would ever be sure.
+  const isWorthWaiting = mayChange && reason !== "stale" && !isHeadOld && slots.perUnit > 1;
+  if (isWorthWaiting && attempt && !attempt.postponed) {
+    const isSure = () => node.told.finalized.slot >= slot;
+    return new Postponed(attempt.waits.until(isSure, 2 * slots.U), slot);
+  }
+  return new RpcError(mayChange || isHeadOld ? "behind" : "invalid", reason);
 }
 
 const noNonce = () => new RpcError("internal", "the program gives no nonce");

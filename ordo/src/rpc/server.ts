@@ -16,10 +16,11 @@ import { Clients, type Client, type Work } from "./clients.js";
 import { answerTo, isId, parseKeepingIds } from "./ids.js";
 import { MAX_ANSWER_BYTES, methods, operatorMethods, type Methods } from "./methods.js";
 import { RpcError } from "./params.js";
-import { submit, type Connection } from "./payments.js";
+import { submit, type Attempt } from "./payments.js";
 import { Reply } from "./reply.js";
 import { resultOf, Session } from "./session.js";
 import { topics } from "./subscriptions.js";
+import { Postponed, Waits } from "./waits.js";
 
 const MAX_REQUEST_BYTES = 2 ** 24;
 const MAX_BATCH = 4096;
@@ -31,10 +32,14 @@ const MAX_ITEMS = 2 ** 18;
 const ITEM_BYTES = 64;
 const EXCHANGE_BYTES = 4096;
 
-interface Caller {
+/** R3.2: how long a call may wait for the node to catch up, and how often a WebSocket is pinged. */
+const CATCH_UP_MILLIS = 20_000;
+const PING_MILLIS = 20_000;
+
+interface Caller extends Attempt {
   client: Client;
-  connection: Connection;
   session?: Session;
+  isInBatch?: boolean;
 }
 
 /** A promise holds up this request's answer, and no other. */
@@ -89,11 +94,13 @@ export class RpcServer {
   private readonly operators: Listener;
 
   constructor(private readonly node: Node) {
+    const waits = new Waits(node);
     const common = handlersOf(node);
     const reserved = Object.entries(operatorMethods(node)).map(asHandler);
-    this.open = new Listener(this.clients, common, (it) => isAllowed(it, node.config));
+    this.open = new Listener(this.clients, waits, common, (it) => isAllowed(it, node.config));
     this.operators = new Listener(
       this.clients,
+      waits,
       [...common, ...reserved],
       (it) => it.headers.origin === undefined && isAllowed(it, node.config),
     );
@@ -121,18 +128,38 @@ function handlersOf(node: Node): Map<string, Handler> {
   const handlers = new Map(Object.entries(methods(node)).map(asHandler));
   handlers.set(
     "author_submitExtrinsic",
-    ([it], { connection }) => submit(node, connection, it).confirmed,
+    ([it], caller) => submit(node, caller, it).confirmed,
   );
   for (const [name, topic] of Object.entries(topics(node))) {
     const unsubscribe = topic.unsubscribe ?? name.replace("subscribe", "unsubscribe");
-    handlers.set(name, (params, { session }, reply) =>
-      needs(session).subscribe(topic, params, reply),
+    handlers.set(name, (params, caller, reply) =>
+      needs(caller.session).subscribe(topic, params, caller, reply),
     );
     handlers.set(unsubscribe, ([id], { session }) =>
       needs(session).unsubscribe(isId(id) ? String(id) : ""),
     );
   }
+  for (const name of ASKED_ON_CONNECTING) handlers.set(name, patient(node, name, handlers.get(name)!));
   return handlers;
+}
+
+/** A subscription waits in any case. */
+const ASKED_ON_CONNECTING = ["state_getRuntimeVersion", "state_getMetadata", "state_call"];
+
+/** R3.2: a stock library never recovers from a refusal as it connects, but it waits, and reconnects. */
+function patient({ consensus }: Node, name: string, handler: Handler): Handler {
+  return (params, caller, reply) => {
+    const { client, session, isInBatch, postponed, waits } = caller;
+    const isListed = name !== "state_call" || String(params[0]).startsWith("Metadata_");
+    try {
+      return handler(params, caller, reply);
+    } catch (error) {
+      const isTooSoon = error instanceof RpcError && error.kind === "catchingUp";
+      if (!isTooSoon || !isListed || !session || isInBatch) throw error;
+      if (!postponed) throw new Postponed(waits.until(() => consensus.answersClients, CATCH_UP_MILLIS));
+      client.socket.destroy();
+    }
+  };
 }
 
 class Listener {
@@ -148,6 +175,7 @@ class Listener {
 
   constructor(
     private readonly clients: Clients,
+    private readonly waits: Waits,
     handlers: Iterable<[string, Handler]>,
     private readonly allows: (request: IncomingMessage) => boolean,
   ) {
@@ -169,12 +197,15 @@ class Listener {
           origin: client.origin,
           submitted: (client.submitted = new Set<Hash>()),
         };
-        const session = new Session(socket, client, connection);
+        const session = new Session(socket, client);
+        // Proxies close a quiet connection.
+        const pinger = setInterval(() => socket.ping(), PING_MILLIS).unref();
+        socket.on("close", () => clearInterval(pinger));
         const send = (answer?: string) => answer && socket.send(answer);
         socket.on("message", (data: Buffer) => {
           client.takeRequest(
             data.length,
-            this.answering([data], send, { client, connection, session }),
+            this.answering([data], send, { client, waits: this.waits, connection, session }),
           );
         });
       });
@@ -211,7 +242,7 @@ class Listener {
       bytes += EXCHANGE_BYTES + ITEM_BYTES * rawHeaders.length + byteLength([url, ...rawHeaders]);
       const send = (answer?: string) => respond(client, response, answer);
       const connection = { origin: client.origin, submitted: new Set<Hash>() };
-      client.takeRequest(bytes, this.answering(chunks, send, { client, connection }));
+      client.takeRequest(bytes, this.answering(chunks, send, { client, waits: this.waits, connection }));
     });
   }
 
@@ -246,7 +277,7 @@ class Listener {
       const answer: Answer =
         bytes > MAX_ANSWER_BYTES
           ? failure(one, new RpcError("internal", "the batch is too large"))
-          : yield* this.calling(one, caller, reply);
+          : yield* this.calling(one, { ...caller, isInBatch: true }, reply);
       answers.push(answer);
       const length = typeof answer === "string" ? answer.length : 0;
       bytes += length;
@@ -278,7 +309,9 @@ class Listener {
       const result = yield* resultOf(handler(given, caller, reply));
       return result instanceof Promise ? result.then(succeed, fail) : succeed(result);
     } catch (error) {
-      return fail(error);
+      if (!(error instanceof Postponed)) return fail(error);
+      const again = this.calling(request, { ...caller, postponed: error }, reply);
+      return error.until.then(async () => await caller.client.takeAgain(again));
     }
   }
 }

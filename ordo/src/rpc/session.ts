@@ -6,7 +6,7 @@ import type { WebSocket } from "ws";
 import { byteLength } from "../codec/scale.js";
 import type { Client, Work } from "./clients.js";
 import { RpcError } from "./params.js";
-import type { Connection } from "./payments.js";
+import type { Attempt } from "./payments.js";
 import type { Reply } from "./reply.js";
 
 /** Roughly what it takes to hold a subscription, and each key that it lists. */
@@ -15,7 +15,7 @@ const KEY_BYTES = 512;
 
 export interface Subscriber {
   readonly client: Client;
-  readonly connection: Connection;
+  readonly attempt: Attempt;
   /** `result` is called in the client's turn. It may give work to do, or undefined for silence. */
   notifying(result: () => unknown): Work<void>;
   /** Queues that work. The last notification ends the subscription. */
@@ -45,13 +45,12 @@ export class Session {
   constructor(
     private readonly socket: WebSocket,
     private readonly client: Client,
-    private readonly connection: Connection,
   ) {
     socket.on("error", () => socket.terminate());
     socket.on("close", () => this.subscriptions.forEach((_, id) => this.unsubscribe(id)));
   }
 
-  subscribe({ notification, start }: Topic, params: unknown[], reply: Reply) {
+  subscribe({ notification, start }: Topic, params: unknown[], attempt: Attempt, reply: Reply) {
     // Nobody would stop a subscription that began after the close.
     if (this.socket.readyState !== this.socket.OPEN) throw new RpcError("internal", "closed");
     const { client } = this;
@@ -76,7 +75,7 @@ export class Session {
     };
     const subscriber: Subscriber = {
       client,
-      connection: this.connection,
+      attempt,
       notifying,
       notify: (result, isLast) => client.takeNotification(notifying(result, isLast)),
       opensAfter: (condition) => void (answer = condition.then(() => id, refuse)),

@@ -62,7 +62,7 @@ export function topics(node: Node): Record<string, Topic> {
       notification: "author_extrinsicUpdate",
       unsubscribe: "author_unwatchExtrinsic",
       start(subscriber, param) {
-        const { taken, confirmed } = submit(node, subscriber.connection, param);
+        const { taken, confirmed } = submit(node, subscriber.attempt, param);
         subscriber.opensAfter(confirmed);
         return watch(subscriber, taken);
       },

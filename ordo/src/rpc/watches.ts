@@ -38,7 +38,7 @@ export function watcher(node: Pick<Node, "on" | "accepted" | "consensus" | "pool
   accepted.on("progress", tell);
   accepted.on("closed", (kept, closing) => {
     if (closing !== "used") return end(kept.hash, () => closing);
-    const delayMillis = Math.max(consensus.slots.millis, LEAST_USURPED_MILLIS);
+    const delayMillis = Math.max(consensus.slots.U, LEAST_USURPED_MILLIS);
     end(kept.hash, () => asWork(findingUsurper(kept)), delayMillis);
   });
   // The transactions stay kept, for a node that is patched.

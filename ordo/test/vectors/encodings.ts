@@ -13,7 +13,7 @@ import {
   header,
   hex,
 } from "./vector.js";
-import { inherentItem, UPGRADE_MARK } from "./vector.js";
+import { FAST, inherentItem, UPGRADE_MARK } from "./vector.js";
 import { join, noise, paramsItem, preDigest, range, seal, uint, vec } from "./vector.js";
 import type { Params, Part, Vector } from "./vector.js";
 
@@ -153,7 +153,7 @@ function* headers() {
 }
 
 function* genesisHeaders() {
-  const items = (changes: Partial<Params>) => [paramsItem({ ...FULL_PRESET, ...changes }), SET];
+  const items = (changes: Partial<Params & typeof FAST>) => [paramsItem({ ...FULL_PRESET, ...changes }), SET];
   const genesis = (digest: Buffer[], parent: Buffer = filled(32), body: Buffer[] = []) =>
     header(parent, 0, HASH, body, digest);
   yield* exactly("header", "genesis", genesis(items({})));
@@ -175,6 +175,9 @@ function* genesisHeaders() {
   yield decodes("header", false, "X9 genesis with no set", genesis(items({}).slice(0, 1)));
   yield decodes("header", false, "X9 genesis with its items swapped", genesis(items({}).reverse()));
   yield decodes("header", false, "X9 an ordinary header numbered 0", genesis([SLOT, SEAL]));
+  yield* exactly("header", "genesis with timings", genesis(items(FAST)));
+  yield decodes("header", false, "X9 one timing", genesis(items({ gossip_millis: 500 })));
+  yield decodes("header", false, "X9 two timings", genesis(items({ gossip_millis: 500, width_millis: 400 })));
   const allowed = {
     genesis_millis: [0, 2 ** 48 - 1],
     slot_millis: [60, 2 ** 32 - 1],
@@ -185,6 +188,9 @@ function* genesisHeaders() {
     admit_fuel: [0, 2 ** 48 - 1],
     end_fuel: [0, 2 ** 48 - 1],
     block_fuel: [0, 2 ** 48 - 1],
+    gossip_millis: [10, 2 ** 32 - 1],
+    width_millis: [10, 2 ** 32 - 1],
+    heard_millis: [1, 64 * FAST.slot_millis],
   };
   for (const [name, [least, most]] of Object.entries(allowed)) {
     for (const value of [least - 1, least, most, most + 1].filter(
@@ -194,7 +200,7 @@ function* genesisHeaders() {
         "header",
         value >= least && value <= most,
         `X9 ${name} ${value}`,
-        genesis(items({ [name]: value })),
+        genesis(items({ ...(name in FULL_PRESET ? {} : FAST), [name]: value })),
       );
     }
   }

@@ -7,7 +7,7 @@ import { createHash } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { toHex } from "../../src/codec/scale.js";
 import { KeyPair } from "../../src/crypto.js";
-import { announcement, compact, FULL_PRESET, H, header, join, paramsItem } from "./vector.js";
+import { announcement, compact, FAST, FULL_PRESET, H, header, join, paramsItem } from "./vector.js";
 import {
   echo,
   filled,
@@ -157,16 +157,22 @@ interface Oddities {
 export class Story {
   readonly genesis: Block;
   private readonly firstSetId: number;
+  private readonly slotMillis: number;
   private opening: Opening = {};
   private readonly steps: object[] = [];
   private readonly states: object[] = [{ signed: [] }];
 
-  constructor(size = 4, params: Partial<Params> = {}) {
+  constructor(size = 4, params: Partial<Params & typeof FAST> = {}) {
     const [set, root] = [range(size), H("state")];
     const items = [paramsItem({ ...FULL_PRESET, ...params }), announcement(set.map(keyOf))];
     const bytes = header(Buffer.alloc(32), 0, root, [], items);
     this.genesis = { hash: H(bytes), number: 0, bytes, root, set };
+    this.slotMillis = params.slot_millis ?? SLOT;
     this.firstSetId = this.genesis.hash.readUIntLE(0, 6);
+  }
+
+  timeOf(slot: number, millis = 0): number {
+    return timeOf(0, slot * this.slotMillis + millis);
   }
 
   /** B2 */
@@ -296,7 +302,7 @@ export class Story {
   }
 
   tick(slot: number, millis = 0, outcome?: Outcome): this {
-    return this.step({ tick: timeOf(slot, millis) }, outcome);
+    return this.step({ tick: this.timeOf(slot, millis) }, outcome);
   }
 
   /** Moves into slot 0, in which launched members send their challenge (S7.1). */
@@ -306,7 +312,7 @@ export class Story {
   }
 
   jump(slot: number, millis = 0, outcome?: Outcome): this {
-    return this.step({ jump: timeOf(slot, millis) }, outcome);
+    return this.step({ jump: this.timeOf(slot, millis) }, outcome);
   }
 
   give(block: Block, status: string, outcome?: Outcome): this {

@@ -78,10 +78,12 @@ export const FULL_PRESET = {
   end_fuel: 400e6,
   block_fuel: 2000e6,
 };
+/** X9. U is 1,000, or four slots. */
+export const FAST = { slot_millis: 250, gossip_millis: 500, width_millis: 400, heard_millis: 1000 };
 export type Params = typeof FULL_PRESET;
 
 export function paramsItem(params: Params): Buffer {
-  const sizes = [8, 4, 1, 4, 4, 8, 8, 8, 8];
+  const sizes = [8, 4, 1, 4, 4, 8, 8, 8, 8, 4, 4, 4];
   return join(4, "TSRA", bytes(Object.values(params).map((value, i) => uint(value, sizes[i]))));
 }
 

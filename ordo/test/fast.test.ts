@@ -1,0 +1,46 @@
+/** Real nodes on a genesis with timings (X9), where T is longer than a slot. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { test } from "node:test";
+import WebSocket from "ws";
+import type { Json } from "./process.js";
+import { Testnet, until } from "./testnet.js";
+
+const FAST = { slotMillis: 250, timings: { gossipMillis: 500, widthMillis: 400, heardMillis: 1000 } };
+
+test("a payment through a late full node is finalized, also after a restart of all", async (context) => {
+  const net = new Testnet(4, FAST);
+  context.after(() => net.close());
+  const members = [[0, 1], [2, 3]].map((keys) => net.addTrusted(keys).start());
+  await members[0].finalizesMore();
+  await Promise.all(members.map((node) => node.stop()));
+  await members.map((node) => node.start())[0].finalizesMore();
+  const entry = net.add([]).start();
+  await entry.reaches("it is caught up", ({ caughtUp }) => caughtUp);
+  const [alice, bob] = net.users;
+  await entry.call("author_submitExtrinsic", net.transfer(alice, bob, 0));
+  await until("it is final", async () => (await entry.call("tessera_nonceFate", alice.key, 0)).status === "used");
+});
+
+test("what a library asks as it connects waits until the node has caught up (R3.2)", async (context) => {
+  const net = new Testnet(1, FAST);
+  context.after(() => net.close());
+  const [author, node] = [net.addTrusted([0]), net.add([]).start()];
+  await node.reaches("it answers", () => true);
+  assert.equal((await node.answer("state_getMetadata")).error.code, 4001);
+  const socket = new WebSocket(`ws://${node.rpcAddress}`);
+  context.after(() => socket.terminate());
+  const heard: Json[] = [];
+  socket.on("message", (data) => heard.push(JSON.parse(String(data))));
+  await once(socket, "open");
+  const call = (method: string) => ({ jsonrpc: "2.0", id: method, method });
+  for (const request of [call("state_getRuntimeVersion"), [call("state_getMetadata")], call("chain_getHeader")]) {
+    socket.send(JSON.stringify(request));
+  }
+  await until("the others are refused", () => heard.length >= 2);
+  assert.deepEqual(heard.flat().map(({ id, error }) => `${id} ${error.code}`), ["state_getMetadata 4001", "chain_getHeader 4001"]);
+  author.start();
+  await until("it is answered, or cut off", () => heard[2] || socket.readyState === socket.CLOSED);
+  assert.ok(heard[2]?.result.specName ?? socket.readyState === socket.CLOSED);
+});
