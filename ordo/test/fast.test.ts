@@ -7,12 +7,18 @@ import WebSocket from "ws";
 import type { Json } from "./process.js";
 import { Testnet, until } from "./testnet.js";
 
-const FAST = { slotMillis: 250, timings: { gossipMillis: 500, widthMillis: 400, heardMillis: 1000 } };
+const FAST = {
+  slotMillis: 250,
+  timings: { gossipMillis: 500, widthMillis: 400, heardMillis: 1000 },
+};
 
 test("a payment through a late full node is finalized, also after a restart of all", async (context) => {
   const net = new Testnet(4, FAST);
   context.after(() => net.close());
-  const members = [[0, 1], [2, 3]].map((keys) => net.addTrusted(keys).start());
+  const members = [
+    [0, 1],
+    [2, 3],
+  ].map((keys) => net.addTrusted(keys).start());
   await members[0].finalizesMore();
   await Promise.all(members.map((node) => node.stop()));
   await members.map((node) => node.start())[0].finalizesMore();
@@ -20,7 +26,10 @@ test("a payment through a late full node is finalized, also after a restart of a
   await entry.reaches("it is caught up", ({ caughtUp }) => caughtUp);
   const [alice, bob] = net.users;
   await entry.call("author_submitExtrinsic", net.transfer(alice, bob, 0));
-  await until("it is final", async () => (await entry.call("tessera_nonceFate", alice.key, 0)).status === "used");
+  await until(
+    "it is final",
+    async () => (await entry.call("tessera_nonceFate", alice.key, 0)).status === "used",
+  );
 });
 
 test("what a library asks as it connects waits until the node has caught up (R3.2)", async (context) => {
@@ -35,11 +44,18 @@ test("what a library asks as it connects waits until the node has caught up (R3.
   socket.on("message", (data) => heard.push(JSON.parse(String(data))));
   await once(socket, "open");
   const call = (method: string) => ({ jsonrpc: "2.0", id: method, method });
-  for (const request of [call("state_getRuntimeVersion"), [call("state_getMetadata")], call("chain_getHeader")]) {
+  for (const request of [
+    call("state_getRuntimeVersion"),
+    [call("state_getMetadata")],
+    call("chain_getHeader"),
+  ]) {
     socket.send(JSON.stringify(request));
   }
   await until("the others are refused", () => heard.length >= 2);
-  assert.deepEqual(heard.flat().map(({ id, error }) => `${id} ${error.code}`), ["state_getMetadata 4001", "chain_getHeader 4001"]);
+  assert.deepEqual(
+    heard.flat().map(({ id, error }) => `${id} ${error.code}`),
+    ["state_getMetadata 4001", "chain_getHeader 4001"],
+  );
   author.start();
   await until("it is answered, or cut off", () => heard[2] || socket.readyState === socket.CLOSED);
   assert.ok(heard[2]?.result.specName ?? socket.readyState === socket.CLOSED);

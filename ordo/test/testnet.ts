@@ -142,7 +142,14 @@ export class Testnet {
   /** With stake, there is a free seat for each of the `candidates`, who follow the validators. */
   constructor(
     validators: number,
-    { slotMillis = 300, ageMillis = 0, users = 4, hasStake = false, candidates = 0, timings = undefined as Params["timings"] } = {},
+    {
+      slotMillis = 300,
+      ageMillis = 0,
+      users = 4,
+      hasStake = false,
+      candidates = 0,
+      timings = undefined as Params["timings"],
+    } = {},
   ) {
     this.users = Array.from({ length: users }, (_, index) => new KeyPair(seed(`user ${index}`)));
     const pairs = new Map(this.users.map((user) => [accountKey(user), accountWith(10n ** 18n)]));

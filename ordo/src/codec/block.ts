@@ -48,7 +48,8 @@ export const Params: Codec<Params> = {
     ensure(timings.heardMillis <= MAX_HEARD_SLOTS * limits.slotMillis, "heard_millis is too long");
     return { ...limits, timings };
   },
-  write: ({ timings, ...limits }) => Buffer.concat([Limits.write(limits), timings ? Timings.write(timings) : scale.EMPTY]),
+  write: ({ timings, ...limits }) =>
+    Buffer.concat([Limits.write(limits), timings ? Timings.write(timings) : scale.EMPTY]),
 };
 
 /** For JSON from outside. It serves for keys too. */

@@ -186,7 +186,8 @@ export class Clock {
   /** Whenever the head changes. A led node that is far past it has run ahead of the others. */
   meet({ slot, rank }: Header): void {
     if (this.timer < this.meetsFromTimer) return;
-    if (this.isLed && slot < this.slot - this.slots.inSlots(LED_PAST_HEAD_UNITS)) this.setTo(slot, rank);
+    if (this.isLed && slot < this.slot - this.slots.inSlots(LED_PAST_HEAD_UNITS))
+      this.setTo(slot, rank);
   }
 
   /** Sets the chain clock to the start of a slot, and a width for each lower rank. */

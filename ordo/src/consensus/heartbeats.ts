@@ -94,7 +94,9 @@ export class Heartbeats {
       .sort((a, b) => b - a);
     const reached = slots.at(this.set.f) ?? -1;
     const isFarAhead =
-      reached < clock.slot - clock.slots.perUnit && slots.length >= this.set.t && clock.hasStoodFor(STALE_UNITS);
+      reached < clock.slot - clock.slots.perUnit &&
+      slots.length >= this.set.t &&
+      clock.hasStoodFor(STALE_UNITS);
     if (reached <= clock.slot && !isFarAhead) return false;
     clock.setTo(reached);
     return true;

@@ -44,7 +44,8 @@ function leaders({ tree, set, slot, slots }: Consensus): Iterable<TreeBlock> {
     const { author, header } = block;
     const holder = set.has(author) ? author : holderOf(block);
     const rival = best.get(holder) ?? tree.head;
-    if (header.slot <= slot + slots.perUnit && tree.isBetter(header, rival.header)) best.set(holder, block);
+    if (header.slot <= slot + slots.perUnit && tree.isBetter(header, rival.header))
+      best.set(holder, block);
   }
   return best.values();
 }

@@ -69,7 +69,10 @@ function heaviest({ tree, slot, slots }: Consensus, blocks: TreeBlock[]): TreeBl
   const weightOf = (block: TreeBlock) => weights.get(block) ?? 0;
   for (const block of [...tree.unexecuted].reverse()) {
     const isFirst = block.earlierRivals === 0 && hasProvenAuthor(block);
-    weights.set(block, weightOf(block) + Number(isFirst && block.header.slot <= slot + slots.perUnit));
+    weights.set(
+      block,
+      weightOf(block) + Number(isFirst && block.header.slot <= slot + slots.perUnit),
+    );
     weights.set(block.parent!, weightOf(block.parent!) + weightOf(block));
   }
   return blocks.reduce((a, b) => (weightOf(b) > weightOf(a) ? b : a));
@@ -80,7 +83,8 @@ function leadingBlocks({ tree, slot, slots }: Consensus): Set<TreeBlock> {
   const leading = new Set<TreeBlock>();
   for (const block of [...tree.unexecuted].reverse()) {
     const { header } = block;
-    if (header.slot <= slot + slots.perUnit && tree.isBetter(header, tree.head.header)) leading.add(block);
+    if (header.slot <= slot + slots.perUnit && tree.isBetter(header, tree.head.header))
+      leading.add(block);
     if (leading.has(block)) leading.add(block.parent!);
   }
   return leading;

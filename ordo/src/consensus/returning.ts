@@ -109,7 +109,8 @@ function challengeToSend(node: Consensus, signer: Signer): Challenge | undefined
   if (signer.lastBeatSlot === slotToBeatFor(node, signer)) return undefined;
   if (signer.joined && clock.timer < signer.joined.atTimer + slots.T) return undefined;
   // One that came at the end of every slot would never be echoed.
-  if (signer.toCarry && slots.millis - clock.millisIntoSlot > Math.floor(slots.millis / 6)) return signer.toCarry;
+  if (signer.toCarry && slots.millis - clock.millisIntoSlot > Math.floor(slots.millis / 6))
+    return signer.toCarry;
   const own = signer.claimant?.value ?? node.challenge;
   if (slot === 0 && signer.isShownByLaunch) return own;
   if (heartbeats.of(signer.key).some((held) => signer.isOthers(held))) return own;
@@ -167,7 +168,8 @@ export function resume(node: Consensus): Firing | undefined {
   const due = node.returning.filter(({ log, claimant }) => {
     return log.trusted && !claimant?.isFenced(rounds.estimate(position.round - 1));
   });
-  if (due.length === 0 || clock.millisIntoSlot < 2 * Math.floor(clock.slots.millis / 6)) return undefined;
+  if (due.length === 0 || clock.millisIntoSlot < 2 * Math.floor(clock.slots.millis / 6))
+    return undefined;
   const reassures = (beat: Heartbeat) =>
     beat.standing !== UNTRUSTED && tree.isFresh(beat.head) && comparePositions(beat, position) <= 0;
   if (node.heartbeats.members(reassures) < node.set.t) return undefined;

@@ -299,7 +299,9 @@ export class Peers extends EventEmitter<Events> {
   /** N5: F is old, or this node is a member whose position has stood still. */
   private get isCutOff(): boolean {
     const { isStalled, slot, clock, signers, set } = this.node.consensus;
-    const isStuck = slot >= clock.slots.inSlots(STALE_UNITS) && clock.timerUnit >= this.lastPosition.unit + STALE_UNITS;
+    const isStuck =
+      slot >= clock.slots.inSlots(STALE_UNITS) &&
+      clock.timerUnit >= this.lastPosition.unit + STALE_UNITS;
     return isStalled || (isStuck && signers.some(({ key }) => set.has(key)));
   }
 

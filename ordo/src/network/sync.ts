@@ -306,8 +306,7 @@ export class Sync {
     for (const [block, length] of lengths) {
       const isTop = !block.children.some((child) => lengths.get(child) === length + 1);
       if (isTop) yield* this.runNeeds("body", block, length, 0);
-      else if (block.parent!.status === "valid")
-        yield* this.runNeeds("one", block, 1, slots.U);
+      else if (block.parent!.status === "valid") yield* this.runNeeds("one", block, 1, slots.U);
     }
   }
 

@@ -64,7 +64,8 @@ export class Wants {
   private get isBehind(): boolean {
     const { tree, rounds, set, slots } = this.node.consensus;
     const lagsInBlocks = [...tree.unexecuted].some((block) => {
-      const isFar = block.header.number > tree.head.header.number + slots.perUnit && !tree.isEarly(block);
+      const isFar =
+        block.header.number > tree.head.header.number + slots.perUnit && !tree.isEarly(block);
       return isFar && block.firstNotValid?.status === "whole";
     });
     const lagsInVotes = [...rounds.polls].some(([round, polls]) => {

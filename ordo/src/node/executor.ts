@@ -74,7 +74,10 @@ export class Executor {
 
   private get isLagging(): boolean {
     const { head, finalized } = this.node.tree;
-    return head.header.number >= finalized.header.number + this.node.consensus.slots.inSlots(LAGGING_UNITS);
+    return (
+      head.header.number >=
+      finalized.header.number + this.node.consensus.slots.inSlots(LAGGING_UNITS)
+    );
   }
 
   private run(job: Promise<void>): void {
@@ -148,7 +151,8 @@ export class Executor {
   mostTransactions(): number {
     const { tree, store, consensus } = this.node;
     const { maxTransactions } = store.params;
-    if (!this.isLagging || this.lastJobMillis <= consensus.slots.blockMillis) return maxTransactions;
+    if (!this.isLagging || this.lastJobMillis <= consensus.slots.blockMillis)
+      return maxTransactions;
     return Math.max(store.body(tree.head.header.hash)!.length / 2, maxTransactions / 16);
   }
 

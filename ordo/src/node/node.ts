@@ -288,7 +288,10 @@ export class Node extends EventEmitter<Events> {
     const { told, tree, blocks } = this;
     this.records.saveTips(tree);
     const hasMoved = told.head !== tree.head.header || told.finalized !== tree.finalized.header;
-    if (hasMoved && tree.head.header.slot > tree.finalized.header.slot + this.consensus.slots.perUnit) {
+    if (
+      hasMoved &&
+      tree.head.header.slot > tree.finalized.header.slot + this.consensus.slots.perUnit
+    ) {
       this.records.saveHighSlot(tree.head.header, tree.finalized.header);
     }
     if (told.head.hash !== tree.head.header.hash) {

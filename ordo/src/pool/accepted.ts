@@ -28,7 +28,12 @@ const TOO_MANY_LASTING = full(
 );
 
 export type Host = Pick<Node, "on" | "pool" | "chain" | "store" | "told"> & {
-  consensus: { answersClients: boolean; diverged: boolean; slot: number; slots: { perUnit: number } };
+  consensus: {
+    answersClients: boolean;
+    diverged: boolean;
+    slot: number;
+    slots: { perUnit: number };
+  };
 };
 
 /** A client, or a peer that asks for a copy, perhaps under its name. */

@@ -133,7 +133,8 @@ export class Review {
   /** Any older head would judge by an old state. In a stall a restarted node has no better. */
   beginSoon(): void {
     const { consensus, told } = this.node;
-    this.isDue = consensus.answersClients || told.head.slot >= consensus.slot - consensus.slots.perUnit;
+    this.isDue =
+      consensus.answersClients || told.head.slot >= consensus.slot - consensus.slots.perUnit;
     if (this.isDue) this.pass ??= inSlices(this.reviewing(), SHARES.pool, "accepted");
   }
 

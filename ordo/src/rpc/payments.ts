@@ -73,7 +73,12 @@ export function submit(node: Node, attempt: Attempt, param: unknown) {
 }
 
 /** R3.1: wallets take 1010 as final, so it is not given if a block that the node lacks could matter. */
-export function invalid(node: Node, reason: string, transaction?: Transaction, attempt?: Attempt): RpcError | Postponed {
+export function invalid(
+  node: Node,
+  reason: string,
+  transaction?: Transaction,
+  attempt?: Attempt,
+): RpcError | Postponed {
   const { head, finalized } = node.told;
   const { slots } = node.consensus;
   const slot = slots.at(node.now());

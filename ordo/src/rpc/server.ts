@@ -126,10 +126,7 @@ function asHandler([name, method]: [string, Methods[string]]): [string, Handler]
 
 function handlersOf(node: Node): Map<string, Handler> {
   const handlers = new Map(Object.entries(methods(node)).map(asHandler));
-  handlers.set(
-    "author_submitExtrinsic",
-    ([it], caller) => submit(node, caller, it).confirmed,
-  );
+  handlers.set("author_submitExtrinsic", ([it], caller) => submit(node, caller, it).confirmed);
   for (const [name, topic] of Object.entries(topics(node))) {
     const unsubscribe = topic.unsubscribe ?? name.replace("subscribe", "unsubscribe");
     handlers.set(name, (params, caller, reply) =>
@@ -139,7 +136,8 @@ function handlersOf(node: Node): Map<string, Handler> {
       needs(session).unsubscribe(isId(id) ? String(id) : ""),
     );
   }
-  for (const name of ASKED_ON_CONNECTING) handlers.set(name, patient(node, name, handlers.get(name)!));
+  for (const name of ASKED_ON_CONNECTING)
+    handlers.set(name, patient(node, name, handlers.get(name)!));
   return handlers;
 }
 
@@ -156,7 +154,8 @@ function patient({ consensus }: Node, name: string, handler: Handler): Handler {
     } catch (error) {
       const isTooSoon = error instanceof RpcError && error.kind === "catchingUp";
       if (!isTooSoon || !isListed || !session || isInBatch) throw error;
-      if (!postponed) throw new Postponed(waits.until(() => consensus.answersClients, CATCH_UP_MILLIS));
+      if (!postponed)
+        throw new Postponed(waits.until(() => consensus.answersClients, CATCH_UP_MILLIS));
       client.socket.destroy();
     }
   };
@@ -242,7 +241,10 @@ class Listener {
       bytes += EXCHANGE_BYTES + ITEM_BYTES * rawHeaders.length + byteLength([url, ...rawHeaders]);
       const send = (answer?: string) => respond(client, response, answer);
       const connection = { origin: client.origin, submitted: new Set<Hash>() };
-      client.takeRequest(bytes, this.answering(chunks, send, { client, waits: this.waits, connection }));
+      client.takeRequest(
+        bytes,
+        this.answering(chunks, send, { client, waits: this.waits, connection }),
+      );
     });
   }
 

@@ -153,7 +153,10 @@ function* headers() {
 }
 
 function* genesisHeaders() {
-  const items = (changes: Partial<Params & typeof FAST>) => [paramsItem({ ...FULL_PRESET, ...changes }), SET];
+  const items = (changes: Partial<Params & typeof FAST>) => [
+    paramsItem({ ...FULL_PRESET, ...changes }),
+    SET,
+  ];
   const genesis = (digest: Buffer[], parent: Buffer = filled(32), body: Buffer[] = []) =>
     header(parent, 0, HASH, body, digest);
   yield* exactly("header", "genesis", genesis(items({})));
@@ -177,7 +180,12 @@ function* genesisHeaders() {
   yield decodes("header", false, "X9 an ordinary header numbered 0", genesis([SLOT, SEAL]));
   yield* exactly("header", "genesis with timings", genesis(items(FAST)));
   yield decodes("header", false, "X9 one timing", genesis(items({ gossip_millis: 500 })));
-  yield decodes("header", false, "X9 two timings", genesis(items({ gossip_millis: 500, width_millis: 400 })));
+  yield decodes(
+    "header",
+    false,
+    "X9 two timings",
+    genesis(items({ gossip_millis: 500, width_millis: 400 })),
+  );
   const allowed = {
     genesis_millis: [0, 2 ** 48 - 1],
     slot_millis: [60, 2 ** 32 - 1],

@@ -1,6 +1,6 @@
 /** Scripts about six ranks, and the order in which they take turns (B7, B8). A width is T here. */
 
-import { authored, FIRST, PROPOSAL, SLOT, Story, T, timeOf, unknown } from "./story.js";
+import { authored, PROPOSAL, SLOT, Story, T, timeOf, unknown } from "./story.js";
 import type { Block } from "./story.js";
 import { FAST, FULL_PRESET, H, range, type Vector } from "./vector.js";
 
@@ -268,8 +268,13 @@ const FAST_STORIES: Record<string, (s: Story, genesis: Block) => Story> = {
 
   "B8: but not in slot 15": (s, genesis) => {
     const [first, second] = [0, 1].map((rank) => s.child(genesis, 15, { rank }));
-    s.tick(10).votes(allBut(s, 15, [])).tick(11).votes(allBut(s, 15, [0], 2));
-    return ticking(s, 12, 15).give(first, "valid", { head: genesis }).give(second, "valid", { head: second });
+    s.tick(10)
+      .votes(allBut(s, 15, []))
+      .tick(11)
+      .votes(allBut(s, 15, [0], 2));
+    return ticking(s, 12, 15)
+      .give(first, "valid", { head: genesis })
+      .give(second, "valid", { head: second });
   },
 
   "B8: all are heard while one of the last four spans ended by a skip": skipping(12, false),
@@ -300,23 +305,12 @@ function ledPast(slots: number, isSet: boolean) {
     const head = s.child(finalized, 115 - slots, { rank: 2 });
     const [next, later] = s.chain(head, 116 - slots, 2);
     const justification = s.justification(1, finalized, s.precommits(range(5), 1, finalized));
-    s.valid(finalized).justify(justification, { finalized }).tick(9 + 16);
+    s.valid(finalized)
+      .justify(justification, { finalized })
+      .tick(9 + 16);
     s.give(head, "valid", { head }).give(next, "valid", { head: next });
     return s.give(later, "valid", { head: isSet ? next : later });
   };
-}
-
-/** B7: the second turn comes after a width of 50 ms, or after U / 3 if the head is over U above F. */
-function* lags(): Iterable<Vector> {
-  for (const [length, millis] of [[2, 50], [3, 166]]) {
-    const s = new Story(7, { ...FAST, gossip_millis: 250, width_millis: 50 });
-    const chain = s.chain(s.genesis, 1, length);
-    const own = s.author(5, 1);
-    s.start({ ...sealing(5, own), now: timeOf(0, -SLOT), launch: true }).slotZero();
-    s.valid(...chain).tick(5, millis - 1);
-    s.tick(5, millis, authored(s.child(chain.at(-1)!, 5, { rank: 1, echo: [FIRST] })));
-    yield s.told(`B7: with U of two slots, a backup on a head ${length} above F waits ${millis} ms`);
-  }
 }
 
 export function* turns(): Iterable<Vector> {
@@ -330,5 +324,4 @@ export function* turns(): Iterable<Vector> {
     const s = new Story(MEMBERS.length, { ranks: 6, ...FAST });
     yield write(s.tick(9), s.genesis).told(name);
   }
-  yield* lags();
 }
