@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import kestrel.chain.Blockchain;
 import kestrel.chain.ChainHead;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.Engine;
 import kestrel.engine.api.Event;
@@ -14,6 +15,7 @@ import kestrel.node.loop.EventLoop;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.node.monitor.DiskRoom;
+import kestrel.node.monitor.MissedBlocks;
 import kestrel.node.monitor.OperatorMethods;
 import kestrel.node.monitor.Participation;
 import kestrel.node.monitor.StatusCollector;
@@ -43,6 +45,7 @@ import kestrel.protocol.stake.StatementSigner;
 import kestrel.rpc.ChainApi;
 import kestrel.rpc.ChainView;
 import kestrel.rpc.RecentBlocks;
+import kestrel.rpc.json.CallRate;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcAccess;
 import kestrel.rpc.json.Service;
@@ -111,6 +114,7 @@ final class NodeWiring {
     }
     shadow = startShadowing();
     addresses = new SavedAddresses(config.data(), threads.executor(NodeThread.FILES));
+    engine.pin(config.network().pinned(), config.network().pinnedOnly());
     engine.restore(addresses.read());
     RecentBlocks recent = new RecentBlocks(chain.store(), chain.importer());
     Header genesis = chain.store().genesis();
@@ -173,6 +177,7 @@ final class NodeWiring {
             activity,
             new Warnings(clock, genesis.params()),
             new Participation(),
+            new MissedBlocks(genesis, engine.consensus().checkpoint(), this::finalizedHeader),
             disk.waiting(),
             new DiskRoom(
                 List.of(config.data(), config.chainFolder(), config.validator().mirror()),
@@ -259,7 +264,14 @@ final class NodeWiring {
   Service rpc() {
     Config.Rpc rpc = config.rpc();
     return new Service(
-        api.methods(), rpc.access(), rpc.limits(), activity::refused, activity::readFailed);
+        api.methods(),
+        rpc.access(),
+        rpc.limits(),
+        activity::refused,
+        activity::readFailed,
+        rpc.proxies(),
+        new CallRate(rpc.callsPerSecond(), clock::timerMillis),
+        activity.rpcLoad());
   }
 
   Service operatorsRpc() {
@@ -271,6 +283,12 @@ final class NodeWiring {
         config.rpc().limits(),
         activity::refused,
         activity::readFailed);
+  }
+
+  private @Nullable Header finalizedHeader(long number) {
+    return chain.store().blocks().finalizedHash(number) instanceof Hash hash
+        ? chain.store().blocks().header(hash)
+        : null;
   }
 
   /** The keys that an operator would expect this node to sign with, though it cannot. */

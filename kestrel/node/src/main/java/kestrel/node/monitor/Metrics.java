@@ -12,11 +12,14 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -85,6 +88,20 @@ final class Metrics {
             "Rounds that lacked one of this node's keys, since it started.",
             now.participation().missedVotes()),
         gauge(
+            "missed_blocks",
+            "First turns of this node's keys that gave no final block, since it started.",
+            now.missedBlocks()),
+        stake("stake_tsr", "Bonded behind this node's keys.", now, StakeReport::bonded),
+        stake(
+            "slashed_tsr",
+            "Taken from the accounts of this node's keys.",
+            now,
+            StakeReport::slashed),
+        gauge(
+            "pinned_peers",
+            "Pinned peers that are connected.",
+            now.peers().connected().stream().filter(PeerReport.Present::pinned).count()),
+        gauge(
             "partner_present",
             "1 if the signer waits for the other node of this pair.",
             now.pair() != null && now.pair().partnerPresent() ? 1 : 0),
@@ -104,6 +121,15 @@ final class Metrics {
             "Allowed for in a slot. Below a full block means overload.",
             now.throttle()),
         gauge("member_peers", "Peers that are validators.", now.memberPeers()),
+        gauge(
+            "absent_pinned_peers",
+            "Pinned peers that are not connected.",
+            now.peers().absentPinned()),
+        gauge(
+            "shared_identity",
+            "1 if another node with this one's identity was met in the last hour.",
+            now.peers().sharedIdentity() ? 1 : 0),
+        gauge("version", "1 for the version that runs.", "version", Map.of(now.version(), 1L)),
         gauge("peers", "Connected peers.", "client", now.peersByClient()),
         gauge("round_votes", "Members who have voted in this round.", "kind", voters(finality)),
         gauge("keys", "This node's validator keys.", "state", keys(now)),
@@ -140,8 +166,22 @@ final class Metrics {
                 Condition::toString, each -> now.conditions().contains(each) ? 1L : 0L));
   }
 
-  private static MetricSnapshot gauge(String name, String help, long value) {
-    var point = GaugeSnapshot.GaugeDataPointSnapshot.builder().value((double) value).build();
+  /** Two keys of one account, as during a rotation, count once. */
+  private static MetricSnapshot stake(
+      String name, String help, Overview now, Function<StakeReport, BigDecimal> amount) {
+    return gauge(
+        name,
+        help,
+        now.duties().stream()
+            .map(Overview.Duty::stake)
+            .filter(Objects::nonNull)
+            .distinct()
+            .map(amount)
+            .reduce(BigDecimal.ZERO, BigDecimal::add));
+  }
+
+  private static MetricSnapshot gauge(String name, String help, Number value) {
+    var point = GaugeSnapshot.GaugeDataPointSnapshot.builder().value(value.doubleValue()).build();
     return GaugeSnapshot.builder().name("kestrel_" + name).help(help).dataPoint(point).build();
   }
 

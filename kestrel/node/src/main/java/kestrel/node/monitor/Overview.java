@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import kestrel.node.service.Activity;
 import kestrel.node.service.PairReport;
+import kestrel.node.service.RpcLoad;
 import kestrel.store.api.StoreStats;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,12 @@ public record Overview(
     ClockReport clock,
     FinalityReport finality,
     List<Duty> duties,
+    long missedBlocks,
     Map<String, Long> peersByClient,
     long memberPeers,
+    PeerReport peers,
     long bestPeerNumber,
+    RpcLoad.Figures rpc,
     int pooled,
     int throttle,
     StoreStats storage,
@@ -43,5 +47,6 @@ public record Overview(
       boolean trusted,
       boolean voting,
       boolean contested,
-      @Nullable Long nextSlot) {}
+      @Nullable Long nextSlot,
+      @Nullable StakeReport stake) {}
 }
