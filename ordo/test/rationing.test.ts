@@ -102,7 +102,7 @@ test("turns go to the oldest and the heaviest that lead to a better block, which
   const isBetter = (a: Header, b: Header) => a.number > b.number;
   const node = { slot: 10, tree: { head, isBetter, unexecuted: new Set(blocks) } };
   const turns = [1, 2, 3].map(() => {
-    giveTurns(node as unknown as Consensus);
+    giveTurns({ ...node, slots: { perUnit: 1 } } as unknown as Consensus);
     return blocks.map(({ hasHadTurn }) => Number(hasHadTurn)).join("");
   });
   assert.deepEqual(turns, ["0010010", "0010110", "0010110"]);
@@ -130,6 +130,7 @@ test("urgent blocks are executed first, and then the heaviest", () => {
   const node = {
     slot: 10,
     tree: { best, isEarly: () => false, unexecuted },
+    slots: { perUnit: 1 },
   } as unknown as Consensus;
   const [padded, honest] = [block(1, {}), block(2, {})];
   for (const _ of [1, 2]) {
