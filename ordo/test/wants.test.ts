@@ -249,7 +249,7 @@ test("an author takes fewer only while finality lags and its own work is late", 
     const tree = { head: { header: { number: 3 } }, finalized: { header: { number: finalized } } };
     const store = { params: FULL_PRESET, body: () => Array(2000) };
     const peers = new Set([{ status: { headNumber: 0 }, silentMillis: 0 }]);
-    const node = { tree, store, peers, consensus: { slots: { T: 1000 } } };
+    const node = { tree, store, peers, consensus: { slots: new Slots(FULL_PRESET) } };
     const executor = new Executor(node as unknown as Node);
     executor["lastJobMillis"] = lastJobMillis;
     return executor.mostTransactions();
