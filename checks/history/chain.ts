@@ -80,6 +80,11 @@ export class Chain {
     return this.genesis.genesisMillis + slot * this.genesis.slotMillis;
   }
 
+  /** So many U of blocks (spec B1.0). */
+  blocksIn(units: number): number {
+    return Math.ceil((units * this.genesis.unitMillis) / this.genesis.slotMillis);
+  }
+
   private link(header: Recorded, parent: Block): Block {
     const set = parent.nextSet;
     const scheduled = this.scheduledAuthor(parent, header);

@@ -74,6 +74,8 @@ export interface Params {
 
 export interface Genesis extends Params {
   header: Header;
+  /** U, in which the spec counts waits (B1.0). */
+  unitMillis: number;
   pairs: [Hex, Buffer][];
 }
 
@@ -223,9 +225,12 @@ export function readGenesis(file: Cursor): Genesis {
 
   const pairs: [Hex, Buffer][] = [];
   while (!file.isAtEnd()) pairs.push([hex(file.bytes()), file.bytes()]);
+  const limits = readParams(params);
+  const gossipMillis = params.isAtEnd() ? 0 : params.number(4);
   return {
     header: { hash: hex(blake256(encoded)), ...roots, slot: 0, rank: 0, announced },
-    ...readParams(params),
+    ...limits,
+    unitMillis: Math.max(limits.slotMillis, 2 * gossipMillis),
     pairs,
   };
 }

@@ -4,12 +4,13 @@
 import { TRANSFER_FUEL } from "./calls";
 import { Context } from "./context";
 import { baseFee, feeVersionFor } from "./fees";
+import { pace } from "./params";
 import { BASE_MULTIPLIER, multiplierOf, Price, stepOf } from "./price";
 import { Transaction } from "./transaction";
 
 /** Wallets take a finalized block for their birth, up to five behind the head. */
 const LATE_CHANGES: u32 = 5;
-/** In blocks. An old backlog is not today's demand, even at an unchanged price. */
+/** In paces. An old backlog is not today's demand, even at an unchanged price. */
 const YOUNG: u32 = 16;
 /** In steps, so a doubling. */
 const LEAD: u32 = 8;
@@ -36,7 +37,8 @@ export class Bid {
     this.today = today;
     if (transaction.hasBirth(context)) {
       const age = transaction.age(context);
-      this.isOld = age > YOUNG;
+      // The first test spares most transactions a read.
+      this.isOld = age > YOUNG && age > YOUNG * pace();
       const birth = context.number - age;
       if (today.changes > 0) this.born = Price.after(birth);
       this.feeVersion = feeVersionFor(birth);

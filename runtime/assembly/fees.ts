@@ -5,10 +5,11 @@ import { Amount } from "./amount";
 import { AccountId, addressOf, span } from "./bytes";
 import { Event, Events } from "./events";
 import { clear, set, Span } from "./host";
+import { pace } from "./params";
 import { ABSENT, get, getOrZeros, getU32, Keys, setU32 } from "./storage";
 
-/** A quote holds for a transaction that is born within this many blocks of it. */
-const QUOTE_BLOCKS: u32 = 8;
+/** A quote holds for a transaction that is born within this many paces of it. */
+const QUOTE_PACES: u32 = 8;
 
 const AMOUNT_SIZE: u32 = 16;
 const TOTALS_SIZE: u32 = 2 * AMOUNT_SIZE;
@@ -32,7 +33,7 @@ export function feeVersionFor(birth: u32): u32 {
  * since pools ask the successor before it has run a block (spec X7).
  */
 export function honourQuotes(lastBlock: u32): void {
-  if (PROGRAM_VERSION == 1) setU32(Keys.oldFeesUntil(), lastBlock + QUOTE_BLOCKS);
+  if (PROGRAM_VERSION == 1) setU32(Keys.oldFeesUntil(), lastBlock + QUOTE_PACES * pace());
 }
 
 /** Pays the author the tips and half of the rest. The other half is burned, so that filling one's own block costs something. */

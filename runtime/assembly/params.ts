@@ -1,5 +1,10 @@
 import { Reader } from "./reader";
-import { get, Keys } from "./storage";
+import { get, getU32, Keys } from "./storage";
+
+/** The blocks in one U (spec B1.0). What must outlast a trip to a wallet or a node is counted so. */
+export function pace(): u32 {
+  return max(getU32(Keys.pace()), 1);
+}
 
 /** What the program needs of the genesis header's `Params` (spec X9). All zeros if not stored. */
 @unmanaged

@@ -1,8 +1,8 @@
-// The price rises by a step with each block that is full of transactions signed at it, and halves
-// with any other. Each block's price is kept for as long as an era can have been born in it.
+// The price rises by a step with each pace of blocks that are full of transactions signed at it, and
+// halves with any other. Each block's price is kept for as long as an era can have been born in it.
 
 import { clear, set, Span } from "./host";
-import { Params } from "./params";
+import { pace, Params } from "./params";
 import { getOrZeros, getU32, Keys, setU32 } from "./storage";
 import { MAX_PERIOD } from "./transaction";
 import { Writer } from "./writer";
@@ -64,7 +64,8 @@ export class Demand {
 
 /** Until the price first changes, this writes nothing that admission reads. */
 export function movePrice(number: u32, isBusy: bool, lostSlots: u64): void {
-  const step = u32(max(movePressure(isBusy, lostSlots) - GRACE, 0));
+  const blocks = i32(pace());
+  const step = u32(max(movePressure(isBusy, lostSlots, blocks) / blocks - GRACE, 0));
   const before = Price.after(number - 1);
   const changes = before.changes + u32(step != before.step);
   if (changes == 0) return;
@@ -73,12 +74,12 @@ export function movePrice(number: u32, isBusy: bool, lostSlots: u64): void {
   if (step != before.step) setUnless(Keys.multiplier(), multiplierOf(step), BASE_MULTIPLIER);
 }
 
-function movePressure(isBusy: bool, lostSlots: u64): i32 {
+function movePressure(isBusy: bool, lostSlots: u64, paceBlocks: i32): i32 {
   const before = i32(getU32(Keys.pressure()));
-  const credit = SLOT_CREDIT * i32(min<u64>(lostSlots, MOST_CREDIT));
-  const credited = max(before - credit, -MOST_CREDIT);
+  const credit = SLOT_CREDIT * i32(min<u64>(lostSlots, MOST_CREDIT * paceBlocks));
+  const credited = max(before - credit, -MOST_CREDIT * paceBlocks);
   const after = isBusy
-    ? min(credited + 1, MOST_PRESSURE)
+    ? min(credited + 1, MOST_PRESSURE * paceBlocks)
     : credited - max(-RELIEF, min(credited, RELIEF));
   if (after != before) setUnless(Keys.pressure(), after, 0);
   return after;

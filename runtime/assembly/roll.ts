@@ -1,11 +1,12 @@
 // In the last blocks before an election, every node that runs says so. What the chain knows of
 // who is running is then seconds old when it decides, and not most of an epoch.
 
+import { pace } from "./params";
 import { Seats, tolerated } from "./seats";
 import { Rules, VotingKey } from "./stakers";
 
-/** Every key's turn comes within a period. These blocks more let its answer into a block. */
-const SPARE_BLOCKS: u64 = 3;
+/** Every key's turn comes within a period. These paces more let its answer into a block. */
+const SPARE_PACES: u64 = 3;
 const SILENT_EPOCHS: u64 = 4;
 
 /** The roll call for one election, and what it shows about a key. */
@@ -20,7 +21,7 @@ export class RollCall {
   constructor(number: u32, rules: Rules) {
     this.epoch = rules.epoch();
     this.election = ((number - 1) / this.epoch + 1) * this.epoch;
-    this.blocks = rules.period + SPARE_BLOCKS;
+    this.blocks = rules.period + SPARE_PACES * pace();
   }
 
   /** Whether a report that names this block is an answer, and is not too soon after the last. */

@@ -81,6 +81,10 @@ export namespace Keys {
     return named(system(), 0xaaa7fcb6c02c3d37, 0xee5ab9865a10f118).written();
   }
 
+  export function pace(): Span {
+    return named(system(), 0x71a225b5e2547775, 0x9736728ec08e65e8).written();
+  }
+
   export function params(): Span {
     return named(system(), 0x9a6912ecfeb5c610, 0x2fecac8201de0a8f).written();
   }

@@ -65,6 +65,19 @@ test("the price doubles every eight busy blocks after ten, has a top, and halves
   assert.equal(market.price, 1);
 });
 
+test("with a pace of four, the price and a payment's age move four times as slowly", () => {
+  const market = new Market();
+  market.write("system.pace", 4);
+  const prices = [43, 1, 28, 32].map((blocks) => (market.flood(blocks), market.price));
+  assert.deepEqual(prices, [1, 1.125, 2, 4]);
+  for (let block = 0; block < 4; block++) market.block();
+  assert.equal(market.price, 2);
+
+  for (let block = 0; block < 80; block++) market.block();
+  const rankAt = (age: number) => market.rank(market.pay, market.bornAt(market.number + 1 - age));
+  assert.deepEqual([rankAt(64), rankAt(65)], [rankAt(1), rankAt(1) - 1]);
+});
+
 test("a payment never pays more than its quote, whether the price rises or falls", () => {
   const market = new Market();
   market.flood(18);

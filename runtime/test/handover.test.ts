@@ -58,6 +58,15 @@ test("a set takes over only on answers from the roll call", () => {
   }
 });
 
+test("with a pace of four, a roll call allows for twelve blocks of lag", () => {
+  const network = new Network(4, 4, 32, 2);
+  network.write("system.pace", 4);
+  const { voter } = network.members[0];
+  network.runTo(31);
+  assert.equal(network.refusal(network.presence(voter, 17)), "stale");
+  assert.equal(network.refusal(network.presence(voter, 18)), undefined);
+});
+
 test("a set that does not answer is forgotten, and the locks of its newcomers start", () => {
   const network = new Network(2, 3);
   const fleeting = network.candidate("fleeting");

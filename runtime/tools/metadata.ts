@@ -251,6 +251,7 @@ function system(table: TypeTable, types: Common, version: number): Pallet {
       map("MoreEvents", "Identity", u32, table.vec(record)),
       zerosIfAbsent(plain("EventPages", u32), 4),
       plain("Params", params),
+      plain("Pace", u32),
       // Never written. Clients take the type of a header's digest from it.
       zerosIfAbsent(plain("Digest", digest), 1),
     ],

@@ -15,7 +15,7 @@ const BASE_MULTIPLIER = 8;
 const PRICES_KEPT = 4096;
 
 const LATE_CHANGES = 5;
-const YOUNG_BLOCKS = 16;
+const YOUNG_PACES = 16;
 const TRANSFER_WEIGHT = 800_000;
 const MOST_TIP_COUNTED = 2n ** 60n;
 
@@ -74,7 +74,7 @@ export function billFor(
     birth === undefined
       ? today.changes - today.step
       : Math.min(born.changes + LATE_CHANGES, today.changes) +
-        Number(state.number - birth <= YOUNG_BLOCKS || call.weight === TRANSFER_WEIGHT);
+        Number(state.number - birth <= YOUNG_PACES * state.pace || call.weight === TRANSFER_WEIGHT);
   const offered = 8n + (8n * (tip < MOST_TIP_COUNTED ? tip : MOST_TIP_COUNTED)) / price;
   let tipSteps = 0;
   while (multiplierOf(tipSteps + 1) <= offered) tipSteps++;
@@ -118,13 +118,13 @@ export function movePrice(state: State, slot: number, wasBusy: boolean): void {
   const lastSlot = state.trie.get(Key.LastBlock)?.readBigUInt64LE();
   const lost = lastSlot === undefined ? 0 : Math.max(slot - Number(lastSlot) - 1, 0);
   const stored = state.trie.get(Key.Pressure)?.readInt32LE() ?? 0;
-  const before = Math.max(stored - SLOT_CREDIT * lost, -MOST_CREDIT);
+  const before = Math.max(stored - SLOT_CREDIT * lost, -MOST_CREDIT * state.pace);
   const pressure = wasBusy
-    ? Math.min(before + 1, MOST_PRESSURE)
+    ? Math.min(before + 1, MOST_PRESSURE * state.pace)
     : before - Math.sign(before) * Math.min(Math.abs(before), RELIEF);
 
   const today = pricesAt(state, state.number - 1);
-  const step = Math.max(pressure - GRACE, 0);
+  const step = Math.max(Math.floor(pressure / state.pace) - GRACE, 0);
   const changes = today.changes + Number(step !== today.step);
   if (changes > 0) {
     state.set(keyOf(Key.Prices, uint(4, state.number)), concat(uint(4, step), uint(4, changes)));

@@ -20,7 +20,7 @@ import type { Trie } from "./trie.js";
 
 const MAX_LIMIT = 1e9;
 const HASHES_KEPT = 4096;
-const QUOTE_BLOCKS = 8;
+const QUOTE_PACES = 8;
 const FUEL_SIZE = 8;
 const PARAMS_SIZE = 53;
 const MAX_WEIGHT = 2 ** 30 - 1;
@@ -240,7 +240,7 @@ class BlockRun {
       return false;
     }
     state.set(Key.Code, next);
-    if (this.version === 1) state.set(Key.OldFeesUntil, uint(4, state.number + QUOTE_BLOCKS));
+    if (this.version === 1) state.set(Key.OldFeesUntil, uint(4, state.number + QUOTE_PACES * state.pace));
     state.events.emit("CodeUpdated");
     return !next.equals(code);
   }

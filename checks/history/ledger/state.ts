@@ -19,6 +19,7 @@ export const Key = {
   Events: prefix("System", "Events"),
   MoreEvents: prefix("System", "MoreEvents"),
   EventPages: prefix("System", "EventPages"),
+  Pace: prefix("System", "Pace"),
   Params: prefix("System", "Params"),
   Now: prefix("Timestamp", "Now"),
   Author: prefix("Authorship", "Author"),
@@ -108,6 +109,11 @@ export class State {
   /** The stored value, or this many zeros. */
   read(key: Hex, size: number): Cursor {
     return new Cursor(this.trie.get(key) ?? Buffer.alloc(size));
+  }
+
+  /** The blocks in a pace. */
+  get pace(): number {
+    return Number(this.uint(Key.Pace)) || 1;
   }
 
   /** The hash of one of the last 4,096 blocks. */

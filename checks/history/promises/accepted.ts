@@ -12,8 +12,8 @@ import type { LineTypes } from "../record.js";
 import { unhex } from "../scale.js";
 import { canReplace, spendingIn } from "./spending.js";
 
-/** A node knows what used the nonces of so many finalized blocks (spec R1.2). */
-const NAMED_BLOCKS = 256;
+/** A node knows what used the nonces of so many U of finalized blocks (spec R1.2). */
+const NAMED_UNITS = 256;
 /** A transaction is lost once this many blocks could have held it, and did not. */
 const CHANCES = 3;
 /** The stock libraries' era. A shorter one is its sender's risk. */
@@ -120,7 +120,7 @@ class Fates {
     const heardBy = t + this.history.manifest.deadlines.finality_millis;
     const depth =
       (lastBefore(this.everyones, heardBy)?.number ?? 0) - (use?.block.number ?? Infinity);
-    return depth >= NAMED_BLOCKS || this.hasDiverged(node, heardBy);
+    return depth >= this.history.chain.blocksIn(NAMED_UNITS) || this.hasDiverged(node, heardBy);
   }
 
   /** It lost, and its sender had signed a rival with enough of a tip. Any other must be offered to the end. */

@@ -9,8 +9,8 @@ import { describeQuery, describeVerdict, type Query } from "../replay.js";
 import { headChanges } from "./heads.js";
 
 const DEEP_REORG_BLOCKS = 50;
-/** Spec N11 keeps 256. A node may be some blocks ahead of its last recorded notice. */
-const SURELY_KEPT_BLOCKS = 224;
+/** Spec N11 keeps 256U of blocks. A node may be some blocks ahead of its last recorded notice. */
+const SURELY_KEPT_UNITS = 224;
 const LAST_BLOCK_VERSION_OFFSET = 40;
 
 function holdToModel(history: History, findings: Findings, query: Query): void {
@@ -36,7 +36,7 @@ function holdToRetention(history: History, findings: Findings, query: Query, sin
   const { lowest, highest } = history.finalizedBefore(node, since);
   const oldestKept = Math.max(
     lowest,
-    query.isAboutBody ? 0 : history.finalizedBefore(node, t).highest - SURELY_KEPT_BLOCKS,
+    query.isAboutBody ? 0 : history.finalizedBefore(node, t).highest - history.chain.blocksIn(SURELY_KEPT_UNITS),
   );
   if (number >= oldestKept && number <= highest) findings.violation(describeQuery(query));
 }

@@ -129,19 +129,19 @@ export const finalizedHeightNeverFalls: Check = {
 };
 
 /** Spec B1.1. */
-const PATIENCE_SLOTS = 100;
+const PATIENCE_UNITS = 100;
 
 /** A node may sit out its clock's correction, and only then find that its head is of the future. */
 function mayHaveBecomeEarly(history: History, node: string, head: Block, t: number): boolean {
   const { chain, timeline } = history;
-  const { slotMillis } = chain.genesis;
+  const { unitMillis } = chain.genesis;
   // A notice can be late, so the head's slot may have begun by then, and its parent is a second witness.
   const cameEarly = (block?: Block) =>
     block?.seen !== undefined && block.seen < chain.slotStart(block.slot);
   return (
-    chain.slotStart(head.slot) > t - slotMillis &&
+    chain.slotStart(head.slot) > t - unitMillis &&
     [head, head.parent].some(cameEarly) &&
-    timeline.hadWrongClock(node, t - (PATIENCE_SLOTS + 1) * slotMillis, t)
+    timeline.hadWrongClock(node, t - (PATIENCE_UNITS + 1) * unitMillis, t)
   );
 }
 

@@ -18,7 +18,7 @@ export function* headChanges({ heads, chain, timeline }: History): Generator<Hea
     for (const [index, { t, hash }] of notices.slice(1).entries()) {
       const earlier = notices[index];
       const [from, to] = [chain.get(earlier.hash), chain.get(hash)];
-      const disturbed = !timeline.isUndisturbed(node, earlier.t - chain.genesis.slotMillis, t);
+      const disturbed = !timeline.isUndisturbed(node, earlier.t - chain.genesis.unitMillis, t);
       if (from && to && from !== to) yield { node, t, from, to, disturbed };
     }
   }

@@ -8,7 +8,7 @@ import type { LineTypes, NodeEntry } from "../record.js";
 import type { Incarnation } from "../timeline.js";
 
 /** A silent key votes a round after it finalizes a fresh block (spec S5); this leaves slack. */
-const BLOCKS_TO_REJOIN = 3;
+const UNITS_TO_REJOIN = 3;
 
 type Notice = LineTypes["finalized"];
 
@@ -136,7 +136,7 @@ class Pauses {
     const since = this.noticesOf
       .get(node.name)
       ?.filter((one) => one.t > doubtful.start && one.t <= t);
-    return advances(since ?? []).length > BLOCKS_TO_REJOIN;
+    return advances(since ?? []).length > this.history.chain.blocksIn(UNITS_TO_REJOIN);
   }
 
   private startsUntrusted({ node, start, lost, previous }: Incarnation): boolean {

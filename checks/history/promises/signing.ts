@@ -170,7 +170,7 @@ export const keysVote: Check = {
         ({ t }) => t - wait > all[0].t && timeline.isUndisturbed(node.name, t - wait, t),
       );
       // Blocks that are finalized together were one chance to vote.
-      const chances = distinctBy(late, ({ t }) => Math.floor(t / chain.genesis.slotMillis));
+      const chances = distinctBy(late, ({ t }) => Math.floor(t / chain.genesis.unitMillis));
       const isPartner = ({ name, signer }: NodeEntry) =>
         name === node.name || (signer && signer === node.signer);
       for (const key of node.keys?.filter((key) => history.holders.get(key)!.every(isPartner)) ??

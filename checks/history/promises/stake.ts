@@ -8,7 +8,7 @@ import type { Hex } from "../scale.js";
 import { isHonestKey } from "./signing.js";
 
 /** A roll call lasts for a period and this many blocks more (runtime/STAKE.md). */
-const ROLL_SLACK_BLOCKS = 3;
+const ROLL_SLACK_UNITS = 3;
 
 /** A fork counts too: evidence that one valid block holds, any other could. */
 export const noHonestKeySlashed: Check = {
@@ -60,7 +60,7 @@ export const liveHandovers: Check = {
 
     for (const block of finalChain.slice(1).filter(({ announced }) => announced)) {
       // A block is heard of after it is made, so this starts from the one before the roll call.
-      const before = finalChain[block.number - period - ROLL_SLACK_BLOCKS - 1];
+      const before = finalChain[block.number - period - chain.blocksIn(ROLL_SLACK_UNITS) - 1];
       const from = before?.parent ? firstHeard(before) : -Infinity;
       if (from === Infinity) continue;
       const to = firstHeard(block);

@@ -11,7 +11,7 @@ export const SETTLED = 2 ** 32 - 1;
 export const LEAST_BOND = 10n ** 12n;
 const STAKER_SIZE = 77;
 const TERMS_SIZE = 12;
-const ROLL_SLACK_BLOCKS = 3;
+const ROLL_SLACK_PACES = 3;
 
 export interface Staker {
   id: Hex;
@@ -57,7 +57,7 @@ export class Stake {
     [this.period, this.lock] = [terms.number(4), terms.big(8)];
     this.now = state.read(Key.LastBlock, 8).big(8);
     this.epoch = Number(state.uint(Key.EpochBlocks)) || this.period;
-    this.roll = this.period + ROLL_SLACK_BLOCKS;
+    this.roll = this.period + ROLL_SLACK_PACES * state.pace;
     this.isEpochEnd = this.period > 0 && state.number % this.epoch === 0;
     this.queue = new Queue(state);
   }

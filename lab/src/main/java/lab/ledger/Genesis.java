@@ -72,7 +72,10 @@ public final class Genesis {
     this.users = users;
     List<Key> council = Accounts.council(seed).keys();
     put(StorageItem.CODE.key(), Program.V1.code());
-    put(StorageItem.PARAMS.key(), params.encode());
+    put(StorageItem.PARAMS.key(), params.with(null).encode());
+    if (params.slotsIn(1) > 1) {
+      put(StorageItem.PACE.key(), new ScaleWriter().u32(params.slotsIn(1)).toBytes());
+    }
     put(StorageItem.COUNCIL.key(), new Call.SetCouncil(2, council).council());
     put(
         StorageItem.VALIDATORS.key(),
