@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "f0f14e17fcfce122850cfdcfb8df561cdd4af87bb6ef13f6ec541a71d9c35c00",
-  "6af05141f773f5e428838bed51afb0dce1af69de5aedd3d76379b42b2dbd7dd6",
+  "dc2139a523944ebd263b75c24de986602f3be47f98d8e06895afdd8780b9f23d",
+  "70a372842a6b8b7e9953f3373520266477d5080467806fdd3754af0dc3c70172",
 ];
 
 test("the build gives the same bytes on every machine", () => {

@@ -240,7 +240,8 @@ class BlockRun {
       return false;
     }
     state.set(Key.Code, next);
-    if (this.version === 1) state.set(Key.OldFeesUntil, uint(4, state.number + QUOTE_PACES * state.pace));
+    if (this.version === 1)
+      state.set(Key.OldFeesUntil, uint(4, state.number + QUOTE_PACES * state.pace));
     state.events.emit("CodeUpdated");
     return !next.equals(code);
   }

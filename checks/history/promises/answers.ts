@@ -36,7 +36,9 @@ function holdToRetention(history: History, findings: Findings, query: Query, sin
   const { lowest, highest } = history.finalizedBefore(node, since);
   const oldestKept = Math.max(
     lowest,
-    query.isAboutBody ? 0 : history.finalizedBefore(node, t).highest - history.chain.blocksIn(SURELY_KEPT_UNITS),
+    query.isAboutBody
+      ? 0
+      : history.finalizedBefore(node, t).highest - history.chain.blocksIn(SURELY_KEPT_UNITS),
   );
   if (number >= oldestKept && number <= highest) findings.violation(describeQuery(query));
 }
