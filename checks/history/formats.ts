@@ -179,9 +179,12 @@ export function readVote(cursor: Cursor): Vote {
   };
 }
 
-export function isGenuine({ kind, hash, number, round, set, key, signature }: Vote): boolean {
-  const message = concat(uint(1, kind), hash, uint(4, number), uint(8, round), uint(8, set));
-  return isSigned(key, message, signature);
+export function messageOf({ kind, hash, number, round, set }: Vote): Buffer {
+  return concat(uint(1, kind), hash, uint(4, number), uint(8, round), uint(8, set));
+}
+
+export function isGenuine(vote: Vote): boolean {
+  return isSigned(vote.key, messageOf(vote), vote.signature);
 }
 
 export function readJustification(cursor: Cursor): Justification {

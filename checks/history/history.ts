@@ -5,11 +5,13 @@ import { advances, byTime, distinctBy, groupBy, lastBefore } from "./collections
 import { readGenesis } from "./formats.js";
 import { examineJustifications, type Proof } from "./justifications.js";
 import type { Trie } from "./ledger/trie.js";
+import { likelyClaims } from "./likely-claims.js";
 import type { Answer, Lines, LineTypes, Manifest, Named, NodeEntry, RunRecord } from "./record.js";
 import { queriesIn, type Query, replay, type Verdict } from "./replay.js";
 import { Cursor, type Hex } from "./scale.js";
 import { Timeline } from "./timeline.js";
 import { calmTwins } from "./twins.js";
+import { verifyAhead } from "./verify-ahead.js";
 
 /** A node's word, by any route, that a block is final. */
 export interface Finality extends Answer, Named {
@@ -48,6 +50,7 @@ export class History {
     this.lines = lines;
     this.timeline = new Timeline(manifest, lines);
     this.chain = new Chain(decoded, lines);
+    verifyAhead(likelyClaims(this.chain, lines));
     this.proofs = examineJustifications(this.chain, lines.justification);
     const held = manifest.nodes.flatMap((node) =>
       (node.keys ?? []).map((key) => ({ ...node, key })),

@@ -43,13 +43,16 @@ export function examineJustifications(chain: Chain, lines: LineTypes["justificat
     if (!target?.parent) return { lines, precommits: [] };
 
     const set = target.parent.nextSet;
-    const position = { kind: PRECOMMIT, set: set.id, round: justification.round };
-    const precommits = justification.precommits.map((vote) => ({ ...vote, ...position }));
+    const precommits = precommitsOf(justification, set);
     const flaw =
       flawInShape(justification, target, set) ??
       (precommits.every(isGenuineCached) ? undefined : "a signature is not valid");
     return { lines, target, precommits, flaw };
   });
+}
+
+export function precommitsOf({ precommits, round }: Justification, set: ValidatorSet): Vote[] {
+  return precommits.map((vote) => ({ ...vote, kind: PRECOMMIT, set: set.id, round }));
 }
 
 /** Spec F7, but for the signatures. */

@@ -13,10 +13,17 @@ export function unhex(text: Hex): Buffer {
 }
 
 export function uint(size: number, value: number | bigint): Buffer {
+  if (typeof value === "number" && size <= 4 && value < 2 ** (8 * size)) {
+    const bytes = Buffer.allocUnsafe(size);
+    bytes.writeUIntLE(value, 0, size);
+    return bytes;
+  }
   return Buffer.from(value.toString(16).padStart(2 * size, "0"), "hex").reverse();
 }
 
 export function toUint(bytes: Buffer): bigint {
+  if (bytes.length === 8) return bytes.readBigUInt64LE();
+  if (bytes.length === 16) return bytes.readBigUInt64LE() + (bytes.readBigUInt64LE(8) << 64n);
   return BigInt(`0x0${Buffer.from(bytes).reverse().toString("hex")}`);
 }
 

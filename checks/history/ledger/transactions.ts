@@ -70,9 +70,13 @@ export function readSigned(cursor: Cursor): Signed {
   return { sender, isSr25519, signature, era, nonce, tip, call, length: cursor.at, payloadStart };
 }
 
-export function isSignedFor(signed: Signed, genesisHash: Hex, eraHash: Buffer | Hex): boolean {
+export function messageFor(signed: Signed, genesisHash: Hex, eraHash: Buffer | Hex): Buffer {
   const payload = concat(signed.payloadStart, uint(4, 1), genesisHash, eraHash);
-  const message = payload.length > 256 ? blake256(payload) : payload;
+  return payload.length > 256 ? blake256(payload) : payload;
+}
+
+export function isSignedFor(signed: Signed, genesisHash: Hex, eraHash: Buffer | Hex): boolean {
+  const message = messageFor(signed, genesisHash, eraHash);
   const verify = signed.isSr25519 ? isSignedBySr25519 : isSigned;
   return !hasSmallOrder(signed.sender) && verify(signed.sender, message, signed.signature);
 }
