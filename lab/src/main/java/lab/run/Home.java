@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import kestrel.protocol.OperatorError;
+import kestrel.rpc.json.RpcLimits;
 import kestrel.store.GenesisFile;
 import lab.hooks.KestrelMutants;
 import lab.ledger.Terms;
@@ -176,6 +177,11 @@ public final class Home {
     Venue venue = site.venue();
     Map<String, Object> all = new HashMap<>(settings);
     all.put("network.advertise", venue.advertised(member).toString());
+    // The record needs each block whole, in hex, and a node's default allows for 16 MiB of that.
+    int answerKib = 3 * (site.scenario().chain().params().maxBodyBytes() >> 10);
+    if (side == Client.KESTREL && answerKib > RpcLimits.DEFAULT.answerBytes() >> 10) {
+      all.putIfAbsent("rpc.answer_kib", answerKib);
+    }
     if (site.plan().scenario().chain().terms().hasShortLock(site.scenario().chain().params())) {
       all.putIfAbsent(
           "checkpoint", Terms.lastingCheckpoint(GenesisFile.header(site.genesisFile())));
