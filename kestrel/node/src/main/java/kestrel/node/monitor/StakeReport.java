@@ -1,0 +1,16 @@
+package kestrel.node.monitor;
+
+import java.math.BigDecimal;
+import java.util.function.Function;
+import kestrel.crypto.Key;
+import org.jspecify.annotations.Nullable;
+
+/** What stands behind a voting key, in TSR, as of the finalized block. */
+public record StakeReport(String account, BigDecimal bonded, BigDecimal slashed) {
+  /** A node does not know where a program keeps its stakes, so whoever starts it says. */
+  public interface Reader {
+    Reader NONE = (_, _) -> null;
+
+    @Nullable StakeReport read(Key key, Function<byte[], byte @Nullable []> storage);
+  }
+}
