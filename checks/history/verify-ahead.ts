@@ -68,7 +68,7 @@ function share(batch: Claim[]): SharedArrayBuffer {
 
 if (workerData === import.meta.url) {
   parentPort!.on("message", (shared: SharedArrayBuffer) => {
-    for (let rest = Buffer.from(shared); rest.length > 0; ) {
+    for (let rest = Buffer.from(shared); rest.length > 0;) {
       const end = CLAIM_AT + rest.readUInt32LE(LENGTH_AT);
       if (isGood(rest.subarray(CLAIM_AT, end))) rest[0] = GOOD;
       rest = rest.subarray(end);
