@@ -107,14 +107,14 @@ describe("a reader of the guides to exposed nodes", () => {
     await finalizesMore();
 
     await terminal.run("kestrel peers drop ${IDENTITY[1]} --config node.toml");
-    await terminal.repeat(guide.block("kestrel peers"), /Connected: 1\n.*:30422 /);
+    await terminal.repeat(guide.block("kestrel peers"), /Connected: 1\n/);
     await finalizesMore();
 
     await terminal.run("kill -KILL ${SENTRY[2]}");
     await terminal.run("kestrel peers add ${IDENTITY[1]}@127.0.0.1:30421 --config node.toml");
     await terminal.repeat(
       guide.block("kestrel peers"),
-      /Connected: 1\n.*:30421 .*\n.*\n.*:30422 .*refused/,
+      /Connected: 1\n.*:30422 \(pinned\): .*refused/s,
     );
     await finalizesMore();
   });

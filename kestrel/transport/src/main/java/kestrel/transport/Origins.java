@@ -1,7 +1,9 @@
 package kestrel.transport;
 
+import io.netty.util.NetUtil;
 import java.net.Inet4Address;
 import java.net.InetAddress;
+import java.util.Arrays;
 import java.util.HexFormat;
 import kestrel.protocol.wire.Origin;
 
@@ -15,7 +17,9 @@ final class Origins {
     boolean isCarrierGrade = isV4 && bytes[0] == 100 && (bytes[1] & 0xc0) == 64;
     boolean isUniqueLocal = !isV4 && (bytes[0] & 0xfe) == 0xfc;
     return new Origin(
-        HexFormat.of().formatHex(bytes, 0, isV4 ? 4 : 8),
+        isV4
+            ? ip.getHostAddress()
+            : NetUtil.bytesToIpAddress(Arrays.copyOf(Arrays.copyOf(bytes, 8), 16)) + "/64",
         HexFormat.of().formatHex(bytes, 0, isV4 ? 3 : 6),
         ip.isLoopbackAddress()
             || ip.isAnyLocalAddress()
