@@ -19,9 +19,26 @@ That fix let silent strangers pin heap, which is mended: see [`overdue-requests-
 
 **A later tester** ran the first case again, once: a Kestrel at 10 Mbit/s went on importing, but was 8 behind after 200 s, and one at 25 caught up in 41 s.
 
-## What is left
+## Kestrel's cure: one window for all peers
 
-Both clients still ask for the same bodies again, and so stay behind on such a link. `FetchingTest.aSlowLinkCarriesEachBodyAtMostTwice` is expected to fail. So is "bodies that are still on a slow link are not asked of that peer again" in `ordo/test/sync.test.ts`, which shows only the first kind of repeat below.
+`BodyWindow` treats the node's own link as TCP treats a path.
+
+- Bodies are asked for only up to a window of heights above the last executed block. It starts at 4, grows with each answer that took under a second, to 80, and halves with each that took over two. While nothing comes it is 2.
+- A body is asked of another peer only after twice the time that the quickest of the last three peers took. For an old block the wait starts at 4 s, and doubles while nothing comes.
+
+Taking the quickest is what tells a full link from a slow peer: one quick answer undoes what liars have shown. Strangers' times count only for strangers, and a validator never waits longer for a new block.
+We limit heights and not requests, since bodies that never come would otherwise hold the places.
+
+A node 28 MB behind on 10 Mbit/s, with the chain at 2 Mbit/s, was level after 41 s, having fetched 51 MB of a chain of 43 by 59 s. The link allows 30 s. A trial that counted requests, and doubled its patience at each late answer, took 75 s.
+`FetchingTest.aSlowLinkCarriesEachBodyAtMostTwice` now passes.
+
+The first version put empty bodies under the window too. They are never asked for, so it never grew, and a node took four blocks a pass through 4,400 empty ones. A test caught that.
+
+It costs three more round trips before a fast link is used fully. And if the first peer asked for an old block is silent, the next is asked after 4 s, not 1 or 2.
+
+## Before that
+
+Both clients asked for the same bodies again, and so stayed behind on such a link. Ordo's test is "bodies that are still on a slow link are not asked of that peer again" in `ordo/test/sync.test.ts`, which shows only the first kind of repeat below.
 
 We tried three rules in Ordo, with one run each. An unchanged Ordo beside them was 51 blocks behind after 240 s.
 
