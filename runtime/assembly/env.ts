@@ -16,6 +16,12 @@ export declare function ext_crypto_sr25519_verify_version_2(
   message: Span,
   key: usize,
 ): i32;
+/** The build turns this import into a stub (spec H7). */
+export declare function ext_tessera_ecdsa_verify_version_1(
+  signature: usize,
+  message: Span,
+  account: usize,
+): i32;
 export declare function ext_storage_get_version_1(key: Span): Span;
 export declare function ext_storage_set_version_1(key: Span, value: Span): void;
 export declare function ext_storage_clear_version_1(key: Span): void;

@@ -1,6 +1,6 @@
 import { AccountId } from "./bytes";
 import { Context } from "./context";
-import { Span, verifyEd25519, verifySr25519 } from "./host";
+import { Span, verifyEcdsa, verifyEd25519, verifySr25519 } from "./host";
 import { Writer } from "./writer";
 
 export const SIGNATURE_SIZE: u32 = 64;
@@ -9,11 +9,19 @@ const MAX_STATEMENT_SIZE: u32 = 80;
 export const enum Scheme {
   Ed25519,
   Sr25519,
+  /** Only admission may check it: a node without the extension aborts the call (spec H7). */
+  Ecdsa,
+}
+
+/** An ECDSA signature ends with the byte from which its key is recovered. */
+export function signatureSize(scheme: Scheme): u32 {
+  return SIGNATURE_SIZE + u32(scheme == Scheme.Ecdsa);
 }
 
 export function isSigned(scheme: Scheme, signature: usize, message: Span, key: AccountId): bool {
   if (isOpenToAll(key)) return false;
   if (scheme == Scheme.Sr25519) return verifySr25519(signature, message, key) == 1;
+  if (scheme == Scheme.Ecdsa) return verifyEcdsa(signature, message, key) == 1;
   return verifyEd25519(signature, message, key) == 1;
 }
 

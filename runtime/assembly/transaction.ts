@@ -2,7 +2,7 @@ import { AccountId, HASH_SIZE, lengthOf, span } from "./bytes";
 import { Context } from "./context";
 import { blake2_256, Span } from "./host";
 import { Reader } from "./reader";
-import { isSigned, Scheme, SIGNATURE_SIZE } from "./signatures";
+import { isSigned, Scheme, signatureSize } from "./signatures";
 import { ABSENT } from "./storage";
 import { Writer } from "./writer";
 
@@ -43,8 +43,8 @@ export class Transaction {
     input.require(version == SIGNED_VERSION_4);
     this.sender = input.address();
     this.scheme = input.u8();
-    input.require(this.scheme <= Scheme.Sr25519);
-    this.signature = input.take(SIGNATURE_SIZE);
+    input.require(this.scheme <= Scheme.Ecdsa);
+    this.signature = input.take(signatureSize(this.scheme));
 
     const start = input.at;
     this.readEra(input);

@@ -3,7 +3,8 @@
 import { createPublicKey, verify } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { compactAddLength, hexToU8a, u8aConcat, u8aToHex } from "@polkadot/util";
-import { blake2AsU8a, sr25519Verify } from "@polkadot/util-crypto";
+import { blake2AsU8a, secp256k1Verify, sr25519Verify } from "@polkadot/util-crypto";
+import { withImports } from "../tools/stubs.js";
 
 /** Hex keys sort as their bytes do. */
 export type State = Map<string, Uint8Array>;
@@ -35,8 +36,13 @@ export function program(version: number): Uint8Array<ArrayBuffer> {
   return new Uint8Array(readFileSync((version === 1 && process.env.MUTANT) || built));
 }
 
+const compiled = new Map<string, WebAssembly.Module>();
+
 export function compile(code: Uint8Array): WebAssembly.Module {
-  return new WebAssembly.Module(new Uint8Array(code));
+  const key = Buffer.from(code).toString("latin1");
+  if (!compiled.has(key))
+    compiled.set(key, new WebAssembly.Module(new Uint8Array(withImports(code))));
+  return compiled.get(key)!;
 }
 
 export function call(
@@ -98,7 +104,9 @@ export function call(
     ext_crypto_ed25519_verify_version_1: (signature: number, message: bigint, key: number) =>
       verifies(at(signature, 64), read(message), at(key, 32)),
     ext_crypto_sr25519_verify_version_2: (signature: number, message: bigint, key: number) =>
-      isValidSr25519(at(signature, 64), read(message), at(key, 32)),
+      accepts(sr25519Verify, at(signature, 64), read(message), at(key, 32)),
+    ext_tessera_ecdsa_verify_version_1: (signature: number, message: bigint, account: number) =>
+      accepts(secp256k1Verify, at(signature, 65), read(message), at(account, 32)),
     ext_storage_get_version_1: (key: bigint) => placeOption(get(keyOf(key))),
     ext_storage_set_version_1: (key: bigint, value: bigint) => write(keyOf(key), read(value)),
     ext_storage_clear_version_1: (key: bigint) => write(keyOf(key)),
@@ -134,9 +142,14 @@ function isValid(signature: Uint8Array, message: Uint8Array, key: Uint8Array): b
   );
 }
 
-function isValidSr25519(signature: Uint8Array, message: Uint8Array, key: Uint8Array): boolean {
+function accepts(
+  library: typeof sr25519Verify,
+  signature: Uint8Array,
+  message: Uint8Array,
+  key: Uint8Array,
+): boolean {
   try {
-    return sr25519Verify(message, signature, key);
+    return library(message, signature, key);
   } catch {
     return false; // The library throws on a bad encoding.
   }

@@ -107,19 +107,7 @@ test("an upgrade needs a higher version, and metadata", () => {
   }
 });
 
-test("the metadata names ECDSA, as polkadot-api demands, but gives it no value", () => {
-  const { chain } = story();
-  const { type } = chain.registry.lookup.types.find(
-    ({ type }) => type.path.at(-1)?.toString() === "MultiSignature",
-  )!;
-  const schemes = type.def.asVariant.variants.map(({ name, fields }) => {
-    const { def } = chain.registry.lookup.getSiType(fields[0].type);
-    return `${name}: ${def.isVariant ? `${def.asVariant.variants.length} values` : "bytes"}`;
-  });
-  assert.deepEqual(schemes, ["Ed25519: bytes", "Sr25519: bytes", "Ecdsa: 0 values"]);
-});
-
-test("an ECDSA account can spend", { todo: "known bug ecdsa-is-offered" }, () => {
+test("an ECDSA account can spend, and nobody else can for it", () => {
   const { chain } = story();
   const pair = secp256k1PairFromSeed(blake2AsU8a("ecdsa"));
   const owner = {
@@ -129,6 +117,14 @@ test("an ECDSA account can spend", { todo: "known bug ecdsa-is-offered" }, () =>
   chain.fund(owner, RICH);
   const payment = chain.sign(owner, chain.tx.balances.transferKeepAlive(alice.id, MIN));
   assert.equal(chain.refusal(payment), undefined);
+  const theft = chain.sign(
+    { ...owner, id: alice.id },
+    chain.tx.balances.transferAll(owner.id, true),
+  );
+  assert.equal(chain.refusal(theft), "signature");
+  assert.deepEqual(chain.send(owner, chain.tx.balances.transferKeepAlive(alice.id, MIN)), [
+    "Transfer",
+  ]);
 });
 
 test("two upgrades lose no fees from the totals", () => {

@@ -150,8 +150,7 @@ function extrinsic(table: TypeTable, types: Common) {
   const signature = table.enum("sp_runtime::MultiSignature", {
     Ed25519: [0, types.signature],
     Sr25519: [1, types.signature],
-    // polkadot-api signs nothing unless this name is listed, so it holds a type with no values.
-    Ecdsa: [2, table.enum("tessera::Unsupported", {})],
+    Ecdsa: [2, table.array(types.u8, 65)],
   });
   const extra = table.tuple(...extensions.map(([, type]) => type));
   const params = { Address: address, Call: call, Signature: signature, Extra: extra };

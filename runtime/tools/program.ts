@@ -7,6 +7,7 @@ import { stringToU8a, u8aConcat } from "@polkadot/util";
 import asc from "assemblyscript/asc";
 import { listedApis } from "./apis.js";
 import { metadata, runtimeVersion } from "./metadata.js";
+import { withStubs } from "./stubs.js";
 
 export const PACKAGE = fileURLToPath(new URL("../..", import.meta.url));
 
@@ -38,7 +39,7 @@ async function compile(version: number, edited: Map<string, string>): Promise<Ui
     },
   );
   if (error || !code) throw new Error(`Version ${version} did not compile:\n${stderr.toString()}`);
-  return code;
+  return withStubs(code);
 }
 
 function leb128(value: number): number[] {

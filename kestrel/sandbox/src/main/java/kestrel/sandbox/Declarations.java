@@ -1,5 +1,7 @@
 package kestrel.sandbox;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,5 +13,9 @@ final class Declarations {
   final List<HostFunction> imports = new ArrayList<>();
   final List<FunctionType> functions = new ArrayList<>();
   final List<WasmModule.Global> globals = new ArrayList<>();
+
+  /** The functions that are exported with the name and type of an extension (H7). */
+  final Map<Integer, HostFunction> extensions = new HashMap<>();
+
   int tableSize = NO_TABLE;
 }

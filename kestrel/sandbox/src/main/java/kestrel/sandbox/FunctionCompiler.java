@@ -1,5 +1,6 @@
 package kestrel.sandbox;
 
+import org.jspecify.annotations.Nullable;
 import static java.lang.constant.ConstantDescs.CD_Throwable;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
@@ -65,10 +66,20 @@ final class FunctionCompiler {
     flow = new ControlFlow(code, operands, carrySlot);
   }
 
-  void compile() {
+  /**
+   * @param extension what runs in place of the body, if the function is a stub (H7)
+   */
+  void compile(@Nullable HostFunction extension) {
     int frame = BASE_FRAME + localSlots.length + body.sizeBytes() / 8;
     account("enter", frame);
     unchargedFuel = ENTRY_FUEL + localSlots.length;
+    if (extension != null) {
+      account("charge", unchargedFuel);
+      ModuleCompiler.callHost(code, extension);
+      account("leave", frame);
+      ModuleCompiler.returnResult(code, body.type());
+      return;
+    }
     ValueType result = body.type().result();
     flow.block(result);
     for (Instruction instruction : body.instructions()) {

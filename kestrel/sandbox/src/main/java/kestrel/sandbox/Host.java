@@ -15,6 +15,8 @@ public interface Host {
 
   int verifySr25519(int signature, long message, int key, Instance caller);
 
+  int verifyEcdsa(int signature, long message, int account, Instance caller);
+
   long get(long key, Instance caller);
 
   void set(long key, long value, Instance caller);

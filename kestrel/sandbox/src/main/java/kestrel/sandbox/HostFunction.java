@@ -1,6 +1,8 @@
 package kestrel.sandbox;
 
-/** The imports of H1, each with the method of {@link Host} that serves it. */
+import java.util.EnumSet;
+import java.util.List;
+/** The imports of H1 and the extensions of H7, each with the method of {@link Host} that serves it. */
 public enum HostFunction {
   MALLOC("ext_allocator_malloc_version_1", "malloc", "(I)I"),
   BLAKE2_128("ext_hashing_blake2_128_version_1", "blake128", "(J)I"),
@@ -10,7 +12,13 @@ public enum HostFunction {
   GET("ext_storage_get_version_1", "get", "(J)J"),
   SET("ext_storage_set_version_1", "set", "(JJ)V"),
   CLEAR("ext_storage_clear_version_1", "clear", "(J)V"),
-  NEXT_KEY("ext_storage_next_key_version_1", "nextKey", "(J)J");
+  NEXT_KEY("ext_storage_next_key_version_1", "nextKey", "(J)J"),
+  VERIFY_ECDSA("ext_tessera_ecdsa_verify_version_1", "verifyEcdsa", "(IJI)I");
+
+  /** These decide which programs are valid, so a new function goes after them. */
+  static final List<HostFunction> IMPORTS = List.copyOf(EnumSet.range(MALLOC, NEXT_KEY));
+
+  static final List<HostFunction> EXTENSIONS = List.of(VERIFY_ECDSA);
 
   private final String importName;
   final String method;

@@ -102,7 +102,8 @@ final class ModuleCompiler {
   private void buildPart(ClassBuilder builder, ClassDesc part) {
     for (int function = owners.indexOf(part); function <= owners.lastIndexOf(part); function++) {
       Body body = module.bodies().get(function - module.imports().size());
-      define(builder, function, code -> new FunctionCompiler(this, module, body, code).compile());
+      HostFunction extension = module.extensionOf(function);
+      define(builder, function, code -> new FunctionCompiler(this, module, body, code).compile(extension));
     }
   }
 
@@ -116,7 +117,7 @@ final class ModuleCompiler {
         code -> code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_());
     for (int function = 0; function < module.imports().size(); function++) {
       HostFunction imported = module.imports().get(function);
-      define(builder, function, code -> callHost(code, imported));
+      define(builder, function, code -> returnResult(callHost(code, imported), imported.type));
     }
     SortedMap<Integer, Integer> entries = new TreeMap<>();
     module.entries().values().forEach(function -> entries.put(function, function));
@@ -164,13 +165,13 @@ final class ModuleCompiler {
     code.labelBinding(none).invokestatic(ACCESS, "trap", MethodTypeDesc.of(CD_Throwable)).athrow();
   }
 
-  private static void callHost(CodeBuilder code, HostFunction function) {
+  /** Passes the method's own arguments on, and leaves the result on the stack. */
+  static CodeBuilder callHost(CodeBuilder code, HostFunction function) {
     int instanceSlot = code.parameterSlot(function.type.parameters().size());
     code.aload(instanceSlot).invokestatic(ACCESS, "host", MethodTypeDesc.of(HOST, INSTANCE_TYPE));
     loadArguments(code, function.type);
     code.aload(instanceSlot);
-    code.invokeinterface(HOST, function.method, function.type.descriptor(INSTANCE_TYPE));
-    returnResult(code, function.type);
+    return code.invokeinterface(HOST, function.method, function.type.descriptor(INSTANCE_TYPE));
   }
 
   private static void loadArguments(CodeBuilder code, FunctionType type) {
@@ -179,7 +180,7 @@ final class ModuleCompiler {
     }
   }
 
-  private static void returnResult(CodeBuilder code, FunctionType type) {
+  static void returnResult(CodeBuilder code, FunctionType type) {
     code.return_(type.result() == null ? TypeKind.VOID : type.result().kind);
   }
 

@@ -112,7 +112,7 @@ final class ModuleParser {
   }
 
   private void importFunction(String name, FunctionType type) {
-    for (HostFunction function : HostFunction.values()) {
+    for (HostFunction function : HostFunction.IMPORTS) {
       if (function.importName().equals(name)
           && function.type.equals(type)
           && !declared.imports.contains(function)) {
@@ -157,6 +157,11 @@ final class ModuleParser {
     int function = readDefinedFunction(in);
     if (declared.functions.get(function).equals(FunctionType.ENTRY)) {
       entries.put(name, function);
+    }
+    for (HostFunction extension : HostFunction.EXTENSIONS) {
+      if (extension.importName().equals(name) && extension.type.equals(declared.functions.get(function))) {
+        declared.extensions.put(function, extension);
+      }
     }
   }
 

@@ -33,7 +33,12 @@ public final class WasmModule {
       List<ValueType> locals,
       int sizeBytes,
       int maxOperands,
-      List<Instruction> instructions) {}
+      List<Instruction> instructions) {
+    /** H7: no locals, {@code unreachable} and {@code end}, in a byte each. */
+    boolean onlyTraps() {
+      return sizeBytes == 3 && instructions.getFirst().op() == Op.UNREACHABLE;
+    }
+  }
 
   private final Declarations declared;
   private final List<Body> bodies;
@@ -86,6 +91,11 @@ public final class WasmModule {
 
   List<HostFunction> imports() {
     return declared.imports;
+  }
+
+  /** The extension whose stub this defined function is, if any (H7). */
+  @Nullable HostFunction extensionOf(int function) {
+    return bodies.get(function - imports().size()).onlyTraps() ? declared.extensions.get(function) : null;
   }
 
   /** The type of each function, imports first. */

@@ -33,7 +33,7 @@ public final class ModuleSource {
 
   public ModuleSource() {
     section(IMPORTS).add(code().name("env").name("memory").raw(2, 0, 1));
-    for (HostFunction host : HostFunction.values()) {
+    for (HostFunction host : HostFunction.IMPORTS) {
       section(IMPORTS).add(code().name("env").name(host.importName()).unsigned(0, type(host.type)));
     }
     section(GLOBALS).add(code().raw(Code.I32, 0).i32(HEAP_BASE).end());
@@ -104,7 +104,7 @@ public final class ModuleSource {
   }
 
   int nextFunction() {
-    return HostFunction.values().length + section(FUNCTIONS).size();
+    return HostFunction.IMPORTS.size() + section(FUNCTIONS).size();
   }
 
   int function(String descriptor, Code body) {

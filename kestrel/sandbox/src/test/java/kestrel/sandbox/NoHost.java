@@ -28,6 +28,11 @@ final class NoHost implements Host {
   }
 
   @Override
+  public int verifyEcdsa(int signature, long message, int account, Instance caller) {
+    return verify(signature, message, account, caller);
+  }
+
+  @Override
   public long get(long key, Instance caller) {
     throw new UnsupportedOperationException();
   }

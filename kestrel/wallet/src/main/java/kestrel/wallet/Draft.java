@@ -33,17 +33,17 @@ public record Draft(Hash genesis, Era era, long nonce, long tip, Call call) {
   }
 
   public Transaction withSignature(Key sender, Signature signature) {
-    return withSignature(sender, SignatureScheme.ED25519, signature);
+    return withSignature(sender, SignatureScheme.ED25519, signature.toBytes());
   }
 
-  public Transaction withSignature(Key sender, SignatureScheme scheme, Signature signature) {
+  public Transaction withSignature(Key sender, SignatureScheme scheme, byte[] signature) {
     ScaleWriter out =
         new ScaleWriter()
             .u8(SIGNED_VERSION_4)
             .u8(0)
             .key(sender)
-            .bool(scheme == SignatureScheme.SR25519)
-            .signature(signature);
+            .u8(scheme.ordinal())
+            .raw(signature);
     return Transaction.ofContent(writeTerms(out).put(call).toBytes());
   }
 

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import kestrel.crypto.Blake2b;
 import kestrel.crypto.Key;
-import kestrel.crypto.Signature;
 import kestrel.crypto.SignatureScheme;
 import kestrel.execution.host.CallTrace.HostCall;
 import kestrel.protocol.scale.ScaleWriter;
@@ -16,10 +15,28 @@ import kestrel.sandbox.Instance;
 import kestrel.sandbox.WasmModule;
 import org.jspecify.annotations.Nullable;
 
-/** H1 to H6, for one call. Each function checks, then charges, then acts, then allocates (H2). */
+/** H1 to H8, for one call. Each function checks, then charges, then acts, then allocates (H2). */
 public final class HostFunctions implements Host {
   public static final int MAX_KEY_BYTES = 512;
   public static final int MAX_VALUE_BYTES = 4 << 20;
+
+  private enum Check {
+    ED25519(HostFunction.VERIFY, SignatureScheme.ED25519, 250_000, 10),
+    SR25519(HostFunction.VERIFY_SR25519, SignatureScheme.SR25519, 300_000, 20),
+    ECDSA(HostFunction.VERIFY_ECDSA, SignatureScheme.ECDSA, 600_000, 10);
+
+    final HostFunction function;
+    final SignatureScheme scheme;
+    final long fuel;
+    final long byteFuel;
+
+    Check(HostFunction function, SignatureScheme scheme, long fuel, long byteFuel) {
+      this.function = function;
+      this.scheme = scheme;
+      this.fuel = fuel;
+      this.byteFuel = byteFuel;
+    }
+  }
 
   private final Storage storage;
   private final SignatureCache signatures;
@@ -55,12 +72,17 @@ public final class HostFunctions implements Host {
 
   @Override
   public int verify(int signature, long message, int key, Instance caller) {
-    return verify(SignatureScheme.ED25519, signature, message, key, caller);
+    return verify(Check.ED25519, signature, message, key, caller);
   }
 
   @Override
   public int verifySr25519(int signature, long message, int key, Instance caller) {
-    return verify(SignatureScheme.SR25519, signature, message, key, caller);
+    return verify(Check.SR25519, signature, message, key, caller);
+  }
+
+  @Override
+  public int verifyEcdsa(int signature, long message, int account, Instance caller) {
+    return verify(Check.ECDSA, signature, message, account, caller);
   }
 
   @Override
@@ -109,20 +131,19 @@ public final class HostFunctions implements Host {
   }
 
   private int verify(
-      SignatureScheme scheme,
+      Check check,
       int signatureAddress,
       long messageSpan,
       int keyAddress,
       Instance caller) {
-    boolean isEd25519 = scheme == SignatureScheme.ED25519;
-    byte[] signature = caller.read(Instance.span(signatureAddress, Signature.BYTES));
+    byte[] signature = caller.read(Instance.span(signatureAddress, check.scheme.signatureBytes()));
     byte[] key = caller.read(Instance.span(keyAddress, Key.BYTES));
     long messageBytes = caller.measure(messageSpan);
-    caller.charge(isEd25519 ? 250_000 + 10 * messageBytes : 300_000 + 20 * messageBytes);
+    caller.charge(check.fuel + check.byteFuel * messageBytes);
     byte[] message = caller.read(messageSpan);
-    boolean valid = signatures.verify(scheme, key, message, signature);
+    boolean valid = signatures.verify(check.scheme, key, message, signature);
     completed(
-        isEd25519 ? HostFunction.VERIFY : HostFunction.VERIFY_SR25519,
+        check.function,
         caller,
         signature,
         message,
