@@ -1,7 +1,8 @@
-/** BLAKE2b (E3), Ed25519 (E7) and sr25519 (H6). */
+/** BLAKE2b (E3), Ed25519 (E7), sr25519 (H6) and ECDSA (H8). */
 
 import { createHash } from "node:crypto";
 import { sr25519Verify, waitReady } from "@polkadot/wasm-crypto";
+import secp256k1 from "secp256k1/bindings.js";
 import sodium, { type Operation } from "sodium-native";
 import { fromHex, toHex, type Hex } from "./codec/scale.js";
 
@@ -59,7 +60,12 @@ export const verifiers = [
   verifyExactly,
 ];
 
-/** Each takes a key of 32 bytes and a signature of 64. */
+/** (n - 1) / 2, for the order n of secp256k1. */
+const MAX_S = fromHex("0x7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a0");
+
+export const SIGNATURE_BYTES = { ed25519: 64, sr25519: 64, ecdsa: 65 };
+
+/** Each takes a key or an account of 32 bytes, and a signature of its length. */
 export const SCHEMES = {
   ed25519: (key: Buffer, message: Buffer, signature: Buffer) =>
     verifiers.some((accepts) => accepts(key, message, signature)),
@@ -71,6 +77,19 @@ export const SCHEMES = {
       // The library is WebAssembly too, and its trap must not pass for the program's (X6).
       throw new Error("the sr25519 library failed", { cause });
     }
+  },
+
+  ecdsa(account: Buffer, message: Buffer, signature: Buffer): boolean {
+    if (signature[64] > 1 || signature.subarray(32, 64).compare(MAX_S) > 0) return false;
+    const [rs, digest] = [signature.subarray(0, 64), blake2b(message)];
+    let key;
+    try {
+      key = secp256k1.ecdsaRecover(rs, signature[64], digest);
+    } catch (error) {
+      if (/could not be (parsed|recover)/.test((error as Error).message)) return false;
+      throw error;
+    }
+    return blake2b(key).equals(account);
   },
 };
 

@@ -3,13 +3,14 @@
 import { Key, type Transaction } from "../codec/block.js";
 import { ensure, fixed, prefixed, struct, tryDecode, u64 } from "../codec/scale.js";
 import type { Codec, Decoded } from "../codec/scale.js";
+import { SIGNATURE_BYTES } from "../crypto.js";
 import { Priority } from "../pool/priority.js";
 
 export type Name = Decoded<typeof Name>;
 export const Name = prefixed("\x00", struct({ sender: Key, nonce: u64, tip: Priority }));
 
 const SIGNED_BY_KEY = Buffer.of(0x84, 0);
-const SIGNATURE_BYTES = 65;
+const ECDSA = 2;
 
 function neverWritten(): never {
   throw new Error("a name is only read from a transaction");
@@ -34,7 +35,7 @@ const Layout: Codec<Name> = {
     reader.compact();
     ensure(fixed(2).read(reader).equals(SIGNED_BY_KEY), "it is not signed by a key");
     const sender = Key.read(reader);
-    reader.take(SIGNATURE_BYTES);
+    reader.take(SIGNATURE_BYTES[reader.byte() === ECDSA ? "ecdsa" : "ed25519"]);
     const hasEra = reader.byte() !== 0;
     if (hasEra) reader.byte();
     const [nonce, tip] = [WideCompact.read(reader), WideCompact.read(reader)];

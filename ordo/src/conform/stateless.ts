@@ -5,7 +5,7 @@ import { executeWitness } from "../chain/witness.js";
 import { Block, hashIn, Header, Witness } from "../codec/block.js";
 import { compact, decode, fromHex, natural, toHex, tryDecode, type Codec } from "../codec/scale.js";
 import { Heartbeat, Justification, Vote } from "../codec/votes.js";
-import { SCHEMES } from "../crypto.js";
+import { SCHEMES, SIGNATURE_BYTES } from "../crypto.js";
 import { Message } from "../network/messages.js";
 import type { HostCall } from "../sandbox/machine.js";
 import { flawIn } from "../sandbox/module.js";
@@ -46,10 +46,9 @@ export const STATELESS = {
     const [key, message, signature] = [request.key, request.message, request.signature].map(
       fromHex,
     );
-    const accepts = SCHEMES[request.sr25519 === true ? "sr25519" : "ed25519"];
-    return {
-      valid: key.length === 32 && signature.length === 64 && accepts(key, message, signature),
-    };
+    const scheme = (["sr25519", "ecdsa"] as const).find((it) => request[it] === true) ?? "ed25519";
+    const fits = key.length === 32 && signature.length === SIGNATURE_BYTES[scheme];
+    return { valid: fits && SCHEMES[scheme](key, message, signature) };
   },
 
   check_code(request: Request) {

@@ -1,7 +1,7 @@
-/** The host functions (H1 to H6). Each checks its arguments, charges, acts, and then allocates. */
+/** The host functions (H1 to H8). Each checks its arguments, charges, acts, and then allocates. */
 
 import { bytes, encode, option } from "../codec/scale.js";
-import { blake2b, SCHEMES } from "../crypto.js";
+import { blake2b, SCHEMES, SIGNATURE_BYTES } from "../crypto.js";
 import { Recent } from "../recent.js";
 import { digest, type Nibbles } from "../trie/node.js";
 import type { Machine } from "./machine.js";
@@ -23,7 +23,7 @@ function verifying(scheme: keyof typeof SCHEMES, fuel: number, fuelPerByte: numb
   /** A transaction's signature is checked by the pool, again after each block, and in its block. */
   const verdicts = new Recent<boolean>(40_000);
   return (machine: Machine, signatureAt: number, span: bigint, keyAt: number) => {
-    const signature = machine.range(signatureAt, 64);
+    const signature = machine.range(signatureAt, SIGNATURE_BYTES[scheme]);
     const message = machine.span(span);
     const key = machine.range(keyAt, 32);
     machine.charge(fuel + fuelPerByte * message.length);
@@ -51,6 +51,7 @@ export const HOST_FUNCTIONS: Record<HostName, (machine: Machine, ...args: never[
 
   ext_crypto_ed25519_verify_version_1: verifying("ed25519", 250_000, 10),
   ext_crypto_sr25519_verify_version_2: verifying("sr25519", 300_000, 20),
+  ext_tessera_ecdsa_verify_version_1: verifying("ecdsa", 600_000, 10),
 
   ext_storage_get_version_1(machine, keySpan: bigint) {
     const key = takeKey(machine, keySpan, 25_000, 10);

@@ -47,8 +47,9 @@ export class Machine {
     this.memory = new WebAssembly.Memory({ initial: module.pages, maximum: MAX_PAGES });
     this.bytes = Buffer.from(this.memory.buffer);
     this.top = module.heapBase!;
+    const hosts = [...module.imports, ...module.stubs.values()];
     const env = {
-      ...Object.fromEntries(module.imports.map((name) => [name, this.bind(name)])),
+      ...Object.fromEntries(hosts.map((name) => [name, this.bind(name)])),
       grow: (pages: number) => this.grow(pages >>> 0),
       memory: this.memory,
     };

@@ -34,7 +34,11 @@ export class Meter {
   /** The index of the sum of the active frames, which a function sets before each of its calls. */
   private readonly frames: number[];
 
+  /** The functions whose bodies become calls of extensions, which are imported after `grow` (H7). */
+  private readonly stubs: number[];
+
   constructor(private readonly module: Module) {
+    this.stubs = [...module.stubs.keys()];
     this.fuel = leb(module.globals.length);
     this.frames = leb(module.globals.length + 1);
   }
@@ -56,6 +60,7 @@ export class Meter {
       [Section.Import]: [
         ...module.imports.map((host, i) => importOf(host, [0, ...typeIndex(module.functions[i])])),
         importOf("grow", [0, ...typeIndex(growType)]),
+        ...[...module.stubs].map(([i, host]) => importOf(host, [0, ...typeIndex(module.functions[i])])),
         importOf("memory", [2, 0, module.pages]),
       ],
       [Section.Function]: defined.map(typeIndex),
@@ -73,7 +78,7 @@ export class Meter {
         [0, Op.I32Const, ...leb(offset), Op.End].concat(list(functions.map(this.moved, this))),
       ),
       [Section.Code]: [
-        ...module.bodies.map((body, i) => sized(this.meterBody(body, defined[i].params.length))),
+        ...module.bodies.map((body, i) => sized(this.meterBody(body, imported + i))),
         ...controls.map(({ code }) => sized([0, ...code, Op.End])),
       ],
     };
@@ -96,12 +101,13 @@ export class Meter {
     ];
   }
 
-  /** The added import moves every defined function up by one. */
+  /** The added imports move every defined function up. */
   private moved(index: number): number[] {
-    return leb(index < this.module.imports.length ? index : index + 1);
+    return leb(index < this.module.imports.length ? index : index + 1 + this.stubs.length);
   }
 
-  private meterBody({ size, locals, instructions }: FunctionBody, params: number): number[] {
+  private meterBody({ size, locals, instructions }: FunctionBody, index: number): number[] {
+    const params = this.module.functions[index].params.length;
     const ownFrames = leb(locals.length);
     const code = list([...locals.slice(params), I32].map((type) => [1, type]));
     const frame = 32 + locals.length + Math.floor(size / 8);
@@ -109,6 +115,11 @@ export class Meter {
     code.push(Op.LocalTee, ...ownFrames, Op.I32Const, ...leb(stack.limit), Op.I32GtU, ...TRAP_IF);
 
     let run = { fuel: 10 + locals.length, tested: true, code: [] as number[] };
+    if (this.stubs.includes(index)) {
+      const extension = leb(this.module.imports.length + 1 + this.stubs.indexOf(index));
+      const operands = locals.flatMap((_, i) => [Op.LocalGet, i]);
+      return [...code, ...this.charge(run.fuel, true), ...operands, Op.Call, ...extension, Op.End];
+    }
     for (const instruction of instructions) {
       run.fuel += instruction.fuel;
       run.code.push(...this.rewrite(instruction, ownFrames));

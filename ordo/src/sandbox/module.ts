@@ -23,7 +23,11 @@ const HOST_TYPES = {
   ext_storage_clear_version_1: functionType([I64]),
   ext_storage_next_key_version_1: functionType([I64], I64),
 };
-export type HostName = keyof typeof HOST_TYPES;
+/** H7 */
+const EXTENSION_TYPES = { ext_tessera_ecdsa_verify_version_1: functionType([I32, I64, I32], I32) };
+const STUB = Buffer.of(0, Op.Unreachable, Op.End);
+type Extension = keyof typeof EXTENSION_TYPES;
+export type HostName = keyof typeof HOST_TYPES | Extension;
 
 interface Global {
   type: number;
@@ -46,6 +50,9 @@ export class Module {
   heapBase: number | undefined;
   /** The exported functions of P7's type. */
   entries = new Map<string, number>();
+  /** By function: those exported with an extension's name and type, and those of them that are stubs. */
+  private readonly named = new Map<number, Extension>();
+  stubs = new Map<number, Extension>();
   elements: { offset: number; functions: number[] }[] = [];
   data: { offset: number; bytes: Buffer }[] = [];
   /** The first of each name. */
@@ -123,7 +130,7 @@ export class Module {
 
   private readImport(reader: WasmReader): void {
     ensure(reader.name() === "env", "P3: an import is not from env");
-    const name = reader.name() as HostName | "memory";
+    const name = reader.name() as keyof typeof HOST_TYPES | "memory";
     if (name === "memory") {
       reader.expect(2, "P3: env.memory is not a memory");
       ensure(this.pages === 0 && !reader.flag(), "P3: the memory is repeated or has a maximum");
@@ -168,6 +175,8 @@ export class Module {
       reader.expect(0, "P4: an export is not a function");
       const index = this.readDefinedFunction(reader);
       if (sameType(this.functions[index], ENTRY_TYPE)) this.entries.set(name, index);
+      const type = Object.hasOwn(EXTENSION_TYPES, name) && EXTENSION_TYPES[name as Extension];
+      if (type && sameType(this.functions[index], type)) this.named.set(index, name as Extension);
     }
     return name;
   }
@@ -187,9 +196,12 @@ export class Module {
   }
 
   private readCode(reader: WasmReader): void {
-    const type = this.functions.at(this.imports.length + this.bodies.length);
+    const index = this.imports.length + this.bodies.length;
+    const type = this.functions.at(index);
     ensure(type !== undefined, "P1: a body has no function");
-    this.bodies.push(readBody(reader.sized(), type, this));
+    const [code, extension] = [reader.sized(), this.named.get(index)];
+    if (extension && code.equals(STUB)) this.stubs.set(index, extension);
+    this.bodies.push(readBody(code, type, this));
   }
 
   private readData(reader: WasmReader): void {

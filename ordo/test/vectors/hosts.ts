@@ -1,4 +1,4 @@
-/** H1 to H6, and the trace of C2. */
+/** H1 to H7, and the trace of C2. */
 
 import { blake2b, KeyPair } from "../../src/crypto.js";
 import { HEAP_BASE, HOSTS, program, span } from "./assembler.js";
@@ -12,6 +12,7 @@ import {
   returns,
   type Case,
 } from "./call.js";
+import { stubs } from "./ecdsa.js";
 import { wideKeys } from "./model-trie.js";
 import { SR25519 } from "./signatures.js";
 import { bytes, filled, hex, join, noise, range, uint, type Part, type Vector } from "./vector.js";
@@ -587,6 +588,7 @@ export function* hosts(): Iterable<Vector> {
     writeTolls,
     code,
     traces,
+    stubs,
   ])
     yield* part();
 }

@@ -1,8 +1,9 @@
-/** E7 and H6. Each verdict follows from how the case was made, not from a verifier. */
+/** E7, H6 and H8. Each verdict follows from how the case was made, not from a verifier. */
 
 import { createHash } from "node:crypto";
 import { ed25519, ED25519_TORSION_SUBGROUP, ristretto255 } from "@noble/curves/ed25519.js";
 import * as sr25519 from "@scure/sr25519";
+import { ecdsa } from "./ecdsa.js";
 import { filled, hex, join, noise, range, uint, type Vector } from "./vector.js";
 
 const { Point } = ed25519;
@@ -115,6 +116,7 @@ function* schnorrkel() {
 
 export function* signatures(): Iterable<Vector> {
   yield* schnorrkel();
+  yield* ecdsa();
   const A = encoded(SECRET);
   const R = encoded(NONCE);
   const honest = sign(A, SECRET, R, NONCE);
