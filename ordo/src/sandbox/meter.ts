@@ -60,7 +60,9 @@ export class Meter {
       [Section.Import]: [
         ...module.imports.map((host, i) => importOf(host, [0, ...typeIndex(module.functions[i])])),
         importOf("grow", [0, ...typeIndex(growType)]),
-        ...[...module.stubs].map(([i, host]) => importOf(host, [0, ...typeIndex(module.functions[i])])),
+        ...[...module.stubs].map(([i, host]) =>
+          importOf(host, [0, ...typeIndex(module.functions[i])]),
+        ),
         importOf("memory", [2, 0, module.pages]),
       ],
       [Section.Function]: defined.map(typeIndex),

@@ -1,8 +1,7 @@
 /** H7 and H8. Each verdict follows from how the case was made, not from a verifier. */
 
 import { secp256k1 } from "@noble/curves/secp256k1.js";
-import { body, HEAP_BASE, price, sized, span, table, type Func } from "./assembler.js";
-import { program } from "./assembler.js";
+import { body, HEAP_BASE, price, program, sized, span, table, type Func } from "./assembler.js";
 import { aborts, atTheLimit, fuelOf, PAGE, returns, type Case } from "./call.js";
 import { filled, H, join, noise, range, uint, type Vector } from "./vector.js";
 
@@ -41,7 +40,13 @@ function accountFor(x: bigint, s: bigint): Buffer {
 }
 
 export function* ecdsa(): Iterable<Vector> {
-  function judges(valid: boolean, name: string, signature: Buffer, key = ECDSA.key, message = MESSAGE) {
+  function judges(
+    valid: boolean,
+    name: string,
+    signature: Buffer,
+    key = ECDSA.key,
+    message = MESSAGE,
+  ) {
     const request = { op: "verify", key, message, signature, ecdsa: true };
     return { name: `H8 ${name}`, request, expect: { valid } };
   }
@@ -88,7 +93,12 @@ export function* ecdsa(): Iterable<Vector> {
 }
 
 /** Function 1 is exported as the extension, and its result is the output. */
-function asking(valid: number, call = "call f1", signatureAt = HEAP_BASE, accountAt = HEAP_BASE + 65) {
+function asking(
+  valid: number,
+  call = "call f1",
+  signatureAt = HEAP_BASE,
+  accountAt = HEAP_BASE + 65,
+) {
   const operands = `i32.const ${signatureAt} i64.const ${span(HEAP_BASE + 97, 5)} i32.const ${accountAt}`;
   return {
     code: `i32.const 0 ${operands} ${call} i32.store 2 0 i64.const ${span(0, 4)}`,
@@ -102,21 +112,19 @@ function asking(valid: number, call = "call f1", signatureAt = HEAP_BASE, accoun
 
 /** The stub is called from so deep that the frames, with its own of 35, sum to `total`. */
 function deep(total: number): Case {
-  const depth = 400;
+  const depth = 452;
   const frame = (func: Func, locals: number) => 32 + locals + Math.floor(body(func).length / 8);
   const down = "local.get 0 i32.const 1 i32.sub call f2";
   const ask = "i32.const 0 i64.const 0 i32.const 0 call f1 drop";
   const sinker = { type: "i32 ->", code: `local.get 0 if void ${down} else ${ask} end` };
   const code = `i32.const ${depth} call f2 i64.const 0`;
-  const padded = { ...sinker, locals: [[40 - frame(sinker, 1), "i32"]] } satisfies Func;
-  const sinkerLocals = 1 + padded.locals[0][0];
-  const below = 35 + (depth + 1) * frame(padded, sinkerLocals);
-  const spare = total - below - frame({ code, locals: [[200, "i32"]] }, 2);
-  const each = 10 + sinkerLocals + price("local.get 0 if");
+  const below = 35 + (depth + 1) * frame(sinker, 1);
+  const spare = total - below - frame({ code, locals: [[1, "i32"]] }, 2);
+  const each = 11 + price("local.get 0 if");
   return {
     code,
     locals: [[spare, "i32"]],
-    functions: [STUB, padded],
+    functions: [STUB, sinker],
     exports: [[sized(EXTENSION), 0, 1]],
     extra: (depth + 1) * each + depth * price(down) + price(ask) + 13 + 600_000,
   };
