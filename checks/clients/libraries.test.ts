@@ -10,7 +10,14 @@ import { type Hex, program } from "./repository.js";
 import { sizeOf } from "./scale.js";
 import { eventually } from "./shell.js";
 import { type Sidecar, startSidecar } from "./sidecar.js";
-import { account, type Person, person, soleCouncillor, sr25519Person } from "./wallet.js";
+import {
+  account,
+  ecdsaPerson,
+  type Person,
+  person,
+  soleCouncillor,
+  sr25519Person,
+} from "./wallet.js";
 
 /** Blocks in which the upgrade's transaction must be included. */
 const NOTICE = 12;
@@ -20,6 +27,7 @@ const councillor = person("councillor");
 const sendersOf = (library: string) => [
   person(`${library} by Ed25519`),
   sr25519Person(`${library} by sr25519`),
+  ecdsaPerson(`${library} by ECDSA`),
 ];
 
 const feeOf = (transaction: Hex, version: number) => FEES[version](BigInt(sizeOf(transaction)));

@@ -84,7 +84,9 @@ async function polkadotApi(t: TestContext, node: Node): Promise<Library> {
   t.after(() => client.destroy());
   const api: any = client.getUnsafeApi();
   const draft = (sender: Person, recipient: Person, value: bigint): [any, unknown] => {
-    const scheme = sender.pair.type === "sr25519" ? "Sr25519" : "Ed25519";
+    const scheme = (["Ed25519", "Sr25519", "Ecdsa"] as const).find(
+      (name) => name.toLowerCase() === sender.pair.type,
+    )!;
     const dest = { type: "Id", value: recipient.pair.address };
     return [
       api.tx.Balances.transfer_keep_alive({ dest, value }),

@@ -30,10 +30,14 @@ export function sr25519Person(name: string): Person {
   return withKey(name, "sr25519");
 }
 
-function withKey(name: string, type: "ed25519" | "sr25519"): Person {
+export function ecdsaPerson(name: string): Person {
+  return withKey(name, "ecdsa");
+}
+
+function withKey(name: string, type: "ed25519" | "sr25519" | "ecdsa"): Person {
   const seed = blake2AsHex(name);
   const pair = new Keyring({ type }).addFromSeed(hexToU8a(seed));
-  return { seed, id: u8aToHex(pair.publicKey), pair, sign: (message) => pair.sign(message) };
+  return { seed, id: u8aToHex(pair.addressRaw), pair, sign: (message) => pair.sign(message) };
 }
 
 const registry = new TypeRegistry();

@@ -1,5 +1,6 @@
 import { createPublicKey, verify } from "node:crypto";
 import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
+import { secp256k1 } from "@noble/curves/secp256k1.js";
 import { sr25519Verify } from "@polkadot/util-crypto";
 import { createBLAKE2b, type IHasher } from "hash-wasm";
 import { type Hex, toUint, unhex } from "./scale.js";
@@ -24,6 +25,18 @@ export function isSigned(key: Hex, message: Buffer, signature: Buffer): boolean 
 export function isSignedBySr25519(key: Hex, message: Buffer, signature: Buffer): boolean {
   try {
     return sr25519Verify(message, signature, unhex(key));
+  } catch {
+    return false;
+  }
+}
+
+/** Spec H8. The library throws at numbers out of range, and when there is no key to recover. */
+export function isSignedByEcdsa(account: Hex, message: Buffer, signature: Buffer): boolean {
+  try {
+    const pair = secp256k1.Signature.fromBytes(signature.subarray(0, 64), "compact");
+    if (pair.hasHighS() || signature[64] > 1) return false;
+    const key = pair.addRecoveryBit(signature[64]).recoverPublicKey(blake256(message));
+    return blake256(Buffer.from(key.toBytes(true))).equals(unhex(account));
   } catch {
     return false;
   }

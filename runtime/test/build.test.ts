@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "f0f14e17fcfce122850cfdcfb8df561cdd4af87bb6ef13f6ec541a71d9c35c00",
-  "6af05141f773f5e428838bed51afb0dce1af69de5aedd3d76379b42b2dbd7dd6",
+  "299207295c6d653947fd03e1d46d7b86e30fd5171c46b46dbb7978bbefd15927",
+  "c79299487a9b2e0743ffb90fc34655d5cd23784b2e64da1f1a27ee2db258acec",
 ];
 
 test("the build gives the same bytes on every machine", () => {

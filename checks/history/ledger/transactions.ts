@@ -1,6 +1,12 @@
 // Transactions and calls, as runtime/README.md describes them.
 
-import { blake256, hasSmallOrder, isSigned, isSignedBySr25519 } from "../crypto.js";
+import {
+  blake256,
+  hasSmallOrder,
+  isSigned,
+  isSignedByEcdsa,
+  isSignedBySr25519,
+} from "../crypto.js";
 import { concat, Cursor, type Hex, uint } from "../scale.js";
 
 export type Call = { weight: number } & (
@@ -22,7 +28,7 @@ export type Named<Name> = Call & { name: Name };
 
 export interface Signed {
   sender: Hex;
-  isSr25519: boolean;
+  scheme: number;
   signature: Buffer;
   era?: { period: number; phase: number };
   nonce: number;
@@ -33,6 +39,12 @@ export interface Signed {
   /** The call, era, nonce and tip, with which the signed payload starts. */
   payloadStart: Buffer;
 }
+
+const SCHEMES = [
+  { size: 64, verify: isSigned },
+  { size: 64, verify: isSignedBySr25519 },
+  { size: 65, verify: isSignedByEcdsa },
+];
 
 const MAX_KEY_SIZE = 446;
 /** The weight of a staking or council call, and the limit of a report. */
@@ -56,8 +68,9 @@ export function readSigned(cursor: Cursor): Signed {
   cursor.count();
   cursor.require(cursor.number(1) === 0x84);
   const sender = readAddress(cursor);
-  const isSr25519 = readBool(cursor);
-  const signature = cursor.take(64);
+  const scheme = cursor.number(1);
+  cursor.require(scheme < SCHEMES.length);
+  const signature = cursor.take(SCHEMES[scheme].size);
 
   const extensionsAt = cursor.at;
   const era = readEra(cursor);
@@ -67,13 +80,13 @@ export function readSigned(cursor: Cursor): Signed {
   const callAt = cursor.at;
   const call = readCall(cursor, false);
   const payloadStart = Buffer.concat([cursor.since(callAt), extensions]);
-  return { sender, isSr25519, signature, era, nonce, tip, call, length: cursor.at, payloadStart };
+  return { sender, scheme, signature, era, nonce, tip, call, length: cursor.at, payloadStart };
 }
 
 export function isSignedFor(signed: Signed, genesisHash: Hex, eraHash: Buffer | Hex): boolean {
   const payload = concat(signed.payloadStart, uint(4, 1), genesisHash, eraHash);
   const message = payload.length > 256 ? blake256(payload) : payload;
-  const verify = signed.isSr25519 ? isSignedBySr25519 : isSigned;
+  const { verify } = SCHEMES[signed.scheme];
   return !hasSmallOrder(signed.sender) && verify(signed.sender, message, signed.signature);
 }
 

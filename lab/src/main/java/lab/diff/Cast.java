@@ -7,7 +7,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
-import kestrel.crypto.SignatureScheme;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
@@ -42,6 +41,7 @@ final class Cast {
 
   final List<Sender> oddSigners = OddSigners.all();
   final List<Sender> sr25519Signers;
+  final List<Sender> ecdsaSigners;
   final List<Sender> council;
 
   private final long seed;
@@ -57,12 +57,9 @@ final class Cast {
     mayflies = senders(new Accounts("mayfly", seed, 8));
     council = senders(Accounts.council(seed));
     Accounts wallets = new Accounts("sr25519", seed, 3);
-    sr25519Signers =
-        IntStream.range(0, wallets.count())
-            .mapToObj(wallets::secret)
-            .map(Sr25519Signer::fromSeed)
-            .map(signer -> new Sender(signer.key(), SignatureScheme.SR25519, signer::sign))
-            .toList();
+    List<byte[]> secrets = IntStream.range(0, wallets.count()).mapToObj(wallets::secret).toList();
+    sr25519Signers = secrets.stream().map(Sr25519Signer::fromSeed).map(Sender::of).toList();
+    ecdsaSigners = secrets.stream().map(EcdsaSigner::sender).toList();
     voters = Accounts.validators(seed, 2 * OPERATORS);
     operators = IntStream.range(0, OPERATORS).mapToObj(this::operator).toList();
     authors =
@@ -85,7 +82,8 @@ final class Cast {
   }
 
   Header writeGenesis(Path file) {
-    Stream.of(hoarders, oddSigners, sr25519Signers, stakers().subList(SEATS, OPERATORS))
+    Stream.of(
+            hoarders, oddSigners, sr25519Signers, ecdsaSigners, stakers().subList(SEATS, OPERATORS))
         .flatMap(List::stream)
         .forEach(sender -> genesis.fund(sender.key()));
     return genesis
@@ -101,7 +99,7 @@ final class Cast {
 
   List<Key> everyone() {
     Stream<Key> others =
-        Stream.of(hoarders, mayflies, stakers(), oddSigners, sr25519Signers, council)
+        Stream.of(hoarders, mayflies, stakers(), oddSigners, sr25519Signers, ecdsaSigners, council)
             .flatMap(List::stream)
             .map(Sender::key);
     return Stream.concat(users.keys().stream(), others).toList();

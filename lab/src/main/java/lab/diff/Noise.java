@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleReader;
@@ -71,7 +72,8 @@ final class Noise {
 
   private static Transaction unreduced(Sender sender, Draft draft) {
     return draft.withSignature(
-        sender.key(), OddSigners.unreduced(sender.signer().apply(draft.message())));
+        sender.key(),
+        OddSigners.unreduced(Signature.fromBytes(sender.signer().apply(draft.message()))));
   }
 
   private static Transaction damaged(Transaction transaction, long seed) {

@@ -45,6 +45,7 @@ record PrimitiveChecks(Stage stage) {
     for (int i = 0; i < ROUNDS; i++) {
       trieRoot();
       signature();
+      ecdsaSignature();
       header(stage.dice.nextBoolean() ? branch.head() : stage.chain.genesis());
       compact();
       damagedProof(entries, branch.head().stateRoot(), key);
@@ -105,18 +106,29 @@ record PrimitiveChecks(Stage stage) {
                 List.of(stage.cast.hoarders, stage.cast.oddSigners, stage.cast.sr25519Signers)));
     boolean isSr25519 = (sender.scheme() == SignatureScheme.SR25519) != dice.oneIn(10);
     byte[] message = dice.bytes(dice.nextInt(200));
-    Signature signature = sender.signer().apply(message);
+    Signature signature = Signature.fromBytes(sender.signer().apply(message));
     byte[] signed = (dice.oneIn(6) ? OddSigners.unreduced(signature) : signature).toBytes();
     if (isSr25519 && dice.oneIn(5)) {
       signed[Signature.BYTES - 1] ^= (byte) Sr25519.MARKER;
     }
-    ObjectNode request =
-        Json.request("verify")
-            .put("sr25519", isSr25519)
-            .put("key", Hex.encode(atTimesDamaged(sender.key().toBytes())))
-            .put("message", Hex.encode(atTimesDamaged(message)))
-            .put("signature", Hex.encode(atTimesDamaged(signed)));
-    countValidity(isSr25519 ? "sr25519 signatures" : "signatures", request);
+    countValidity(
+        isSr25519 ? "sr25519 signatures" : "signatures",
+        verifying(sender, message, signed).put("sr25519", isSr25519));
+  }
+
+  private void ecdsaSignature() {
+    Sender sender = stage.dice.oneOf(stage.cast.ecdsaSigners);
+    byte[] message = stage.dice.bytes(stage.dice.nextInt(200));
+    byte[] signature = sender.signer().apply(message);
+    byte[] signed = stage.dice.oneIn(2) ? EcdsaSigner.oddForm(signature, stage.dice) : signature;
+    countValidity("ECDSA signatures", verifying(sender, message, signed).put("ecdsa", true));
+  }
+
+  private ObjectNode verifying(Sender sender, byte[] message, byte[] signed) {
+    return Json.request("verify")
+        .put("key", Hex.encode(atTimesDamaged(sender.key().toBytes())))
+        .put("message", Hex.encode(atTimesDamaged(message)))
+        .put("signature", Hex.encode(atTimesDamaged(signed)));
   }
 
   private void header(Header header) {

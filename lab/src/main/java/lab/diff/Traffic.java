@@ -69,6 +69,7 @@ final class Traffic {
             .or(8, this::oddBatch)
             .or(5, this::signOddly)
             .or(5, offer -> offer.add("sr25519", dice.oneOf(cast.sr25519Signers), mix.nextCall()))
+            .or(5, offer -> offer.add("ECDSA", dice.oneOf(cast.ecdsaSigners), mix.nextCall()))
             .or(4, this::storeOnCredit)
             .or(5, this::mortal)
             .or(10, offer -> noise.add(offer, user(), mix.nextCall()));

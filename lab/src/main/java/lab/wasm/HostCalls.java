@@ -91,10 +91,15 @@ final class HostCalls {
   }
 
   private void verify() {
-    pointer(Layout.SIGNATURE, 64);
+    boolean isEcdsa = dice.oneIn(4);
+    pointer(Layout.SIGNATURE, isEcdsa ? 65 : 64);
     bytes();
     pointer(Layout.PUBLIC_KEY, 32);
-    call(dice.oneIn(3) ? HostFunction.VERIFY_SR25519 : HostFunction.VERIFY);
+    if (isEcdsa) {
+      function.indexed(Op.CALL, function.scope.ecdsaStub);
+    } else {
+      call(dice.oneIn(3) ? HostFunction.VERIFY_SR25519 : HostFunction.VERIFY);
+    }
   }
 
   private void pointer(int usual, int length) {

@@ -41,7 +41,7 @@ public final class RandomProgram {
     int pages = dice.oneIn(4) ? 1 + dice.nextInt(16) : 1;
     int heapBase = dice.oneIn(6) ? pages * Assembly.PAGE_BYTES : Layout.HEAP + 9;
     assembly = new Assembly(imports, pages, heapBase - dice.nextInt(10));
-    scope = new Scope(assembly, dice.oneIn(4) ? 25 : 1000);
+    scope = new Scope(assembly, dice.oneIn(4) ? 25 : 1000, addStub());
     addGlobals();
     addData();
     addEntries(addFunctions());
@@ -69,6 +69,14 @@ public final class RandomProgram {
     long limit = dice.oneIn(8) ? dice.oneOf(0, -1, -90_000, 30_000, 400_000) : 20_000_000;
     ScaleWriter content = new ScaleWriter().u8(dice.oneIn(20) ? 1 : 0).u64(limit).bytes(note);
     return Transaction.ofContent((dice.oneIn(20) ? content.u8(0) : content).toBytes());
+  }
+
+  /** Now and then it just misses being a stub (H7), and so traps. */
+  private int addStub() {
+    Code code = dice.oneIn(40) ? Code.of(Op.UNREACHABLE, Op.UNREACHABLE) : Code.of(Op.UNREACHABLE);
+    int stub = assembly.function(assembly.type(HostFunction.VERIFY.type()), Body.of(0, code));
+    assembly.export("ext_tessera_ecdsa_verify_version_" + (dice.oneIn(40) ? 2 : 1), stub);
+    return stub;
   }
 
   private void addGlobals() {

@@ -22,7 +22,11 @@ final class Scope {
   /** One choice in so many takes an option that is likely to abort the call. */
   final int calm;
 
-  Scope(Assembly assembly, int calm) {
+  /** The function that asks for H7's ECDSA check. */
+  final int ecdsaStub;
+
+  Scope(Assembly assembly, int calm, int ecdsaStub) {
+    this.ecdsaStub = ecdsaStub;
     this.assembly = assembly;
     this.calm = calm;
   }

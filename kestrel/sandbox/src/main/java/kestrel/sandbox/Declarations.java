@@ -1,9 +1,9 @@
 package kestrel.sandbox;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** What a module has declared so far, and so what its later sections may refer to. */
 final class Declarations {

@@ -1,6 +1,5 @@
 package kestrel.sandbox;
 
-import org.jspecify.annotations.Nullable;
 import static java.lang.constant.ConstantDescs.CD_Throwable;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
@@ -21,6 +20,7 @@ import java.util.List;
 import kestrel.sandbox.WasmModule.Body;
 import kestrel.sandbox.WasmModule.Global;
 import kestrel.sandbox.WasmModule.Instruction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles one function to one static method, which takes the instance after its parameters.

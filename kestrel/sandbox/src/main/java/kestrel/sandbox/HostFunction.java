@@ -2,7 +2,10 @@ package kestrel.sandbox;
 
 import java.util.EnumSet;
 import java.util.List;
-/** The imports of H1 and the extensions of H7, each with the method of {@link Host} that serves it. */
+
+/**
+ * The imports of H1 and the extensions of H7, each with the method of {@link Host} that serves it.
+ */
 public enum HostFunction {
   MALLOC("ext_allocator_malloc_version_1", "malloc", "(I)I"),
   BLAKE2_128("ext_hashing_blake2_128_version_1", "blake128", "(J)I"),

@@ -103,7 +103,10 @@ final class ModuleCompiler {
     for (int function = owners.indexOf(part); function <= owners.lastIndexOf(part); function++) {
       Body body = module.bodies().get(function - module.imports().size());
       HostFunction extension = module.extensionOf(function);
-      define(builder, function, code -> new FunctionCompiler(this, module, body, code).compile(extension));
+      define(
+          builder,
+          function,
+          code -> new FunctionCompiler(this, module, body, code).compile(extension));
     }
   }
 

@@ -159,7 +159,8 @@ final class ModuleParser {
       entries.put(name, function);
     }
     for (HostFunction extension : HostFunction.EXTENSIONS) {
-      if (extension.importName().equals(name) && extension.type.equals(declared.functions.get(function))) {
+      if (extension.importName().equals(name)
+          && extension.type.equals(declared.functions.get(function))) {
         declared.extensions.put(function, extension);
       }
     }

@@ -95,7 +95,9 @@ public final class WasmModule {
 
   /** The extension whose stub this defined function is, if any (H7). */
   @Nullable HostFunction extensionOf(int function) {
-    return bodies.get(function - imports().size()).onlyTraps() ? declared.extensions.get(function) : null;
+    return bodies.get(function - imports().size()).onlyTraps()
+        ? declared.extensions.get(function)
+        : null;
   }
 
   /** The type of each function, imports first. */

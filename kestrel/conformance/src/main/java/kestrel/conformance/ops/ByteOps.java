@@ -27,7 +27,9 @@ final class ByteOps {
     byte[] key = request.get("key").bytes();
     byte[] message = request.get("message").bytes();
     SignatureScheme scheme =
-        request.flag("sr25519") ? SignatureScheme.SR25519 : request.flag("ecdsa") ? SignatureScheme.ECDSA : SignatureScheme.ED25519;
+        request.flag("sr25519")
+            ? SignatureScheme.SR25519
+            : request.flag("ecdsa") ? SignatureScheme.ECDSA : SignatureScheme.ED25519;
     return object().put("valid", scheme.verify(key, message, request.get("signature").bytes()));
   }
 

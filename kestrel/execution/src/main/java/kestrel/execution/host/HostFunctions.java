@@ -131,23 +131,14 @@ public final class HostFunctions implements Host {
   }
 
   private int verify(
-      Check check,
-      int signatureAddress,
-      long messageSpan,
-      int keyAddress,
-      Instance caller) {
+      Check check, int signatureAddress, long messageSpan, int keyAddress, Instance caller) {
     byte[] signature = caller.read(Instance.span(signatureAddress, check.scheme.signatureBytes()));
     byte[] key = caller.read(Instance.span(keyAddress, Key.BYTES));
     long messageBytes = caller.measure(messageSpan);
     caller.charge(check.fuel + check.byteFuel * messageBytes);
     byte[] message = caller.read(messageSpan);
     boolean valid = signatures.verify(check.scheme, key, message, signature);
-    completed(
-        check.function,
-        caller,
-        signature,
-        message,
-        key);
+    completed(check.function, caller, signature, message, key);
     return valid ? 1 : 0;
   }
 
