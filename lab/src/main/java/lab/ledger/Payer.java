@@ -18,7 +18,7 @@ public record Payer(Key key, Function<Draft, Transaction> signer) {
         signer.key(),
         draft ->
             draft.withSignature(
-                signer.key(), SignatureScheme.SR25519, signer.sign(draft.message())));
+                signer.key(), SignatureScheme.SR25519, signer.sign(draft.message()).toBytes()));
   }
 
   public Transaction sign(Draft draft) {
