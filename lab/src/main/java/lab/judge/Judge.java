@@ -24,6 +24,7 @@ import lab.network.Client;
 import lab.record.Lines;
 import lab.record.RunInfo;
 import lab.run.Activities;
+import lab.scenario.Member;
 import lab.scenario.Pass;
 import lab.scenario.Plan;
 import lab.scenario.Scenario;
@@ -158,10 +159,21 @@ public final class Judge {
               Math.min(loadEnd, genesisMillis + window.untilMillis()));
       ObjectNode during = latency.during(List.of(period));
       during.put("throughput_per_s", Happenings.throughput(history, period));
+      ObjectNode used = Resources.byNode(history, period);
+      ObjectNode byValidators =
+          used.deepCopy()
+              .retain(
+                  plan.members().stream()
+                      .filter(node -> !node.secrets().isEmpty())
+                      .map(Member::name)
+                      .toList());
       for (Client client : Client.values()) {
-        during.set(
-            client.toString(), Resources.ofClient(Resources.byNode(history, period), client));
+        during.set(client.toString(), Resources.ofClient(used, client));
+        during
+            .withObjectProperty("validators")
+            .set(client.toString(), Resources.ofClient(byValidators, client));
       }
+      during.set("nodes", used);
       windows.set(window.name(), during);
     }
     Map<String, List<Period>> turns =
