@@ -22,6 +22,8 @@ The optimizer drops all code after a call to a function that traps. So the sourc
 
 **The price.** On one core, BouncyCastle recovers a key in 128 to 145 µs once warm, and checks an Ed25519 signature in 67 to 74. So 600,000 fuel, 2.4 times Ed25519's, buys no more time than a bad Ed25519 signature already does.
 
+**The 65th byte.** polkadot.js and dedot quote a draft whose signature has 64 bytes, so our first ECDSA payments cost more than their quotes. That byte is now free.
+
 **What needed no asking.** We expected to use the same means to take the parent's hash out of X1's context. But admit needs the block's number for an era and a price, so its recording could not outlive a head in any case.
 
 **Tests.** `runtime/test/upgrade.test.ts` has the test that was expected to fail. In `checks/clients/libraries.test.ts` each library pays from an ECDSA account.

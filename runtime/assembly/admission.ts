@@ -47,7 +47,7 @@ export function admit(context: Context, input: Reader, purpose: Purpose): Span {
   if (transaction.nonce < account.nonce) return refuse("stale");
   if (transaction.nonce > account.nonce && purpose == Purpose.Block) return refuse("future");
 
-  const bid = new Bid(transaction, length, fuel.weight, context);
+  const bid = new Bid(transaction, transaction.paidLength(length), fuel.weight, context);
   const fee = Amount.of(bid.price() + transaction.tip);
   if (fee.exceeds(account.spendable())) return refuse("fee");
 

@@ -49,6 +49,7 @@ class Quote {
     const version = readVersion(bytes);
     if (version != UNSIGNED_VERSION_4) {
       const transaction = new Transaction(bytes, version);
+      this.length = transaction.paidLength(this.length);
       this.tip = transaction.tip;
       this.weight = new CallFuel(bytes).weight;
       this.bid = new Bid(transaction, this.length, this.weight, context);

@@ -58,6 +58,11 @@ export class Transaction {
     return this.period != 0;
   }
 
+  /** Wallets quote a draft with a signature of 64 bytes, whatever the scheme, so more are free. */
+  paidLength(length: u32): u32 {
+    return length - min(length, signatureSize(this.scheme) - SIGNATURE_SIZE);
+  }
+
   /** How many blocks before this one a mortal era began. */
   age(context: Context): u32 {
     return (context.number - this.phase) & (this.period - 1);

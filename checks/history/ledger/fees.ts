@@ -58,12 +58,13 @@ function pricesAt(state: State, number: number): { step: number; changes: number
 export function billFor(
   state: State,
   version: number,
-  { call, tip, length }: Signed,
+  { call, tip, length, signature }: Signed,
   birth?: number,
 ): Bill {
   const paysOldFee = birth !== undefined && birth < state.uint(Key.OldFeesUntil);
   const [base, perByte, perWeight] = FEES[paysOldFee ? 1 : version];
-  const baseFee = BigInt(base + perByte * length + perWeight * call.weight);
+  const paidLength = length - signature.length + 64;
+  const baseFee = BigInt(base + perByte * paidLength + perWeight * call.weight);
   const priceAt = (step: number) => (baseFee * multiplierOf(step)) / 8n;
   const today = pricesAt(state, state.number - 1);
   const born = pricesAt(state, birth ?? 0);
