@@ -44,6 +44,7 @@ public final class Activity implements Reasons {
   private static final int SIGNERS_VOTES = 8192;
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final RpcLoad rpcLoad = new RpcLoad(registry);
   private final Deque<Timing> recent = new ArrayDeque<>();
   private final Set<Vote> signersVotes = BoundedMap.newSet(SIGNERS_VOTES);
 
@@ -193,6 +194,10 @@ public final class Activity implements Reasons {
 
   public synchronized List<Timing> recent() {
     return List.copyOf(recent);
+  }
+
+  public RpcLoad rpcLoad() {
+    return rpcLoad;
   }
 
   public PrometheusRegistry registry() {
