@@ -2,7 +2,7 @@ import { AccountId, HASH_SIZE, lengthOf, span } from "./bytes";
 import { Context } from "./context";
 import { blake2_256, Span } from "./host";
 import { Reader } from "./reader";
-import { isSigned, Scheme, signatureSize } from "./signatures";
+import { isSigned, Scheme, SIGNATURE_SIZE, signatureSize } from "./signatures";
 import { ABSENT } from "./storage";
 import { Writer } from "./writer";
 

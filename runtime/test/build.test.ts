@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "299207295c6d653947fd03e1d46d7b86e30fd5171c46b46dbb7978bbefd15927",
-  "c79299487a9b2e0743ffb90fc34655d5cd23784b2e64da1f1a27ee2db258acec",
+  "023e02e52cff344053c97488fc40b355acc36a22ff8db2c6fc80ac4adfcc7ace",
+  "464c341def0fd5902815fd137716a7ec3996cf86847e50a27619ef1c1d53eb55",
 ];
 
 test("the build gives the same bytes on every machine", () => {
