@@ -73,7 +73,9 @@ class User {
     const { quoted, charged, block, index } = await this.library.pay(sender, recipient, AMOUNT);
 
     const { header, extrinsics } = (await this.node.rpc("chain_getBlock", block)).block;
-    const fee = feeOf(extrinsics[index], version);
+    // One byte of an ECDSA signature is free.
+    const paidFor = extrinsics[index].slice(0, sender.pair.type === "ecdsa" ? -2 : undefined);
+    const fee = feeOf(paidFor, version);
     assert.deepEqual({ quoted, charged }, { quoted: fee, charged: fee });
     assert.equal(await this.node.finalizedHash(Number(header.number)), block);
     await this.hearsOf(block);
