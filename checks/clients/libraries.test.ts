@@ -30,7 +30,11 @@ const sendersOf = (library: string) => [
   ecdsaPerson(`${library} by ECDSA`),
 ];
 
-const feeOf = (transaction: Hex, version: number) => FEES[version](BigInt(sizeOf(transaction)));
+/** One byte of such a transfer's signature is free. */
+const BY_ECDSA = /^0x.{4}8400.{64}02/;
+
+const feeOf = (transaction: Hex, version: number) =>
+  FEES[version](BigInt(sizeOf(transaction) - Number(BY_ECDSA.test(transaction))));
 
 interface Transfer {
   sender: Person;
@@ -73,9 +77,7 @@ class User {
     const { quoted, charged, block, index } = await this.library.pay(sender, recipient, AMOUNT);
 
     const { header, extrinsics } = (await this.node.rpc("chain_getBlock", block)).block;
-    // One byte of an ECDSA signature is free.
-    const paidFor = extrinsics[index].slice(0, sender.pair.type === "ecdsa" ? -2 : undefined);
-    const fee = feeOf(paidFor, version);
+    const fee = feeOf(extrinsics[index], version);
     assert.deepEqual({ quoted, charged }, { quoted: fee, charged: fee });
     assert.equal(await this.node.finalizedHash(Number(header.number)), block);
     await this.hearsOf(block);
