@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "023e02e52cff344053c97488fc40b355acc36a22ff8db2c6fc80ac4adfcc7ace",
-  "464c341def0fd5902815fd137716a7ec3996cf86847e50a27619ef1c1d53eb55",
+  "651e79276af959219d244fded671e79d8890da810502a5df795066b6a35fc80d",
+  "10b5f6bcc81916c1eb9466cc88b1306078d76816f94ce6dbc3d1184222cb216f",
 ];
 
 test("the build gives the same bytes on every machine", () => {

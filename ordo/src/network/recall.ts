@@ -79,7 +79,7 @@ export class Recall {
       open.findLast(({ identity }) => identity === contact?.identity);
     if (!peer) return;
     if (!peer.knows("keepers")) return this.finish(errand);
-    const timeoutMillis = 2 * this.node.consensus.slots.millis + 2000;
+    const timeoutMillis = 2 * this.node.consensus.slots.U + 2000;
     if (asked?.peer === peer && performance.now() < asked.millis + timeoutMillis) return;
     errand.asked = { peer, millis: performance.now() };
     peer.send({ type: "getKept", name: keeper.name, from });
