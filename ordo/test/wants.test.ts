@@ -187,7 +187,7 @@ test("what a block that lost held is new again, to fetch and to offer (N9)", () 
   const transaction = Buffer.from("a payment");
   const id = shortId(hashOf(transaction));
   const node = Object.assign(new EventEmitter(), {
-    consensus: { slot: 1, slots: new Slots(FULL_PRESET), clock: { timerSlot: 0 } },
+    consensus: { slot: 1, slots: new Slots(FULL_PRESET), clock: { timerUnit: 0 } },
     store: { body: () => [transaction] },
     pool: { arrivals: { hasten() {} }, find() {} },
   });
@@ -249,7 +249,7 @@ test("an author takes fewer only while finality lags and its own work is late", 
     const tree = { head: { header: { number: 3 } }, finalized: { header: { number: finalized } } };
     const store = { params: FULL_PRESET, body: () => Array(2000) };
     const peers = new Set([{ status: { headNumber: 0 }, silentMillis: 0 }]);
-    const node = { tree, store, peers, consensus: { slots: { T: 1000 } } };
+    const node = { tree, store, peers, consensus: { slots: new Slots(FULL_PRESET) } };
     const executor = new Executor(node as unknown as Node);
     executor["lastJobMillis"] = lastJobMillis;
     return executor.mostTransactions();

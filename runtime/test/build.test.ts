@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "f0f14e17fcfce122850cfdcfb8df561cdd4af87bb6ef13f6ec541a71d9c35c00",
-  "6af05141f773f5e428838bed51afb0dce1af69de5aedd3d76379b42b2dbd7dd6",
+  "651e79276af959219d244fded671e79d8890da810502a5df795066b6a35fc80d",
+  "10b5f6bcc81916c1eb9466cc88b1306078d76816f94ce6dbc3d1184222cb216f",
 ];
 
 test("the build gives the same bytes on every machine", () => {

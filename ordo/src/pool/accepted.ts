@@ -28,7 +28,12 @@ const TOO_MANY_LASTING = full(
 );
 
 export type Host = Pick<Node, "on" | "pool" | "chain" | "store" | "told"> & {
-  consensus: { answersClients: boolean; diverged: boolean; slot: number };
+  consensus: {
+    answersClients: boolean;
+    diverged: boolean;
+    slot: number;
+    slots: { perUnit: number };
+  };
 };
 
 /** A client, or a peer that asks for a copy, perhaps under its name. */
@@ -139,10 +144,7 @@ export class Accepted extends EventEmitter<{
         ? pool.submit(transaction, true, validation)
         : pool.refusalAsRival(transaction, hash, name);
       // N15.2: what that node has replaced may yet run, so it needs its copy too.
-      const isReplaced =
-        refusal?.why === "pooled" &&
-        !!owner &&
-        table.record(name).some(({ owners }) => owners.includes(owner));
+      const isReplaced = refusal?.why === "pooled" && !!owner;
       if (refusal && !isReplaced) return refusal;
     }
 
