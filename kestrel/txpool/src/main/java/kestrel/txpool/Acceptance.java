@@ -145,7 +145,9 @@ final class Acceptance {
               : "this node keeps no more for your address until some are final; no priority would do");
     }
     SubmitResult result =
-        toPool == null ? new SubmitResult.Known() : pool.add(transaction, toPool, true);
+        toPool == null
+            ? new SubmitResult.Known()
+            : pool.add(transaction, toPool, !request.isCopy());
     if (result instanceof SubmitResult.Outbid && hasRivalOf(request.owner, saved.claim())) {
       return join(keep(saved, tip, place), request, new SubmitResult.Known());
     }
@@ -183,7 +185,7 @@ final class Acceptance {
   }
 
   private SubmitResult join(KeptTransaction kept, Request request, SubmitResult result) {
-    int others = kept.owners.size() - (kept.owners.contains(CopyName.SELF) ? 1 : 0);
+    int others = kept.owners.size() - (kept.isOwn() ? 1 : 0);
     if (request.isCopy() && others >= MAX_OTHER_OWNERS && !kept.owners.contains(request.owner)) {
       return new SubmitResult.Full("it is kept for too many other nodes");
     }

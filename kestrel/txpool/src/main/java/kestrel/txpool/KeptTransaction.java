@@ -57,6 +57,10 @@ final class KeptTransaction {
     return Long.compareUnsigned(number, lastBlock) >= 0;
   }
 
+  boolean isOwn() {
+    return owners.contains(CopyName.SELF);
+  }
+
   boolean isWatched() {
     return !watchers.isEmpty();
   }

@@ -220,7 +220,7 @@ final class Records {
       unschedule(kept);
       kept.place.release();
       bytes -= kept.transaction.encodedLength();
-      if (kept.owners.contains(CopyName.SELF)) {
+      if (kept.isOwn()) {
         listener.disowned(kept.transaction);
       }
       kept.tell(fate.apply(kept));

@@ -70,7 +70,7 @@ public final class Resubmitter {
   private boolean offerRun(Key sender) {
     long nonce = pool.atHead(at -> pool.nonceAt(at, sender), next -> begin(sender, next));
     while (nextToOffer(sender, nonce) instanceof KeptTransaction leader) {
-      SubmitResult result = pool.admit(leader.transaction, true);
+      SubmitResult result = pool.admit(leader.transaction, false);
       synchronized (pool) {
         if (result instanceof SubmitResult.Added) {
           records.stopDoubting(leader, pool.head());

@@ -465,7 +465,8 @@ public final class TransactionPool {
     if (leaderRefuses(entry.claim(), transaction, entry.tip) instanceof SubmitResult outbid) {
       return outbid;
     }
-    entry.isLocal = local || records.get(transaction.hash()) != null;
+    entry.isLocal =
+        local || (records.get(transaction.hash()) instanceof KeptTransaction kept && kept.isOwn());
     SubmitResult result = queues.add(entry, valid.accountNonce());
     if (result instanceof SubmitResult.Added) {
       doubts.pooled(transaction);
