@@ -189,6 +189,7 @@ final class NodeWiring {
             copies,
             transactions::wallSlot,
             transactions.afterWinner(),
+            transactions.afterSlot(),
             Version.NUMBER,
             operator::peers,
             config.rpc().limits());

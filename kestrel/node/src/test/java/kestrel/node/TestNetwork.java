@@ -18,12 +18,14 @@ import kestrel.execution.Scribe;
 import kestrel.execution.Validity;
 import kestrel.execution.host.ProgramCache;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.ChainParams.Timings;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.wire.Address;
 import kestrel.signer.Signer;
 import kestrel.store.GenesisFile;
 import kestrel.trie.KeyValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A chain's genesis and its {@link TestNode}s, which share a clock and are joined by wires that
@@ -52,22 +54,32 @@ final class TestNetwork implements AutoCloseable {
   }
 
   TestNetwork(Path folder, int validators, List<KeyValue> state) throws IOException {
+    this(folder, validators, state, null);
+  }
+
+  TestNetwork(Path folder, int validators, List<KeyValue> state, @Nullable Timings timings)
+      throws IOException {
     this.folder = folder;
     this.nowMillis = 1_000_000;
-    this.genesis = writeGenesis(folder, validators, nowMillis + SLOT_MILLIS, state);
+    this.genesis = writeGenesis(folder, validators, nowMillis + SLOT_MILLIS, state, timings);
   }
 
   static Header writeGenesis(Path folder, int validators, long startMillis) throws IOException {
-    return writeGenesis(folder, validators, startMillis, scribesState());
+    return writeGenesis(folder, validators, startMillis, scribesState(), null);
   }
 
   private static Header writeGenesis(
-      Path folder, int validators, long startMillis, List<KeyValue> state) throws IOException {
+      Path folder,
+      int validators,
+      long startMillis,
+      List<KeyValue> state,
+      @Nullable Timings timings)
+      throws IOException {
     List<Key> keys = IntStream.range(0, validators).mapToObj(TestNetwork::key).sorted().toList();
     new Launch(folder.resolve("genesis.bin")).declare();
     return GenesisFile.write(
         folder.resolve("genesis.bin"),
-        ChainParams.preset(startMillis, SLOT_MILLIS),
+        ChainParams.preset(startMillis, SLOT_MILLIS).with(timings),
         new ValidatorSet(keys),
         state);
   }

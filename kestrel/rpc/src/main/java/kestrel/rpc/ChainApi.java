@@ -24,6 +24,7 @@ public final class ChainApi {
       Copies copies,
       LongSupplier wallSlot,
       Executor afterWinner,
+      Executor afterSlot,
       String version,
       IntSupplier peers,
       RpcLimits limits) {
@@ -33,7 +34,15 @@ public final class ChainApi {
     subscriptions.addTo(methods);
     state.addTo(methods);
     PoolMethods poolMethods =
-        new PoolMethods(view, importer, pool, journal, copies, wallSlot, afterWinner);
+        new PoolMethods(
+            view,
+            importer,
+            pool,
+            journal,
+            copies,
+            wallSlot,
+            afterWinner,
+            new FinalityWaits(view, afterSlot));
     new NonceFates(view, importer, nonces).addTo(methods);
     new ProgramMethods(view, importer, poolMethods).addTo(methods);
     new BlockMethods(view, results).addTo(methods);

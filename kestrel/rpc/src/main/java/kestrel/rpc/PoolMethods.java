@@ -1,5 +1,7 @@
 package kestrel.rpc;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +16,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.rpc.json.Arguments;
 import kestrel.rpc.json.Methods;
+import kestrel.rpc.json.RpcError;
 import kestrel.rpc.json.Subscription;
 import kestrel.store.api.TransactionSearch;
 import kestrel.txpool.SubmitResult;
@@ -28,7 +31,14 @@ record PoolMethods(
     Journal journal,
     Copies copies,
     LongSupplier wallSlot,
-    Executor afterWinner) {
+    Executor afterWinner,
+    FinalityWaits waits) {
+  /**
+   * @param slot the one in which it came
+   */
+  private record Submission(
+      Arguments arguments, Transaction transaction, Watcher watcher, long slot) {}
+
   private static final int UNITS_BEHIND = 8;
 
   /** The program's reasons that no block could cure, short of an upgrade (R3.1). */
@@ -72,8 +82,38 @@ record PoolMethods(
   /** Returns what completes when the client can be answered (R5.3). */
   private CompletableFuture<?> submit(
       Arguments arguments, Transaction transaction, Watcher watcher) {
+    CompletableFuture<Optional<RpcError>> outcome =
+        attempt(new Submission(arguments, transaction, watcher, wallSlot.getAsLong()));
+    arguments.holdReply(outcome);
+    return outcome;
+  }
+
+  private CompletableFuture<Optional<RpcError>> attempt(Submission submission) {
     Copies.Standing standing = copies.standing();
-    keep(transaction, arguments.address(), watcher, standing);
+    return keep(submission, standing)
+        .map(unsure -> attemptAtFinality(submission, unsure))
+        .orElseGet(() -> confirm(submission, standing));
+  }
+
+  private CompletableFuture<Optional<RpcError>> attemptAtFinality(
+      Submission submission, RpcError unsure) {
+    return waits
+        .await(
+            submission.slot, submission.arguments.address(), submission.transaction.encodedLength())
+        .thenCompose(isReached -> {
+          try {
+            return isReached ? attempt(submission) : completedFuture(Optional.of(unsure));
+          } catch (RpcError error) {
+            return completedFuture(Optional.of(error));
+          }
+        });
+  }
+
+  private CompletableFuture<Optional<RpcError>> confirm(
+      Submission submission, Copies.Standing standing) {
+    Arguments arguments = submission.arguments;
+    Transaction transaction = submission.transaction;
+    Watcher watcher = submission.watcher;
     Set<Hash> told = arguments.acceptedOnConnection();
     if (!told.add(transaction.hash())) {
       pool.unwatch(transaction.hash(), watcher);
@@ -84,23 +124,23 @@ record PoolMethods(
         standing == Copies.Standing.SUFFICIENT
             ? journal.whenSafe().thenApply(_ -> true)
             : copies.confirm(transaction, arguments.address(), journal.whenSafe(), watcher.settled);
-    arguments.holdReply(
-        isAccepted.thenApply(is -> {
-          if (is) {
-            return Optional.empty();
-          }
-          told.remove(transaction.hash());
-          return Optional.of(Errors.unconfirmed());
-        }));
-    return isAccepted;
+    return isAccepted.thenApply(is -> {
+      if (is) {
+        return Optional.empty();
+      }
+      told.remove(transaction.hash());
+      return Optional.of(Errors.unconfirmed());
+    });
   }
 
-  private void keep(
-      Transaction transaction, String address, Watcher watcher, Copies.Standing standing) {
+  /** Throws each error but the one of rule 1 in R3.1, which a later F may lift. */
+  private Optional<RpcError> keep(Submission submission, Copies.Standing standing) {
+    Transaction transaction = submission.transaction;
+    String address = submission.arguments.address();
+    Watcher watcher = submission.watcher;
     if (view.standing().diverged()) {
       throw Errors.diverged();
     }
-    long slot = wallSlot.getAsLong();
     Header finalized = view.caughtUp().finalized();
     checkRecalled();
     pool.reach(finalized);
@@ -115,15 +155,19 @@ record PoolMethods(
         TransactionSearch search = view.store().findTransaction(transaction.hash());
         if (!reportIfFinalized(search, finalized, watcher)) {
           // A block that the search has yet to reach may hold it.
-          boolean isUnsure =
-              search.last() < finalized.number()
-                  || mayNotLast(transaction, reason, finalized, slot);
-          throw isUnsure ? Errors.behind(reason) : Errors.refused(reason);
+          if (search.last() < finalized.number() || isBehind(submission, reason, finalized)) {
+            throw Errors.behind(reason);
+          }
+          if (finalized.slot() >= submission.slot || isLasting(reason)) {
+            throw Errors.refused(reason);
+          }
+          return Optional.of(Errors.behind(reason));
         }
       }
       case SubmitResult.Outbid(var needed) -> throw Errors.outbid(needed);
       case SubmitResult.Full(String reason) -> throw Errors.poolFull(reason);
     }
+    return Optional.empty();
   }
 
   private boolean reportIfFinalized(TransactionSearch search, Header finalized, Watcher watcher) {
@@ -138,20 +182,24 @@ record PoolMethods(
   }
 
   /** Wallets take 1010 as final, but any block above F may be missing here, or on another fork. */
-  private boolean mayNotLast(Transaction transaction, String reason, Header finalized, long slot) {
-    if (pool.head().slot() <= slot - view.store().genesis().params().slotsIn(UNITS_BEHIND)) {
+  private boolean isBehind(Submission submission, String reason, Header finalized) {
+    if (pool.head().slot()
+        <= submission.slot - view.store().genesis().params().slotsIn(UNITS_BEHIND)) {
       return true;
     }
     if (reason.equals(STALE)) {
       // An unfinalized block may hold this very transaction, where no search would find it.
-      Validity atFinalized = view.at(finalized.hash(), at -> importer.validate(at, transaction));
+      Validity atFinalized =
+          view.at(finalized.hash(), at -> importer.validate(at, submission.transaction));
       return !atFinalized.equals(new Validity.Refused(STALE));
     }
-    return finalized.slot() < slot && !isLasting(reason);
+    return false;
   }
 
   private static boolean isLasting(String reason) {
-    return LASTING_REASONS.contains(reason) || reason.equals(TransactionPool.TOO_LONG);
+    return reason.equals(STALE)
+        || LASTING_REASONS.contains(reason)
+        || reason.equals(TransactionPool.TOO_LONG);
   }
 
   private void checkRecalled() {

@@ -1,0 +1,38 @@
+package kestrel.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import kestrel.crypto.Hex;
+import kestrel.execution.Scribe;
+import kestrel.node.loop.NodeThread;
+import kestrel.protocol.block.ChainParams.Timings;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** R3.1, where U is longer than a slot. */
+class LateRefusalTest {
+  private static final Timings TIMINGS = new Timings(1200, 200, 2400);
+
+  @ParameterizedTest
+  @CsvSource({"false, 1010", "true, 4005"})
+  void aRefusalWaitsAWhileForItsSlotToBeFinal(boolean staysStalled, int error, @TempDir Path folder)
+      throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 1, TestNetwork.scribesState(), TIMINGS)) {
+      TestNode validator = network.start(0);
+      TestNode full = network.start();
+      network.runUntil(() -> full.durable().number() >= 2);
+      validator.threads().stick(NodeThread.BUILD);
+      network.runSlots(2);
+      var answer = full.rpc().begin("author_submitExtrinsic", Hex.encode(Scribe.REFUSED.encode()));
+      if (!staysStalled) {
+        validator.heal();
+      }
+      network.runSlots(9);
+      assertThat(answer).isDone();
+      assertThat(answer.join().get("error").get("code").asInt()).isEqualTo(error);
+    }
+  }
+}
