@@ -55,6 +55,16 @@ public sealed interface Event {
   /** Answers {@link Effect.Dial}. */
   record DialFailed(Address address, String reason) implements Event {}
 
+  /** What the operator says of a peer while the node runs. */
+  sealed interface OfOperator extends Event {}
+
+  record PeerPinned(PinnedPeer peer) implements OfOperator {}
+
+  /** Whoever is at this address is to be kept connected, room or not. */
+  record AddressAdded(Address address) implements OfOperator {}
+
+  record PeerDropped(Key identity) implements OfOperator {}
+
   /**
    * A connection has ended, whichever side ended it. {@code garbled} if for bytes that did not
    * decode.
@@ -120,6 +130,9 @@ public sealed interface Event {
    * node's clients.
    */
   record Pooled(List<RankedTransaction> transactions, boolean local) implements Event {}
+
+  /** A client has read the pool, or a peer has had a copy kept, so the node must relay (N13.1). */
+  record PoolUsed() implements Event {}
 
   /** These have left the pool, for whatever reason, or have passed it by in a block. */
   record Unpooled(List<Transaction> transactions) implements Event {}

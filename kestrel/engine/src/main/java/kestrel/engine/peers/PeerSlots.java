@@ -8,7 +8,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ValidatorSet;
-import kestrel.protocol.vote.Position;
 import org.jspecify.annotations.Nullable;
 
 /** Whom the node has places for (N5). */
@@ -19,8 +18,6 @@ final class PeerSlots {
   private final AddressBook book;
   private long madeRoomForCallerInUnit = -1;
   private long madeRoomForDialInUnit = -1;
-  private Position position = Position.ZERO;
-  private long movedMillis;
 
   PeerSlots(PeerContext context, AddressBook book) {
     this.context = context;
@@ -31,10 +28,14 @@ final class PeerSlots {
     return Math.max(1, context.settings.maxPeers() / 2);
   }
 
+  Stream<ValidatorSet> knownSets() {
+    return Stream.concat(
+        Stream.of(context.currentSet()), context.consensus.announcedSets().stream());
+  }
+
   /** The current and announced sets in which this node has a key. */
   List<ValidatorSet> ownSets() {
-    return Stream.concat(
-            Stream.of(context.currentSet()), context.consensus.announcedSets().stream())
+    return knownSets()
         .filter(
             set -> context.settings.proofs().stream().anyMatch(proof -> set.contains(proof.key())))
         .distinct()
@@ -47,16 +48,10 @@ final class PeerSlots {
    */
   boolean isStalled() {
     long slot = context.slot();
-    if (!position.equals(context.consensus.position())) {
-      position = context.consensus.position();
-      movedMillis = context.now();
-    }
+    boolean hasRoundStalled = context.hasRoundStalled();
     long finalizedSlot = context.consensus.checkpoint().header().slot();
     boolean isMember = ownSets().contains(context.currentSet());
-    return slot - context.retrySlots() >= finalizedSlot
-        || (isMember
-            && slot >= context.retrySlots()
-            && context.now() - movedMillis >= context.units(PeerContext.RETRY_UNITS));
+    return slot - context.retrySlots() >= finalizedSlot || (isMember && hasRoundStalled);
   }
 
   /** Whether the node dials someone new in each U, room or not (N5). */
@@ -66,7 +61,10 @@ final class PeerSlots {
 
   /** The place that there is for a newcomer, which is {@code LEAVING} if there is none. */
   Peer.Standing placeFor(Peer newcomer) {
-    if (ownSets().stream().anyMatch(newcomer::isMemberOf) && hasReservedPlace(newcomer)) {
+    if (newcomer.isPinned) {
+      return Peer.Standing.PINNED;
+    }
+    if (mayHaveReservedPlace(newcomer) && hasReservedPlace(newcomer)) {
       return Peer.Standing.RESERVED;
     }
     if (isUnwelcome(newcomer)) {
@@ -122,10 +120,14 @@ final class PeerSlots {
     return false;
   }
 
-  /** The peers in reserved places that no longer share a set with this node. */
+  /** The peers in reserved places that no longer have a claim to one. */
   List<Peer> formerFellows() {
-    List<ValidatorSet> sets = ownSets();
-    return reserved().stream().filter(peer -> sets.stream().noneMatch(peer::isMemberOf)).toList();
+    return reserved().stream().filter(peer -> !mayHaveReservedPlace(peer)).toList();
+  }
+
+  /** A node that a member calls may be its only way in, whether or not they share a set (N5). */
+  private boolean mayHaveReservedPlace(Peer peer) {
+    return (peer.wasDialled() ? ownSets().stream() : knownSets()).anyMatch(peer::isMemberOf);
   }
 
   /** Whether one address holds most of the places that this node fills by dialling. */
