@@ -18,7 +18,7 @@ export function* likelyClaims(chain: Chain, lines: Lines): Generator<Claim> {
   for (const block of chain.blocks.values()) {
     for (const { bytes } of block.body ?? []) {
       const signed = Cursor.decode(bytes, readSigned);
-      if (!signed || signed.era || signed.isSr25519) continue;
+      if (!signed || signed.era || signed.scheme !== 0) continue;
       const message = messageFor(signed, chain.root.hash, chain.root.hash);
       yield { key: unhex(signed.sender), message, signature: signed.signature };
     }
