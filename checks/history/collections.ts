@@ -17,6 +17,12 @@ export function distinctBy<T>(items: Iterable<T>, keyOf: (item: T) => unknown): 
   return [...groupBy(items, keyOf).values()].map(([first]) => first);
 }
 
+/** Works a thing out once for each object. */
+export function remembering<From extends object, T>(work: (from: From) => T): (from: From) => T {
+  const known = new WeakMap<From, T>();
+  return (from) => known.get(from) ?? known.set(from, work(from)).get(from)!;
+}
+
 export function byTime<T extends { t: number }>(items: T[]): T[] {
   return items.toSorted((a, b) => a.t - b.t);
 }

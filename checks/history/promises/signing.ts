@@ -2,7 +2,7 @@
 // signature is verified when it is about to be held against someone.
 
 import { type Block, label } from "../chain.js";
-import { byTime, distinctBy, groupBy } from "../collections.js";
+import { byTime, distinctBy, groupBy, remembering } from "../collections.js";
 import type { Check } from "../findings.js";
 import { isGenuine, readVote, type Vote } from "../formats.js";
 import type { History } from "../history.js";
@@ -22,7 +22,7 @@ export function isHonestKey({ holders, calmTwins }: History, key: Hex | undefine
 }
 
 /** The votes in honest keys' names, alone or in justifications, each at its first sighting. */
-export function seenVotes(history: History): Map<Hex, SeenVote[]> {
+export const seenVotes = remembering((history: History): Map<Hex, SeenVote[]> => {
   const alone = history.lines.vote.flatMap(({ t, vote }) => {
     const decoded = Cursor.decode(unhex(vote), readVote);
     return decoded ? [{ ...decoded, t }] : [];
@@ -34,7 +34,7 @@ export function seenVotes(history: History): Map<Hex, SeenVote[]> {
   const identity = (vote: Vote) =>
     [duty(vote), vote.kind, target(vote), vote.signature.toString("base64")].join();
   return groupBy(distinctBy(votes, identity), ({ key }) => key);
-}
+});
 
 export function sealedBlocks(history: History): Map<Hex | undefined, Block[]> {
   const blocks = [...history.chain.blocks.values()];

@@ -1,5 +1,5 @@
 import type { Block, Chain } from "../chain.js";
-import { groupBy } from "../collections.js";
+import { groupBy, remembering } from "../collections.js";
 import type { History } from "../history.js";
 import { isSignedFor, readSigned, type Signed } from "../ledger/transactions.js";
 import type { LineTypes } from "../record.js";
@@ -114,8 +114,4 @@ function placeOf({ sender, nonce }: Place): string {
   return `${sender} ${nonce}`;
 }
 
-const spendings = new WeakMap<History, Spending>();
-
-export function spendingIn(history: History): Spending {
-  return spendings.get(history) ?? spendings.set(history, new Spending(history)).get(history)!;
-}
+export const spendingIn = remembering((history: History) => new Spending(history));
