@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import kestrel.conformance.Json;
 import tools.jackson.databind.JsonNode;
@@ -24,7 +25,13 @@ public final class Recorder implements AutoCloseable {
   private boolean closed;
 
   public Recorder(Path file) throws IOException {
-    out = new GZIPOutputStream(Files.newOutputStream(file), 1 << 16, true);
+    out =
+        new GZIPOutputStream(Files.newOutputStream(file), 1 << 16, true) {
+          {
+            // Lines are mostly random hex, in which a longer search finds nothing.
+            def.setLevel(Deflater.BEST_SPEED);
+          }
+        };
     Thread.ofPlatform().name("record").daemon().start(this::keepFlushing);
   }
 
