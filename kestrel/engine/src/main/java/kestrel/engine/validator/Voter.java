@@ -26,6 +26,7 @@ public final class Voter {
   private static final long ASLEEP = Long.MAX_VALUE / 2;
 
   private final long gossipMillis;
+  private final long slotMillis;
   private final BlockTree tree;
   private final VotePool votes;
   private final LocalValidators keys;
@@ -49,6 +50,7 @@ public final class Voter {
       ShadowVoter shadow,
       Outbox outbox) {
     this.gossipMillis = params.gossipMillis();
+    this.slotMillis = params.slotMillis();
     this.tree = tree;
     this.votes = votes;
     this.keys = keys;
@@ -167,10 +169,9 @@ public final class Voter {
 
   /** The next of the round's timers. */
   public long nextTimerMillis(long nowMillis) {
-    if (nowMillis < prevoteMillis()) {
-      return prevoteMillis();
-    }
-    return nowMillis < precommitMillis() ? precommitMillis() : Long.MAX_VALUE;
+    return Math.min(
+        nowMillis < prevoteMillis() ? prevoteMillis() : Long.MAX_VALUE,
+        nowMillis < precommitMillis() ? precommitMillis() : Long.MAX_VALUE);
   }
 
   /** With no cause the vote is not due yet. A key that passes does not wait for one (S8.1). */
@@ -238,8 +239,10 @@ public final class Voter {
     return wokeMillis + 2 * gossipMillis;
   }
 
+  /** With short slots prevotes often split, and members that are down will never settle that. */
   private long precommitMillis() {
-    return wokeMillis + 4 * gossipMillis;
+    boolean isAdvancing = tree.finalized().number() > h2;
+    return wokeMillis + (isAdvancing ? Math.min(slotMillis, 4 * gossipMillis) : 4 * gossipMillis);
   }
 
   private long round() {
