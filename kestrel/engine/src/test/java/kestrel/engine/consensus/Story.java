@@ -105,6 +105,10 @@ final class Story {
   }
 
   Story(EngineLimits limits, int members, int... own) {
+    this(limits, null, members, own);
+  }
+
+  Story(EngineLimits limits, ChainParams.@Nullable Timings timings, int members, int... own) {
     List<Key> keys = new ArrayList<>();
     for (int i = 0; i < members; i++) {
       SigningKey secret =
@@ -114,7 +118,7 @@ final class Story {
     }
     this.limits = limits;
     set = new ValidatorSet(keys);
-    genesis = Header.genesis(PARAMS, set, Hash.ZERO);
+    genesis = Header.genesis(PARAMS.with(timings), set, Hash.ZERO);
     authorsAfter.put(genesis.hash(), set);
     Arrays.stream(own)
         .mapToObj(set::member)
