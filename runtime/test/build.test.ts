@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "dc2139a523944ebd263b75c24de986602f3be47f98d8e06895afdd8780b9f23d",
-  "70a372842a6b8b7e9953f3373520266477d5080467806fdd3754af0dc3c70172",
+  "651e79276af959219d244fded671e79d8890da810502a5df795066b6a35fc80d",
+  "10b5f6bcc81916c1eb9466cc88b1306078d76816f94ce6dbc3d1184222cb216f",
 ];
 
 test("the build gives the same bytes on every machine", () => {

@@ -20,6 +20,7 @@ import java.util.List;
 import kestrel.sandbox.WasmModule.Body;
 import kestrel.sandbox.WasmModule.Global;
 import kestrel.sandbox.WasmModule.Instruction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles one function to one static method, which takes the instance after its parameters.
@@ -65,10 +66,20 @@ final class FunctionCompiler {
     flow = new ControlFlow(code, operands, carrySlot);
   }
 
-  void compile() {
+  /**
+   * @param extension what runs in place of the body, if the function is a stub (H7)
+   */
+  void compile(@Nullable HostFunction extension) {
     int frame = BASE_FRAME + localSlots.length + body.sizeBytes() / 8;
     account("enter", frame);
     unchargedFuel = ENTRY_FUEL + localSlots.length;
+    if (extension != null) {
+      account("charge", unchargedFuel);
+      ModuleCompiler.callHost(code, extension);
+      account("leave", frame);
+      ModuleCompiler.returnResult(code, body.type());
+      return;
+    }
     ValueType result = body.type().result();
     flow.block(result);
     for (Instruction instruction : body.instructions()) {
