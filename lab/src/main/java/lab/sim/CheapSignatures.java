@@ -9,6 +9,7 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import kestrel.crypto.Key;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CheapSignatures extends ClassLoader {
   private static final Set<String> CALLERS =
-      Set.of("kestrel.crypto.Key", "kestrel.crypto.SignatureScheme", "kestrel.crypto.SigningKey");
+      Set.of(
+          "kestrel.crypto.Key",
+          "kestrel.crypto.SignatureBatch",
+          "kestrel.crypto.SignatureScheme",
+          "kestrel.crypto.SigningKey");
 
   private CheapSignatures() {
     super(CheapSignatures.class.getClassLoader());
@@ -71,7 +76,7 @@ public final class CheapSignatures extends ClassLoader {
     CodeTransform toChecksum =
         (code, element) -> {
           if (element instanceof InvokeInstruction call
-              && call.owner().asInternalName().endsWith("/Ed25519")) {
+              && call.owner().asInternalName().matches(".*/(Ed25519|Lanes)")) {
             code.invokestatic(
                 ClassDesc.of(Checksum.class.getName()),
                 call.name().stringValue(),
@@ -109,6 +114,10 @@ public final class CheapSignatures extends ClassLoader {
 
     public static boolean verify(byte[] key, byte[] message, byte[] signature) {
       return ByteBuffer.wrap(signature).getLong() == of(key, message);
+    }
+
+    public static boolean suit(List<?> batch) {
+      return false;
     }
 
     private static long of(byte[] key, byte[] message) {

@@ -1,7 +1,6 @@
 package kestrel.crypto;
 
 /** A signature to check. The arrays may have any length, and must not change afterwards. */
-@SuppressWarnings("ArrayRecordComponent") // It is never compared, and copies would cost.
 public record SignedMessage(SignatureScheme scheme, byte[] key, byte[] message, byte[] signature) {
   public SignedMessage(Key key, byte[] message, Signature signature) {
     this(SignatureScheme.ED25519, key.toBytes(), message, signature.toBytes());
