@@ -10,8 +10,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.execution.Validity;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ final class SenderQueues {
   private final Map<Key, SenderQueue> queues = new HashMap<>();
   private final Map<Hash, PooledTransaction> byHash = new LinkedHashMap<>();
   private final EvictionOrder order = new EvictionOrder();
+
+  /** Unsigned. No entry expires before this block, so most heads need no search. */
+  private long firstExpiry = Validity.Valid.NO_EXPIRY;
 
   /**
    * @param ranked hears of each that enters, becomes ready or stops being so
@@ -56,10 +61,30 @@ final class SenderQueues {
     return queues.get(sender) instanceof SenderQueue queue && queue.entries.containsKey(nonce);
   }
 
+  Stream<PooledTransaction> firstOfEachSender() {
+    return queues.values().stream().map(queue -> queue.entries.firstEntry().getValue());
+  }
+
+  /** The caller must remove them. */
   List<PooledTransaction> expiredAt(long number) {
-    return entries().stream()
-        .filter(entry -> Long.compareUnsigned(number, entry.lastBlock) >= 0)
-        .toList();
+    List<PooledTransaction> expired = new ArrayList<>();
+    if (Long.compareUnsigned(number, firstExpiry) >= 0) {
+      firstExpiry = Validity.Valid.NO_EXPIRY;
+      for (PooledTransaction entry : entries()) {
+        if (Long.compareUnsigned(number, entry.lastBlock) >= 0) {
+          expired.add(entry);
+        } else {
+          noteExpiry(entry);
+        }
+      }
+    }
+    return expired;
+  }
+
+  private void noteExpiry(PooledTransaction entry) {
+    if (Long.compareUnsigned(entry.lastBlock, firstExpiry) < 0) {
+      firstExpiry = entry.lastBlock;
+    }
   }
 
   /** The nonce that would follow on from the account's and from those pooled. */
@@ -266,6 +291,7 @@ final class SenderQueues {
 
   private void link(SenderQueue queue, PooledTransaction entry) {
     queue.put(entry);
+    noteExpiry(entry);
     byHash.put(entry.transaction.hash(), entry);
     if (entry.nonce < queue.firstGap) {
       setReady(queue, entry, true);

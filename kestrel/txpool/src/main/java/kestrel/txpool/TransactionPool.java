@@ -17,6 +17,7 @@ import kestrel.crypto.Key;
 import kestrel.execution.TransactionName;
 import kestrel.execution.Validity;
 import kestrel.execution.speculation.Candidates;
+import kestrel.protocol.Setback;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
@@ -82,14 +83,18 @@ public final class TransactionPool {
   private final PoolLimits limits;
   private final Listener listener;
   private final Acceptance acceptance;
+  private final Answers answers;
   private final Doubts doubts;
 
-  private Header head;
+  private volatile Header head;
   private long arrivals;
 
   // These count steps: a block enacted or retracted, or an upgrade.
   private long now;
   private long suspectBefore;
+
+  /** The last {@link #suspectBefore} that no entry's check is older than. */
+  private long clearedBefore;
 
   public TransactionPool(
       TransactionValidator validator, PoolLimits limits, Header finalized, Listener listener) {
@@ -99,9 +104,28 @@ public final class TransactionPool {
     this.head = finalized;
     this.queues = new SenderQueues(limits, this::ranked, this::gone);
     this.recent = new IncludedTransactions(limits);
+    this.answers = new Answers(validator);
     this.doubts = new Doubts(limits);
     this.records = new Records(finalized, hash -> queues.get(hash) != null, listener);
     this.acceptance = new Acceptance(this, limits);
+  }
+
+  /** Makes it cheaper to offer or accept these next. It changes no result. */
+  public void expect(List<Transaction> transactions) {
+    List<Transaction> unknown = locked(() -> transactions.stream().filter(this::isNew).toList());
+    try {
+      if (unknown.size() > 1) {
+        answers.prepare(head(), unknown);
+      }
+    } catch (StateGone headMoved) {
+      Setback.STATE_GONE.note(headMoved);
+    }
+  }
+
+  private boolean isNew(Transaction transaction) {
+    return transaction.encodedLength() <= Transaction.MAX_BYTES
+        && !knows(transaction.hash())
+        && records.get(transaction.hash()) == null;
   }
 
   /** Takes a transaction from a peer. */
@@ -232,7 +256,7 @@ public final class TransactionPool {
     return queues.size();
   }
 
-  public synchronized Header head() {
+  public Header head() {
     return head;
   }
 
@@ -441,12 +465,7 @@ public final class TransactionPool {
         return result;
       }
     }
-    return atHead(
-        at ->
-            new Answer(
-                validator.validate(at, transaction),
-                validator.names(at, List.of(transaction)).getFirst()),
-        take);
+    return atHead(at -> answers.take(at, transaction), take);
   }
 
   private boolean knows(Hash transaction) {
@@ -525,12 +544,20 @@ public final class TransactionPool {
    * nonce. One behind a gap is checked at every head, because any block may have filled the gap.
    */
   private synchronized List<PooledTransaction> due() {
-    return queues.entries().stream()
+    if (clearedBefore < suspectBefore
+        && queues.entries().stream()
+            .allMatch(
+                entry -> entry.checkedAt >= suspectBefore || queues.isFirstOfItsSender(entry))) {
+      clearedBefore = suspectBefore;
+    }
+    return (clearedBefore < suspectBefore ? queues.entries().stream() : queues.firstOfEachSender())
         .filter(entry ->
             entry.checkedAt < suspectBefore
                 || (now - entry.checkedAt >= (entry.ready ? HEADS_BETWEEN_CHECKS : 1)
                     && queues.isFirstOfItsSender(entry)))
-        .sorted(Comparator.comparingLong(entry -> entry.checkedAt))
+        .sorted(
+            Comparator.<PooledTransaction>comparingLong(entry -> entry.checkedAt)
+                .thenComparingLong(entry -> entry.arrival))
         .limit(CHECKS_PER_HEAD)
         .toList();
   }

@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 public interface TransactionValidator {
   Validity validate(Header at, Transaction transaction);
 
+  default List<Validity> validateAll(Header at, List<Transaction> transactions) {
+    return transactions.stream().map(each -> validate(at, each)).toList();
+  }
+
   List<@Nullable TransactionName> names(Header at, List<Transaction> transactions);
 
   OptionalLong nonce(Header at, Key account);

@@ -39,6 +39,15 @@ class TransactionPoolTest extends PoolFixture {
   }
 
   @Test
+  void whatWasExpectedIsAskedAboutAgainOnlyAtAnotherHead() {
+    pool.expect(List.of(sentBy(1, 0, 0), sentBy(2, 0, 0)));
+    chain.broke.addAll(List.of(1, 2));
+    offer(sentBy(1, 0, 0));
+    extend();
+    assertThat(pool.offer(sentBy(2, 0, 0))).isEqualTo(new SubmitResult.Refused("fee"));
+  }
+
+  @Test
   void holdsATransactionBehindAGapUntilTheGapIsFilled() {
     List<TransactionStatus> fates = watch(sentBy(1, 1, 0));
     assertThat(candidates()).isEmpty();
