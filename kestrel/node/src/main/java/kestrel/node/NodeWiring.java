@@ -118,7 +118,7 @@ final class NodeWiring {
     engine.restore(addresses.read());
     RecentBlocks recent = new RecentBlocks(chain.store(), chain.importer());
     Header genesis = chain.store().genesis();
-    CopyNeeds copyNeeds = new CopyNeeds(genesis.params(), threads, loop::post);
+    CopyNeeds copyNeeds = new CopyNeeds(genesis.params(), threads, clock, loop::post);
     transactions =
         new PoolService(
             chain,

@@ -6,13 +6,16 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.Event.CopiesNeeded.Submission;
+import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.protocol.Shares;
@@ -41,7 +44,8 @@ public final class CopyNeeds {
   private final Executor thread;
   private final Consumer<Event> events;
   private final long patienceMillis;
-  private final Runnable reportSoon;
+  private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+  private final List<Wait> untimed = new ArrayList<>();
   private final Shares room = new Shares(MAX_WAITS);
   private final Map<Hash, Set<Wait>> waits = new HashMap<>();
 
@@ -51,19 +55,22 @@ public final class CopyNeeds {
   private final List<Hash> ended = new ArrayList<>();
   private final Map<Hash, Submission> begun = new LinkedHashMap<>();
 
-  public CopyNeeds(ChainParams params, Threads threads, Consumer<Event> events) {
+  public CopyNeeds(ChainParams params, Threads threads, Clock clock, Consumer<Event> events) {
     this.threads = threads;
-    this.thread = threads.executor(NodeThread.COPIES);
+    Runnable workSoon = new PacedTrigger(threads, NodeThread.COPIES, clock, this::work);
+    this.thread =
+        task -> {
+          inbox.add(task);
+          workSoon.run();
+        };
     this.events = events;
     this.patienceMillis = PATIENCE_UNITS * params.unitMillis() + PATIENCE_EXTRA_MILLIS;
-    this.reportSoon = threads.coalescing(NodeThread.COPIES, this::report);
   }
 
   /** The transaction has become the node's own. */
   void owned(Transaction transaction) {
     thread.execute(() -> {
       owned.put(transaction.hash(), transaction);
-      reportSoon.run();
     });
   }
 
@@ -72,7 +79,6 @@ public final class CopyNeeds {
     thread.execute(() -> {
       owned.remove(transaction.hash());
       closed.add(transaction.hash());
-      reportSoon.run();
     });
   }
 
@@ -96,7 +102,6 @@ public final class CopyNeeds {
     wait.answer.thenRun(() -> room.release(address, 1));
     thread.execute(() -> begin(wait));
     settled.thenRunAsync(() -> succeed(wait), thread);
-    threads.after(NodeThread.COPIES, patienceMillis, () -> fail(wait));
     return wait.answer;
   }
 
@@ -108,10 +113,25 @@ public final class CopyNeeds {
     });
   }
 
+  private void work() {
+    for (Runnable task; (task = inbox.poll()) != null; ) {
+      task.run();
+    }
+    if (!untimed.isEmpty()) {
+      List<Wait> together = List.copyOf(untimed);
+      untimed.clear();
+      threads.after(
+          NodeThread.COPIES,
+          patienceMillis,
+          () -> thread.execute(() -> together.forEach(this::fail)));
+    }
+    report();
+  }
+
   private void begin(Wait wait) {
+    untimed.add(wait);
     if (!waits.containsKey(wait.transaction)) {
       begun.put(wait.transaction, new Submission(wait.transaction, wait.address));
-      reportSoon.run();
     }
     waits.computeIfAbsent(wait.transaction, _ -> new LinkedHashSet<>()).add(wait);
   }
@@ -131,11 +151,13 @@ public final class CopyNeeds {
       waits.remove(wait.transaction);
       begun.remove(wait.transaction);
       ended.add(wait.transaction);
-      reportSoon.run();
     }
   }
 
   private void report() {
+    if (closed.isEmpty() && owned.isEmpty() && ended.isEmpty() && begun.isEmpty()) {
+      return;
+    }
     events.accept(
         new Event.CopiesNeeded(
             List.copyOf(closed),
