@@ -2,6 +2,7 @@ package kestrel.rpc;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -53,8 +54,15 @@ record PoolMethods(
         "author_unwatchExtrinsic",
         "author_extrinsicUpdate",
         this::submitAndWatch);
+    methods.addPreview(this::expect, "author_submitExtrinsic", "author_submitAndWatchExtrinsic");
     methods.add(
         "system_accountNextIndex", arguments -> nextNonce(arguments.parsed(0, Ss58::account)));
+  }
+
+  private void expect(List<Arguments> calls) {
+    if (view.standing().caughtUp()) {
+      pool.expect(calls.stream().map(PoolMethods::transactionIn).toList());
+    }
   }
 
   private String submit(Arguments arguments) {

@@ -4,12 +4,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
+import kestrel.rpc.json.Encoded;
 import kestrel.rpc.json.Subscription;
 import kestrel.txpool.TransactionStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Hears a submission's fate, for its client's watch if there is one (R2.1). */
 final class Watcher implements Consumer<TransactionStatus> {
+  private record Notice(TransactionStatus fate, Encoded json) {}
+
+  /** A block's thousands of watchers hear the same thing in a row, under the pool's lock. */
+  private static volatile @Nullable Notice last;
+
   /** Completes if finality decides the transaction, which then needs no copy (R5.3). */
   final CompletableFuture<Boolean> settled = new CompletableFuture<>();
 
@@ -42,6 +48,15 @@ final class Watcher implements Consumer<TransactionStatus> {
     subscription = null;
   }
 
+  private static Encoded encode(TransactionStatus fate) {
+    Notice notice = last;
+    if (notice == null || !notice.fate.equals(fate)) {
+      notice = new Notice(fate, Encoded.of(JsonShapes.fate(fate)));
+      last = notice;
+    }
+    return notice.json;
+  }
+
   private void tell(TransactionStatus fate) {
     if (!(subscription instanceof Subscription open)) {
       return;
@@ -51,7 +66,7 @@ final class Watcher implements Consumer<TransactionStatus> {
         && open.takeBack(JsonShapes.fate(new TransactionStatus.InBlock(block)))) {
       return;
     }
-    open.send(JsonShapes.fate(fate));
+    open.send(encode(fate));
     if (fate.isLast()) {
       open.finish();
     }

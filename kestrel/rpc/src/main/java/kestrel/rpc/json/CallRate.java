@@ -24,7 +24,12 @@ public final class CallRate {
   }
 
   boolean allows(String address) {
-    return perSecond == 0 || take(address);
+    return perSecond == 0 || take(address, 1);
+  }
+
+  /** Previews have a bucket of their own, so refused calls cost no more than allowed ones may. */
+  boolean allowsPreview(String address, int calls) {
+    return perSecond == 0 || take("previews of " + address, calls);
   }
 
   RpcError refusal() {
@@ -34,11 +39,11 @@ public final class CallRate {
         "an address may make " + perSecond + " calls a second; this one was not carried out");
   }
 
-  private synchronized boolean take(String address) {
+  private synchronized boolean take(String address, int calls) {
     long now = millis.getAsLong();
     return buckets
         .computeIfAbsent(
             address, _ -> new TokenBucket(perSecond, (long) BURST_SECONDS * perSecond, now))
-        .take(1, now);
+        .take(calls, now);
   }
 }

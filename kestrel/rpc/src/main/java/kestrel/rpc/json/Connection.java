@@ -34,6 +34,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -80,6 +81,12 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
 
   private long sharedBytes;
   private long toldToBacklog;
+
+  /** By the read that is being decoded. */
+  private int requestsRead;
+
+  private int bytesRead;
+  private boolean isResting;
 
   Connection(
       Channel channel,
@@ -169,15 +176,34 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
       @Override
       public void channelRead(ChannelHandlerContext context, Object message) {
         arrivingBytes += ((ByteBuf) message).readableBytes();
+        bytesRead += ((ByteBuf) message).readableBytes();
         context.fireChannelRead(message);
+        if (intake.isEmpty()) {
+          endRead();
+        }
         settle();
       }
     };
   }
 
+  private void endRead() {
+    if (!isResting && requests.pace.shouldRestAfter(bytesRead, System.nanoTime())) {
+      isResting = true;
+      Runnable readOn =
+          () -> {
+            isResting = false;
+            settle();
+          };
+      channel.eventLoop().schedule(readOn, ReadPace.REST_MILLIS, TimeUnit.MILLISECONDS);
+    }
+    requestsRead = 0;
+    bytesRead = 0;
+  }
+
   @Override
   protected void channelRead0(ChannelHandlerContext context, Object message) {
     arrivingBytes = 0;
+    requestsRead++;
     activeAtNanos = System.nanoTime();
     if (message instanceof WebSocketFrame frame) {
       dispatch(
@@ -329,7 +355,11 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
       resources.backlog().add(channel, change);
     }
     boolean hasRoom = requests.inTheWay() < MAX_WAITING_REQUESTS && !httpTurns.isFull();
-    channel.config().setAutoRead(hasRoom && intake.isEmpty());
-    requests.startTurns();
+    channel.config().setAutoRead(hasRoom && intake.isEmpty() && !isResting);
+    // A turn that began after each slice of a read would find no group.
+    if (requestsRead == 0 || requestsRead >= Exchange.MAX_GROUP) {
+      requestsRead = 0;
+      requests.startTurns();
+    }
   }
 }

@@ -19,12 +19,18 @@ final class Exchange {
 
   static final int MAX_VALUES = 131_072;
 
+  /** So many small calls are previewed together. Nobody else is served meanwhile. */
+  static final int MAX_GROUP = 64;
+
+  private static final int SMALL_BYTES = 2048;
+
   final Set<Hash> accepted;
 
   private final Session session;
   private final RpcLimits limits;
   private final byte[] message;
   private Response reply = new Response(false);
+  private @Nullable JsonNode parsed;
 
   // These are of the call that is being answered.
   boolean isEarly;
@@ -41,6 +47,22 @@ final class Exchange {
     this.accepted = session.acceptedForRequest();
     this.limits = limits;
     this.message = message;
+  }
+
+  /** Its one call, if that is small and its method has a preview. */
+  @Nullable JsonNode callToPreview() {
+    try {
+      return message.length <= SMALL_BYTES && session.previewOf(parse()) != null ? parsed : null;
+    } catch (JacksonException notJson) {
+      return null;
+    }
+  }
+
+  private JsonNode parse() {
+    if (parsed == null) {
+      parsed = Session.JSON.readTree(message);
+    }
+    return parsed;
   }
 
   /** Does the next piece of work, and says whether any is left. */
@@ -99,7 +121,7 @@ final class Exchange {
     }
     JsonNode request;
     try {
-      request = Session.JSON.readTree(message);
+      request = parse();
     } catch (JacksonException notJson) {
       fail(RpcError.parse());
       return false;
@@ -116,7 +138,21 @@ final class Exchange {
     return batch != null;
   }
 
+  private static boolean isSmall(JsonNode call) {
+    JsonNode first = call.path("params").path(0);
+    return first.isString() && first.stringValue().length() <= SMALL_BYTES;
+  }
+
   private boolean answerNext(JsonNode requests) {
+    if (answered % MAX_GROUP == 0) {
+      session.preview(
+          requests
+              .valueStream()
+              .skip(answered)
+              .limit(MAX_GROUP)
+              .filter(call -> session.previewOf(call) != null && isSmall(call))
+              .toList());
+    }
     JsonNode request = requests.get(answered++);
     Outgoing answer =
         reply.bytes() < limits.answerBytes()

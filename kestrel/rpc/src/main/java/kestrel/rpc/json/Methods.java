@@ -1,5 +1,6 @@
 package kestrel.rpc.json;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -18,6 +19,11 @@ public final class Methods {
     Runnable start(Arguments arguments, Subscription subscription);
   }
 
+  /** Hears of several calls just before they are made, to do at once what they would each do. */
+  public interface Preview {
+    void expect(List<Arguments> calls);
+  }
+
   sealed interface Method {}
 
   record Plain(Call call) implements Method {}
@@ -27,6 +33,7 @@ public final class Methods {
   record Unsubscribe() implements Method {}
 
   private final SortedMap<String, Method> byName = new TreeMap<>();
+  private final Map<String, Preview> previews = new HashMap<>();
 
   public Methods() {
     listThemselves();
@@ -36,6 +43,7 @@ public final class Methods {
   public Methods copy() {
     Methods copy = new Methods();
     copy.byName.putAll(byName);
+    copy.previews.putAll(previews);
     copy.listThemselves();
     return copy;
   }
@@ -51,6 +59,16 @@ public final class Methods {
   public void addFeed(String subscribe, String unsubscribe, String notification, Feed feed) {
     byName.put(subscribe, new Subscribe(notification, feed));
     byName.put(unsubscribe, new Unsubscribe());
+  }
+
+  public void addPreview(Preview preview, String... names) {
+    for (String name : names) {
+      previews.put(name, preview);
+    }
+  }
+
+  @Nullable Preview previewOf(String name) {
+    return previews.get(name);
   }
 
   Method find(String name) {

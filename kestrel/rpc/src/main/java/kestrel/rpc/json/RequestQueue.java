@@ -1,11 +1,15 @@
 package kestrel.rpc.json;
 
 import io.netty.channel.Channel;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import kestrel.protocol.FairWorkers;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * One client's requests. They get the workers in short turns, which count against the share of its
@@ -40,6 +45,8 @@ final class RequestQueue {
   }
 
   private record Begun(Request request, Exchange exchange) {}
+
+  final ReadPace pace = new ReadPace(System.nanoTime());
 
   private final Channel channel;
   private final Supplier<String> address;
@@ -102,7 +109,7 @@ final class RequestQueue {
   void discard() {
     waiting.clear();
     held.forEach(Held::release);
-    turns.forEach(each -> each.begun = null);
+    turns.forEach(each -> each.begun.clear());
   }
 
   private boolean isBulk() {
@@ -113,9 +120,26 @@ final class RequestQueue {
     return channel.isActive() && awaitingRoom.get() == 0 && !isCongested.getAsBoolean();
   }
 
-  /** One turn at the workers, and as many more as it takes to finish a batch that it began. */
+  /**
+   * Begins the next request, and goes on while they can be previewed, which it returns. Two turns
+   * at once would each take every second nonce of a sender.
+   */
+  private synchronized List<JsonNode> beginNext(Queue<Begun> begun) {
+    List<JsonNode> calls = new ArrayList<>();
+    while (calls.size() < Exchange.MAX_GROUP && waiting.poll() instanceof Request next) {
+      Exchange exchange = next.session.begin(next.message);
+      begun.add(new Begun(next, exchange));
+      if (!(exchange.callToPreview() instanceof JsonNode call)) {
+        break;
+      }
+      calls.add(call);
+    }
+    return calls;
+  }
+
+  /** One turn at the workers, and as many more as it takes to finish what it began. */
   private final class Turns implements FairWorkers.Work {
-    private volatile @Nullable Begun begun;
+    private final Queue<Begun> begun = new ConcurrentLinkedQueue<>();
 
     /** How much of a half-answered batch has been counted among the client's bytes. */
     private long countedBytes;
@@ -129,10 +153,11 @@ final class RequestQueue {
         do {
           hasWork = step();
         } while (hasWork && System.nanoTime() - startNanos < FairWorkers.TURN_NANOS);
-        isHalfDone = hasWork && begun != null;
+        isHalfDone = hasWork && !begun.isEmpty();
         return isHalfDone;
       } finally {
-        count(isHalfDone && begun instanceof Begun(_, Exchange batch) ? batch.heldBytes() : 0);
+        count(
+            isHalfDone && begun.peek() instanceof Begun(_, Exchange batch) ? batch.heldBytes() : 0);
         if (!isHalfDone) {
           turns.remove(this);
         }
@@ -142,14 +167,19 @@ final class RequestQueue {
 
     /** Says whether there was anything to do. */
     private boolean step() {
-      if (begun == null && mayWork() && waiting.poll() instanceof Request next) {
-        begun = new Begun(next, next.session.begin(next.message));
+      if (begun.isEmpty() && mayWork()) {
+        List<JsonNode> calls = beginNext(begun);
+        if (!calls.isEmpty() && begun.peek() instanceof Begun first) {
+          pace.count(calls.size(), System.nanoTime());
+          first.request.session.preview(calls);
+        }
       }
-      if (!(begun instanceof Begun(Request request, Exchange exchange)) || !channel.isActive()) {
+      if (!(begun.peek() instanceof Begun(Request request, Exchange exchange))
+          || !channel.isActive()) {
         return false;
       }
       if (!exchange.step()) {
-        begun = null;
+        begun.poll();
         count(0);
         if (exchange.shouldWait()) {
           tryAgainLater(request);
@@ -181,7 +211,6 @@ final class RequestQueue {
       if (reply != null) {
         countedBytes += bytes;
         unansweredBytes.addAndGet(bytes);
-        changed.run();
       }
     }
 
@@ -225,7 +254,10 @@ final class RequestQueue {
     Held waits = new Held(request, reply);
     held.add(waits);
     waits.count(reply.heldBytes());
-    reply.meterNotifications(waits::count);
+    reply.meterNotifications(bytes -> {
+      waits.count(bytes);
+      changed.run();
+    });
     if (!channel.isActive()) {
       waits.release();
     }

@@ -3,9 +3,11 @@ package kestrel.rpc.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -105,6 +107,34 @@ final class Session {
   void close() {
     closed = true;
     stopsById.keySet().forEach(this::unsubscribe);
+  }
+
+  Methods.@Nullable Preview previewOf(JsonNode request) {
+    JsonNode name = request.path("method");
+    return name.isString() ? service.methods().previewOf(name.stringValue()) : null;
+  }
+
+  /** Shows their methods these requests, which are about to be answered. */
+  void preview(List<JsonNode> requests) {
+    if (requests.size() < 2 || !service.rate().allowsPreview(address, requests.size())) {
+      return;
+    }
+    Map<Methods.Preview, List<Arguments>> calls = new LinkedHashMap<>();
+    for (JsonNode request : requests) {
+      if (previewOf(request) instanceof Methods.Preview preview) {
+        calls
+            .computeIfAbsent(preview, _ -> new ArrayList<>())
+            .add(new Arguments(request.path("params"), address, Set.of()));
+      }
+    }
+    try {
+      calls.forEach(Methods.Preview::expect);
+    } catch (RpcError error) {
+      log.debug("A call will meet this again in its turn", error);
+    } catch (RuntimeException e) {
+      log.error("A preview failed", e);
+      service.failures().accept(e);
+    }
   }
 
   Outgoing answer(JsonNode request, Exchange exchange) {

@@ -1,14 +1,18 @@
 package kestrel.rpc.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One client's stream of notifications. Sending never blocks, and any thread may do it. */
 public final class Subscription {
+  private static final byte[] END = {'}', '}'};
+
   private final Session session;
   private final String id;
   private final String notification;
@@ -44,9 +48,20 @@ public final class Subscription {
   }
 
   private byte[] messageOf(Object result) {
-    Map<String, Object> params = Map.of("subscription", id, "result", result);
-    return Session.JSON.writeValueAsBytes(
-        Map.of("jsonrpc", "2.0", "method", notification, "params", params));
+    // Neither the name nor the id has anything to escape.
+    byte[] start =
+        ("{\"jsonrpc\":\"2.0\",\"method\":\""
+                + notification
+                + "\",\"params\":{\"subscription\":\""
+                + id
+                + "\",\"result\":")
+            .getBytes(UTF_8);
+    byte[] json = (result instanceof Encoded encoded ? encoded : Encoded.of(result)).json;
+    return ByteBuffer.allocate(start.length + json.length + END.length)
+        .put(start)
+        .put(json)
+        .put(END)
+        .array();
   }
 
   /** Says that the feed has stopped by itself. */

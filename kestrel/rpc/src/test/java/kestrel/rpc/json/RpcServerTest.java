@@ -21,9 +21,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Scanner;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -59,6 +61,7 @@ class RpcServerTest {
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private final CompletableFuture<Optional<RpcError>> release = new CompletableFuture<>();
   private final AtomicInteger largeAnswers = new AtomicInteger();
+  private final AtomicInteger previewed = new AtomicInteger();
   private final HttpClient client = HttpClient.newHttpClient();
   private final RpcServer server;
 
@@ -66,6 +69,13 @@ class RpcServerTest {
     Methods methods = new Methods();
     methods.add("length", arguments -> arguments.bytes(0).length);
     methods.add("number", arguments -> arguments.number(0, 99));
+    methods.add("grouped", arguments -> arguments.number(0, 9_999));
+    methods.addPreview(
+        calls -> {
+          previewed.addAndGet(calls.size());
+          calls.forEach(call -> call.number(0, 9_999));
+        },
+        "grouped");
     methods.add("shared", _ -> counted(SHARED));
     methods.add("fresh", _ -> counted(Encoded.hex(new byte[1 << 20])));
     methods.add(
@@ -126,6 +136,32 @@ class RpcServerTest {
       assertThat(heard.findWithinHorizon(":77|4001|in time", 0)).isEqualTo(":77");
       release.complete(Optional.empty());
       assertThat(heard.findWithinHorizon("4001|in time", 0)).isEqualTo("in time");
+    }
+  }
+
+  @Test
+  void aBadCallThatEndsAPreviewFailsAlone() throws Exception {
+    JsonNode answers = post("[" + call("grouped", "-1") + "," + call("grouped", "7") + "]");
+    assertThat(previewed).hasValue(2);
+    assertThat(answers.at("/0/error/code").intValue()).isEqualTo(-32602);
+    assertThat(answers.at("/1/result").intValue()).isEqualTo(7);
+  }
+
+  @Test
+  void eachCallOfAStreamIsAnsweredOnceWhateverGroupItFallsIn() throws Exception {
+    try (Socket socket = deafClient()) {
+      Scanner heard = new Scanner(socket.getInputStream(), ISO_8859_1);
+      Set<String> results = new HashSet<>();
+      for (int sent = 0; sent < 2_000; sent += 200) {
+        for (int i = 0; i < 200; i++) {
+          socket.getOutputStream().write(frame(call("grouped", String.valueOf(sent + i))));
+        }
+        socket.getOutputStream().write(frame("{"));
+        for (int i = 0; i < 200; i++) {
+          results.add(heard.findWithinHorizon("result\":\\d+}", 0));
+        }
+      }
+      assertThat(results).hasSize(2_000).doesNotContainNull();
     }
   }
 

@@ -1,0 +1,40 @@
+package kestrel.rpc.json;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Says when a socket should be left unread for a moment. Submissions cost far less in groups, but a
+ * node that keeps up would meet them one at a time.
+ */
+final class ReadPace {
+  static final long REST_MILLIS = 6;
+  static final int READ_BYTES = 64 << 10;
+
+  // A client streams if it has made a whole group's worth within this time.
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(64);
+
+  private long windowBeganNanos;
+  private int calls;
+  private boolean wasLastWindowShort;
+
+  ReadPace(long nowNanos) {
+    windowBeganNanos = nowNanos;
+  }
+
+  /** Counts calls that gain by being grouped. */
+  synchronized void count(int more, long nowNanos) {
+    calls += more;
+    if (calls >= Exchange.MAX_GROUP) {
+      wasLastWindowShort = nowNanos - windowBeganNanos < WINDOW_NANOS;
+      windowBeganNanos = nowNanos;
+      calls = 0;
+    }
+  }
+
+  /** A long read may have left more behind. */
+  synchronized boolean shouldRestAfter(int bytesRead, long nowNanos) {
+    return wasLastWindowShort
+        && nowNanos - windowBeganNanos < WINDOW_NANOS
+        && bytesRead < READ_BYTES;
+  }
+}
