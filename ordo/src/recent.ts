@@ -2,9 +2,9 @@
  * A cache that keeps what was used lately. When the young half has taken in `capacity` of weight it
  * becomes the old half, and the old half is dropped.
  */
-export class Recent<V> {
-  private young = new Map<string, V>();
-  private old = new Map<string, V>();
+export class Recent<V, K = string> {
+  private young = new Map<K, V>();
+  private old = new Map<K, V>();
   private weight = 0;
 
   constructor(
@@ -13,7 +13,7 @@ export class Recent<V> {
   ) {}
 
   /** The cached value, or else what `load` gives, which is cached unless it is undefined. */
-  obtain<R extends V | undefined>(key: string, load: () => R): V | R {
+  obtain<R extends V | undefined>(key: K, load: () => R): V | R {
     const young = this.young.get(key);
     if (young !== undefined) return young;
     const value = this.old.get(key) ?? load();
@@ -28,7 +28,7 @@ export class Recent<V> {
     return value;
   }
 
-  delete(key: string): void {
+  delete(key: K): void {
     this.young.delete(key);
     this.old.delete(key);
   }

@@ -14,7 +14,6 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { fromHex } from "../src/codec/scale.js";
-import { blake2b } from "../src/crypto.js";
 import { loadIdentity } from "../src/network/identity.js";
 import { accountKey } from "./program.js";
 import { Testnet, until, type TestNode } from "./testnet.js";
@@ -40,10 +39,12 @@ function flipped(bytes: Buffer, at: number): Buffer {
   return Buffer.from(bytes.map((byte, index) => (index === at ? byte ^ 1 : byte)));
 }
 
+const levelIn = (chain: string) =>
+  new ClassicLevel<Buffer, Buffer>(chain, { keyEncoding: "buffer", valueEncoding: "buffer" });
+
 /** Replaces one value behind the node's back, or removes it. */
 async function tamper(chain: string, key: Buffer, change?: (value: Buffer) => Buffer) {
-  const encodings = { keyEncoding: "buffer", valueEncoding: "buffer" };
-  const level = new ClassicLevel<Buffer, Buffer>(chain, encodings);
+  const level = levelIn(chain);
   await (change ? level.put(key, change((await level.get(key))!)) : level.del(key));
   await level.close();
 }
@@ -56,7 +57,12 @@ async function assertNoAnswer(node: TestNode, ...call: [string, ...unknown[]]): 
 
 test("a flipped balance is not served", async (context) => {
   const { node, key, first, balance, chain } = await killedNode(context);
-  await tamper(chain, blake2b(balance), (value) => flipped(value, 20));
+  const level = levelIn(chain);
+  const holders = (await level.iterator().all()).filter(([, value]) => value.includes(balance));
+  await level.close();
+  for (const [name] of holders) {
+    await tamper(chain, name, (value) => flipped(value, value.indexOf(balance) + 20));
+  }
   await assertNoAnswer(node, "state_getStorage", key, first);
 });
 
@@ -70,6 +76,12 @@ test("a lost block is not denied", async (context) => {
   const { node, first, chain } = await killedNode(context);
   await tamper(chain, Buffer.from(`header/${first}`));
   await assertNoAnswer(node, "chain_getHeader", first);
+});
+
+test("pages are not written over once the number of the last is lost", async (context) => {
+  const { node, chain } = await killedNode(context);
+  await tamper(chain, Buffer.from("last-page"));
+  assert.match(node.command("init").stderr, /last-page is missing or old/);
 });
 
 test("a hole in the database's log is noticed at every start", async (context) => {

@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { Chain } from "../src/chain/chain.js";
-import { ChainStore, unlessDropped } from "../src/chain/store.js";
+import { pageKey, unlessDropped } from "../src/chain/states.js";
+import { ChainStore } from "../src/chain/store.js";
 import { sealHeader, ZERO_HASH, type Block, type Header } from "../src/codec/block.js";
 import { fromHex } from "../src/codec/scale.js";
 import { noteLosers } from "../src/consensus/rationing.js";
@@ -15,8 +16,7 @@ import { Journal } from "../src/pool/journal.js";
 import { KeeperList } from "../src/pool/keepers.js";
 import { methods } from "../src/rpc/methods.js";
 import { finish } from "../src/steps.js";
-import { digest, HASH_BYTES } from "../src/trie/node.js";
-import { Nodes, Trie } from "../src/trie/trie.js";
+import { Trie } from "../src/trie/trie.js";
 import { member, Testnet } from "./testnet.js";
 
 const HOUR = 3_600_000;
@@ -72,21 +72,20 @@ async function start(context: TestContext) {
     bare(bare(block.header));
     return give(block);
   }
-  /** The entries of these states, read past every cache. */
+  /** The pages of these states, each of which must be in the database. */
   function entriesOf(headers: Header[]): Set<string> {
     const found = new Set<string>();
-    const nodes = new Nodes((hash) => (found.add(hash), store.database.get(hash)));
-    for (const { stateRoot } of headers) {
-      const state = new Trie(stateRoot, nodes);
+    for (const { root, address, entries } of headers.map((it) => store.state(it))) {
+      const page = (number: number) => (found.add(pageKey(number)), entries.page(number));
+      const state = new Trie(root, address, { ...entries, page });
       for (const key of state.keys(Buffer.of())) state.get(key);
     }
+    assert.ok([...found].every((key) => store.database.get(key)));
     return found;
   }
   async function storedEntries(): Promise<Set<string>> {
     await store.database.flush();
-    const all = await store.database["level"].iterator().all();
-    const entries = all.filter(([key]) => key.length === HASH_BYTES);
-    return new Set(entries.map(([, entry]) => digest(entry)));
+    return new Set(await store.database.keys("page/"));
   }
   const valid = () =>
     [...node.tree.live.values()].filter((it) => it.status === "valid").map((it) => it.header);
@@ -109,7 +108,6 @@ test("a block that the head has left is never denied, once it is dropped (R2.1)"
 test("forks that lead only by headers are within the budget, and leave nothing on disk", async (context) => {
   const { node, store, chain, fork, valid, entriesOf, storedEntries } = await start(context);
   const forks = [];
-  // The same payment in several blocks gives them entries to share.
   for (let index = 0; index < 200; index++) forks.push(await fork(chain[1], index % 70));
   assert.ok(valid().length <= 128, `${valid().length} blocks are held`);
   assert.ok(forks.slice(-64).every(({ hash }) => node.tree.live.has(hash)));
@@ -160,24 +158,18 @@ test("a long fork is kept while an author's best block is on it, and then the ch
   assert.ok(valid().length <= 101 + 34 + 64, `${valid().length} blocks are held`);
   entriesOf(valid());
   // Someone who was still reading a dropped state must not take that for damage.
-  for (const cache of [store["entries"], store["nodes"]["decoded"]]) {
-    for (const half of [cache["young"], cache["old"]]) half.clear();
-  }
+  const cache = store.states["cache"];
+  for (const half of [cache["young"], cache["old"]]) half.clear();
   assert.equal(finish(reading), undefined);
 });
 
-test("an entry stays if a block that is stored for good has brought it too", async (context) => {
+test("a state stays whole when another block with the same entries is dropped", async (context) => {
   const { node, store, chain, build, give, entriesOf } = await start(context);
-  store.counts.isOn = true;
-  const [counted, lasting] = [build(chain[3], 7), build(chain[3], 7)];
-  finish(node.chain.importing(counted, member(0).key));
-  store.counts.isOn = false;
+  const [dropped, lasting] = [build(chain[3], 7), build(chain[3], 7)];
+  finish(node.chain.importing(dropped, member(0).key));
   await give(lasting);
-  assert.deepEqual(
-    [counted, lasting].map(({ header }) => store.counts.has(header.hash)),
-    [true, false],
-  );
-  store.forget(counted.header.hash);
+  store.forget(dropped.header.hash);
+  assert.equal(store.isValid(dropped.header.hash), false);
   entriesOf([lasting.header]);
 });
 

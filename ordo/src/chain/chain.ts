@@ -58,9 +58,9 @@ export class Chain {
     this.keep({ header, body: draft.body }, draft);
   }
 
-  private keep(block: Block, { entries, receipts }: Valid): void {
-    this.store.putValid(block, entries);
-    const used = receipts.reduce((sum, it) => sum + it.admitUsed + it.dispatchUsed, 0);
+  private keep(block: Block, valid: Valid): void {
+    this.store.putValid(block, valid);
+    const used = valid.receipts.reduce((sum, it) => sum + it.admitUsed + it.dispatchUsed, 0);
     this.fuel.obtain(block.header.hash, () => used);
   }
 

@@ -28,8 +28,7 @@ const LAST_BATCH = "the-last-batch-written/";
 /** A lost end of the log leaves no such sign. So this file names a batch that must be there. */
 const VITAL_BATCH = "vital-batch";
 
-/** Hashes are random keys, so each full buffer ends up rewriting most of the database. */
-const BUFFER_BYTES = 50_000_000;
+const BUFFER_BYTES = 16_000_000;
 
 const TUNING = {
   keyEncoding: "buffer",
@@ -123,9 +122,9 @@ export class Database {
   }
 
   /** The readable names with this prefix that are on disk. */
-  async keys(prefix: string): Promise<string[]> {
-    const [gt, lt] = [prefix, `${prefix}~`].map(fromBinary);
-    return (await this.level.keys({ gt, lt }).all()).map((key) => key.toString("latin1"));
+  async keys(prefix: string, after = prefix, limit = Infinity): Promise<string[]> {
+    const [gt, lt] = [after, `${prefix}~`].map(fromBinary);
+    return (await this.level.keys({ gt, lt, limit }).all()).map((key) => key.toString("latin1"));
   }
 
   /** LevelDB does not check what it reads, so records carry a checksum. */

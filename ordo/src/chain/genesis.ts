@@ -7,8 +7,9 @@ import { MAX_KEY_BYTES, MAX_VALUE_BYTES } from "../sandbox/overlay.js";
 import { Program } from "../sandbox/program.js";
 import { finish } from "../steps.js";
 import { Edit, type Writes } from "../trie/edit.js";
-import { EMPTY_ROOT, Trie, type Nodes } from "../trie/trie.js";
+import { emptyTrie, Trie } from "../trie/trie.js";
 import type { Database } from "./database.js";
+import type { States } from "./states.js";
 
 const GenesisHeader = checked(Header, ({ number }) => number === 0, "the header's number is not 0");
 const Opening = prefixed("TSRG", wrapped(GenesisHeader));
@@ -31,9 +32,9 @@ export function readGenesis(path: string): Header {
   return Opening.read(windowAt(path, 0));
 }
 
-/** Writes the pairs that follow the header to the database, as a trie. */
-export async function loadState(path: string, header: Header, database: Database, nodes: Nodes) {
-  let state = new Trie(EMPTY_ROOT, nodes);
+/** Writes the pairs that follow the header to the database, as a trie, and gives its address. */
+export async function loadState(path: string, header: Header, database: Database, states: States) {
+  let state = emptyTrie(states.entries());
   let last: Buffer | undefined;
   let position = Opening.write(header).length;
   for (let window; (window = windowAt(path, position)).remaining > 0; position += window.offset) {
@@ -41,15 +42,16 @@ export async function loadState(path: string, header: Header, database: Database
     while (window.remaining > 0 && window.offset < BATCH_BYTES) {
       const { key, value } = Pair.read(window);
       if (last && key.compare(last) <= 0) throw new Error("its keys do not ascend");
-      batch.set((last = key).toString("hex"), Buffer.from(value));
+      batch.set((last = key).toString("hex"), value);
     }
     // The keys ascend, so each batch rewrites only the right edge of the trie so far.
-    const { root, entries } = finish(new Edit(state).applying(batch));
-    entries.forEach((entry, hash) => database.put(hash, entry));
-    state = new Trie(root, nodes);
+    const { root, address, pages } = finish(new Edit(state).applying(batch));
+    states.putPages(pages);
+    state = new Trie(root, address, state.entries);
     await database.keepUp();
   }
   if (state.root !== header.stateRoot) throw new Error("its pairs do not give its state root");
   Program.inState(state);
   await database.compact();
+  return state.address;
 }

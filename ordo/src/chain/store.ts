@@ -1,21 +1,18 @@
 /**
- * All that a node keeps of the chain. Trie entries are stored under their 32-byte hashes, and
- * everything else under a readable name. Nothing final is pruned. LevelDB does not check what it
- * reads, so entries are checked against their hashes, and the rest carries a checksum.
+ * All that a node keeps of the chain: its blocks here, under readable names, and their states in
+ * states.ts. Nothing final is pruned.
  */
 
 import { Body, Hash, Header, type Block, type Params } from "../codec/block.js";
-import { byteLength, struct, toHex, type Codec } from "../codec/scale.js";
+import { byteLength, struct, type Codec } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import { DiskFault } from "../disk.js";
 import { Recent } from "../recent.js";
-import type { Steps } from "../steps.js";
 import type { Update } from "../trie/edit.js";
-import { digest, fromBinary, type Binary } from "../trie/node.js";
-import { Nodes, Trie } from "../trie/trie.js";
-import { EntryCounts } from "./counts.js";
+import type { Trie } from "../trie/trie.js";
 import { Database } from "./database.js";
 import { loadState, readGenesis } from "./genesis.js";
+import { States } from "./states.js";
 
 /** Kept for a valid block: the last change block at or below it, and which code executed it. */
 const Verdict = struct({ change: Hash, executedBy: Hash });
@@ -29,30 +26,14 @@ export interface StoreOptions {
   executedBy: Hash;
 }
 
-/** A state was dropped while it was being read (F10). That is no fault of the disk. */
-class DroppedState extends Error {}
-
-/** Gives nothing if a state that the steps read is dropped meanwhile. */
-export function* unlessDropped<T>(steps: Steps<T>): Steps<T | undefined> {
-  try {
-    return yield* steps;
-  } catch (error) {
-    if (!(error instanceof DroppedState)) throw error;
-  }
-}
-
 export class ChainStore {
   readonly params: Params;
-  readonly counts: EntryCounts;
-  private readonly nodes: Nodes;
+  readonly states: States;
   private readonly headers = new Recent<Header>(500_000, ({ bytes }) => 1000 + 4 * bytes.length);
-  /** What a pool has just read, and a block written, the next block reads again. */
-  private readonly entries = new Recent<Buffer>(2 ** 23, ({ length }) => 250 + length);
   private readonly bodies = new Recent<Body>(
     2 ** 22,
     (body) => 100 * body.length + byteLength(body) + 500,
   );
-  private readonly states = new Recent<Trie>(16);
   finalized: Header;
 
   private constructor(
@@ -61,8 +42,7 @@ export class ChainStore {
     private readonly executedBy: Hash,
   ) {
     this.params = genesis.params!;
-    this.counts = new EntryCounts(database);
-    this.nodes = new Nodes((hash) => this.entry(hash));
+    this.states = new States(database, (hash) => this.isValid(hash));
     this.finalized = this.read(Header, "finalized") ?? genesis;
   }
 
@@ -71,6 +51,7 @@ export class ChainStore {
     const database = await Database.open(directory, durable, ADVICE);
     try {
       const store = new ChainStore(database, readGenesis(file), executedBy);
+      await store.states.check();
       await store.load(file);
       return store;
     } catch (error) {
@@ -85,9 +66,9 @@ export class ChainStore {
     const held = this.read(Hash, "number/0");
     if (held === genesis.hash) return;
     if (held) throw new Error(`the folder holds another chain, whose genesis is ${held}`);
-    await loadState(file, genesis, database, this.nodes);
+    const address = await loadState(file, genesis, database, this.states);
     // These come last, so a load that was cut short starts again.
-    this.putValid({ header: genesis, body: [] }, new Map());
+    this.putValid({ header: genesis, body: [] }, { address, pages: new Map() });
     this.write(Hash, "number/0", genesis.hash);
     await database.flush();
   }
@@ -128,9 +109,8 @@ export class ChainStore {
   }
 
   /** The state of a valid block. */
-  state({ hash: block, stateRoot }: Header): Trie {
-    const find = (hash: Binary) => this.entry(hash, block);
-    return this.states.obtain(block, () => new Trie(stateRoot, this.nodes.through(find)));
+  state(header: Header): Trie {
+    return this.states.of(header);
   }
 
   putHeader(header: Header): void {
@@ -138,7 +118,8 @@ export class ChainStore {
   }
 
   putBody(hash: Hash, body: Body): void {
-    this.write(Body, `body/${hash}`, body);
+    // One that is cached has been written.
+    if (!this.bodies.obtain(hash, () => undefined)) this.write(Body, `body/${hash}`, body);
   }
 
   /** Resolves once the body is on disk, with all that was written before it. */
@@ -148,22 +129,16 @@ export class ChainStore {
 
   /** With its state, unless that was stored for good. Its descendants must be forgotten too. */
   forget(hash: Hash): void {
-    if (this.counts.has(hash)) this.counts.remove(hash);
+    if (this.states.canDrop(hash)) this.states.drop(hash);
     else if (this.database.get(`valid/${hash}`)) return;
     for (const part of ["valid", "header", "body"]) this.database.delete(`${part}/${hash}`);
     this.headers.delete(hash);
     this.bodies.delete(hash);
   }
 
-  putValid({ header, body }: Block, entries: Update["entries"]): void {
+  putValid({ header, body }: Block, update: Pick<Update, "address" | "pages">): void {
     const { hash: change } = header.announcement ? header : this.lastChange(header.parentHash);
-    this.counts.add(header, entries.keys());
-    entries.forEach((entry, hash) =>
-      this.database.put(
-        hash,
-        this.entries.obtain(hash, () => entry),
-      ),
-    );
+    this.states.put(header, update, !this.database.get(`valid/${header.hash}`));
     this.putHeader(header);
     this.putBody(header.hash, body);
     this.write(Verdict, `valid/${header.hash}`, { change, executedBy: this.executedBy });
@@ -184,7 +159,7 @@ export class ChainStore {
     if (justification) this.write(Justification, `justification/${hash}`, justification);
     this.finalized = branch.at(0) ?? header;
     this.write(Header, "finalized", this.finalized);
-    this.counts.keepUpTo(this.finalized.number);
+    this.states.keepUpTo(this.finalized.number);
   }
 
   /** Callers keep records of their own under `record/`. */
@@ -200,14 +175,5 @@ export class ChainStore {
     const value = this.read(codec, key);
     if (value === undefined) throw this.database.damage(`${key} is missing`);
     return value;
-  }
-
-  private entry(hash: Binary, block?: Hash): Buffer {
-    return this.entries.obtain(hash, () => {
-      const entry = this.database.get(hash);
-      if (entry && digest(entry) === hash) return entry;
-      if (!entry && block && !this.isValid(block)) throw new DroppedState(`${block} was dropped`);
-      throw this.database.damage(`the trie entry ${toHex(fromBinary(hash))} is missing or altered`);
-    });
   }
 }

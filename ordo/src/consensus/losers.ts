@@ -8,13 +8,10 @@ import { holderOf, neededBlocks } from "./surplus.js";
 import type { BlockTree, TreeBlock } from "./tree.js";
 
 const KEPT_LOSERS = 64;
-/** A block that is executed while fewer have lost is stored for good, which is cheaper. */
-const FEW_LOSERS = 32;
 
-/** Whether a block that is executed now must be stored so that it can be dropped. */
-export function mayNeedDropping({ live, unexecuted, head, finalized }: BlockTree): boolean {
+function mayNeedDropping({ live, unexecuted, head, finalized }: BlockTree): boolean {
   const onHeadsChain = head.header.number - finalized.header.number;
-  return live.size - unexecuted.size - onHeadsChain >= FEW_LOSERS;
+  return live.size - unexecuted.size - onHeadsChain >= KEPT_LOSERS;
 }
 
 /** The valid block that should be dropped next, if any. It has no valid child. */

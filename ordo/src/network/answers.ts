@@ -1,7 +1,7 @@
 /** Answering peers' requests (N10). */
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { unlessDropped } from "../chain/store.js";
+import { unlessDropped } from "../chain/states.js";
 import type { Body, Hash, Header } from "../codec/block.js";
 import { byteLength, encode } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";

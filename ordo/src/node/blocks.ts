@@ -3,7 +3,7 @@
 import { isWithinLimits } from "../chain/execution.js";
 import { isBodyOf, type Body, type Hash, type Header } from "../codec/block.js";
 import type { Justification } from "../codec/votes.js";
-import { mayNeedDropping, nextLoser } from "../consensus/losers.js";
+import { nextLoser } from "../consensus/losers.js";
 import { back, wantsBody } from "../consensus/rationing.js";
 import { STALE_UNITS } from "../consensus/slots.js";
 import { surplus } from "../consensus/surplus.js";
@@ -153,8 +153,7 @@ export class Blocks {
    */
   dropLoser(): boolean {
     const { consensus, records, store, tree } = this.node;
-    store.counts.isOn = mayNeedDropping(tree);
-    const loser = nextLoser(consensus, ({ header }) => store.counts.has(header.hash));
+    const loser = nextLoser(consensus, ({ header }) => store.states.canDrop(header.hash));
     if (!loser) return false;
     for (const { header } of tree.drop([loser])) store.forget(header.hash);
     records.saveTips(tree);

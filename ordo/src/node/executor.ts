@@ -94,8 +94,11 @@ export class Executor {
   async execute(header: Header): Promise<Divergence | undefined> {
     const { chain, pairing, store } = this.node;
     const block = { header, body: store.body(header.hash)! };
-    const asDraft = await pairing?.drafts.verdictFor(header);
-    if (asDraft?.verdict === "valid") store.putValid(block, asDraft.entries);
+    let asDraft = await pairing?.drafts.verdictFor(header);
+    // Its parent may have been dropped since, and stored anew in other pages (F10).
+    const { address } = store.state(store.header(header.parentHash)!);
+    if (asDraft?.verdict === "valid" && asDraft.baseAddress !== address) asDraft = undefined;
+    if (asDraft?.verdict === "valid") store.putValid(block, asDraft);
     const verdict = asDraft ?? (await inSlices(chain.importing(block, chain.authorOf(header))));
     if (verdict.verdict === "valid") return undefined;
     report(`rejected ${describe(header)} by the rule ${verdict.rule}: ${verdict.reason}`);

@@ -1,7 +1,7 @@
 /** When this node drafts (G6), and what it knows of its own drafts and its partner's. */
 
 import type { Draft, Verdict } from "../chain/execution.js";
-import { unlessDropped } from "../chain/store.js";
+import { unlessDropped } from "../chain/states.js";
 import { draftHeader } from "../codec/block.js";
 import type { Block, Hash, Header, Key, UnsealedHeader } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";

@@ -1,8 +1,9 @@
 /** What a program sees of the state: its parent's, under the writes made so far (H2, H3, H5). */
 
 import btree from "sorted-btree";
+import { Recent } from "../recent.js";
 import type { Writes } from "../trie/edit.js";
-import type { Nibbles } from "../trie/node.js";
+import { countBits, type Nibbles, type Node } from "../trie/node.js";
 import type { Trie } from "../trie/trie.js";
 
 export const MAX_KEY_BYTES = 512;
@@ -17,18 +18,37 @@ const CHILD_FUEL = 5000;
 const FREE_REWRITE = 300_000;
 export const toll = { freeNodes: 16 };
 
+/** The nodes on the way to a key in the parent's state, and the one that holds its value. */
+type Path = { nodes: { depthNibbles: number; bitmap: number }[]; holder?: Node };
+
+const inOrder = () => new btree.default<Nibbles>([], (a, b) => (a < b ? -1 : a === b ? 0 : 1));
+
 export class Overlay {
   readonly writes: Writes = new Map();
   private readonly journal: { key: Nibbles; before: Buffer | null | undefined }[] = [];
-  /** The keys of `writes`, and those of them that it sets, in order. */
-  private readonly written = new btree.default<Nibbles>();
-  private readonly present = new btree.default<Nibbles>();
+  /** The keys of `writes` in order, and those that it sets, once a program has asked for a next key. */
+  private readonly written = inOrder();
+  private present?: ReturnType<typeof inOrder>;
+  /** A call uses a few keys several times each. */
+  private readonly paths = new Recent<Path>(8);
 
   constructor(readonly parent: Trie) {}
 
   get(key: Nibbles): Buffer | null {
     const written = this.writes.get(key);
-    return written === undefined ? this.parent.read(key) : written;
+    if (written !== undefined) return written;
+    const { holder } = this.pathTo(key);
+    return holder ? this.parent.value(holder) : null;
+  }
+
+  private pathTo(key: Nibbles): Path {
+    return this.paths.obtain(key, () => {
+      const nodes: Path["nodes"] = [];
+      const holder = this.parent.find(key, ({ bitmap }, depthNibbles) => {
+        nodes.push({ depthNibbles, bitmap });
+      });
+      return { nodes, holder };
+    });
   }
 
   write(key: Nibbles, value: Buffer | null): void {
@@ -48,9 +68,7 @@ export class Overlay {
 
   /** H5 */
   depthToll(key: Nibbles): number {
-    let depth = 0;
-    this.parent.find(key, () => depth++);
-    return DEPTH_FUEL * Math.max(depth - toll.freeNodes, 0);
+    return DEPTH_FUEL * Math.max(this.pathTo(key).nodes.length - toll.freeNodes, 0);
   }
 
   /** H5. The nearest written keys on either side share most of this one's path. */
@@ -58,14 +76,11 @@ export class Overlay {
     if (this.writes.has(key)) return 0;
     const neighbours = [this.written.nextLowerKey(key), this.written.nextHigherKey(key)];
     let cost = 0;
-    this.parent.find(key, ({ children }, depthNibbles) => {
+    for (const { depthNibbles, bitmap } of this.pathTo(key).nodes.toReversed()) {
       const place = key.slice(0, depthNibbles);
-      if (neighbours.some((other) => other?.startsWith(place))) return;
-      cost += children.reduce(
-        (sum, child) => (child === undefined ? sum : sum + CHILD_FUEL),
-        NODE_FUEL,
-      );
-    });
+      if (neighbours.some((other) => other?.slice(0, depthNibbles) === place)) break;
+      cost += NODE_FUEL + CHILD_FUEL * countBits(bitmap);
+    }
     return Math.max(cost - FREE_REWRITE, 0);
   }
 
@@ -82,15 +97,21 @@ export class Overlay {
   }
 
   firstSetAfter(after: Nibbles): Nibbles | undefined {
+    if (!this.present) {
+      this.present = inOrder();
+      for (const [key, value] of this.writes) if (value) this.present.set(key, undefined);
+    }
     return this.present.nextHigherKey(after);
   }
 
   private change(key: Nibbles, value: Buffer | null | undefined): void {
-    if (value) this.present.set(key, undefined);
-    else this.present.delete(key);
-    for (const keys of [this.writes, this.written]) {
-      if (value === undefined) keys.delete(key);
-      else keys.set(key, value);
+    if (value) this.present?.set(key, undefined);
+    else this.present?.delete(key);
+    if (value === undefined) {
+      for (const keys of [this.writes, this.written]) keys.delete(key);
+    } else {
+      if (!this.writes.has(key)) this.written.set(key, undefined);
+      this.writes.set(key, value);
     }
   }
 }

@@ -18,6 +18,7 @@ export interface Outcome {
 
 /** By the hash of their code, so no fork or upgrade can make an entry stale. */
 const programs = new Recent<Program>(4);
+const programsOfStates = new WeakMap<Trie, Program>();
 
 export class Program {
   readonly module: Module;
@@ -30,9 +31,14 @@ export class Program {
   }
 
   static inState(state: Trie): Program {
+    if (!programsOfStates.has(state)) programsOfStates.set(state, Program.findIn(state));
+    return programsOfStates.get(state)!;
+  }
+
+  private static findIn(state: Trie): Program {
     const code = state.find(CODE);
-    if (!code?.hashed) throw new Error("the state has no program at :code");
-    return programs.obtain(code.bytes, () => new Program(state.nodes.value(code)));
+    if (!code?.isHashed) throw new Error("the state has no program at :code");
+    return programs.obtain(code.heldValue, () => new Program(state.value(code)));
   }
 
   private constructor(code: Buffer) {

@@ -1,49 +1,78 @@
 /** Writing a state: changed nodes are copied, changed in memory, and hashed once at the end. */
 
 import type { Hash } from "../codec/block.js";
-import { toHex } from "../codec/scale.js";
+import { EMPTY, toHex } from "../codec/scale.js";
+import { blake2b } from "../crypto.js";
 import { finish, type Steps } from "../steps.js";
-import { digest, encodeNode, fromBinary, layout, nibbleAt, toBinary } from "./node.js";
-import type { Binary, Nibbles, Node, Value } from "./node.js";
-import { EMPTY_ROOT, EMPTY_TRIE, Nodes, Trie } from "./trie.js";
+import { ADDRESS_BYTES, countBits, KINDS, layout, nibbleAt, NO_ADDRESS, Node } from "./node.js";
+import type { Address, Nibbles } from "./node.js";
+import { PageWriter } from "./pages.js";
+import { EMPTY_ROOT, emptyTrie, entriesInMemory, Trie } from "./trie.js";
+
+const NODES_PER_STEP = 16;
+/** Of a node with all its children and their addresses, apart from its partial key. */
+const MAX_NODE_BYTES = 1024;
 
 /** The last write to each key, with null for a clear. */
 export type Writes = Map<Nibbles, Buffer | null>;
 
-/** A new state: its root, and the entries that it adds to its parent's. */
+/** A new state, and the pages that it adds to those of the state at `baseAddress`. */
 export interface Update {
   root: Hash;
-  entries: Map<Binary, Buffer>;
+  address: Address;
+  baseAddress: Address;
+  pages: Map<number, Buffer>;
 }
 
-export interface Edited extends Node<Binary | Edited> {}
+export interface Edited {
+  partial: Nibbles;
+  /** A new value, or the node that holds the old one. */
+  value: Buffer | Node | undefined;
+  bitmap: number;
+  /** By nibble, those that were opened. The others are as in `base`. */
+  children: (Edited | undefined)[];
+  base: Node | undefined;
+  /** These two are set once it is stored. */
+  reference: Buffer;
+  address: Address;
+}
 
 export class Edit {
-  private readonly entries = new Map<Binary, Buffer>();
+  private readonly pages: PageWriter;
+  private scratch = Buffer.allocUnsafe(2 * MAX_NODE_BYTES);
 
-  constructor(private readonly base: Trie) {}
+  constructor(private readonly base: Trie) {
+    this.pages = new PageWriter(base.entries);
+  }
 
   *applying(writes: Writes): Steps<Update> {
-    let top: Edited | undefined = this.base.top && copy(this.base.top);
+    let top = this.base.top && copy(this.base.top);
+    let count = 0;
     // Sets go first, so that a branch is merged only if it must be: a witness holds no more (X8).
     for (const [key, value] of writes) {
-      if (value) top = this.set(top, key, 0, this.hold(value));
-      yield;
+      if (value) top = this.set(top, key, 0, value);
+      if (++count % NODES_PER_STEP === 0) yield;
     }
     for (const [key, value] of writes) {
-      if (!value) top = top && this.clear(top, key, 0);
+      if (value) continue;
+      top &&= this.clear(top, key, 0);
       yield;
     }
-    const root = top ? toHex(fromBinary(this.keep(yield* this.encoding(top)))) : EMPTY_ROOT;
-    return { root, entries: this.entries };
+    for (const node of top ? childrenFirst(top) : []) {
+      this.store(node, node === top);
+      if (++count % NODES_PER_STEP === 0) yield;
+    }
+    const [root, address] = top ? [toHex(top.reference), top.address] : [EMPTY_ROOT, NO_ADDRESS];
+    return { root, address, baseAddress: this.base.address, pages: this.pages.close() };
   }
 
-  open(child: Binary | Edited): Edited {
-    return typeof child === "string" ? copy(this.base.nodes.child(child)) : child;
+  private open({ bitmap, children, base }: Edited, nibble: number): Edited | undefined {
+    if (!(bitmap & (1 << nibble))) return undefined;
+    return children[nibble] ?? copy(this.base.child(base!, nibble));
   }
 
-  private set(node: Edited | undefined, key: Nibbles, at: number, value: Value): Edited {
-    if (!node) return { partial: key.slice(at), value, children: [] };
+  private set(node: Edited | undefined, key: Nibbles, at: number, value: Buffer): Edited {
+    if (!node) return edited(key.slice(at), value);
     if (!key.startsWith(node.partial, at)) node = split(node, key, at);
     at += node.partial.length;
     if (at === key.length) {
@@ -51,8 +80,7 @@ export class Edit {
       return node;
     }
     const nibble = nibbleAt(key, at);
-    const child = node.children[nibble];
-    node.children[nibble] = this.set(child ? this.open(child) : undefined, key, at + 1, value);
+    setChild(node, nibble, this.set(this.open(node, nibble), key, at + 1, value));
     return node;
   }
 
@@ -63,61 +91,125 @@ export class Edit {
       node.value = undefined;
     } else {
       const nibble = nibbleAt(key, at);
-      const child = node.children[nibble];
-      if (child) node.children[nibble] = this.clear(this.open(child), key, at + 1);
+      const child = this.open(node, nibble);
+      if (child) setChild(node, nibble, this.clear(child, key, at + 1));
     }
-    const children = node.children.filter(Boolean).length;
+    const children = countBits(node.bitmap);
     if (node.value || children > 1) return node;
     return children === 1 ? this.merge(node) : undefined;
   }
 
   /** A branch with no value and one child becomes part of that child's partial key (T1). */
   merge(branch: Edited): Edited {
-    const nibble = branch.children.findIndex(Boolean);
-    const child = this.open(branch.children[nibble]!);
+    const nibble = 31 - Math.clz32(branch.bitmap);
+    const child = this.open(branch, nibble)!;
     return { ...child, partial: branch.partial + nibble.toString(16) + child.partial };
   }
 
-  private hold(value: Buffer): Value {
-    const hashed = value.length >= layout.hashedValueBytes;
-    return { hashed, bytes: hashed ? this.keep(value) : toBinary(value) };
-  }
-
-  private *encoding(node: Edited): Steps<Buffer> {
-    const { children } = node;
-    for (let nibble = 0; nibble < children.length; nibble++) {
-      const child = children[nibble];
-      if (typeof child !== "object") continue;
-      const bytes = yield* this.encoding(child);
-      children[nibble] =
-        bytes.length >= layout.hashedNodeBytes ? this.keep(bytes) : toBinary(bytes);
+  /** Encodes it (T2), with the addresses that follow in a page. Its opened children are stored. */
+  private store(node: Edited, isTop: boolean): void {
+    const { partial, value, bitmap, children, base } = node;
+    if (this.scratch.length < MAX_NODE_BYTES + partial.length) {
+      this.scratch = Buffer.allocUnsafe(MAX_NODE_BYTES + partial.length);
     }
-    if (children.length > 0) yield;
-    return encodeNode(node as Node);
-  }
+    const out = this.scratch;
+    const isOld = value instanceof Node;
+    const isHashed = isOld ? value.isHashed : !!value && value.length >= layout.hashedValueBytes;
+    let at = writeOpening(out, node, !value ? "none" : isHashed ? "hashed" : "inline");
 
-  private keep(entry: Buffer): Binary {
-    const hash = digest(entry);
-    this.entries.set(hash, entry);
-    return hash;
+    let valueAddress = NO_ADDRESS;
+    if (isOld) {
+      at += value.source.copy(out, at, value.valueAt - (isHashed ? 0 : 1), value.childrenAt);
+      if (isHashed) valueAddress = value.valueAddress;
+    } else if (isHashed) {
+      at = append(out, at, blake2b(value!));
+      valueAddress = this.pages.add(value!, value!.length);
+    } else if (value) {
+      out[at] = 4 * value.length;
+      at = append(out, at + 1, value);
+    }
+
+    const addresses = [];
+    for (let nibble = 0, index = 0, from = base?.childrenAt ?? 0; bitmap >> nibble > 0; nibble++) {
+      const child = children[nibble];
+      if (child) {
+        out[at] = 4 * child.reference.length;
+        at = append(out, at + 1, child.reference);
+        addresses.push(child.address);
+      }
+      if (!base?.has(nibble)) continue;
+      const { source } = base;
+      const until = from + 1 + (source[from] >> 2);
+      if (!child && bitmap & (1 << nibble)) {
+        while (from < until) out[at++] = source[from++];
+        addresses.push(base.address(index));
+      }
+      from = until;
+      index++;
+    }
+
+    if (at < layout.hashedNodeBytes && !isTop) {
+      node.reference = Buffer.from(out.subarray(0, at));
+      return;
+    }
+    if (isHashed) addresses.push(valueAddress);
+    let end = at;
+    for (const address of addresses) end = out.writeUIntLE(address, end, ADDRESS_BYTES);
+    node.reference = blake2b(out.subarray(0, at));
+    node.address = this.pages.add(out, at, end);
   }
 }
 
-function copy({ partial, value, children }: Node): Edited {
-  return { partial, value, children: children.slice() };
+/** The header, the partial key and the bitmap. Returns their length. */
+function writeOpening(out: Buffer, { partial, bitmap }: Edited, held: string): number {
+  const { high, mask } = KINDS.find((kind) => kind.branch === bitmap > 0 && kind.value === held)!;
+  let at = 0;
+  out[at++] = high | Math.min(partial.length, mask);
+  for (let rest = partial.length - mask; rest >= 0; rest -= layout.lengthStep) {
+    out[at++] = Math.min(rest, layout.lengthStep);
+  }
+  const odd = partial.length % 2;
+  if (odd) out[at++] = nibbleAt(partial, 0);
+  if (partial.length > 1) at += out.write(partial.slice(odd), at, "hex");
+  return bitmap > 0 ? out.writeUInt16LE(bitmap, at) : at;
+}
+
+function append(out: Buffer, at: number, bytes: Buffer): number {
+  out.set(bytes, at);
+  return at + bytes.length;
+}
+
+function childrenFirst(node: Edited, all: Edited[] = []): Edited[] {
+  for (const child of node.children) if (child) childrenFirst(child, all);
+  all.push(node);
+  return all;
+}
+
+function edited(partial: Nibbles, value?: Edited["value"], base?: Node): Edited {
+  const bitmap = base?.bitmap ?? 0;
+  return { partial, value, bitmap, children: [], base, reference: EMPTY, address: NO_ADDRESS };
+}
+
+const copy = (node: Node) => edited(node.partial, node.hasValue ? node : undefined, node);
+
+function setChild(node: Edited, nibble: number, child: Edited | undefined): void {
+  node.children[nibble] = child;
+  node.bitmap = child ? node.bitmap | (1 << nibble) : node.bitmap & ~(1 << nibble);
 }
 
 /** Puts a branch above `node`, where its partial key and the rest of `key` part ways. */
 function split(node: Edited, key: Nibbles, at: number): Edited {
   let shared = 0;
   while (node.partial[shared] === key[at + shared]) shared++;
-  const branch: Edited = { partial: node.partial.slice(0, shared), value: undefined, children: [] };
-  branch.children[nibbleAt(node.partial, shared)] = node;
+  const branch = edited(node.partial.slice(0, shared));
+  setChild(branch, nibbleAt(node.partial, shared), node);
   node.partial = node.partial.slice(shared + 1);
   return branch;
 }
 
 export function trieInMemory(pairs: Writes): Trie {
-  const { root, entries } = finish(new Edit(EMPTY_TRIE).applying(pairs));
-  return new Trie(root, new Nodes((hash) => entries.get(hash)));
+  const entries = entriesInMemory();
+  const { root, address, pages } = finish(new Edit(emptyTrie(entries)).applying(pairs));
+  for (const page of pages) entries.pages.set(...page);
+  return new Trie(root, address, entries);
 }

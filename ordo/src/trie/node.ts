@@ -1,8 +1,6 @@
 /**
- * The state is a radix-16 Merkle trie (T1). Ordo stores each node under its hash, so a root names a
- * state for ever, forks share what they have in common, and a proof is just a smaller database.
- *
- * This file is the encoding of one node (T2, T3).
+ * The state is a radix-16 Merkle trie (T1). No node is ever changed, so forks share what they have
+ * in common. This file is the encoding of one node (T2, T3), which is read where it lies.
  */
 
 import { blake2b } from "../crypto.js";
@@ -20,20 +18,12 @@ export const digest = (bytes: Buffer): Binary => toBinary(blake2b(bytes));
 export const HASH_BYTES = 32;
 export const layout = { hashedNodeBytes: 32, hashedValueBytes: 33, lengthStep: 255 };
 
-export interface Value {
-  readonly hashed: boolean;
-  /** The value itself, or its hash. */
-  readonly bytes: Binary;
-}
+/** Where an entry lies (see pages.ts). With none, it is found by its hash. */
+export type Address = number;
+export const NO_ADDRESS: Address = 0;
+export const ADDRESS_BYTES = 6;
 
-export interface Node<Child = Binary> {
-  partial: Nibbles;
-  value: Value | undefined;
-  /** References (T3), by nibble. */
-  children: (Child | undefined)[];
-}
-
-const KINDS = [
+export const KINDS = [
   { high: 0x40, mask: 63, branch: false, value: "inline" },
   { high: 0x20, mask: 31, branch: false, value: "hashed" },
   { high: 0x80, mask: 63, branch: true, value: "none" },
@@ -46,74 +36,102 @@ export function nibbleAt(key: Nibbles, index: number): number {
   return code < 97 ? code - 48 : code - 87;
 }
 
-const char = String.fromCharCode;
-
-/** `Bytes`, for the lengths below 64 that a node can hold. */
-const shortBytes = (bytes: Binary) => char(4 * bytes.length) + bytes;
-
-export function encodeNode({ partial, value, children }: Node): Buffer {
-  let bitmap = 0;
-  let references = "";
-  for (let nibble = 0; nibble < children.length; nibble++) {
-    const child = children[nibble];
-    if (child === undefined) continue;
-    bitmap |= 1 << nibble;
-    references += shortBytes(child);
-  }
-  const held = !value ? "none" : value.hashed ? "hashed" : "inline";
-  const { high, mask } = KINDS.find((kind) => kind.branch === bitmap > 0 && kind.value === held)!;
-
-  let head = char(high | Math.min(partial.length, mask));
-  for (let rest = partial.length - mask; rest >= 0; rest -= layout.lengthStep) {
-    head += char(Math.min(rest, layout.lengthStep));
-  }
-  let tail = bitmap > 0 ? char(bitmap & 255, bitmap >> 8) : "";
-  if (value) tail += value.hashed ? value.bytes : shortBytes(value.bytes);
-  tail += references;
-
-  const padded = partial.length % 2 ? "0" + partial : partial;
-  const encoding = Buffer.allocUnsafe(head.length + padded.length / 2 + tail.length);
-  encoding.write(head, "latin1");
-  if (padded) encoding.write(padded, head.length, "hex");
-  encoding.write(tail, encoding.length - tail.length, "latin1");
-  return encoding;
-}
-
 export function ensureCanonical(condition: unknown): asserts condition {
   if (!condition) throw new Error("a trie node is not in canonical form (T5)");
 }
 
-export function decodeNode(encoding: Buffer): Node {
-  const text = toBinary(encoding);
-  let at = 1;
-  const take = (length: number) => text.slice(at, (at += length));
-  const takeBytes = (most: number) => {
-    const prefix = encoding[at++];
-    ensureCanonical(prefix % 4 === 0 && prefix / 4 <= most);
-    return take(prefix / 4);
-  };
+const KIND_BY_BYTE = Array.from({ length: 256 }, (_, byte) =>
+  KINDS.find(({ high, mask }) => (byte & ~mask) === high),
+);
 
-  const kind = KINDS.find(({ high, mask }) => (encoding[0] & ~mask) === high);
-  ensureCanonical(kind);
-  let length = encoding[0] & kind.mask;
-  if (length === kind.mask) {
-    do length += encoding[at];
-    while (encoding[at++] === layout.lengthStep);
-  }
-  ensureCanonical(length % 2 === 0 || encoding[at] < 16);
-  const partial = encoding.toString("hex", at, (at += Math.ceil(length / 2))).slice(length % 2);
-  const bitmap = kind.branch ? encoding[at++] | (encoding[at++] << 8) : 0;
+export function countBits(bitmap: number): number {
+  let count = 0;
+  for (; bitmap > 0; count++) bitmap &= bitmap - 1;
+  return count;
+}
 
-  const hashed = kind.value === "hashed";
-  const value =
-    kind.value === "none"
-      ? undefined
-      : { hashed, bytes: hashed ? take(HASH_BYTES) : takeBytes(layout.hashedValueBytes - 1) };
-  const children: Node["children"] = [];
-  for (let rest = bitmap; rest > 0; rest >>= 1) {
-    children.push(rest & 1 ? takeBytes(HASH_BYTES) : undefined);
+/** In a page, the addresses of its children follow its encoding, and then that of a hashed value. */
+export class Node {
+  readonly partial: Nibbles;
+  readonly bitmap: number;
+  readonly hasValue: boolean;
+  readonly isHashed: boolean;
+  /** Of the value itself, or its hash. It ends where the references to the children (T3) begin. */
+  readonly valueAt: number;
+  readonly childrenAt: number;
+
+  constructor(
+    readonly source: Buffer,
+    readonly start: number,
+    readonly end: number,
+    private readonly isInPage = false,
+  ) {
+    const kind = KIND_BY_BYTE[source[start]];
+    ensureCanonical(kind);
+    let at = start + 1;
+    let length = source[start] & kind.mask;
+    if (length === kind.mask) {
+      do length += source[at];
+      while (source[at++] === layout.lengthStep);
+    }
+    ensureCanonical(length % 2 === 0 || source[at] < 16);
+    this.partial = length ? source.toString("hex", at, (at += (length + 1) >> 1)).slice(length % 2) : "";
+    this.bitmap = kind.branch ? source[at++] | (source[at++] << 8) : 0;
+    this.hasValue = kind.value !== "none";
+    this.isHashed = kind.value === "hashed";
+    const isInline = kind.value === "inline";
+    const valueBytes = isInline ? this.lengthAt(at++, layout.hashedValueBytes - 1) : this.isHashed ? HASH_BYTES : 0;
+    this.valueAt = at;
+    this.childrenAt = at + valueBytes;
+    if (isInPage) return;
+    const children = countBits(this.bitmap);
+    ensureCanonical(this.skipReferences(children) === end);
+    ensureCanonical(!kind.branch || children > (this.hasValue ? 0 : 1));
   }
-  const forks = (bitmap & (bitmap - 1)) > 0;
-  ensureCanonical(at === encoding.length && (!kind.branch || forks || (bitmap > 0 && value)));
-  return { partial, value, children };
+
+  /** The value itself, or its hash. */
+  get heldValue(): Binary {
+    return this.source.toString("latin1", this.valueAt, this.childrenAt);
+  }
+
+  get valueAddress(): Address {
+    return this.address(countBits(this.bitmap));
+  }
+
+  has(nibble: number): boolean {
+    return (this.bitmap & (1 << nibble)) !== 0;
+  }
+
+  /** How many children come before this one. */
+  indexOf(nibble: number): number {
+    return countBits(this.bitmap & ((1 << nibble) - 1));
+  }
+
+  address(index: number): Address {
+    if (!this.isInPage) return NO_ADDRESS;
+    return this.source.readUIntLE(this.end + ADDRESS_BYTES * index, ADDRESS_BYTES);
+  }
+
+  /** Where the reference begins, with its length. */
+  referenceAt(index: number): number {
+    const areHashes = this.end - this.childrenAt === (1 + HASH_BYTES) * countBits(this.bitmap);
+    return areHashes ? this.childrenAt + (1 + HASH_BYTES) * index : this.skipReferences(index);
+  }
+
+  reference(index: number): Binary {
+    const at = this.referenceAt(index);
+    return this.source.toString("latin1", at + 1, at + 1 + this.lengthAt(at, HASH_BYTES));
+  }
+
+  private skipReferences(count: number): number {
+    let at = this.childrenAt;
+    while (count-- > 0) at += 1 + this.lengthAt(at, HASH_BYTES);
+    return at;
+  }
+
+  private lengthAt(at: number, most: number): number {
+    const prefix = this.source[at];
+    ensureCanonical(prefix % 4 === 0 && prefix <= 4 * most);
+    return prefix >> 2;
+  }
 }

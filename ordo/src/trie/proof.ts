@@ -1,8 +1,8 @@
 /** Proofs (T5). To prove something is to look it up, and note every entry that was fetched. */
 
 import type { Hash } from "../codec/block.js";
-import { digest, HASH_BYTES, type Binary, type Nibbles } from "./node.js";
-import { Nodes, Trie } from "./trie.js";
+import { digest, HASH_BYTES, NO_ADDRESS, type Binary, type Nibbles } from "./node.js";
+import { entriesInMemory, Trie } from "./trie.js";
 
 export class Recording {
   private readonly fetched = new Map<Binary, Buffer>();
@@ -10,21 +10,24 @@ export class Recording {
   readonly trie: Trie;
   bytes = 0;
 
-  constructor(source: Trie) {
-    const nodes = new Nodes((hash) => {
-      const entry = source.nodes.entry(hash);
-      if (!this.fetched.has(hash)) this.bytes += entry.length;
-      this.fetched.set(hash, entry);
-      return entry;
-    });
-    this.trie = new Trie(source.root, nodes);
+  constructor({ root, address, entries }: Trie) {
+    const note = (hash: Binary, entry: Buffer) => {
+      if (this.fetched.has(hash)) return;
+      this.bytes += entry.length;
+      // A copy, since it is a small part of a page.
+      this.fetched.set(hash, Buffer.from(entry));
+    };
+    this.trie = new Trie(root, address, { ...entries, note });
   }
 
   /** Adds each child that a branch on the path to `key` might have to merge with (X8). */
   addLoneSiblings(key: Nibbles): void {
-    this.trie.find(key, ({ children }) => {
-      const lacking = children.filter((it) => it?.length === HASH_BYTES && !this.fetched.has(it));
-      if (lacking.length === 1) this.trie.nodes.child(lacking[0]!);
+    this.trie.find(key, (node) => {
+      const lacking = [...Array(16).keys()].filter((nibble) => {
+        const reference = node.has(nibble) ? node.reference(node.indexOf(nibble)) : "";
+        return reference.length === HASH_BYTES && !this.fetched.has(reference);
+      });
+      if (lacking.length === 1) this.trie.child(node, lacking[0]);
     });
   }
 
@@ -51,5 +54,5 @@ export function* provingRange(trie: Trie, from: Buffer, until: Buffer | null, ma
 /** The part of a state that a proof shows. Reading any other part throws. */
 export function provenTrie(root: Hash, proof: Buffer[]): Trie {
   const entries = new Map(proof.map((entry) => [digest(entry), entry]));
-  return new Trie(root, new Nodes((hash) => entries.get(hash)));
+  return new Trie(root, NO_ADDRESS, entriesInMemory(entries));
 }

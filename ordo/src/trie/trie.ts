@@ -3,55 +3,76 @@
 import type { Hash } from "../codec/block.js";
 import { fromHex, toHex } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
-import { Recent } from "../recent.js";
-import { decodeNode, ensureCanonical, fromBinary, HASH_BYTES, layout } from "./node.js";
-import { nibbleAt, toBinary, type Binary, type Nibbles, type Node, type Value } from "./node.js";
+import { ensureCanonical, fromBinary, HASH_BYTES, layout, nibbleAt, NO_ADDRESS } from "./node.js";
+import { Node, toBinary, type Address, type Binary, type Nibbles } from "./node.js";
+import { entryAt, nodeAt, type Pages } from "./pages.js";
 
 export const EMPTY_ROOT = hashOf(Buffer.of(0));
 
-/** Half of the node cache, in rough bytes of heap: what a full block reads, and then changes. */
-const CACHE_BYTES = 16_000_000;
-const heapBytes = (node: Node) => 300 + node.partial.length + 70 * node.children.length;
-
-/** Nodes and hashed values, found by their hashes: in a database, or in a proof. */
-export class Nodes {
-  constructor(
-    private readonly find: (hash: Binary) => Buffer | undefined,
-    private readonly decoded = new Recent(CACHE_BYTES, heapBytes),
-  ) {}
-
-  /** Others that share this cache. */
-  through(find: (hash: Binary) => Buffer | undefined): Nodes {
-    return new Nodes(find, this.decoded);
-  }
-
-  entry(hash: Binary, leastBytes = 0): Buffer {
-    const entry = this.find(hash);
-    if (!entry) throw new Error(`the trie entry ${toHex(fromBinary(hash))} is missing`);
-    ensureCanonical(entry.length >= leastBytes);
-    return entry;
-  }
-
-  child(reference: Binary): Node {
-    if (reference.length < HASH_BYTES) return decodeNode(fromBinary(reference));
-    return this.decoded.obtain(reference, () =>
-      decodeNode(this.entry(reference, layout.hashedNodeBytes)),
-    );
-  }
-
-  value({ hashed, bytes }: Value): Buffer {
-    return hashed ? this.entry(bytes, layout.hashedValueBytes) : fromBinary(bytes);
-  }
+/** Where the entries of states are: in a database, in memory, or in a proof. */
+export interface Entries extends Pages {
+  byHash(hash: Binary): Buffer | undefined;
+  /** Is told of each entry that is read. */
+  note?(hash: Binary, entry: Buffer): void;
 }
+
+export function entriesInMemory(byHash = new Map<Binary, Buffer>()) {
+  const pages = new Map<number, Buffer>();
+  let lastPage = 0;
+  return {
+    pages,
+    page: (number: number) => pages.get(number)!,
+    newPage: () => ++lastPage,
+    byHash: (hash: Binary) => byHash.get(hash),
+  };
+}
+
+const whole = (encoding: Buffer) => new Node(encoding, 0, encoding.length);
+const encodingOf = ({ source, start, end }: Node) => source.subarray(start, end);
 
 export class Trie {
   readonly top: Node | undefined;
 
   constructor(
     readonly root: Hash,
-    readonly nodes: Nodes,
+    readonly address: Address,
+    readonly entries: Entries,
   ) {
-    this.top = root === EMPTY_ROOT ? undefined : decodeNode(nodes.entry(toBinary(fromHex(root))));
+    const hash = toBinary(fromHex(root));
+    if (root === EMPTY_ROOT) return;
+    this.top = address ? nodeAt(entries, address) : whole(this.byHash(hash, 0));
+    entries.note?.(hash, encodingOf(this.top));
+  }
+
+  private byHash(hash: Binary, leastBytes: number): Buffer {
+    const entry = this.entries.byHash(hash);
+    if (!entry) throw new Error(`the trie entry ${toHex(fromBinary(hash))} is missing`);
+    ensureCanonical(entry.length >= leastBytes);
+    return entry;
+  }
+
+  child(parent: Node, nibble: number): Node {
+    const index = parent.indexOf(nibble);
+    const address = parent.address(index);
+    let child;
+    if (address) {
+      child = nodeAt(this.entries, address);
+    } else {
+      const reference = parent.reference(index);
+      if (reference.length < HASH_BYTES) return whole(fromBinary(reference));
+      child = whole(this.byHash(reference, layout.hashedNodeBytes));
+    }
+    this.entries.note?.(parent.reference(index), encodingOf(child));
+    return child;
+  }
+
+  /** A view of the page that holds it. */
+  value(holder: Node): Buffer {
+    if (!holder.isHashed) return holder.source.subarray(holder.valueAt, holder.childrenAt);
+    const address = holder.valueAddress;
+    const value = address ? entryAt(this.entries, address) : this.byHash(holder.heldValue, layout.hashedValueBytes);
+    this.entries.note?.(holder.heldValue, value);
+    return value;
   }
 
   get(key: Buffer): Buffer | null {
@@ -59,25 +80,25 @@ export class Trie {
   }
 
   read(key: Nibbles): Buffer | null {
-    const value = this.find(key);
-    return value ? this.nodes.value(value) : null;
+    const holder = this.find(key);
+    return holder ? this.value(holder) : null;
   }
 
   /** Whether a key has the same value in both states. A hashed value is not fetched. */
   agreesWith(other: Trie, key: Buffer): boolean {
     const [ours, theirs] = [this, other].map((state) => state.find(key.toString("hex")));
-    return ours?.bytes === theirs?.bytes && ours?.hashed === theirs?.hashed;
+    return ours?.heldValue === theirs?.heldValue && ours?.isHashed === theirs?.isHashed;
   }
 
-  /** Visits the path to a key (T5), and does not fetch a hashed value. */
-  find(key: Nibbles, visit?: (node: Node, depthNibbles: number) => void): Value | undefined {
+  /** Visits the path to a key (T5), and gives the node that holds its value. A hashed one is not fetched. */
+  find(key: Nibbles, visit?: (node: Node, depthNibbles: number) => void): Node | undefined {
     for (let node = this.top, at = 0; node;) {
       visit?.(node, at);
       if (!key.startsWith(node.partial, at)) break;
       at += node.partial.length;
-      if (at === key.length) return node.value;
-      const child = node.children[nibbleAt(key, at++)];
-      node = child === undefined ? undefined : this.nodes.child(child);
+      if (at === key.length) return node.hasValue ? node : undefined;
+      const nibble = nibbleAt(key, at++);
+      node = node.has(nibble) ? this.child(node, nibble) : undefined;
     }
     return undefined;
   }
@@ -91,11 +112,11 @@ export class Trie {
   *scan(from: Nibbles, node = this.top, above: Nibbles = ""): Generator<Nibbles> {
     if (!node) return;
     const key = above + node.partial;
-    if (node.value && key >= from) yield key;
-    for (const [nibble, child] of node.children.entries()) {
+    if (node.hasValue && key >= from) yield key;
+    for (let nibble = 0; node.bitmap >> nibble > 0; nibble++) {
       const below = key + nibble.toString(16);
-      if (child === undefined || below < from.slice(0, below.length)) continue;
-      yield* this.scan(from, this.nodes.child(child), below);
+      if (!node.has(nibble) || below < from.slice(0, below.length)) continue;
+      yield* this.scan(from, this.child(node, nibble), below);
     }
   }
 }
@@ -105,4 +126,4 @@ export function keyAfter(key: Buffer): Buffer {
   return Buffer.concat([key, Buffer.of(0)]);
 }
 
-export const EMPTY_TRIE = new Trie(EMPTY_ROOT, new Nodes(() => undefined));
+export const emptyTrie = (entries: Entries) => new Trie(EMPTY_ROOT, NO_ADDRESS, entries);

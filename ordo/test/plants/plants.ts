@@ -71,7 +71,7 @@ const PLANTS: Record<string, Plant> = {
     apply: () =>
       patch(Edit.prototype, "merge", (honest, _, branch) => {
         const merged = honest(branch);
-        return merged.children.some(Boolean) ? branch : merged;
+        return merged.bitmap > 0 ? branch : merged;
       }),
   },
   "stale-code-after-reorg": {

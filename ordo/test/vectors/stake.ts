@@ -13,8 +13,8 @@ import { KeyPair } from "../../src/crypto.js";
 import { Overlay } from "../../src/sandbox/overlay.js";
 import { Program } from "../../src/sandbox/program.js";
 import { finish } from "../../src/steps.js";
-import { Edit } from "../../src/trie/edit.js";
-import { EMPTY_TRIE, Nodes, Trie } from "../../src/trie/trie.js";
+import { Edit, type Update } from "../../src/trie/edit.js";
+import { emptyTrie, entriesInMemory, Trie } from "../../src/trie/trie.js";
 import { REPOSITORY } from "../process.js";
 import { program, section, sized } from "./assembler.js";
 import { genesisFile, sorted } from "./model-chain.js";
@@ -41,8 +41,8 @@ class Ledger {
   readonly hash: Buffer;
   head: Header;
   private set: string[];
-  private readonly entries = new Map<string, Buffer>();
-  private readonly nodes = new Nodes((hash) => this.entries.get(hash));
+  private readonly entries = entriesInMemory();
+  private state = emptyTrie(this.entries);
   private readonly nonces = new Map<Wallet, number>();
 
   constructor(
@@ -55,8 +55,8 @@ class Ledger {
     const state = new Map(
       [...pairs, [join(":code"), code(1)]].map(([key, value]) => [key.toString("hex"), value]),
     );
-    const { root, entries } = finish(new Edit(EMPTY_TRIE).applying(state));
-    for (const entry of entries) this.entries.set(...entry);
+    this.apply(finish(new Edit(this.state).applying(state)));
+    const { root } = this.state;
     const items = [paramsItem(params), announcement(keysOf(...set))];
     this.head = this.genesis = decode(Header, header(filled(32), 0, fromHex(root), [], items));
     this.hash = fromHex(this.genesis.hash);
@@ -64,6 +64,11 @@ class Ledger {
     const genesis = genesisFile(this.genesis.bytes, sorted(state));
     const request = { op: "init", genesis, seeds: voters.map(({ seed }) => seed) };
     this.vectors.push({ name, request, expect: { hash: this.hash } });
+  }
+
+  private apply({ root, address, pages }: Update): void {
+    for (const page of pages) this.entries.pages.set(...page);
+    this.state = new Trie(root, address, this.entries);
   }
 
   call(sender: Wallet, call: Part, receipt: object = SUCCEEDED): Offer {
@@ -83,7 +88,7 @@ class Ledger {
     const { genesis, head: parent } = this;
     const [author] = authors(genesis, this.set, parent, slot);
     const pair = new KeyPair(this.voters.find(({ key }) => toHex(key) === author)!.seed);
-    const state = new Overlay(new Trie(parent.stateRoot, this.nodes));
+    const state = new Overlay(this.state);
     const draw = drawFor(state.parent, genesis.hash, slot, pair);
     const setting = {
       genesis,
@@ -97,7 +102,7 @@ class Ledger {
     const transactions = offers.map(([transaction]) => transaction);
     const draft = finish(new Execution(setting).building(0, transactions));
     if (draft.verdict !== "valid") throw new Error(`${name}: ${draft.reason}`);
-    for (const entry of draft.entries) this.entries.set(...entry);
+    this.apply(draft);
     this.head = sealHeader(draft.header, pair);
     this.set = this.head.announcement ?? this.set;
     this.vectors.push({

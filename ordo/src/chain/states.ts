@@ -1,0 +1,115 @@
+/**
+ * The states of valid blocks. Each block has pages of its own, so its state can be dropped with it
+ * (F10). Formats 1 and 2 have no pages: they hold each entry under its hash, where it stays.
+ */
+
+import type { Hash, Header } from "../codec/block.js";
+import { toHex, u64, type Codec } from "../codec/scale.js";
+import { Recent } from "../recent.js";
+import type { Steps } from "../steps.js";
+import type { Update } from "../trie/edit.js";
+import { digest, fromBinary, NO_ADDRESS, type Binary } from "../trie/node.js";
+import { Trie, type Entries } from "../trie/trie.js";
+import type { Database } from "./database.js";
+
+/** Half of the cache: what a full block reads, and then writes. */
+const CACHE_BYTES = 2 ** 25;
+const LAST_PAGE = "last-page";
+
+const Page: Codec<Buffer> = { read: (reader) => reader.take(reader.remaining), write: (it) => it };
+export const pageKey = (number: number) => `page/${number.toString(16).padStart(10, "0")}`;
+
+/** A state was dropped while it was being read (F10). That is no fault of the disk. */
+class DroppedState extends Error {}
+
+/** Gives nothing if a state that the steps read is dropped meanwhile. */
+export function* unlessDropped<T>(steps: Steps<T>): Steps<T | undefined> {
+  try {
+    return yield* steps;
+  } catch (error) {
+    if (!(error instanceof DroppedState)) throw error;
+  }
+}
+
+export class States {
+  /** Pages by their numbers, and entries by their hashes. */
+  private readonly cache = new Recent<Buffer, number | Binary>(CACHE_BYTES, (it) => 250 + it.length);
+  private readonly tries = new Recent<Trie>(16);
+  /** The blocks above F that this process was the first to store. The others stay for good. */
+  private readonly droppable = new Map<Hash, { number: number; pages: number[] }>();
+  private lastPage: number;
+
+  constructor(
+    private readonly database: Database,
+    private readonly isValid: (block: Hash) => boolean,
+  ) {
+    this.lastPage = database.read(u64, LAST_PAGE) ?? 0;
+  }
+
+  /** Damage can hide a key, and new pages must never replace old ones. */
+  async check(): Promise<void> {
+    const [later] = await this.database.keys("page/", pageKey(this.lastPage), 1);
+    if (later) throw this.database.damage(`${LAST_PAGE} is missing or old`);
+  }
+
+  of({ hash, stateRoot }: Header): Trie {
+    return this.tries.obtain(hash, () => {
+      const address = this.database.read(u64, `state/${hash}`) ?? NO_ADDRESS;
+      return new Trie(stateRoot, address, this.entries(hash));
+    });
+  }
+
+  entries(block?: Hash): Entries {
+    const { cache, database } = this;
+    const lacking = (what: string): never => {
+      if (block && !this.isValid(block)) throw new DroppedState(`${block} was dropped`);
+      throw database.damage(`${what} is missing or altered`);
+    };
+    function readEntry(hash: Binary): Buffer {
+      const entry = database.get(hash);
+      if (entry && digest(entry) === hash) return entry;
+      return lacking(`the trie entry ${toHex(fromBinary(hash))}`);
+    }
+    const readPage = (key: string) => database.read(Page, key) ?? lacking(key);
+    return {
+      page: (number) => cache.obtain(number, () => readPage(pageKey(number))),
+      newPage: () => ++this.lastPage,
+      byHash: (hash) => cache.obtain(hash, () => readEntry(hash)),
+    };
+  }
+
+  putPages(pages: Update["pages"]): void {
+    for (const [number, page] of pages) {
+      this.database.write(Page, pageKey(number), page);
+      this.cache.obtain(number, () => page);
+    }
+    this.database.write(u64, LAST_PAGE, this.lastPage);
+  }
+
+  /** If the block was stored before, its children may still use the pages of that time. */
+  put({ hash, number }: Header, update: Pick<Update, "address" | "pages">, isFirst: boolean): void {
+    this.putPages(update.pages);
+    this.database.write(u64, `state/${hash}`, update.address);
+    this.tries.delete(hash);
+    const earlier = isFirst && number > 0 ? [] : this.droppable.get(hash)?.pages;
+    if (earlier) this.droppable.set(hash, { number, pages: [...earlier, ...update.pages.keys()] });
+  }
+
+  canDrop(block: Hash): boolean {
+    return this.droppable.has(block);
+  }
+
+  /** Its descendants must go too. */
+  drop(block: Hash): void {
+    for (const number of this.droppable.get(block)!.pages) this.database.delete(pageKey(number));
+    this.database.delete(`state/${block}`);
+    this.droppable.delete(block);
+    this.tries.delete(block);
+  }
+
+  keepUpTo(finalizedNumber: number): void {
+    for (const [block, { number }] of this.droppable) {
+      if (number <= finalizedNumber) this.droppable.delete(block);
+    }
+  }
+}
