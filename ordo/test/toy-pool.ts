@@ -45,6 +45,7 @@ export function newPool(
   const validated: string[] = [];
   const chain = {
     nonce: (at: Header, sender: string) => (nonce(at, "no nonces") ? undefined : nonce(at, sender)),
+    foresee() {},
     identify(_: Header, bytes: Buffer) {
       const [sender, own, tip = 0] = String(bytes).split(" ");
       return own ? { sender, nonce: Number(own), tip: BigInt(tip) * 10n ** 7n } : undefined;

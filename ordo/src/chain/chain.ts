@@ -12,8 +12,9 @@ import {
 } from "../codec/scale.js";
 import { Priority } from "../pool/priority.js";
 import { Recent } from "../recent.js";
+import type { Assumption } from "../sandbox/machine.js";
 import { Overlay } from "../sandbox/overlay.js";
-import { Program } from "../sandbox/program.js";
+import { Program, type Outcome } from "../sandbox/program.js";
 import type { Steps } from "../steps.js";
 import { contextAfter, Execution, MAX_TRANSACTION_BYTES, reasonForRefusal } from "./execution.js";
 import type { Candidates, Draft, Setting, TracedCall, Valid, Verdict } from "./execution.js";
@@ -24,28 +25,41 @@ import { witnessing } from "./witness.js";
 
 const standing = { sender: Key, nonce: u64, accountNonce: u64, priority: Priority };
 const Immortal = prefixed("\x00", struct(standing));
+const IMMORTAL_BYTES = 1 + 32 + 3 * 8;
 const Mortal = prefixed("\x00", struct({ ...standing, lastBlock: u64 }));
 export type Validation = Decoded<typeof Immortal> & { lastBlock?: number };
 
 /** All that a block is built from, apart from its transactions. */
 type Order = Pick<Setting, "parent" | "slot" | "author" | "draw"> & { rank: number };
 
+function* holding(assumed: Assumption[]): Steps<boolean> {
+  for (const { isValid } of assumed) {
+    if (!isValid) return false;
+    yield;
+  }
+  return true;
+}
+
 export class Chain {
   /** What the transactions of recent blocks used. */
   private readonly fuel = new Recent<number>(64);
+  private readonly contexts = new Recent<Buffer>(4);
+  private readonly foreseen = new WeakMap<Transaction, { at: Header; outcome: Outcome; assumed: Assumption[] }>();
 
   constructor(readonly store: ChainStore) {}
 
   /** Executes a block that passed B3 and E6, on a valid parent, and stores it if it is valid. */
   *importing(block: Block, author: Key, trace?: TracedCall[]): Steps<Verdict> {
-    const verdict = yield* this.execution(block, author, trace).checking(block);
+    const assumed: Assumption[] | undefined = trace ? undefined : [];
+    let verdict = yield* this.execution(block, author, trace, assumed).checking(block);
+    if (!(yield* holding(assumed ?? []))) verdict = yield* this.execution(block, author).checking(block);
     if (verdict.verdict === "valid") this.keep(block, verdict);
     return verdict;
   }
 
-  execution(block: Block, author: Key, trace?: TracedCall[]): Execution {
+  execution(block: Block, author: Key, trace?: TracedCall[], assumed?: Assumption[]): Execution {
     const setting = this.setting(this.parentOf(block), block.header.slot, author);
-    return new Execution({ ...setting, draw: block.header.draw, trace });
+    return new Execution({ ...setting, draw: block.header.draw, trace, assumed });
   }
 
   building({ parent, slot, rank, author, draw }: Order, candidates: Candidates) {
@@ -90,10 +104,23 @@ export class Chain {
     return witnessing({ genesis, parent, block, author }, this.store.state(parent));
   }
 
+  /** For one that will soon be validated, so that other threads check its signature meanwhile. */
+  foresee(at: Header, transaction: Transaction): void {
+    const assumed: Assumption[] = [];
+    this.foreseen.set(transaction, { at, assumed, outcome: this.askToValidate(at, transaction, assumed) });
+  }
+
+  private askToValidate(at: Header, transaction: Transaction, assumed?: Assumption[]): Outcome {
+    const context = this.contexts.obtain(at.hash, () => contextAfter(this.store.genesis, at));
+    return this.ask(at, "Tessera_validate", Buffer.concat([context, transaction]), assumed);
+  }
+
   validate(at: Header, transaction: Transaction): Validation | { refused: string } {
-    const input = Buffer.concat([contextAfter(this.store.genesis, at), transaction]);
-    const outcome = this.ask(at, "Tessera_validate", input);
-    const validation = tryDecode(Immortal, outcome.output) ?? tryDecode(Mortal, outcome.output);
+    const early = this.foreseen.get(transaction);
+    if (early) this.foreseen.delete(transaction);
+    const holds = early?.at === at && early.assumed.every(({ isValid }) => isValid);
+    const outcome = holds ? early.outcome : this.askToValidate(at, transaction);
+    const validation = tryDecode<Validation>(outcome.output.length > IMMORTAL_BYTES ? Mortal : Immortal, outcome.output);
     return validation ?? { refused: reasonForRefusal(outcome) };
   }
 
@@ -126,10 +153,10 @@ export class Chain {
   }
 
   /** Its writes are discarded. */
-  ask(at: Header, entry: string, input: Buffer) {
+  ask(at: Header, entry: string, input: Buffer, assumed?: Assumption[]) {
     const state = new Overlay(this.store.state(at));
     const fuel = this.store.params.admitFuel;
-    return Program.inState(state.parent).call({ entry, input, fuel, state });
+    return Program.inState(state.parent).call({ entry, input, fuel, state, assumed });
   }
 
   private parentOf({ header }: Block): Header {

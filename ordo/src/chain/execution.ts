@@ -8,7 +8,7 @@ import { bodyRoot, Draw, Hash, Inherent, isValidSet, Key, ZERO_HASH } from "../c
 import type { Block, Body, Header, Params, Transaction, UnsealedHeader } from "../codec/block.js";
 import { byteLength, bytes, checked, compactLength, encode, option } from "../codec/scale.js";
 import { prefixed, struct, tryDecode, u32, u64, u8, vec, type Decoded } from "../codec/scale.js";
-import type { HostCall } from "../sandbox/machine.js";
+import type { Assumption, HostCall } from "../sandbox/machine.js";
 import { CODE, type Overlay } from "../sandbox/overlay.js";
 import { Program, type Outcome } from "../sandbox/program.js";
 import type { Steps } from "../steps.js";
@@ -92,6 +92,7 @@ export interface Setting {
   program: Program;
   state: Overlay;
   trace?: TracedCall[];
+  assumed?: Assumption[];
 }
 
 /** The `Context` of a child of `parent`. */
@@ -297,11 +298,11 @@ export class Execution {
   }
 
   call(entry: string, input: Buffer, fuel: number): Outcome {
-    const { program, state, trace } = this.setting;
+    const { program, state, trace, assumed } = this.setting;
     const isDispatch = entry === "Tessera_dispatch";
     const maxOutputBytes = isDispatch ? MAX_DISPATCH_OUTPUT_BYTES : undefined;
     const host = trace && [];
-    const outcome = program.call({ entry, input, fuel, state, maxOutputBytes, trace: host });
+    const outcome = program.call({ entry, input, fuel, state, maxOutputBytes, trace: host, assumed });
     const transaction = isDispatch || entry === "Tessera_admit" ? this.receipts.length : null;
     trace?.push({ entry, transaction, aborted: outcome.aborted, fuel: outcome.fuel, host: host! });
     return outcome;

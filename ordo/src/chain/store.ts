@@ -3,7 +3,7 @@
  * states.ts. Nothing final is pruned.
  */
 
-import { Body, Hash, Header, type Block, type Params } from "../codec/block.js";
+import { Body, Hash, Header, withHashesOf, type Block, type Params } from "../codec/block.js";
 import { byteLength, struct, type Codec } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import { DiskFault } from "../disk.js";
@@ -32,7 +32,7 @@ export class ChainStore {
   private readonly headers = new Recent<Header>(500_000, ({ bytes }) => 1000 + 4 * bytes.length);
   private readonly bodies = new Recent<Body>(
     2 ** 22,
-    (body) => 100 * body.length + byteLength(body) + 500,
+    (body) => 250 * body.length + byteLength(body) + 500,
   );
   finalized: Header;
 
@@ -119,7 +119,11 @@ export class ChainStore {
 
   putBody(hash: Hash, body: Body): void {
     // One that is cached has been written.
-    if (!this.bodies.obtain(hash, () => undefined)) this.write(Body, `body/${hash}`, body);
+    this.bodies.obtain(hash, () => {
+      this.write(Body, `body/${hash}`, body);
+      // A copy, since it may be a small part of a large message.
+      return withHashesOf(body, this.require(Body, `body/${hash}`));
+    });
   }
 
   /** Resolves once the body is on disk, with all that was written before it. */

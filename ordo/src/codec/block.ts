@@ -15,6 +15,8 @@ export const Slot = ranged(u64, 0, 2 ** 48 - 1);
 export type Challenge = Hex;
 export const Challenge = scale.fixedHex(16);
 
+const hashesByBody = new WeakMap<Body, Hash[]>();
+
 export const ZERO_CHALLENGE: Challenge = scale.toHex(Buffer.alloc(16));
 export const ZERO_HASH: Hash = scale.toHex(Buffer.alloc(32));
 export const EMPTY_BODY_ROOT = bodyRoot([]);
@@ -225,7 +227,19 @@ export function extrinsics(body: Body, inherent?: Transaction): Transaction[] {
 }
 
 export function bodyRoot(body: Body, inherent?: Transaction): Hash {
-  return hashOf(Buffer.concat(extrinsics(body, inherent).map((it) => blake2b(it))));
+  const hashes = inherent ? [...hashesOf(body), hashOf(inherent)] : hashesOf(body);
+  return hashOf(Buffer.from(hashes.map((hash) => hash.slice(2)).join(""), "hex"));
+}
+
+/** Several parts of the node need them. The body must not change afterwards. */
+export function hashesOf(body: Body): Hash[] {
+  if (!hashesByBody.has(body)) hashesByBody.set(body, body.map(hashOf));
+  return hashesByBody.get(body)!;
+}
+
+export function withHashesOf(body: Body, copy: Body): Body {
+  if (hashesByBody.has(body)) hashesByBody.set(copy, hashesOf(body));
+  return copy;
 }
 
 export function isBodyOf(header: UnsealedHeader, body: Body): boolean {

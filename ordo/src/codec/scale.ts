@@ -135,7 +135,12 @@ export const u32 = uint(4);
 /** Exact below 2^53. Greater values are rounded, but still compare above every smaller one. */
 export const u64: Codec<number> = {
   read: (reader) => u32.read(reader) + u32.read(reader) * 2 ** 32,
-  write: (value) => Buffer.concat([value % 2 ** 32, Math.floor(value / 2 ** 32)].map(u32.write)),
+  write(value) {
+    const bytes = Buffer.allocUnsafe(8);
+    bytes.writeUInt32LE(value % 2 ** 32);
+    bytes.writeUInt32LE(Math.floor(value / 2 ** 32), 4);
+    return bytes;
+  },
 };
 
 export const compact: Codec<number> = {
@@ -143,7 +148,7 @@ export const compact: Codec<number> = {
   write(value) {
     const length = compactLength(value);
     if (length === 5) return Buffer.of(3, ...u32.write(value));
-    return u32.write(4 * value + (length >> 1)).subarray(0, length);
+    return [u8, u16, u32][length >> 1].write(4 * value + (length >> 1));
   },
 };
 
@@ -185,7 +190,10 @@ export function fixed(length: number): Codec<Buffer> {
 }
 
 export function fixedHex(length: number): Codec<Hex> {
-  return mapped(fixed(length), toHex, fromHex);
+  return {
+    read: (reader) => "0x" + reader.source.toString("hex", reader.skip(length), reader.offset),
+    write: fromHex,
+  };
 }
 
 export function bytes(most = Infinity): Codec<Buffer> {
@@ -233,7 +241,7 @@ export function option<T>(codec: Codec<T>): Codec<T | null> {
   return {
     read: (reader) => (bool.read(reader) ? codec.read(reader) : null),
     write: (value) =>
-      value === null ? Buffer.of(0) : Buffer.concat([Buffer.of(1), codec.write(value)]),
+      value === null ? u8.write(0) : Buffer.concat([u8.write(1), codec.write(value)]),
   };
 }
 

@@ -77,8 +77,15 @@ export const Justification = justificationWith(Header);
 const BeatMessage = prefixed("tessera/beat", struct({ genesisHash: Hash, ...beat }));
 const PeerMessage = prefixed("tessera/peer", struct({ genesisHash: Hash, identity: Key }));
 
+/** Hundreds of votes in a row are for one ballot. */
+let last: { vote: Ballot; message: Buffer } | undefined;
+const BALLOT_FIELDS = Object.keys(ballot) as (keyof Ballot)[];
+
 export function voteMessage(vote: Ballot): Buffer {
-  return encode(Ballot, vote);
+  if (!last || BALLOT_FIELDS.some((field) => last!.vote[field] !== vote[field])) {
+    last = { vote: { ...vote }, message: encode(Ballot, vote) };
+  }
+  return last.message;
 }
 
 export function heartbeatMessage(genesisHash: Hash, beat: Beat) {

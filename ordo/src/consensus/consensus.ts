@@ -289,9 +289,9 @@ export class Consensus {
   }
 
   /** Returns false for a bad signature. */
-  takeVote(vote: Vote): boolean {
+  takeVote(vote: Vote, isSigned?: boolean): boolean {
     if (!this.rounds.wants(vote)) return true;
-    if (!verify(vote.key, voteMessage(vote), vote.signature)) return false;
+    if (!(isSigned ?? verify(vote.key, voteMessage(vote), vote.signature))) return false;
     // B8: a vote of a far round is not relayed, so other nodes would not hear it.
     if (vote.round <= this.rounds.current + 1) this.turns.hear(vote.key);
     this.hold(vote);
@@ -299,9 +299,9 @@ export class Consensus {
   }
 
   /** S7. Returns false for a bad signature. */
-  takeHeartbeat(beat: Heartbeat): boolean {
+  takeHeartbeat(beat: Heartbeat, isSigned?: boolean): boolean {
     if (!this.heartbeats.wants(beat)) return true;
-    if (!verify(beat.key, heartbeatMessage(this.genesis.hash, beat), beat.signature)) return false;
+    if (!(isSigned ?? verify(beat.key, heartbeatMessage(this.genesis.hash, beat), beat.signature))) return false;
     this.heartbeats.hold(beat);
     return true;
   }

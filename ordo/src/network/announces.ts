@@ -1,7 +1,7 @@
 /** Announcing blocks in compact form, and putting announced ones together again (N6). */
 
 import { isWithinLimits } from "../chain/execution.js";
-import { shortId, type Body, type Hash, type Header, type Transaction } from "../codec/block.js";
+import { hashesOf, shortId, type Body, type Hash, type Header, type Transaction } from "../codec/block.js";
 import { byteLength, fromHex } from "../codec/scale.js";
 import { STALE_UNITS } from "../consensus/slots.js";
 import { hashOf } from "../crypto.js";
@@ -55,9 +55,8 @@ export class Announces {
   }
 
   compact(header: Header, body: Body): Frames {
-    const entries = body.map((transaction) => {
-      const hash = hashOf(transaction);
-      return this.transactions.isFresh(shortId(hash)) ? transaction : entryOf(header.hash, hash);
+    const entries = hashesOf(body).map((hash, index) => {
+      return this.transactions.isFresh(shortId(hash)) ? body[index] : entryOf(header.hash, hash);
     });
     return frame({ type: "announce", header, entries });
   }

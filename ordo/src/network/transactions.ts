@@ -1,6 +1,6 @@
 /** Fetching the transactions that peers offer, and serving those that they ask for (N9). */
 
-import { shortId, type Header, type Transaction } from "../codec/block.js";
+import { hashesOf, shortId, type Header, type Transaction } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
@@ -48,7 +48,7 @@ export class TransactionGossip {
     const { consensus, store } = this.node;
     for (const { hash, slot } of headers) {
       if (slot < consensus.slot - consensus.slots.inSlots(2 * SIGHTING_UNITS)) continue;
-      for (const transaction of store.body(hash)!) yield shortId(hashOf(transaction));
+      yield* hashesOf(store.body(hash)!).map(shortId);
     }
   }
 

@@ -1,7 +1,8 @@
 /** Relaying votes (N7) and heartbeats (N8). */
 
-import { byteLength, ensure } from "../codec/scale.js";
-import { PROPOSAL, type Ballot, type Heartbeat } from "../codec/votes.js";
+import { Check, checked } from "../checks.js";
+import { byteLength, ensure, fromHex } from "../codec/scale.js";
+import { heartbeatMessage, PROPOSAL, voteMessage, type Ballot, type Heartbeat, type Vote } from "../codec/votes.js";
 import type { Target } from "../consensus/poll.js";
 import { STALE_UNITS } from "../consensus/slots.js";
 import type { Node } from "../node/node.js";
@@ -129,13 +130,17 @@ export class VoteGossip {
     const { setId, round, kind, targetHash, targetNumber, signatures } = message;
     const earlier = this.held(message)?.votes;
     const [startMillis, firsts] = [performance.now(), peer.firsts];
+    const votes: Vote[] = [];
     for (const [place, member] of members.entries()) {
       if (earlier?.has(member)) continue;
-      const signed = { key: set.keys[member], signature: signatures[place] };
-      const vote = { kind, targetHash, targetNumber, round, setId, ...signed };
-      if (!rounds.wants(vote)) continue;
-      const isFirst = !rounds.poll(round, kind).byMember.has(member);
-      ensure(consensus.takeVote(vote), "a vote has a bad signature");
+      const [key, signature] = [set.keys[member], signatures[place]];
+      const vote = { kind, targetHash, targetNumber, round, setId, key, signature };
+      if (rounds.wants(vote)) votes.push(vote);
+    }
+    const begin = (vote: Vote) => new Check(fromHex(vote.key), voteMessage(vote), vote.signature);
+    for (const [vote, isSigned] of checked(votes, begin)) {
+      const isFirst = !rounds.poll(round, kind).byMember.has(set.indexOf(vote.key)!);
+      ensure(consensus.takeVote(vote, isSigned), "a vote has a bad signature");
       if (isFirst && round <= rounds.current + 1) peer.firsts++;
       this.node.wake();
     }
@@ -218,9 +223,14 @@ export class VoteGossip {
 
   takeHeartbeats(peer: Peer, { heartbeats }: Message<"heartbeats">): void {
     const { consensus } = this.node;
-    for (const heartbeat of heartbeats) {
+    // Lazily, so that repeats within one message do not each cost a check.
+    function* wanted() {
+      for (const heartbeat of heartbeats) if (consensus.heartbeats.wants(heartbeat)) yield heartbeat;
+    }
+    const begin = (it: Heartbeat) => new Check(fromHex(it.key), heartbeatMessage(consensus.genesis.hash, it), it.signature);
+    for (const [heartbeat, isSigned] of checked(wanted(), begin)) {
       if (!consensus.heartbeats.wants(heartbeat)) continue;
-      ensure(consensus.takeHeartbeat(heartbeat), "a heartbeat has a bad signature");
+      ensure(consensus.takeHeartbeat(heartbeat, isSigned), "a heartbeat has a bad signature");
       this.newHeartbeats.push({ heartbeat, from: peer });
       this.node.wake();
     }

@@ -1,5 +1,6 @@
 /** Transactions that wait to be validated. Their origins share the room, and the time (N4). */
 
+import { CHECKS_AHEAD, hasThreads } from "../checks.js";
 import { shortId, type Hash, type Transaction } from "../codec/block.js";
 import { FairQueue, inSlices, SHARES, type Steps } from "../steps.js";
 import type { Priority } from "./priority.js";
@@ -28,8 +29,8 @@ function likelyTip(transaction: Transaction): number {
 
 /** `queue` is the shortest that it waits in. */
 type Item = { hash: Hash; transaction: Transaction; tip: number; queue?: Queue };
-/** `priority` is that of the last to be pooled from it. */
-type Queue = { weight: number; items: Item[]; priority?: Priority };
+/** `priority` is that of the last to be pooled from it. Its first `foreseen` items have been. */
+type Queue = { weight: number; items: Item[]; foreseen: number; priority?: Priority };
 
 const bySize = (origin: string, { transaction }: Item) =>
   isSmall(transaction) ? origin : `${origin}/large`;
@@ -45,6 +46,7 @@ export class Arrivals {
   constructor(
     private readonly capacity: number,
     private readonly check: (hash: Hash, transaction: Transaction) => Priority | void,
+    private readonly foresee: (transaction: Transaction) => void = () => {},
   ) {}
 
   find(id: string): Item | undefined {
@@ -75,7 +77,7 @@ export class Arrivals {
     const { hash, transaction, tip } = item;
     origin = bySize(origin, item);
     if (tip > (this.queues.get(origin)?.items[0]?.tip ?? Infinity)) origin += "/tipped";
-    const queue = this.queues.get(origin) ?? { weight: 0, items: [] };
+    const queue = this.queues.get(origin) ?? { weight: 0, items: [], foreseen: 0 };
     if (Math.min(this.weight, queue.weight * this.queues.size) >= this.capacity) return false;
     item.queue = queue;
     queue.items.push(item);
@@ -106,7 +108,12 @@ export class Arrivals {
 
   private checkNext(origin: string): void {
     const queue = this.queues.get(origin)!;
+    while (hasThreads() && queue.foreseen < Math.min(queue.items.length, CHECKS_AHEAD)) {
+      const { hash, transaction } = queue.items[queue.foreseen++];
+      if (this.waiting.has(shortId(hash))) this.foresee(transaction);
+    }
     const { hash, transaction } = queue.items.shift()!;
+    queue.foreseen = Math.max(queue.foreseen - 1, 0);
     queue.weight -= weightOf(transaction);
     this.weight -= weightOf(transaction);
     if (queue.items.length > 0) this.turns.add(origin, () => this.checkNext(origin));

@@ -7,11 +7,12 @@ import { EventEmitter } from "node:events";
 import type { Chain, Validation } from "../chain/chain.js";
 import { MAX_TRANSACTION_BYTES, type Rule } from "../chain/execution.js";
 import { isReport } from "../chain/stake.js";
-import { shortId } from "../codec/block.js";
+import { hasThreads } from "../checks.js";
+import { hashesOf, shortId } from "../codec/block.js";
 import type { Body, Hash, Header, Key, Transaction } from "../codec/block.js";
 import { hashOf } from "../crypto.js";
 import { finish, type Steps } from "../steps.js";
-import { Arrivals, weightOf } from "./arrivals.js";
+import { Arrivals, isSmall, weightOf } from "./arrivals.js";
 import { BuildingOrder } from "./building.js";
 import {
   ABOVE_ALL,
@@ -94,12 +95,12 @@ export class Pool extends EventEmitter<{
   private order?: { weakest: Weakest<Account>; means: number[] };
 
   constructor(
-    private readonly chain: Pick<Chain, "validate" | "nonce" | "identify">,
+    private readonly chain: Pick<Chain, "validate" | "nonce" | "identify" | "foresee">,
     private head: Header,
     private readonly capacity = CAPACITY,
   ) {
     super();
-    this.arrivals = new Arrivals(capacity, (hash, transaction) => this.check(hash, transaction));
+    this.arrivals = new Arrivals(capacity, (hash, transaction) => this.check(hash, transaction), (transaction) => this.foresee(transaction));
   }
 
   find(id: string): Pick<Entry, "hash" | "transaction"> | undefined {
@@ -160,6 +161,11 @@ export class Pool extends EventEmitter<{
     return next;
   }
 
+  /** For one that will soon be validated. */
+  foresee(transaction: Transaction): void {
+    if (hasThreads() && isSmall(transaction)) this.chain.foresee(this.head, transaction);
+  }
+
   /** At the head. */
   validate(transaction: Transaction): Validation | { refused: string } {
     if (transaction.length > MAX_TRANSACTION_BYTES) return { refused: "malformed" };
@@ -200,8 +206,7 @@ export class Pool extends EventEmitter<{
   }
 
   /** Validates now, unless the caller just has. */
-  submit(transaction: Transaction, isLocal = true, validation?: Validation): Refusal | undefined {
-    const hash = hashOf(transaction);
+  submit(transaction: Transaction, isLocal = true, validation?: Validation, hash = hashOf(transaction)): Refusal | undefined {
     if (this.entries.has(shortId(hash))) return { why: "pooled", reason: "already pooled" };
     const result = validation ?? this.validate(transaction);
     if ("refused" in result) return { why: "invalid", reason: result.refused };
@@ -344,7 +349,7 @@ export class Pool extends EventEmitter<{
   private check(hash: Hash, transaction: Transaction): Priority | undefined {
     const entry = this.entry(hash);
     if (entry) this.recheck(entry);
-    else this.submit(transaction, false);
+    else this.submit(transaction, false, undefined, hash);
     return this.entry(hash)?.priority;
   }
 
@@ -375,7 +380,7 @@ export class Pool extends EventEmitter<{
     const nonces = new Map<Account, number>();
     for (const body of enacted) {
       if (body.some(isReport)) this.reportedAt = this.heads;
-      for (const hash of body.map(hashOf)) {
+      for (const hash of hashesOf(body)) {
         this.arrivals.delete(shortId(hash));
         const entry = this.entry(hash);
         if (!entry) continue;

@@ -1,7 +1,6 @@
 /** Following the chain for the kept transactions: offering leaders, and closing records (R5). */
 
-import type { Hash, Header, Key } from "../codec/block.js";
-import { hashOf } from "../crypto.js";
+import { hashesOf, type Hash, type Header, type Key } from "../codec/block.js";
 import { report } from "../report.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
 import type { Accepted, Closing, Host } from "./accepted.js";
@@ -101,8 +100,8 @@ export class Review {
   private *within(headers: Header[]): Generator<[Kept, Hash]> {
     const { byHash } = this.table;
     for (const { hash } of byHash.size > 0 ? headers : []) {
-      for (const transaction of this.node.store.body(hash)!) {
-        const kept = byHash.get(hashOf(transaction));
+      for (const transaction of hashesOf(this.node.store.body(hash)!)) {
+        const kept = byHash.get(transaction);
         if (kept) yield [kept, hash];
       }
     }

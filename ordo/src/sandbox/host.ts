@@ -1,5 +1,6 @@
 /** The host functions (H1 to H8). Each checks its arguments, charges, acts, and then allocates. */
 
+import { Check } from "../checks.js";
 import { bytes, encode, option } from "../codec/scale.js";
 import { blake2b, SCHEMES, SIGNATURE_BYTES } from "../crypto.js";
 import { Recent } from "../recent.js";
@@ -21,14 +22,18 @@ function hash(machine: Machine, span: bigint, length: number): number {
 
 function verifying(scheme: keyof typeof SCHEMES, fuel: number, fuelPerByte: number) {
   /** A transaction's signature is checked by the pool, again after each block, and in its block. */
-  const verdicts = new Recent<boolean>(40_000);
+  const verdicts = new Recent<Pick<Check, "isOpen" | "isValid">>(40_000);
   return (machine: Machine, signatureAt: number, span: bigint, keyAt: number) => {
     const signature = machine.range(signatureAt, SIGNATURE_BYTES[scheme]);
     const message = machine.span(span);
     const key = machine.range(keyAt, 32);
     machine.charge(fuel + fuelPerByte * message.length);
     const question = digest(Buffer.concat([signature, key, message]));
-    return Number(verdicts.obtain(question, () => SCHEMES[scheme](key, message, signature)));
+    const check = verdicts.obtain(question, () => {
+      if (scheme === "ed25519") return new Check(key, message, signature);
+      return { isOpen: false, isValid: SCHEMES[scheme](key, message, signature) };
+    });
+    return Number((check.isOpen && machine.assume(check)) || check.isValid);
   };
 }
 

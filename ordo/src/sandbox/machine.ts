@@ -17,6 +17,8 @@ export interface HostCall {
   args: Hex[];
 }
 
+export type Assumption = { readonly isValid: boolean };
+
 export interface Call {
   entry: string;
   input: Buffer;
@@ -26,6 +28,8 @@ export interface Call {
   maxOutputBytes?: number;
   /** Where to note the host functions that complete. */
   trace?: HostCall[];
+  /** With this, a signature that is still being checked counts as valid, and is listed here. */
+  assumed?: Assumption[];
 }
 
 /** Splits and joins spans without BigInt arithmetic. Ordo needs a little-endian processor. */
@@ -87,6 +91,11 @@ export class Machine {
     this.charge(20 * output.length);
     if (output.length > (call.maxOutputBytes ?? Infinity)) throw new Abort();
     return output.length > 0 ? Buffer.from(output) : EMPTY;
+  }
+
+  /** Returns false if the call allows none. */
+  assume(assumption: Assumption): boolean {
+    return !!this.call.assumed?.push(assumption);
   }
 
   charge(fuel: number): void {

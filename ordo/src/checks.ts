@@ -1,0 +1,90 @@
+/**
+ * Ed25519 checks that other threads may do ahead of need. The node never waits for one of them: it
+ * does itself whatever is not ready. They start only under load. See journal/ordo-speed.md.
+ */
+
+import { availableParallelism } from "node:os";
+import { Worker } from "node:worker_threads";
+import { CheckRing, MAX_MESSAGE_BYTES, PLACES } from "./check-ring.js";
+import { SCHEMES } from "./crypto.js";
+
+const THREADS = Math.min(availableParallelism() - 1, 3);
+/** So many checks in a second take a twentieth of the node's thread. */
+const BUSY_CHECKS = 1000;
+/** Waking a thread costs a sixth of a check. */
+const CHECKS_PER_WAKING = 4;
+/** A bad signature wastes no more checks than this. */
+export const CHECKS_AHEAD = 32;
+
+let ring: CheckRing | undefined;
+const posted: (Check | undefined)[] = [];
+let load = { second: 0, checks: 0 };
+
+export function startThreads(count = THREADS): Worker[] {
+  const { memory: workerData } = (ring ??= new CheckRing());
+  const script = new URL("./check-thread.js", import.meta.url);
+  const threads = Array.from({ length: count }, () => new Worker(script, { workerData }));
+  for (const thread of threads) thread.unref();
+  return threads;
+}
+
+export const hasThreads = () => !!ring;
+
+function noteCheck(): void {
+  const second = Math.floor(performance.now() / 1000);
+  if (second !== load.second) load = { second, checks: 0 };
+  if (++load.checks === BUSY_CHECKS && THREADS > 0) startThreads();
+}
+
+export class Check {
+  private verdict?: boolean;
+  private readonly place: number = 0;
+
+  constructor(key: Buffer, message: Buffer, signature: Buffer) {
+    if (!ring) noteCheck();
+    if (!ring || message.length > MAX_MESSAGE_BYTES) {
+      this.verdict = SCHEMES.ed25519(key, message, signature);
+      return;
+    }
+    this.place = ring.nextPlace;
+    posted[this.place]?.settle();
+    posted[this.place] = this;
+    ring.post(key, message, signature);
+    if (this.place % CHECKS_PER_WAKING === 0) ring.wakeOne();
+  }
+
+  get isOpen(): boolean {
+    return this.verdict === undefined;
+  }
+
+  get isValid(): boolean {
+    // While another thread is at this one, there may be a later one to do.
+    for (let ahead = 1; ahead <= CHECKS_AHEAD && this.isOpen && ring!.isTaken(this.place); ahead++) {
+      const place = (this.place + ahead) % PLACES;
+      if (ring!.take(place)) posted[place]!.settle();
+    }
+    return this.settle();
+  }
+
+  private settle(): boolean {
+    if (this.verdict !== undefined) return this.verdict;
+    ring!.take(this.place);
+    return (this.verdict = ring!.isAccepted(this.place) || SCHEMES.ed25519(...ring!.read(this.place)));
+  }
+}
+
+/** Each item with its verdict, in order. */
+export function* checked<T>(items: Iterable<T>, begin: (item: T) => Check): Generator<[T, boolean]> {
+  const open: [T, Check][] = [];
+  for (const item of items) {
+    if (open.push([item, begin(item)]) < (ring ? CHECKS_AHEAD : 1)) continue;
+    const [first, { isValid }] = open.shift()!;
+    yield [first, isValid];
+  }
+  for (const [item, { isValid }] of open) yield [item, isValid];
+}
+
+export function areValid<T>(items: T[], begin: (item: T) => Check): boolean {
+  for (const [, isValid] of checked(items, begin)) if (!isValid) return false;
+  return true;
+}
