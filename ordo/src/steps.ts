@@ -83,7 +83,7 @@ export class Share {
   private isYielding = false;
   private endRest?: () => void;
 
-  constructor(private readonly fraction: number) {}
+  constructor(private readonly fraction: number, private readonly yieldingFraction = YIELDING_FRACTION) {}
 
   /** While less than the share is asked for, the job runs at once. */
   run(job: () => void, origin = ""): void {
@@ -106,7 +106,7 @@ export class Share {
 
   /** For work that could not be a job. */
   charge(millis: number): void {
-    const fraction = this.isYielding ? YIELDING_FRACTION : this.fraction;
+    const fraction = this.isYielding ? this.yieldingFraction : this.fraction;
     const restMillis = Math.min(millis / fraction - millis, MAX_REST_MILLIS);
     this.paidMillis = Math.max(this.paidMillis + millis, performance.now()) + restMillis;
   }
@@ -128,10 +128,11 @@ export class Share {
  */
 export const SHARES = {
   strangers: new Share(1 / 4),
-  vetted: new Share(1 / 2),
+  vetted: new Share(3 / 4),
   sync: new Share(1 / 8),
   clients: new Share(3 / 4),
-  pool: new Share(2 / 5),
+  /** With short slots a block or a vote is nearly always in hand, and it must still keep up. */
+  pool: new Share(1 / 2, 1 / 4),
   signer: new Share(1),
 };
 

@@ -244,15 +244,15 @@ test("entries go to those who ask, and one whose check is wrong is fetched", asy
   assert.deepEqual(a.all("announce"), []);
 });
 
-test("an author takes fewer only while finality lags and its own work is late", () => {
-  function most(finalized: number, lastJobMillis: number): number {
+test("an author takes fewer only while finality lags and its own work has been late for 2U", () => {
+  function most(finalized: number, lateMillis: number): number {
     const tree = { head: { header: { number: 3 } }, finalized: { header: { number: finalized } } };
     const store = { params: FULL_PRESET, body: () => Array(2000) };
     const peers = new Set([{ status: { headNumber: 0 }, silentMillis: 0 }]);
     const node = { tree, store, peers, consensus: { slots: new Slots(FULL_PRESET) } };
     const executor = new Executor(node as unknown as Node);
-    executor["lastJobMillis"] = lastJobMillis;
+    executor["lateMillis"] = lateMillis;
     return executor.mostTransactions();
   }
-  assert.deepEqual([most(1, 1001), most(1, 1000), most(2, 1001)], [1000, 2000, 2000]);
+  assert.deepEqual([most(1, 12_000), most(1, 11_999), most(2, 12_000)], [1000, 2000, 2000]);
 });

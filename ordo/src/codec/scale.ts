@@ -160,6 +160,16 @@ export function mapped<A, B>(codec: Codec<A>, from: (a: A) => B, to: (b: B) => A
   };
 }
 
+/** For what is sent to many peers, and never changed. */
+export function writtenOnce<T extends object>(codec: Codec<T>): Codec<T> {
+  const written = new WeakMap<T, Buffer>();
+  function write(value: T): Buffer {
+    if (!written.has(value)) written.set(value, codec.write(value));
+    return written.get(value)!;
+  }
+  return { read: codec.read, write };
+}
+
 export function checked<T>(codec: Codec<T>, ok: (value: T) => boolean, problem: string): Codec<T> {
   function read(reader: Reader): T {
     const value = codec.read(reader);

@@ -6,11 +6,11 @@ import {
   prefixed,
   ranged,
   struct,
-  toHex,
   u32,
   u64,
   u8,
   vec,
+  writtenOnce,
   type Decoded,
 } from "./scale.js";
 
@@ -57,10 +57,11 @@ export type Beat = Decoded<typeof Beat>;
 export const Beat = struct(beat);
 
 /** What a heartbeat says, as a key for tables. */
-export const hexOf = (said: Beat) => toHex(encode(Beat, said));
+export const textOf = ({ setId, round, slot, head, challenge, standing }: Beat) =>
+  `${setId}/${round}/${slot}/${standing}/${head}${challenge}`;
 
 export type Heartbeat = Decoded<typeof Heartbeat>;
-export const Heartbeat = struct({ ...beat, key: Key, signature: Signature });
+export const Heartbeat = writtenOnce(struct({ ...beat, key: Key, signature: Signature }));
 
 export const justificationWith = (header: typeof Header) =>
   struct({

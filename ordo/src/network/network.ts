@@ -26,14 +26,19 @@ import { Wants } from "./wants.js";
 /** All that can wait goes to a peer in one write, on one tick in this many. A tick is T/10. */
 const TICKS_PER_TURN = 4;
 const LONGEST_BATCH_MILLIS = 25;
+/** Every hop adds this to each phase of a round, and a shorter wait makes more packets. */
+const RELAY_MILLIS = 4;
 
 export class Network {
   private readonly peers: Peers;
   private readonly votes: VoteGossip;
   private readonly sync: Sync;
+  private readonly offers: Offers;
   private readonly answerer: Answerer;
   private timer?: NodeJS.Timeout;
   private batch?: NodeJS.Timeout;
+  private relay?: NodeJS.Timeout;
+  private ownVotes?: NodeJS.Immediate;
   private sentStatus?: Message<"status">;
   private isSyncDue = false;
   private ticks = 0;
@@ -53,7 +58,7 @@ export class Network {
     node.recall = new Recall(node, peers);
     new Keeping(node, peers);
     new Wants(node, peers);
-    const offers = new Offers(node, peers, transactions);
+    const offers = (this.offers = new Offers(node, peers, transactions));
     new Announces(node, peers, transactions, this.sync);
     new ClaimGossip(node, peers);
     const folding = new Folding(node, peers);
@@ -64,7 +69,15 @@ export class Network {
     peers.on("unit", () => void stuck.onUnit([...peers.connected]));
     peers.on("status", () => this.onChange());
     node.on("changed", () => this.onChange());
-    node.on("voted", () => this.flushVotes());
+    peers.on("votes", (_, { signatures }) => signatures.length > 0 && this.relaySoon());
+    for (const event of ["head", "finalized"] as const) node.on(event, () => this.relaySoon());
+    // All the keys here vote at once, and share a message.
+    node.on("voted", () => {
+      this.ownVotes ??= setImmediate(() => {
+        this.ownVotes = undefined;
+        this.flushVotes();
+      });
+    });
   }
 
   async start(): Promise<void> {
@@ -88,7 +101,13 @@ export class Network {
     return { type: "status", ...blocks, ...position, round, wallMillis };
   }
 
-  /** Others' votes are batched for T/40, half of what N7 allows. */
+  private relaySoon(): void {
+    this.relay ??= setTimeout(() => {
+      this.relay = undefined;
+      this.flushVotes();
+    }, RELAY_MILLIS);
+  }
+
   private onChange(): void {
     this.batch ??= setTimeout(
       () => {
@@ -139,6 +158,8 @@ export class Network {
     node.seeking.askOthers();
     if (turn === 0) peers.emit("lap");
     for (const peer of served) peers.emit("turn", peer);
+    // With short slots, a transaction that waited for a turn would miss a block at each hop.
+    if (node.consensus.slots.perUnit > 1) for (const peer of connected) this.offers.flush(peer);
     this.onChange();
   }
 }

@@ -53,20 +53,24 @@ class Lane {
   private readonly inTurn = new Heap<Place>([], byDepth);
   /** Their turn came when they were not wanted. */
   private passedOver: Place[] = [];
+  /** Most are offered as they came, or never wanted, so they are put in order only at need. */
+  unsorted: Offer[] = [];
 
   get length(): number {
-    return Math.max(
+    return this.unsorted.length + Math.max(
       this.ranked.length,
       this.lastRanked.length,
       this.inTurn.length + this.passedOver.length,
     );
   }
 
-  push(offer: Offer): void {
-    const place = { offer, isTaken: false };
-    this.ranked.push(place);
-    this.lastRanked.push(place);
-    if (offer.depth !== undefined) this.inTurn.push(place);
+  sort(): void {
+    for (const offer of this.unsorted.splice(0)) {
+      const place = { offer, isTaken: false };
+      this.ranked.push(place);
+      this.lastRanked.push(place);
+      if (offer.depth !== undefined) this.inTurn.push(place);
+    }
   }
 
   highest(least: Priority): Place | undefined {
@@ -100,19 +104,40 @@ class Queue {
   /** These go even to a peer that wants no offers. */
   private readonly direct = new Lane();
   offered = 0;
+  /** It starts with all that is pooled. */
+  private hasBacklog = true;
 
   get length(): number {
     return this.relayed.length + this.direct.length;
   }
 
   push(offer: Offer): void {
-    (offer.isLocal || offer.waited >= STALE_UNITS ? this.direct : this.relayed).push(offer);
+    (offer.isLocal || offer.waited >= STALE_UNITS ? this.direct : this.relayed).unsorted.push(offer);
   }
 
-  /** The next that the peer wants. */
-  pop({ offers, leastPriority }: Peer["wants"]): Offer | undefined {
-    const least = leastPriority ?? ABOVE_ALL;
+  /** Those that the peer wants and can use, until it has been offered `most`. */
+  take({ offers, leastPriority: least }: Peer["wants"], most: number, isOfUse: (offer: Offer) => boolean): Offer[] {
+    if (least === null || this.offered >= most) return [];
     const lanes = offers ? [this.direct, this.relayed] : [this.direct];
+    const unsorted = ([] as Offer[]).concat(...lanes.map((lane) => (lane.unsorted = lane.unsorted.filter(isOfUse))));
+    const fits = least === 0n && this.offered + unsorted.length <= most;
+    if (fits && !this.hasBacklog) {
+      for (const lane of lanes) lane.unsorted = [];
+      this.offered += unsorted.length;
+      return unsorted;
+    }
+    for (const lane of lanes) lane.sort();
+    const taken = [];
+    for (let offer; this.offered < most && (offer = this.pop(lanes, least));) {
+      if (!isOfUse(offer)) continue;
+      taken.push(offer);
+      this.offered++;
+    }
+    this.hasBacklog = [this.direct, this.relayed].some((lane) => lane.highest(0n));
+    return taken;
+  }
+
+  private pop(lanes: Lane[], least: Priority): Offer | undefined {
     const [highest] = lanes.flatMap((lane) => lane.highest(least) ?? []).sort(byRank);
     if (!highest) return undefined;
     const turning = this.offered % 2 === 1 ? lanes : [];
@@ -222,14 +247,14 @@ export class Offers {
     const queue = this.queues.get(peer)!;
     const passed = Math.min((performance.now() - this.slotMillis) / consensus.slots.millis, 1);
     const most = Math.floor(store.params.maxTransactions * (1 + passed));
-    const [ids, own]: string[][] = [[], []];
-    for (let offer; queue.offered < most && !peer.isClogged && (offer = queue.pop(peer.wants));) {
-      const { id, isLocal, waited } = offer;
+    const isOfUse = ({ id, waited }: Offer) => {
       const entry = pool.entries.get(id);
-      if (!entry || this.gossip.isHeldBy(peer, id)) continue;
-      if (waited >= STALE_UNITS && pool.mayBeStale(entry)) continue;
+      if (!entry || this.gossip.isHeldBy(peer, id)) return false;
+      return waited < STALE_UNITS || !pool.mayBeStale(entry);
+    };
+    const [ids, own]: string[][] = [[], []];
+    for (const { id, isLocal, waited } of queue.take(peer.wants, peer.isClogged ? 0 : most, isOfUse)) {
       (isLocal && waited < STALE_UNITS ? own : ids).push(id);
-      queue.offered++;
     }
     this.gossip.sendIds(peer, "haveTransactions", ids);
     this.gossip.sendTransactions(peer, own);

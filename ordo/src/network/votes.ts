@@ -246,7 +246,7 @@ export class VoteGossip {
       }
     }
     const beats = this.newHeartbeats.splice(0);
-    const areFew = beats.length > 0 && heartbeats.all.length <= FEW_HEARTBEATS;
+    const areFew = heartbeats.byMember.size <= FEW_HEARTBEATS && heartbeats.all.length <= FEW_HEARTBEATS;
     for (const peer of beats.length > 0 ? this.peers.connected : []) {
       const others = beats.filter(({ from }) => from !== peer).map(({ heartbeat }) => heartbeat);
       this.sendHeartbeats(peer, others, areFew ? ~0n : undefined);

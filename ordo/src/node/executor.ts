@@ -20,7 +20,9 @@ export class Executor {
   readonly rejections = new WeakMap<TreeBlock, Divergence>();
   /** Settles when the block in hand is done. */
   job?: Promise<void>;
-  private lastJobMillis = 0;
+  /** For how long, and since when, every job has been too slow. */
+  private lateMillis = 0;
+  private lateSince?: number;
   /** Since the last job, too many valid blocks may have lost. */
   private mayDrop = true;
   private readonly draws = new WeakMap<Duty, Draw | undefined>();
@@ -50,6 +52,15 @@ export class Executor {
       tree.isBetter(next.header, tree.head.header);
     if (mayBuild && !isNewHead) this.run(this.build(duty));
     else if (next) this.run(this.import(next));
+  }
+
+  /** While the rules wait for the disk. Building and dropping wait for them. */
+  startImport(): void {
+    const { consensus } = this.node;
+    const isBuildDue = consensus.duty && consensus.duty.built === undefined;
+    if (this.job || consensus.diverged || isBuildDue) return;
+    const next = nextToExecute(consensus, this.ready);
+    if (next) this.run(this.import(next));
   }
 
   /** Gets the draw (X12). That is no job, since a signer may be slow to answer. */
@@ -83,7 +94,9 @@ export class Executor {
   private run(job: Promise<void>): void {
     const startMillis = performance.now();
     this.job = job.then(() => {
-      this.lastJobMillis = performance.now() - startMillis;
+      const isLate = performance.now() - startMillis > this.node.consensus.slots.blockMillis;
+      this.lateSince = isLate ? (this.lateSince ?? startMillis) : undefined;
+      this.lateMillis = isLate ? performance.now() - this.lateSince! : 0;
       this.job = undefined;
       this.mayDrop = true;
       this.node.wake();
@@ -154,7 +167,7 @@ export class Executor {
   mostTransactions(): number {
     const { tree, store, consensus } = this.node;
     const { maxTransactions } = store.params;
-    if (!this.isLagging || this.lastJobMillis <= consensus.slots.blockMillis)
+    if (!this.isLagging || this.lateMillis < LAGGING_UNITS * consensus.slots.U)
       return maxTransactions;
     return Math.max(store.body(tree.head.header.hash)!.length / 2, maxTransactions / 16);
   }

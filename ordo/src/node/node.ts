@@ -192,6 +192,7 @@ export class Node extends EventEmitter<Events> {
   /** Fires the rules soon, once for all the inputs that arrive meanwhile. */
   wake(): void {
     this.hasInput = true;
+    if (this.isInEffect && this.state === "running") queueMicrotask(() => this.executor.startImport());
     this.firing ??= this.fireRules();
   }
 
@@ -206,7 +207,7 @@ export class Node extends EventEmitter<Events> {
         this.isInEffect = true;
         // A vote takes many turns of the event loop to get through the disk.
         this.giveWay(true);
-        this.publish();
+        if (effect.type !== "voted" && effect.type !== "beat") this.publish();
         await this.carryOut(effect);
         this.now();
       }

@@ -141,7 +141,7 @@ export class Accepted extends EventEmitter<{
     if (isNew) {
       if (isAlone) return NO_PEER;
       const refusal = validation
-        ? pool.submit(transaction, true, validation)
+        ? pool.submit(transaction, isOwn, validation, hash)
         : pool.refusalAsRival(transaction, hash, name);
       // N15.2: what that node has replaced may yet run, so it needs its copy too.
       const isReplaced = refusal?.why === "pooled" && !!owner;
