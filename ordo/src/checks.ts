@@ -59,7 +59,11 @@ export class Check {
 
   get isValid(): boolean {
     // While another thread is at this one, there may be a later one to do.
-    for (let ahead = 1; ahead <= CHECKS_AHEAD && this.isOpen && ring!.isTaken(this.place); ahead++) {
+    for (
+      let ahead = 1;
+      ahead <= CHECKS_AHEAD && this.isOpen && ring!.isTaken(this.place);
+      ahead++
+    ) {
       const place = (this.place + ahead) % PLACES;
       if (ring!.take(place)) posted[place]!.settle();
     }
@@ -69,12 +73,16 @@ export class Check {
   private settle(): boolean {
     if (this.verdict !== undefined) return this.verdict;
     ring!.take(this.place);
-    return (this.verdict = ring!.isAccepted(this.place) || SCHEMES.ed25519(...ring!.read(this.place)));
+    return (this.verdict =
+      ring!.isAccepted(this.place) || SCHEMES.ed25519(...ring!.read(this.place)));
   }
 }
 
 /** Each item with its verdict, in order. */
-export function* checked<T>(items: Iterable<T>, begin: (item: T) => Check): Generator<[T, boolean]> {
+export function* checked<T>(
+  items: Iterable<T>,
+  begin: (item: T) => Check,
+): Generator<[T, boolean]> {
   const open: [T, Check][] = [];
   for (const item of items) {
     if (open.push([item, begin(item)]) < (ring ? CHECKS_AHEAD : 1)) continue;

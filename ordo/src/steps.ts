@@ -83,7 +83,10 @@ export class Share {
   private isYielding = false;
   private endRest?: () => void;
 
-  constructor(private readonly fraction: number, private readonly yieldingFraction = YIELDING_FRACTION) {}
+  constructor(
+    private readonly fraction: number,
+    private readonly yieldingFraction = YIELDING_FRACTION,
+  ) {}
 
   /** While less than the share is asked for, the job runs at once. */
   run(job: () => void, origin = ""): void {

@@ -36,7 +36,10 @@ test("E7's vectors have their verdicts, also when more are open than there are p
   });
   const many = Array.from({ length: PLACES + 1000 }, (_, index) => cases[index % cases.length]);
   const checks = many.map(({ request: it }) => new Check(it.key, it.message, it.signature));
-  assert.deepEqual(checks.map(({ isValid }) => isValid), many.map(({ expect }) => expect.valid));
+  assert.deepEqual(
+    checks.map(({ isValid }) => isValid),
+    many.map(({ expect }) => expect.valid),
+  );
 });
 
 test("a verdict that comes after its place was used again is not taken", () => {
@@ -52,9 +55,14 @@ test("a verdict that comes after its place was used again is not taken", () => {
 async function withForgery(context: TestContext) {
   const net = new Testnet(1);
   const { data, genesis } = readConfig(net.add([]).config);
-  const store = await ChainStore.open(join(data, "chain"), genesis, { durable: false, executedBy: ZERO_HASH });
+  const store = await ChainStore.open(join(data, "chain"), genesis, {
+    durable: false,
+    executedBy: ZERO_HASH,
+  });
   context.after(() => store.database.close().then(() => net.close()));
-  const [honest, forged] = [0, 1].map((user) => fromHex(net.transfer(net.users[user], net.users[2], 0)));
+  const [honest, forged] = [0, 1].map((user) =>
+    fromHex(net.transfer(net.users[user], net.users[2], 0)),
+  );
   forged[70] ^= 1;
   return { chain: new Chain(store), parent: store.genesis, honest, forged };
 }
@@ -73,6 +81,10 @@ test("a block is rejected whose root is right but for a forged signature", async
   assert.ok(draft.verdict === "valid" && draft.body.length === 2);
   const block = { header: sealHeader(draft.header, member(0)), body: draft.body };
   const verdict = finish(chain.importing(block, member(0).key));
-  assert.deepEqual(verdict, { verdict: "rejected", rule: "admit", reason: "transaction 1: signature" });
+  assert.deepEqual(verdict, {
+    verdict: "rejected",
+    rule: "admit",
+    reason: "transaction 1: signature",
+  });
   assert.equal(chain.store.isValid(block.header.hash), false);
 });

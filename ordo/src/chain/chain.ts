@@ -44,7 +44,10 @@ export class Chain {
   /** What the transactions of recent blocks used. */
   private readonly fuel = new Recent<number>(64);
   private readonly contexts = new Recent<Buffer>(4);
-  private readonly foreseen = new WeakMap<Transaction, { at: Header; outcome: Outcome; assumed: Assumption[] }>();
+  private readonly foreseen = new WeakMap<
+    Transaction,
+    { at: Header; outcome: Outcome; assumed: Assumption[] }
+  >();
 
   constructor(readonly store: ChainStore) {}
 
@@ -52,7 +55,8 @@ export class Chain {
   *importing(block: Block, author: Key, trace?: TracedCall[]): Steps<Verdict> {
     const assumed: Assumption[] | undefined = trace ? undefined : [];
     let verdict = yield* this.execution(block, author, trace, assumed).checking(block);
-    if (!(yield* holding(assumed ?? []))) verdict = yield* this.execution(block, author).checking(block);
+    if (!(yield* holding(assumed ?? [])))
+      verdict = yield* this.execution(block, author).checking(block);
     if (verdict.verdict === "valid") this.keep(block, verdict);
     return verdict;
   }
@@ -107,7 +111,11 @@ export class Chain {
   /** For one that will soon be validated, so that other threads check its signature meanwhile. */
   foresee(at: Header, transaction: Transaction): void {
     const assumed: Assumption[] = [];
-    this.foreseen.set(transaction, { at, assumed, outcome: this.askToValidate(at, transaction, assumed) });
+    this.foreseen.set(transaction, {
+      at,
+      assumed,
+      outcome: this.askToValidate(at, transaction, assumed),
+    });
   }
 
   private askToValidate(at: Header, transaction: Transaction, assumed?: Assumption[]): Outcome {
@@ -120,7 +128,10 @@ export class Chain {
     if (early) this.foreseen.delete(transaction);
     const holds = early?.at === at && early.assumed.every(({ isValid }) => isValid);
     const outcome = holds ? early.outcome : this.askToValidate(at, transaction);
-    const validation = tryDecode<Validation>(outcome.output.length > IMMORTAL_BYTES ? Mortal : Immortal, outcome.output);
+    const validation = tryDecode<Validation>(
+      outcome.output.length > IMMORTAL_BYTES ? Mortal : Immortal,
+      outcome.output,
+    );
     return validation ?? { refused: reasonForRefusal(outcome) };
   }
 

@@ -302,7 +302,15 @@ export class Execution {
     const isDispatch = entry === "Tessera_dispatch";
     const maxOutputBytes = isDispatch ? MAX_DISPATCH_OUTPUT_BYTES : undefined;
     const host = trace && [];
-    const outcome = program.call({ entry, input, fuel, state, maxOutputBytes, trace: host, assumed });
+    const outcome = program.call({
+      entry,
+      input,
+      fuel,
+      state,
+      maxOutputBytes,
+      trace: host,
+      assumed,
+    });
     const transaction = isDispatch || entry === "Tessera_admit" ? this.receipts.length : null;
     trace?.push({ entry, transaction, aborted: outcome.aborted, fuel: outcome.fuel, host: host! });
     return outcome;

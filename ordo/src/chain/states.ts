@@ -33,7 +33,10 @@ export function* unlessDropped<T>(steps: Steps<T>): Steps<T | undefined> {
 
 export class States {
   /** Pages by their numbers, and entries by their hashes. */
-  private readonly cache = new Recent<Buffer, number | Binary>(CACHE_BYTES, (it) => 250 + it.length);
+  private readonly cache = new Recent<Buffer, number | Binary>(
+    CACHE_BYTES,
+    (it) => 250 + it.length,
+  );
   private readonly tries = new Recent<Trie>(16);
   /** The blocks above F that this process was the first to store. The others stay for good. */
   private readonly droppable = new Map<Hash, { number: number; pages: number[] }>();

@@ -301,7 +301,8 @@ export class Consensus {
   /** S7. Returns false for a bad signature. */
   takeHeartbeat(beat: Heartbeat, isSigned?: boolean): boolean {
     if (!this.heartbeats.wants(beat)) return true;
-    if (!(isSigned ?? verify(beat.key, heartbeatMessage(this.genesis.hash, beat), beat.signature))) return false;
+    if (!(isSigned ?? verify(beat.key, heartbeatMessage(this.genesis.hash, beat), beat.signature)))
+      return false;
     this.heartbeats.hold(beat);
     return true;
   }

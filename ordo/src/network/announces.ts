@@ -1,7 +1,14 @@
 /** Announcing blocks in compact form, and putting announced ones together again (N6). */
 
 import { isWithinLimits } from "../chain/execution.js";
-import { hashesOf, shortId, type Body, type Hash, type Header, type Transaction } from "../codec/block.js";
+import {
+  hashesOf,
+  shortId,
+  type Body,
+  type Hash,
+  type Header,
+  type Transaction,
+} from "../codec/block.js";
 import { byteLength, fromHex } from "../codec/scale.js";
 import { STALE_UNITS } from "../consensus/slots.js";
 import { hashOf } from "../crypto.js";
@@ -76,7 +83,8 @@ export class Announces {
     peer.lead = header;
     if (!blocks.add(header)) return;
     if (entries) this.rebuild(peer, header, entries);
-    else if (this.sync.mayAskForBody(hash, peer)) peer.send({ type: "wantEntries", block: hash });
+    else if (this.node.relays && this.sync.mayAskForBody(hash, peer))
+      peer.send({ type: "wantEntries", block: hash });
   }
 
   private rebuild(peer: Peer, header: Header, entries: (string | Transaction)[]): void {

@@ -34,6 +34,8 @@ export const MAX_TRANSACTIONS = 4096;
 export const MAX_BLOCKS = 256;
 export const MAX_JUSTIFICATIONS = 64;
 export const MAX_ADDRESSES = 128;
+/** The distance of a node that knows no way (N13.1). */
+export const NO_WAY = 8;
 export const MAX_HOPS = 4;
 export const MAX_FOLDED = 256;
 export const MAX_CLAIMS = 16;
@@ -160,13 +162,14 @@ const FIELDS = {
     next: option(Hash),
   }),
   claims: struct({ values: nonEmpty(vec(Carried, MAX_CLAIMS)) }),
+  route: struct({ distance: ranged(u8, 0, NO_WAY), asks: bool }),
 };
 
 export type MessageType = keyof typeof FIELDS;
 export type Message<T extends MessageType = MessageType> = Tagged<typeof FIELDS, T>;
 
 /** Each tag follows the one before, except where a feature's begin (N3.1). */
-const FIRST_TAGS: Partial<Record<MessageType, number>> = { claims: 32 };
+const FIRST_TAGS: Partial<Record<MessageType, number>> = { claims: 32, route: 36 };
 const TYPES: MessageType[] = [];
 for (const type of Object.keys(FIELDS) as MessageType[])
   TYPES[FIRST_TAGS[type] ?? TYPES.length] = type;

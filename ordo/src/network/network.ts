@@ -16,6 +16,7 @@ import { Offers } from "./offers.js";
 import type { Peer } from "./peer.js";
 import { Peers } from "./peers.js";
 import { Recall } from "./recall.js";
+import { Routes } from "./routes.js";
 import { Seeking } from "./seeking.js";
 import { StuckWarning } from "./stuck.js";
 import { Sync } from "./sync.js";
@@ -34,6 +35,7 @@ export class Network {
   private readonly votes: VoteGossip;
   private readonly sync: Sync;
   private readonly offers: Offers;
+  private readonly routes: Routes;
   private readonly answerer: Answerer;
   private timer?: NodeJS.Timeout;
   private batch?: NodeJS.Timeout;
@@ -57,6 +59,7 @@ export class Network {
     node.seeking = new Seeking(node, peers);
     node.recall = new Recall(node, peers);
     new Keeping(node, peers);
+    this.routes = new Routes(node, peers);
     new Wants(node, peers);
     const offers = (this.offers = new Offers(node, peers, transactions));
     new Announces(node, peers, transactions, this.sync);
@@ -97,7 +100,10 @@ export class Network {
     const { hash: head, number: headNumber } = tree.head.header;
     const { hash: finalized, number: finalizedNumber } = tree.finalized.header;
     const blocks = { head, headNumber, finalized, finalizedNumber };
-    const [round, wallMillis] = [diverged ? 0 : position.round, Math.max(this.node.now(), 0)];
+    const [round, wallMillis] = [
+      diverged || !this.node.relays ? 0 : position.round,
+      Math.max(this.node.now(), 0),
+    ];
     return { type: "status", ...blocks, ...position, round, wallMillis };
   }
 
@@ -151,6 +157,7 @@ export class Network {
     }
     if (timerSlot !== this.slot) peers.emit("slot");
     [this.slot, this.unit] = [timerSlot, timerUnit];
+    this.routes.review();
     const turn = this.ticks++ % TICKS_PER_TURN;
     const served = connected.filter((_, index) => index % TICKS_PER_TURN === turn);
     this.flushVotes(served);

@@ -57,10 +57,13 @@ class Lane {
   unsorted: Offer[] = [];
 
   get length(): number {
-    return this.unsorted.length + Math.max(
-      this.ranked.length,
-      this.lastRanked.length,
-      this.inTurn.length + this.passedOver.length,
+    return (
+      this.unsorted.length +
+      Math.max(
+        this.ranked.length,
+        this.lastRanked.length,
+        this.inTurn.length + this.passedOver.length,
+      )
     );
   }
 
@@ -112,14 +115,22 @@ class Queue {
   }
 
   push(offer: Offer): void {
-    (offer.isLocal || offer.waited >= STALE_UNITS ? this.direct : this.relayed).unsorted.push(offer);
+    (offer.isLocal || offer.waited >= STALE_UNITS ? this.direct : this.relayed).unsorted.push(
+      offer,
+    );
   }
 
   /** Those that the peer wants and can use, until it has been offered `most`. */
-  take({ offers, leastPriority: least }: Peer["wants"], most: number, isOfUse: (offer: Offer) => boolean): Offer[] {
+  take(
+    { offers, leastPriority: least }: Peer["wants"],
+    most: number,
+    isOfUse: (offer: Offer) => boolean,
+  ): Offer[] {
     if (least === null || this.offered >= most) return [];
     const lanes = offers ? [this.direct, this.relayed] : [this.direct];
-    const unsorted = ([] as Offer[]).concat(...lanes.map((lane) => (lane.unsorted = lane.unsorted.filter(isOfUse))));
+    const unsorted = ([] as Offer[]).concat(
+      ...lanes.map((lane) => (lane.unsorted = lane.unsorted.filter(isOfUse))),
+    );
     const fits = least === 0n && this.offered + unsorted.length <= most;
     if (fits && !this.hasBacklog) {
       for (const lane of lanes) lane.unsorted = [];
@@ -253,7 +264,11 @@ export class Offers {
       return waited < STALE_UNITS || !pool.mayBeStale(entry);
     };
     const [ids, own]: string[][] = [[], []];
-    for (const { id, isLocal, waited } of queue.take(peer.wants, peer.isClogged ? 0 : most, isOfUse)) {
+    for (const { id, isLocal, waited } of queue.take(
+      peer.wants,
+      peer.isClogged ? 0 : most,
+      isOfUse,
+    )) {
       (isLocal && waited < STALE_UNITS ? own : ids).push(id);
     }
     this.gossip.sendIds(peer, "haveTransactions", ids);

@@ -14,6 +14,7 @@ import {
   answerType,
   decodeAnswer,
   decodeMessage,
+  NO_WAY,
   type Answers,
   type Message,
 } from "./messages.js";
@@ -85,6 +86,8 @@ export class Peer extends Link {
   /** Its last Wants, and this node's last to it. */
   wants = { entries: false, offers: false, leastPriority: null as bigint | null, members: 0n };
   toldWants?: object;
+  /** Its last Route. */
+  route = { distance: NO_WAY, asks: false };
   /** How many votes of the rounds in hand it was the first to bring, halved each U. */
   firsts = 0;
   /** Those it sent whose targets are not yet live. Kept by peer, so a forgery hides no other. */

@@ -339,7 +339,7 @@ export class Sync {
     yield { key: `end/${set.id}`, claims: hasEnded, ask };
     if (peers.some(isAhead)) {
       const key = `justification/${tree.finalized.header.number}`;
-      yield { key, claims: isAhead, ask, graceMillis: slots.T };
+      yield { key, claims: isAhead, ask, graceMillis: this.node.relays ? slots.T : 0 };
     }
   }
 

@@ -2,7 +2,14 @@
 
 import { Check, checked } from "../checks.js";
 import { byteLength, ensure, fromHex } from "../codec/scale.js";
-import { heartbeatMessage, PROPOSAL, voteMessage, type Ballot, type Heartbeat, type Vote } from "../codec/votes.js";
+import {
+  heartbeatMessage,
+  PROPOSAL,
+  voteMessage,
+  type Ballot,
+  type Heartbeat,
+  type Vote,
+} from "../codec/votes.js";
 import type { Target } from "../consensus/poll.js";
 import { STALE_UNITS } from "../consensus/slots.js";
 import type { Node } from "../node/node.js";
@@ -48,7 +55,7 @@ export class VoteGossip {
   private readonly newHeartbeats: { heartbeat: Heartbeat; from?: Peer }[] = [];
   /** When the round last changed, or `have` was last repeated. */
   private since = { setId: 0, round: 0, unit: 0 };
-  /** The members whose keys are here. */
+  /** The members whose keys are here, or at a peer that asks this node to relay (N7). */
   private own = 0n;
 
   constructor(
@@ -225,9 +232,11 @@ export class VoteGossip {
     const { consensus } = this.node;
     // Lazily, so that repeats within one message do not each cost a check.
     function* wanted() {
-      for (const heartbeat of heartbeats) if (consensus.heartbeats.wants(heartbeat)) yield heartbeat;
+      for (const heartbeat of heartbeats)
+        if (consensus.heartbeats.wants(heartbeat)) yield heartbeat;
     }
-    const begin = (it: Heartbeat) => new Check(fromHex(it.key), heartbeatMessage(consensus.genesis.hash, it), it.signature);
+    const begin = (it: Heartbeat) =>
+      new Check(fromHex(it.key), heartbeatMessage(consensus.genesis.hash, it), it.signature);
     for (const [heartbeat, isSigned] of checked(wanted(), begin)) {
       if (!consensus.heartbeats.wants(heartbeat)) continue;
       ensure(consensus.takeHeartbeat(heartbeat, isSigned), "a heartbeat has a bad signature");
@@ -246,7 +255,8 @@ export class VoteGossip {
       }
     }
     const beats = this.newHeartbeats.splice(0);
-    const areFew = heartbeats.byMember.size <= FEW_HEARTBEATS && heartbeats.all.length <= FEW_HEARTBEATS;
+    const areFew =
+      heartbeats.byMember.size <= FEW_HEARTBEATS && heartbeats.all.length <= FEW_HEARTBEATS;
     for (const peer of beats.length > 0 ? this.peers.connected : []) {
       const others = beats.filter(({ from }) => from !== peer).map(({ heartbeat }) => heartbeat);
       this.sendHeartbeats(peer, others, areFew ? ~0n : undefined);
@@ -261,7 +271,10 @@ export class VoteGossip {
       for (const key of knownVotes.keys()) if (isOld(key)) knownVotes.delete(key);
     }
     this.since = { ...position, unit: clock.timerUnit };
-    this.own = set.bitsOf(signers.map(({ key }) => key));
+    const asking = [...this.peers.connected].filter((peer) => peer.isMember && peer.route.asks);
+    this.own = set.bitsOf(
+      signers.map(({ key }) => key).concat(...asking.map((it) => it.greeting!.keys)),
+    );
   }
 
   private sendTarget(toShow: Peer[], round: number, kind: number, target: Target): void {

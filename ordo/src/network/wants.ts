@@ -16,6 +16,10 @@ const VOTE_SOURCES = 4;
 const OFFER_SOURCES = 8;
 const BLOCKS_WANTED = 2;
 
+const NOTHING = { entries: false, offers: false, leastPriority: null, members: EMPTY };
+
+const isSource = (peer: Peer) => !peer.closedBy && (peer.status.round > 0 || !peer.knows("routes"));
+
 export class Wants {
   /** The first few send entries, and the votes of all members: a split would cost more packets. */
   private sources: Peer[] = [];
@@ -33,7 +37,7 @@ export class Wants {
 
   onUnit(): void {
     const { connected } = this.peers;
-    const shuffled = sample(connected, connected.size);
+    const shuffled = sample(connected, connected.size).filter(isSource);
     const best = shuffled.toSorted((a, b) => b.credit - a.credit || b.firsts - a.firsts);
     const sources = new Set([...best.slice(0, KEPT_SOURCES), ...shuffled]);
     this.sources = [...sources].slice(0, OFFER_SOURCES);
@@ -46,18 +50,22 @@ export class Wants {
 
   /** Sends a Wants, unless the last one still holds. */
   tell(peer: Peer): void {
-    this.sources = this.sources.filter(({ closedBy }) => !closedBy);
-    if (!this.sources.includes(peer) && this.sources.length < OFFER_SOURCES)
-      this.sources.push(peer);
-    const offers = this.sources.includes(peer);
-    const entries = offers && this.sources.indexOf(peer) < VOTE_SOURCES;
-    const members = entries ? EVERYONE : this.unheard(peer);
-    const worthwhile = higher(this.outbidding, this.node.pool.leastPriority(peer.origin));
-    const leastPriority = this.isBehind ? REPORT_PRIORITY : lower(worthwhile, REPORT_PRIORITY);
-    const wants = { entries, offers, leastPriority, members };
+    const wants = this.node.relays ? this.wantsOf(peer) : NOTHING;
     if (isDeepStrictEqual(wants, peer.toldWants)) return;
     peer.toldWants = wants;
     peer.send({ type: "wants", ...wants });
+  }
+
+  private wantsOf(peer: Peer) {
+    this.sources = this.sources.filter(isSource);
+    if (isSource(peer) && !this.sources.includes(peer) && this.sources.length < OFFER_SOURCES)
+      this.sources.push(peer);
+    const offers = this.sources.includes(peer) || peer.route.asks;
+    const entries = this.sources.slice(0, VOTE_SOURCES).includes(peer);
+    const members = entries ? EVERYONE : this.unheard(peer);
+    const worthwhile = higher(this.outbidding, this.node.pool.leastPriority(peer.origin));
+    const leastPriority = this.isBehind ? REPORT_PRIORITY : lower(worthwhile, REPORT_PRIORITY);
+    return { entries, offers, leastPriority, members };
   }
 
   /** Judged by signed blocks and votes, since a Status can lie. */

@@ -56,6 +56,8 @@ interface Events {
   voted: [Vote];
   beat: [Heartbeat];
   diverged: [];
+  /** A client is about to pay (N13.1). */
+  needed: [];
   /** A signer has connected, and may hold other keys than before. */
   keys: [];
   /** Anything else may have changed. */
@@ -79,7 +81,8 @@ export class Node extends EventEmitter<Events> {
   divergence?: Divergence;
   /** Set if a signer holds the keys. */
   pairing?: Pairing;
-  /** The network sets these three. */
+  /** The network sets these four. A node that does not relay rests (N13.1). */
+  relays = true;
   peers: { readonly size: number } = new Set();
   seeking!: Seeking;
   recall!: Recall;
@@ -192,7 +195,8 @@ export class Node extends EventEmitter<Events> {
   /** Fires the rules soon, once for all the inputs that arrive meanwhile. */
   wake(): void {
     this.hasInput = true;
-    if (this.isInEffect && this.state === "running") queueMicrotask(() => this.executor.startImport());
+    if (this.isInEffect && this.state === "running")
+      queueMicrotask(() => this.executor.startImport());
     this.firing ??= this.fireRules();
   }
 

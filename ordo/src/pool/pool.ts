@@ -100,7 +100,11 @@ export class Pool extends EventEmitter<{
     private readonly capacity = CAPACITY,
   ) {
     super();
-    this.arrivals = new Arrivals(capacity, (hash, transaction) => this.check(hash, transaction), (transaction) => this.foresee(transaction));
+    this.arrivals = new Arrivals(
+      capacity,
+      (hash, transaction) => this.check(hash, transaction),
+      (transaction) => this.foresee(transaction),
+    );
   }
 
   find(id: string): Pick<Entry, "hash" | "transaction"> | undefined {
@@ -206,7 +210,12 @@ export class Pool extends EventEmitter<{
   }
 
   /** Validates now, unless the caller just has. */
-  submit(transaction: Transaction, isLocal = true, validation?: Validation, hash = hashOf(transaction)): Refusal | undefined {
+  submit(
+    transaction: Transaction,
+    isLocal = true,
+    validation?: Validation,
+    hash = hashOf(transaction),
+  ): Refusal | undefined {
     if (this.entries.has(shortId(hash))) return { why: "pooled", reason: "already pooled" };
     const result = validation ?? this.validate(transaction);
     if ("refused" in result) return { why: "invalid", reason: result.refused };

@@ -105,6 +105,7 @@ const noNonce = () => new RpcError("internal", "the program gives no nonce");
 
 export function* nextNonce(node: Node, account: unknown): Work<number> {
   requireRecalled(node);
+  node.emit("needed");
   const nonce = yield* asWork(node.accepted.findingNonce(asAccount(account)));
   if (nonce === undefined) throw noNonce();
   if (nonce === "undecided") throw new RpcError("behind", UNDECIDED);

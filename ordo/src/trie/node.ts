@@ -75,12 +75,18 @@ export class Node {
       while (source[at++] === layout.lengthStep);
     }
     ensureCanonical(length % 2 === 0 || source[at] < 16);
-    this.partial = length ? source.toString("hex", at, (at += (length + 1) >> 1)).slice(length % 2) : "";
+    this.partial = length
+      ? source.toString("hex", at, (at += (length + 1) >> 1)).slice(length % 2)
+      : "";
     this.bitmap = kind.branch ? source[at++] | (source[at++] << 8) : 0;
     this.hasValue = kind.value !== "none";
     this.isHashed = kind.value === "hashed";
     const isInline = kind.value === "inline";
-    const valueBytes = isInline ? this.lengthAt(at++, layout.hashedValueBytes - 1) : this.isHashed ? HASH_BYTES : 0;
+    const valueBytes = isInline
+      ? this.lengthAt(at++, layout.hashedValueBytes - 1)
+      : this.isHashed
+        ? HASH_BYTES
+        : 0;
     this.valueAt = at;
     this.childrenAt = at + valueBytes;
     if (isInPage) return;

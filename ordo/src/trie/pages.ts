@@ -17,7 +17,11 @@ export interface Pages {
   newPage(): number;
 }
 
-function at<T>(pages: Pages, address: Address, view: (page: Buffer, start: number, end: number) => T) {
+function at<T>(
+  pages: Pages,
+  address: Address,
+  view: (page: Buffer, start: number, end: number) => T,
+) {
   const page = pages.page(Math.floor(address / OFFSETS));
   const start = (address & (OFFSETS - 1)) + LENGTH_BYTES;
   return view(page, start, start + page.readUIntLE(start - LENGTH_BYTES, LENGTH_BYTES));

@@ -70,7 +70,9 @@ export class Trie {
   value(holder: Node): Buffer {
     if (!holder.isHashed) return holder.source.subarray(holder.valueAt, holder.childrenAt);
     const address = holder.valueAddress;
-    const value = address ? entryAt(this.entries, address) : this.byHash(holder.heldValue, layout.hashedValueBytes);
+    const value = address
+      ? entryAt(this.entries, address)
+      : this.byHash(holder.heldValue, layout.hashedValueBytes);
     this.entries.note?.(holder.heldValue, value);
     return value;
   }

@@ -111,6 +111,7 @@ const TYPICAL: Record<string, Buffer> = {
   KeptPage: join(29, filled(16), hash, vec([transaction]), 1, hash),
   "the last KeptPage": join(29, filled(16), hash, vec([]), 0),
   Claims: join(32, vec([join(challenge, 0), join(filled(16), 4)])),
+  Route: join(36, 3, 1),
 };
 
 const claimsOf = (count: number, hops: number) => join(32, many(count, join(challenge, hops)));
@@ -161,6 +162,8 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
   "WantVotes' kind": [wantVotes(1, 4), wantVotes(1, 5)],
   "WantVotes' members": [wantVotes(1, 0, 125), wantVotes(1, 0, 126)],
   "Keep's count": [join(25, many(4096, 0)), join(25, many(4097, 0))],
+  "Route's distance": [join(36, 8, 0), join(36, 9, 0)],
+  "Route's asks": [join(36, 0, 1), join(36, 0, 2)],
   "Claims' hops": [claimsOf(1, 4), claimsOf(1, 5)],
   "Claims' least count": [claimsOf(1, 0), claimsOf(0, 0)],
   "Claims' greatest count": [claimsOf(16, 0), claimsOf(17, 0)],

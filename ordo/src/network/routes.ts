@@ -1,0 +1,80 @@
+/** Whether this node must pass on votes and transactions, and whom it asks to (N13.1). */
+
+import { comparePositions } from "../consensus/set.js";
+import { STALE_UNITS } from "../consensus/slots.js";
+import type { Node } from "../node/node.js";
+import { NO_WAY } from "./messages.js";
+import type { Peer } from "./peer.js";
+import type { Peers } from "./peers.js";
+
+const NEED_UNITS = 20;
+const CENTRAL_PEERS = 8;
+const ASKED_PEERS = 3;
+
+export class Routes {
+  private readonly told = new WeakMap<Peer, Peer["route"]>();
+  /** The peers whose copies it keeps. Once one has gone, they are this node's to pass on. */
+  private readonly owners = new Set<Peer>();
+  private neededAtUnit = -Infinity;
+  private moved;
+
+  constructor(
+    private readonly node: Node,
+    private readonly peers: Peers,
+  ) {
+    this.moved = { ...node.consensus.position, unit: -Infinity };
+    node.on("needed", () => this.noteNeed());
+    node.accepted.on("owned", () => this.noteNeed());
+    peers.on("route", (peer, route) => (peer.route = route));
+    peers.on("joined", () => this.review());
+    for (const type of ["keep", "keepFor"] as const)
+      peers.on(type, (peer: Peer) => this.owners.add(peer));
+    if (node.accepted.table.byHash.size > 0) this.noteNeed();
+  }
+
+  private noteNeed(): void {
+    this.neededAtUnit = this.node.consensus.clock.timerUnit;
+  }
+
+  review(): void {
+    const { node, peers } = this;
+    const { clock, signers } = node.consensus;
+    for (const peer of this.owners) if (peer.closedBy && this.owners.delete(peer)) this.noteNeed();
+    const all = [...peers.connected];
+    const wasAsked = (peer: Peer) => Number(!!this.told.get(peer)?.asks);
+    const nearest = all
+      .filter(({ isVetted }) => isVetted)
+      .sort((a, b) => a.route.distance - b.route.distance || wasAsked(b) - wasAsked(a))
+      .slice(0, ASKED_PEERS);
+    const distance = this.isCentral(all)
+      ? 0
+      : Math.min((nearest.at(0)?.route.distance ?? NO_WAY) + 1, NO_WAY);
+    const hasKey = signers.length > 0 || !!node.pairing;
+    const hasNeed = hasKey || clock.timerUnit <= this.neededAtUnit + NEED_UNITS;
+    const isAsked = all.some((peer) => peer.route.asks || !peer.knows("routes"));
+    const isLost = distance === NO_WAY || peers.isIgnored;
+    const chosen = hasKey || isLost ? all : nearest;
+    node.relays = hasNeed || isAsked || distance === NO_WAY;
+    for (const peer of all.filter((it) => it.knows("routes"))) {
+      const isOnTheWay = hasNeed || (isAsked && peer.route.distance < distance);
+      const asks = distance > 0 && isOnTheWay && chosen.includes(peer);
+      const told = this.told.get(peer);
+      if (told?.distance === distance && told.asks === asks) continue;
+      this.told.set(peer, { distance, asks });
+      peer.send({ type: "route", distance, asks });
+    }
+  }
+
+  private isCentral(peers: Peer[]): boolean {
+    const { clock, position, set, signers } = this.node.consensus;
+    if (comparePositions(position, this.moved) !== 0)
+      this.moved = { ...position, unit: clock.timerUnit };
+    const isMoving = clock.timerUnit < this.moved.unit + STALE_UNITS;
+    if (!isMoving || !signers.some(({ key }) => set.has(key))) return false;
+    const members = peers.filter(({ isMember }) => isMember);
+    const origins = new Set(members.map(({ origin }) => origin));
+    if (this.node.config.discovery && origins.size >= CENTRAL_PEERS) return true;
+    const keys = signers.map(({ key }) => key).concat(...members.map((it) => it.greeting!.keys));
+    return new Set(keys.filter((key) => set.has(key))).size >= set.t;
+  }
+}

@@ -1,0 +1,52 @@
+/** A full node rests, unless a wallet or a peer needs it (N13.1). */
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { withFeatures } from "../src/network/features.js";
+import { dialler } from "./stranger.js";
+import { Testnet, until } from "./testnet.js";
+
+/** A member, a full node that has come to rest, and a peer of that. */
+async function start(context: TestContext) {
+  const net = new Testnet(1);
+  context.after(() => net.close());
+  const [member, full] = [net.addTrusted([0]).start(), net.add([]).start()];
+  await full.reaches("it is caught up", ({ caughtUp }) => caughtUp);
+  const caller = await dialler(net.genesis)(full, { client: withFeatures("test", ["routes"]) });
+  const comesTo = (relays: boolean) =>
+    until(relays ? "it relays" : "it rests", () => {
+      caller.peer.send(caller.status);
+      const [{ round }, wants] = [caller.all("status").at(-1)!, caller.all("wants").at(-1)!];
+      return round > 0 === relays && (wants.leastPriority !== null) === relays;
+    });
+  await comesTo(false);
+  return { net, member, full, caller, comesTo };
+}
+
+test("a node that rests follows finality, and relays while it is asked", async (context) => {
+  const { full, caller, comesTo } = await start(context);
+  assert.ok(caller.all("route").some(({ distance, asks }) => distance === 1 && !asks));
+  await full.finalizesMore(3);
+  for (const asks of [true, false]) {
+    caller.peer.send({ type: "route", distance: 2, asks });
+    await comesTo(asks);
+  }
+});
+
+test("it relays for a wallet, until that has long been quiet", async (context) => {
+  const { net, full, comesTo } = await start(context);
+  const [alice, bob] = net.users;
+  await until("it accepts", () => full.call("author_submitExtrinsic", net.transfer(alice, bob, 0)));
+  await comesTo(true);
+  await until(
+    "it is final",
+    async () => (await full.call("tessera_nonceFate", alice.key, 0)).status === "used",
+  );
+  await comesTo(false);
+});
+
+test("it relays once it knows no way to the members", async (context) => {
+  const { member, comesTo } = await start(context);
+  await member.stop();
+  await comesTo(true);
+});
