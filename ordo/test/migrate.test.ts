@@ -1,13 +1,18 @@
-/** The accepted transactions that earlier releases stored open whole. */
+/** What earlier releases stored opens whole. */
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { Database } from "../src/chain/database.js";
-import { fromHex, u32, u64, type Codec } from "../src/codec/scale.js";
+import { ChainStore } from "../src/chain/store.js";
+import { ZERO_HASH } from "../src/codec/block.js";
+import { EMPTY, fromHex, u32, u64, type Codec } from "../src/codec/scale.js";
 import { hashOf } from "../src/crypto.js";
 import { Journal } from "../src/pool/journal.js";
+import { finish } from "../src/steps.js";
+import { digest } from "../src/trie/node.js";
+import { provingRange } from "../src/trie/proof.js";
 import { Testnet, until } from "./testnet.js";
 import * as vector from "./vectors/vector.js";
 
@@ -49,3 +54,29 @@ for (const format of [1, 2]) {
     );
   });
 }
+
+test("a chain goes on from a state that is stored by hashes, with no pages", async (context) => {
+  const net = new Testnet(1, { users: 300 });
+  context.after(() => net.close());
+  const node = net.addTrusted([0]);
+  const options = { durable: false, executedBy: ZERO_HASH };
+  const store = await ChainStore.open(join(node.folder, "data/chain"), join(node.folder, "../genesis.bin"), options);
+  const { database } = store;
+  for (const entry of finish(provingRange(store.state(net.genesis), EMPTY, null, Infinity))) {
+    database.put(digest(entry), entry);
+  }
+  for (const prefix of ["page/", "state/", "last-"]) {
+    for (const key of await database.keys(prefix)) database.delete(key);
+  }
+  await database.close();
+
+  for (const nonce of [0, 1]) {
+    const payment = net.transfer(net.users[0], net.users[1 + nonce], nonce);
+    await node.start().reaches("it is caught up", ({ caughtUp }) => caughtUp);
+    await until("it accepts", () => node.call("author_submitExtrinsic", payment));
+    const fate = () => node.call("tessera_nonceFate", net.users[0].key, nonce);
+    await until("it has run", async () => (await fate()).status === "used");
+    assert.ok((await node.call("state_getKeysPaged", "0x", 1000)).length > 300);
+    await node.stop();
+  }
+});

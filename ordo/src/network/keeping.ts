@@ -1,6 +1,8 @@
 /** Keeping the transactions of a peer's clients, and giving them back (N15.2, N15.3). */
 
+import { CHECKS_AHEAD } from "../checks.js";
 import type { Hash, Transaction } from "../codec/block.js";
+import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { isSmall, weightOf } from "../pool/arrivals.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
@@ -23,7 +25,7 @@ export class Keeping {
   private readonly queues = new Map<Peer, Ask[]>();
 
   constructor(
-    private readonly node: Pick<Node, "accepted" | "consensus">,
+    private readonly node: Pick<Node, "accepted" | "consensus" | "pool">,
     private readonly peers: Pick<Peers, "on" | "status">,
   ) {
     peers.on("keep", this.takeKeep.bind(this));
@@ -53,15 +55,18 @@ export class Keeping {
   }
 
   *keeping(peer: Peer, { transactions, name }: Ask): Steps<Hash[]> {
-    const { accepted, consensus } = this.node;
+    const { accepted, consensus, pool } = this.node;
     const address = originOf(peer.remote.host);
     const hashes = [];
-    for (const transaction of transactions) {
+    // Copies, since each may be a small part of a large message.
+    const copies = transactions.map((transaction) => Buffer.from(transaction));
+    for (const [index, transaction] of copies.entries()) {
       if (peer.closedBy || !consensus.answersClients || consensus.diverged) break;
+      const ahead = index % CHECKS_AHEAD === 0 ? copies.slice(index, index + CHECKS_AHEAD) : [];
+      for (const next of ahead) if (!pool.entry(hashOf(next))) pool.foresee(next);
       // All its clients share a peer's limits, so large ones must not use up those of small ones.
       const origin = `${isSmall(transaction) ? "small" : "large"} of peer ${address}`;
-      // A copy, since it may be a small part of a large message.
-      const taken = accepted.accept(Buffer.from(transaction), {
+      const taken = accepted.accept(transaction, {
         origin,
         isOwn: false,
         owner: name,

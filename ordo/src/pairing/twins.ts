@@ -4,7 +4,7 @@
  */
 
 import type { Hex } from "../codec/scale.js";
-import { textOf, type Beat, type Heartbeat, type Vote } from "../codec/votes.js";
+import { hexOf, type Beat, type Heartbeat, type Vote } from "../codec/votes.js";
 import type { Consensus } from "../consensus/consensus.js";
 import { Recent } from "../recent.js";
 import type { SignerLine } from "./line.js";
@@ -34,12 +34,12 @@ export class Twins {
   }
 
   noteAsked(beat: Beat): void {
-    this.asked.obtain(textOf(beat), () => true);
+    this.asked.obtain(hexOf(beat), () => true);
   }
 
   takeHeard(beat: Beat): void {
     const { strangers } = this;
-    strangers.add(textOf(beat));
+    strangers.add(hexOf(beat));
     if (strangers.size > REMEMBERED_BEATS) strangers.delete(strangers.values().next().value!);
   }
 
@@ -59,7 +59,7 @@ export class Twins {
   }
 
   private tellBeat(beat: Beat): void {
-    const hex = textOf(beat);
+    const hex = hexOf(beat);
     if (this.asked.obtain(hex, () => undefined)) return;
     this.told.obtain(hex, () => {
       this.line.send({ type: "heard", beat });

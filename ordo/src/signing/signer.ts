@@ -4,7 +4,7 @@ import type { Challenge, Hash, Key } from "../codec/block.js";
 import type { Hex } from "../codec/scale.js";
 import {
   heartbeatMessage,
-  textOf,
+  hexOf,
   TRUSTED,
   UNTRUSTED,
   VOTING,
@@ -109,9 +109,9 @@ export class Signer {
       this.shownAtTimer = timer;
       this.showing = { slot: beat.slot, beats: new Set(), latestSlot: beat.slot };
     }
-    this.ownBeats.add(textOf(beat));
+    this.ownBeats.add(hexOf(beat));
     this.highestBeatSlot = Math.max(this.highestBeatSlot, beat.slot);
-    if (!this.hasActed) return void this.showing?.beats.add(textOf(beat));
+    if (!this.hasActed) return void this.showing?.beats.add(hexOf(beat));
     // Until the key has acted, a heartbeat that it had forgotten would contest it.
     for (const own of this.ownBeats) {
       if (this.ownBeats.size > REMEMBERED_BEATS) this.ownBeats.delete(own);
@@ -122,7 +122,7 @@ export class Signer {
   noteCall(beat: Beat, timer: number): void {
     this.calling!.calledAtTimer ??= timer;
     this.calling!.lastSlot = beat.slot;
-    this.ownBeats.add(textOf(beat));
+    this.ownBeats.add(hexOf(beat));
     this.highestBeatSlot = Math.max(this.highestBeatSlot, beat.slot);
   }
 
@@ -167,7 +167,7 @@ export class Signer {
     if (!showing || this.hasActed) return;
     const isEarlier = (hex: Hex) => this.ownBeats.has(hex) && !showing.beats.has(hex);
     const mayHide = (beat: Beat) =>
-      beat.slot >= showing.slot && (this.isOthers(beat) || isEarlier(textOf(beat)));
+      beat.slot >= showing.slot && (this.isOthers(beat) || isEarlier(hexOf(beat)));
     if (agreeing.some(mayHide)) this.shownAtTimer = this.showing = undefined;
   }
 
@@ -175,7 +175,7 @@ export class Signer {
   listenOnIfDue(agreeing: Heartbeat[], clock: Clock): void {
     const { showing } = this;
     if (this.pair || !showing || this.hasListened(clock)) return;
-    const partners = agreeing.filter((it) => !this.ownBeats.has(textOf(it)) && !this.isOthers(it));
+    const partners = agreeing.filter((it) => !this.ownBeats.has(hexOf(it)) && !this.isOthers(it));
     const slot = Math.max(...partners.map((it) => it.slot));
     if (slot <= showing.latestSlot) return;
     showing.latestSlot = slot;
@@ -188,7 +188,7 @@ export class Signer {
 
   /** Whether another process signed this heartbeat of the key (S7.1). */
   isOthers(beat: Beat): boolean {
-    const hex = textOf(beat);
+    const hex = hexOf(beat);
     return this.pair ? !this.ownBeats.has(hex) : this.strangers.has(hex);
   }
 
