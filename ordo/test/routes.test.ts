@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { withFeatures } from "../src/network/features.js";
+import type { Message } from "../src/network/messages.js";
 import { dialler } from "./stranger.js";
 import { Testnet, until } from "./testnet.js";
 
@@ -13,12 +14,20 @@ async function start(context: TestContext) {
   const [member, full] = [net.addTrusted([0]).start(), net.add([]).start()];
   await full.reaches("it is caught up", ({ caughtUp }) => caughtUp);
   const caller = await dialler(net.genesis)(full, { client: withFeatures("test", ["routes"]) });
-  const comesTo = (relays: boolean) =>
-    until(relays ? "it relays" : "it rests", () => {
-      caller.peer.send(caller.status);
-      const [{ round }, wants] = [caller.all("status").at(-1)!, caller.all("wants").at(-1)!];
-      return round > 0 === relays && (wants.leastPriority !== null) === relays;
+  const speaking = setInterval(() => caller.peer.send(caller.status), 1000);
+  context.after(() => clearInterval(speaking));
+  const shows = (relays: boolean) => [
+    (it: Message) => it.type === "status" && it.round > 0 === relays,
+    (it: Message) => it.type === "wants" && (it.leastPriority !== null) === relays,
+  ];
+  let places = [-1, -1];
+  /** Waits for such a Status and such a Wants, after those that it last waited for. */
+  async function comesTo(relays: boolean): Promise<void> {
+    places = await until(relays ? "it relays" : "it rests", () => {
+      const found = shows(relays).map((fits, i) => caller.heard.findIndex((it, at) => at > places[i] && fits(it)));
+      return found.includes(-1) ? undefined : found;
     });
+  }
   await comesTo(false);
   return { net, member, full, caller, comesTo };
 }

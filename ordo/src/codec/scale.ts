@@ -160,7 +160,7 @@ export function mapped<A, B>(codec: Codec<A>, from: (a: A) => B, to: (b: B) => A
   };
 }
 
-/** For what is sent to many peers, and never changed. */
+/** For what is sent or saved many times, and never changed. */
 export function writtenOnce<T extends object>(codec: Codec<T>): Codec<T> {
   const written = new WeakMap<T, Buffer>();
   function write(value: T): Buffer {

@@ -42,7 +42,7 @@ export type Ballot = Decoded<typeof Ballot>;
 export const Ballot = struct(ballot);
 
 export type Vote = Decoded<typeof Vote>;
-export const Vote = struct({ ...ballot, key: Key, signature: Signature });
+export const Vote = writtenOnce(struct({ ...ballot, key: Key, signature: Signature }));
 
 const beat = {
   setId: SetId,
