@@ -12,7 +12,6 @@ import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.NetworkSettings;
 import kestrel.engine.api.PeerSummary;
-import kestrel.engine.api.PinnedPeer;
 import kestrel.engine.api.StartState;
 import kestrel.engine.api.Unreached;
 import kestrel.engine.consensus.Consensus;
@@ -27,6 +26,7 @@ import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.Peers;
+import kestrel.protocol.wire.PinnedPeer;
 
 /**
  * A whole node, less its sockets, disks, threads and clock: events go in, and effects come out.

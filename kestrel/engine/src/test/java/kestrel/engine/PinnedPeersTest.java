@@ -9,13 +9,13 @@ import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.PeerSummary;
-import kestrel.engine.api.PinnedPeer;
 import kestrel.engine.api.Unreached;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.GetPeers;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Peers;
+import kestrel.protocol.wire.PinnedPeer;
 import org.junit.jupiter.api.Test;
 
 /** N5.1, and what an operator can see and say of peers. */

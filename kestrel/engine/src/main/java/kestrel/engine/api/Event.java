@@ -20,6 +20,7 @@ import kestrel.protocol.wire.KeptPage;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.PinnedPeer;
 import org.jspecify.annotations.Nullable;
 
 /** All that can happen to an {@link kestrel.engine.Engine}. */

@@ -16,7 +16,6 @@ import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.NetworkSettings;
-import kestrel.engine.api.PinnedPeer;
 import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.api.Unreached;
 import kestrel.protocol.wire.Address;
@@ -24,6 +23,7 @@ import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.Feature;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Peers;
+import kestrel.protocol.wire.PinnedPeer;
 import kestrel.protocol.wire.Status;
 import org.jspecify.annotations.Nullable;
 

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import kestrel.crypto.Key;
-import kestrel.engine.api.PinnedPeer;
 import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.PinnedPeer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -7,9 +7,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import kestrel.crypto.Key;
-import kestrel.engine.api.PinnedPeer;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.PinnedPeer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 

@@ -2,9 +2,9 @@ package kestrel.node.monitor;
 
 import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
-import kestrel.engine.api.PinnedPeer;
 import kestrel.node.loop.EventLoop;
 import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.PinnedPeer;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcError;
 

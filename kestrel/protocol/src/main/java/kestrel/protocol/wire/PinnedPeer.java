@@ -1,9 +1,8 @@
-package kestrel.engine.api;
+package kestrel.protocol.wire;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import kestrel.crypto.Key;
-import kestrel.protocol.wire.Address;
 import org.jspecify.annotations.Nullable;
 
 /**
