@@ -60,7 +60,11 @@ test("a chain goes on from a state that is stored by hashes, with no pages", asy
   context.after(() => net.close());
   const node = net.addTrusted([0]);
   const options = { durable: false, executedBy: ZERO_HASH };
-  const store = await ChainStore.open(join(node.folder, "data/chain"), join(node.folder, "../genesis.bin"), options);
+  const store = await ChainStore.open(
+    join(node.folder, "data/chain"),
+    join(node.folder, "../genesis.bin"),
+    options,
+  );
   const { database } = store;
   for (const entry of finish(provingRange(store.state(net.genesis), EMPTY, null, Infinity))) {
     database.put(digest(entry), entry);

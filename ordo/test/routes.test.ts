@@ -24,7 +24,9 @@ async function start(context: TestContext) {
   /** Waits for such a Status and such a Wants, after those that it last waited for. */
   async function comesTo(relays: boolean): Promise<void> {
     places = await until(relays ? "it relays" : "it rests", () => {
-      const found = shows(relays).map((fits, i) => caller.heard.findIndex((it, at) => at > places[i] && fits(it)));
+      const found = shows(relays).map((fits, i) =>
+        caller.heard.findIndex((it, at) => at > places[i] && fits(it)),
+      );
       return found.includes(-1) ? undefined : found;
     });
   }
