@@ -283,7 +283,7 @@ test("an author more than 1,024 blocks above F takes no transactions", async () 
     const head = { header: { number } };
     const node = {
       tree: { head, finalized: { header: { number: 5 } } },
-      consensus: { slot: 1, slots: { T: 1000, blockMillis: 1000, inSlots: Number } },
+      consensus: { slot: 1, slots: { T: 1000, U: 6000, blockMillis: 1000, inSlots: Number } },
       store: { params: { maxTransactions: 7 } },
       pool: { candidates: (most: number) => offered.push(most) },
       now: () => 0,
