@@ -141,7 +141,7 @@ class RpcServerTest {
 
   @Test
   void aBadCallThatEndsAPreviewFailsAlone() throws Exception {
-    JsonNode answers = post("[" + call("grouped", "-1") + "," + call("grouped", "7") + "]");
+    JsonNode answers = post("[" + call("grouped", "\"x\"") + "," + call("grouped", "\"7\"") + "]");
     assertThat(previewed).hasValue(2);
     assertThat(answers.at("/0/error/code").intValue()).isEqualTo(-32602);
     assertThat(answers.at("/1/result").intValue()).isEqualTo(7);
