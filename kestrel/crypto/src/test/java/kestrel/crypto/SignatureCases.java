@@ -132,18 +132,20 @@ final class SignatureCases {
     Point point = random.nextBoolean() ? withTorsion(scheme) : ofSmallOrder(scheme);
     BigInteger value = number(point.encoded);
     BigInteger odd =
-        switch (random.nextInt(10)) {
+        switch (random.nextInt(12)) {
           case 0 -> value.add(P);
           case 1 -> value.add(P).flipBit(255);
           case 2 -> value.flipBit(255);
           case 3 -> P.subtract(value);
-          // For Ristretto255, an even inverse stands for the same element, but is not canonical.
+          // For Ristretto255, an even inverse stands for the negated element, but is not canonical.
           case 4 -> even(value.modPow(P.subtract(BigInteger.TWO), P));
           case 5 -> nearAnEdge();
           case 6 -> number(bytes(32));
+          case 7 -> P.subtract(ONE);
           default -> value;
         };
-    return new Point(point.secret, encode(odd, 32));
+    Scalar secret = random.nextInt(4) == 0 ? Scalar.ZERO.subtract(point.secret) : point.secret;
+    return new Point(secret, encode(odd, 32));
   }
 
   private BigInteger nearAnEdge() {
