@@ -82,6 +82,10 @@ export class Contact {
   identity?: Key;
   /** From a Hello, this node's or another's; a boot node's name may mean nothing elsewhere. */
   isShared = false;
+  /** The identity that the operator has pinned at this address (N5.1). */
+  pinned?: Key;
+  /** It is pinned, or has led to a pinned peer, so it is listed to nobody. */
+  isHidden = false;
   isBoot = false;
   /** N5: it came from the operator, or from a peer at a private address. */
   mayBePrivate = false;
@@ -90,6 +94,9 @@ export class Contact {
   /** While this is above 0 it is dialled, room or not, with or without discovery (R5.5). */
   insistence = 0;
   isDialling = false;
+  dials = 0;
+  /** The reasons that the operator has been told, since it last led to a peer. */
+  readonly failures = new Set<string>();
   notBeforeMillis = 0;
   backOffMillis = FIRST_BACK_OFF_MILLIS;
 
@@ -127,7 +134,7 @@ export class AddressBook {
   /** Many go at once, since finding them takes a look at the whole book. */
   private makeRoom(): void {
     const crowd = largestCrowd(
-      [...this.contacts.values()].filter((it) => !it.isBoot && it.insistence === 0),
+      [...this.contacts.values()].filter((it) => !it.isBoot && !it.isHidden && it.insistence === 0),
     );
     const unreachedFirst = sample(crowd, crowd.length).sort((a, b) => +a.isReached - +b.isReached);
     for (const { address } of unreachedFirst.slice(0, Math.ceil(crowd.length / 8))) {
@@ -138,8 +145,8 @@ export class AddressBook {
   /** A peer at a private address believes what it is told, and a name may resolve to anything. */
   sharedWith(peer: { host: string }): Contact[] {
     const isTrusting = isPrivate(peer.host);
-    return [...this.contacts.values()].filter(({ isShared, mayBePrivate, isReached }) => {
-      return isShared && (!isTrusting || mayBePrivate || isReached);
+    return [...this.contacts.values()].filter(({ isShared, isHidden, mayBePrivate, isReached }) => {
+      return isShared && !isHidden && (!isTrusting || mayBePrivate || isReached);
     });
   }
 

@@ -70,6 +70,8 @@ export class Peer extends Link {
   greeting?: { address: string; features: Feature[]; keys: Key[]; unchecked: Map<Key, Buffer> };
   /** It has proved a key of the current set. */
   isMember = false;
+  /** N5.1: its place is on top of all others. */
+  isPinned = false;
   /** Its last Status, which every peer past the handshake has. */
   status!: Message<"status">;
   /** How far its wall clock was ahead of this node's, by that Status. */

@@ -1,7 +1,7 @@
 /** Making connections (N1, N3), and choosing which to keep (N5). */
 
 import { EventEmitter, once } from "node:events";
-import { createConnection, createServer as createTcpServer, type Socket } from "node:net";
+import { createServer as createTcpServer, type Socket } from "node:net";
 import { connect, createSecureContext, TLSSocket } from "node:tls";
 import { largestCrowd, overBudget } from "../budget.js";
 import type { Header, Key } from "../codec/block.js";
@@ -16,6 +16,7 @@ import { report } from "../report.js";
 import { attentiveMillis, SHARES } from "../steps.js";
 import { AddressBook, formatAddress, GROUPINGS, isPrivate, originOf } from "./addresses.js";
 import { fairSample, parseAddress, sample, type Contact } from "./addresses.js";
+import { call, noteFailure } from "./dialling.js";
 import { featuresIn, withFeatures } from "./features.js";
 import { remoteIdentity, type Identity } from "./identity.js";
 import { MAX_ADDRESSES, REQUESTS, VERSION, type Message, type MessageType } from "./messages.js";
@@ -97,7 +98,8 @@ export class Peers extends EventEmitter<Events> {
     this.server = createTcpServer({ pauseOnConnect: true, noDelay: true }, (socket) => {
       const { remoteAddress: host = "", remotePort: port } = socket;
       const origin = originOf(host);
-      if (this.barred.has(origin)) return void socket.destroy();
+      // A pinned peer may share that address, and only its handshake would show it.
+      if (this.barred.has(origin) && config.pinned.length === 0) return void socket.destroy();
       this.callers.set(`${host}/${port}`, { origin, socket });
       socket.on("error", () => socket.destroy());
       socket.on("close", () => this.callers.delete(`${host}/${port}`));
@@ -120,6 +122,9 @@ export class Peers extends EventEmitter<Events> {
       const contact = this.book.learn(address);
       if (!contact) throw new Error(`the boot node ${address} is not host:port`);
       contact.isBoot = contact.mayBePrivate = true;
+    }
+    for (const { identity: pinned, address } of config.pinned) {
+      if (address) Object.assign(this.insistOn(address, true)!, { pinned, isHidden: true });
     }
     this.on("slot", () => this.ledgers.forEach((ledger) => ledger.renew()));
     this.on("unit", () => this.onUnit());
@@ -164,12 +169,15 @@ export class Peers extends EventEmitter<Events> {
     }
   }
 
-  /** The current set and the last one announced, where this node is a member. */
+  /** The current set and the last one announced. */
+  private get sets(): Set<Key>[] {
+    const { set, tree } = this.node.consensus;
+    return [...new Set([set.keys, tree.head.nextAuthors])].map((keys) => new Set(keys));
+  }
+
   private get ownSets(): Set<Key>[] {
-    const { set, signers, tree } = this.node.consensus;
-    return [...new Set([set.keys, tree.head.nextAuthors])]
-      .map((keys) => new Set(keys))
-      .filter((keys) => signers.some(({ key }) => keys.has(key)));
+    const { signers } = this.node.consensus;
+    return this.sets.filter((keys) => signers.some(({ key }) => keys.has(key)));
   }
 
   /** One key may prove any number of identities, and counts once. */
@@ -178,10 +186,13 @@ export class Peers extends EventEmitter<Events> {
     return new Set([...peers].flatMap((peer) => peer.greeting!.keys.find(isMember) ?? [])).size;
   }
 
-  /** Validator peers come on top of `max_peers`, up to their own limit. */
-  private overflow(peers: Peer[]): number {
+  /** Validator peers come on top of `max_peers`, up to their own limit. So do members that call any node. */
+  private overflow(all: Peer[]): number {
+    const peers = all.filter(({ isPinned }) => !isPinned);
+    const callers = peers.filter(({ dialled }) => !dialled);
+    const members = Math.max(this.membersOf(this.ownSets, peers), this.membersOf(this.sets, callers));
     const { maxPeers, validatorPeers } = this.node.config;
-    const exempt = Math.min(this.membersOf(this.ownSets, peers), 3 * validatorPeers);
+    const exempt = Math.min(members, 3 * validatorPeers);
     return peers.length - exempt - maxPeers;
   }
 
@@ -219,8 +230,8 @@ export class Peers extends EventEmitter<Events> {
     }
     const member = keys.find((key) => set.has(key));
     peer.isMember = !!member;
-    peer.isVetted = !!member || !!peer.dialled || this.isBootNode(peer);
-    peer.origin = member ?? originOf(peer.remote.host);
+    peer.isVetted = !!member || peer.isPinned || !!peer.dialled || this.isBootNode(peer);
+    peer.origin = member ?? (peer.isPinned ? peer.identity : originOf(peer.remote.host));
   }
 
   /** N1 may keep the connection that a boot node made, and not the one made to it. */
@@ -308,11 +319,11 @@ export class Peers extends EventEmitter<Events> {
   private unconnected(): Contact[] {
     const identities = new Set([...this.all].map((peer) => peer.identity));
     return [...this.book.contacts.values()].filter(
-      ({ identity, isDialling, isBoot, insistence }) => {
+      ({ identity, isDialling, isBoot, insistence, pinned }) => {
         const isOfUse = (isBoot || this.node.config.discovery) && identity !== this.identity.key;
         // A keeper's address that led back here may lead to the keeper next time.
-        const mayDial = isOfUse || insistence > 0;
-        return mayDial && !isDialling && !identities.has(identity!);
+        const mayDial = this.node.config.pinnedOnly ? !!pinned : isOfUse || insistence > 0;
+        return mayDial && !isDialling && !identities.has(pinned ?? identity!);
       },
     );
   }
@@ -320,15 +331,8 @@ export class Peers extends EventEmitter<Events> {
   private dial(contact: Contact): void {
     if (contact.isDialling) return;
     contact.isDialling = true;
-    const { host } = this.node.config.listen;
-    const source = host === "0.0.0.0" || host === "::" ? {} : { localAddress: host };
-    const socket = createConnection({
-      ...parseAddress(contact.address)!,
-      ...source,
-      noDelay: true,
-    });
+    const socket = call(contact, this.node.config.listen.host);
     const startMillis = performance.now();
-    socket.on("lookup", (_, ip = "") => !contact.mayBePrivate && isPrivate(ip) && socket.destroy());
     socket.on("close", () => {
       contact.isDialling = false;
       contact.backOff(performance.now() - startMillis > 3 * HANDSHAKE_MILLIS);
@@ -353,11 +357,16 @@ export class Peers extends EventEmitter<Events> {
       if (attentiveMillis() < dueMillis) return;
       // A caller whose bytes wait for their turn is not the one that is slow.
       if (!dialled && plain.readableLength > 0) dueMillis = attentiveMillis() + HANDSHAKE_MILLIS;
-      else plain.destroy();
+      else plain.destroy(new Error("no handshake came in time"));
     }, HANDSHAKE_MILLIS / 20);
     plain.on("close", () => clearInterval(timer));
     // A socket that no TLS server has made tells of a bad record only by the last of these.
-    for (const event of ["end", "error", "_tlsError"]) socket.on(event, () => plain.destroy());
+    for (const event of ["end", "error", "_tlsError"]) {
+      socket.on(event, (error?: NodeJS.ErrnoException) => {
+        if (dialled && !peer && !plain.errored) noteFailure(dialled, `the TLS handshake failed: ${error?.code ?? "closed"}`);
+        plain.destroy();
+      });
+    }
     socket.once(dialled ? "secureConnect" : "secure", () => {
       clearInterval(timer);
       peer = this.open(socket, plain, dialled);
@@ -367,17 +376,26 @@ export class Peers extends EventEmitter<Events> {
   private open(socket: TLSSocket, plain: Socket, dialled?: Contact): Peer | undefined {
     const { config, store } = this.node;
     const identity = remoteIdentity(socket);
-    if (dialled) dialled.identity = identity;
+    const isPinned = config.pinned.some((it) => it.identity === identity);
+    if (dialled?.pinned ? dialled.pinned !== identity : config.pinnedOnly && !isPinned) {
+      return void plain.destroy(new Error(`its identity is ${identity}, which is not the pinned one`));
+    }
+    if (dialled) Object.assign(dialled, { identity, isHidden: dialled.isHidden || isPinned });
     for (const peer of dialled?.isBoot ? this.all : [])
       peer.isVetted ||= peer.identity === identity;
     if (!identity || identity === this.identity.key || !this.server.listening) {
       return void socket.destroy();
     }
     const peer = new Peer(socket, identity, dialled?.address, this.take.bind(this), plain);
+    peer.isPinned = isPinned;
     this.all.add(peer);
     this.limitIdleRecords(socket, peer);
     socket.on("close", () => {
       this.all.delete(peer);
+      if (peer.hasKeptUs) dialled?.failures.clear();
+      else if (dialled && !/^(duplicate|stopping)/.test(peer.closedBy!)) {
+        noteFailure(dialled, `${peer.closedBy}${peer.status ? ", perhaps for want of room" : ", before its greeting"}`);
+      }
       if (this.connected.delete(peer) && peer.hasKeptUs) this.noteBootNode(peer, true);
       this.classify();
       if (peer.closedBy?.startsWith("it ")) this.reportDrop(peer);
@@ -385,7 +403,8 @@ export class Peers extends EventEmitter<Events> {
       this.barred.add(peer.origin);
       setTimeout(() => this.barred.delete(peer.origin), BARRED_MILLIS);
     });
-    const address = config.advertise || formatAddress(plain.localAddress!, config.listen.port);
+    const listening = config.discovery ? formatAddress(plain.localAddress!, config.listen.port) : "";
+    const address = config.advertise || listening;
     peer.send({
       type: "hello",
       version: VERSION,
@@ -462,7 +481,7 @@ export class Peers extends EventEmitter<Events> {
     };
     this.checkProofs(peer);
     const hint = peer.greeting.keys.at(0) ?? proofs.at(0)?.key;
-    this.book.hear(peer.greeting.address, hint, peer.remote);
+    if (!peer.isPinned) this.book.hear(peer.greeting.address, hint, peer.remote);
     this.book.contacts.get(peer.dialled ?? "")?.reach(hint);
   }
 
@@ -508,8 +527,8 @@ export class Peers extends EventEmitter<Events> {
   private findRoom(peer: Peer): boolean {
     const { consensus, config } = this.node;
     const isInsistedOn = !!this.book.contacts.get(peer.dialled ?? "")?.insistence;
-    if (isInsistedOn || (peer.dialled && !config.discovery)) return true;
-    const peers = [...this.connected].filter(({ closedBy }) => !closedBy);
+    if (peer.isPinned || isInsistedOn || (peer.dialled && !config.discovery)) return true;
+    const peers = [...this.connected].filter(({ closedBy, isPinned }) => !closedBy && !isPinned);
     const groups = GROUPINGS.map((groupOf) => {
       return peers.filter(({ origin }) => groupOf(origin) === groupOf(peer.origin));
     });
@@ -536,7 +555,7 @@ export class Peers extends EventEmitter<Events> {
     if (isCrowded || !isLooking || this.madeRoomInUnit[kind] === consensus.clock.timerUnit)
       return false;
     this.madeRoomInUnit[kind] = consensus.clock.timerUnit;
-    sample(this.connected, 1)[0]?.close("making room");
+    sample(peers, 1)[0]?.close("making room");
     return true;
   }
 

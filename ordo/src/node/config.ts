@@ -67,6 +67,15 @@ export function readConfig(file: string) {
     throw new Error(`${file}: each of ${name} must be host:port`);
   }
 
+  function pins(): { identity: string; address?: string }[] {
+    return setting<string[]>("network.pinned", []).map((pin) => {
+      const [identity, address] = String(pin).split(/@(.*)/s);
+      const isSound = KEY.test(identity.toLowerCase()) && (address === undefined || parseAddress(address)?.port);
+      if (isSound) return { identity: identity.toLowerCase(), address };
+      throw new Error(`${file}: each of network.pinned must be 0xIDENTITY or 0xIDENTITY@host:port`);
+    });
+  }
+
   function signer() {
     const identity = setting("validator.signer_identity", "").toLowerCase();
     if (!KEY.test(identity))
@@ -86,6 +95,13 @@ export function readConfig(file: string) {
   if (hasKeys && (mirror + sep).startsWith(data + sep)) {
     throw new Error(`${file}: validator.mirror must be outside data, or it is restored with it`);
   }
+  const [pinned, bootNodes] = [pins(), setting<string[]>("network.boot_nodes", [])];
+  // Hides a validator behind its sentries (N5.1), and gains no speed. Off, since the node then has no
+  // other way to the network: set it once two sentries pin it. See journal/ordo-pins.md.
+  const pinnedOnly = setting("network.pinned_only", false);
+  if (pinnedOnly && (pinned.length === 0 || bootNodes.length > 0)) {
+    throw new Error(`${file}: network.pinned_only needs network.pinned, and no network.boot_nodes`);
+  }
   return {
     name: setting("name", "node"),
     genesis: path("genesis"),
@@ -95,11 +111,13 @@ export function readConfig(file: string) {
     // See journal/long-range-on-restart.md.
     checkpoint: toml.checkpoint ? parseCheckpoint(setting("checkpoint", "")) : undefined,
     listen: address("network.listen", "0.0.0.0:30333"),
-    advertise: setting("network.advertise", ""),
-    bootNodes: setting<string[]>("network.boot_nodes", []),
+    advertise: pinnedOnly ? "" : setting("network.advertise", ""),
+    bootNodes,
+    pinned,
+    pinnedOnly,
     maxPeers: count("network.max_peers", 25),
     validatorPeers: count("network.validator_peers", 10),
-    discovery: setting("network.discovery", true),
+    discovery: setting("network.discovery", true) && !pinnedOnly,
     rpc: address("rpc.listen", "127.0.0.1:9944"),
     keepers: addresses("rpc.keepers"),
     operatorRpc: address("rpc.operator_listen", "127.0.0.1:0"),

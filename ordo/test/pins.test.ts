@@ -1,0 +1,94 @@
+/** Pinned peers, places for members, and dialling (N5, N5.1). */
+
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { test, type TestContext } from "node:test";
+import { parse, stringify } from "smol-toml";
+import { ZERO_HASH } from "../src/codec/block.js";
+import { parseAddress } from "../src/network/addresses.js";
+import { readConfig } from "../src/node/config.js";
+import { dialler } from "./stranger.js";
+import { member, Testnet, until, type TestNode } from "./testnet.js";
+
+function testnet(context: TestContext): Testnet {
+  const net = new Testnet(1);
+  context.after(() => net.close());
+  return net;
+}
+
+const identityOf = (node: TestNode) => node.command("identity").stdout.trim();
+
+function configure(node: TestNode, network: object): TestNode {
+  const config = parse(readFileSync(node.config, "utf8"));
+  Object.assign(config.network, network);
+  writeFileSync(node.config, stringify(config));
+  return node;
+}
+
+test("a validator behind two full sentries is listed by neither, and outlives one", async (context) => {
+  const net = testnet(context);
+  const sentries = [net.add([], { max_peers: 0 }), net.add([], { max_peers: 0 })];
+  const validator = net.addTrusted([0]);
+  const pinned = sentries.map((it) => `${identityOf(it)}@${it.address}`);
+  configure(sentries[0], { pinned: [identityOf(validator)] }).start();
+  configure(sentries[1], { pinned: [`${identityOf(validator)}@${validator.address}`] }).start();
+  configure(validator, { pinned, pinned_only: true, boot_nodes: [] }).start();
+  const dial = dialler(net.genesis);
+  for (const sentry of sentries) await sentry.finalizesMore();
+  // Another peer's word does not make the second sentry list the address that it has pinned.
+  const told = await dial(sentries[1], { address: Buffer.from(validator.address) });
+  for (const { peer, hears } of [await dial(sentries[0]), told]) {
+    peer.send({ type: "getPeers" });
+    const { peers } = await hears("peers");
+    assert.ok(!peers.some(({ address }) => String(address) === validator.address));
+  }
+  const caller = await dial(validator);
+  assert.deepEqual([await caller.isKept(), caller.heard], [false, []]);
+  await sentries[1].stop();
+  await sentries[0].finalizesMore();
+});
+
+test("a full node with no room keeps a member that calls, and no stranger", async (context) => {
+  const net = new Testnet(1, { slotMillis: 600_000 });
+  context.after(() => net.close());
+  const node = net.add([], { max_peers: 0, discovery: false }).start();
+  await node.reaches("it answers", () => true);
+  const callers = [await dialler(net.genesis)(node), await dialler(net.genesis, member(0))(node)];
+  assert.deepEqual(await Promise.all(callers.map((it) => it.isKept())), [false, true]);
+  assert.equal((await callers[1].hears("hello")).address.length, 0);
+});
+
+test("a failed dial says why, and another identity at a pinned address is no peer", async (context) => {
+  const net = testnet(context);
+  const [other, down] = [net.add([]).start(), net.add([])];
+  const node = net.add([], { boot_nodes: [down.address], pinned: [`${ZERO_HASH}@${other.address}`] });
+  node.start();
+  for (const line of [`${down.address}: connect ECONNREFUSED`, `${other.address}: its identity is`]) {
+    await until("it says why", () => node.output.includes(`cannot reach ${line}`));
+  }
+  assert.equal((await node.reaches("it answers", () => true)).peers, 0);
+});
+
+test("a boot name is reached at its second address", async (context) => {
+  const net = testnet(context);
+  const { host, port } = parseAddress(net.add([]).start().address)!;
+  const node = net.add([], { boot_nodes: [`boot.test:${port}`] });
+  const preload = new URL("./two-addresses.js", import.meta.url);
+  // No test listens at the first, which only this process's id leads to.
+  const down = host.replace(/^127\.(\d+)/, (_, second) => `127.${second - 64}`);
+  node.environment = { BOOT_HOSTS: `${down},${host}`, NODE_OPTIONS: `--import ${preload}` };
+  await node.start().reaches("it has a peer", ({ peers }) => peers === 1);
+});
+
+test("pins that cannot work are refused", (context) => {
+  const net = testnet(context);
+  for (const network of [
+    { pinned: ["0x12"] },
+    { pinned: [`${ZERO_HASH}@`] },
+    { pinned: [7] },
+    { pinned_only: true, boot_nodes: [] },
+    { pinned_only: true, pinned: [ZERO_HASH] },
+  ]) {
+    assert.throws(() => readConfig(net.add([], network).config), /network\.pinned/);
+  }
+});
