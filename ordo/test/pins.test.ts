@@ -61,9 +61,15 @@ test("a full node with no room keeps a member that calls, and no stranger", asyn
 test("a failed dial says why, and another identity at a pinned address is no peer", async (context) => {
   const net = testnet(context);
   const [other, down] = [net.add([]).start(), net.add([])];
-  const node = net.add([], { boot_nodes: [down.address], pinned: [`${ZERO_HASH}@${other.address}`] });
+  const node = net.add([], {
+    boot_nodes: [down.address],
+    pinned: [`${ZERO_HASH}@${other.address}`],
+  });
   node.start();
-  for (const line of [`${down.address}: connect ECONNREFUSED`, `${other.address}: its identity is`]) {
+  for (const line of [
+    `${down.address}: connect ECONNREFUSED`,
+    `${other.address}: its identity is`,
+  ]) {
     await until("it says why", () => node.output.includes(`cannot reach ${line}`));
   }
   assert.equal((await node.reaches("it answers", () => true)).peers, 0);

@@ -26,7 +26,12 @@ function inRotation(contact: Contact): LookupFunction {
 export function call(contact: Contact, ownHost: string): Socket {
   const source = ownHost === "0.0.0.0" || ownHost === "::" ? {} : { localAddress: ownHost };
   const choice = { autoSelectFamily: false, lookup: inRotation(contact) };
-  const socket = createConnection({ ...parseAddress(contact.address)!, ...source, ...choice, noDelay: true });
+  const socket = createConnection({
+    ...parseAddress(contact.address)!,
+    ...source,
+    ...choice,
+    noDelay: true,
+  });
   return socket.on("error", ({ message }) => noteFailure(contact, message));
 }
 

@@ -14,8 +14,8 @@ import { inTurns } from "../intake.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { report } from "../report.js";
 import { attentiveMillis, SHARES } from "../steps.js";
-import { AddressBook, formatAddress, GROUPINGS, isPrivate, originOf } from "./addresses.js";
-import { fairSample, parseAddress, sample, type Contact } from "./addresses.js";
+import { AddressBook, formatAddress, GROUPINGS, originOf } from "./addresses.js";
+import { fairSample, sample, type Contact } from "./addresses.js";
 import { call, noteFailure } from "./dialling.js";
 import { featuresIn, withFeatures } from "./features.js";
 import { remoteIdentity, type Identity } from "./identity.js";
@@ -190,7 +190,10 @@ export class Peers extends EventEmitter<Events> {
   private overflow(all: Peer[]): number {
     const peers = all.filter(({ isPinned }) => !isPinned);
     const callers = peers.filter(({ dialled }) => !dialled);
-    const members = Math.max(this.membersOf(this.ownSets, peers), this.membersOf(this.sets, callers));
+    const members = Math.max(
+      this.membersOf(this.ownSets, peers),
+      this.membersOf(this.sets, callers),
+    );
     const { maxPeers, validatorPeers } = this.node.config;
     const exempt = Math.min(members, 3 * validatorPeers);
     return peers.length - exempt - maxPeers;
@@ -363,7 +366,8 @@ export class Peers extends EventEmitter<Events> {
     // A socket that no TLS server has made tells of a bad record only by the last of these.
     for (const event of ["end", "error", "_tlsError"]) {
       socket.on(event, (error?: NodeJS.ErrnoException) => {
-        if (dialled && !peer && !plain.errored) noteFailure(dialled, `the TLS handshake failed: ${error?.code ?? "closed"}`);
+        if (dialled && !peer && !plain.errored)
+          noteFailure(dialled, `the TLS handshake failed: ${error?.code ?? "closed"}`);
         plain.destroy();
       });
     }
@@ -378,11 +382,16 @@ export class Peers extends EventEmitter<Events> {
     const identity = remoteIdentity(socket);
     const isPinned = config.pinned.some((it) => it.identity === identity);
     if (dialled?.pinned ? dialled.pinned !== identity : config.pinnedOnly && !isPinned) {
-      return void plain.destroy(new Error(`its identity is ${identity}, which is not the pinned one`));
+      return void plain.destroy(
+        new Error(`its identity is ${identity}, which is not the pinned one`),
+      );
     }
     if (dialled) Object.assign(dialled, { identity, isHidden: dialled.isHidden || isPinned });
     for (const peer of dialled?.isBoot ? this.all : [])
       peer.isVetted ||= peer.identity === identity;
+    if (dialled && identity === this.identity.key) {
+      noteFailure(dialled, "it has the same identity, so it is this node or a copy of its data");
+    }
     if (!identity || identity === this.identity.key || !this.server.listening) {
       return void socket.destroy();
     }
@@ -394,7 +403,10 @@ export class Peers extends EventEmitter<Events> {
       this.all.delete(peer);
       if (peer.hasKeptUs) dialled?.failures.clear();
       else if (dialled && !/^(duplicate|stopping)/.test(peer.closedBy!)) {
-        noteFailure(dialled, `${peer.closedBy}${peer.status ? ", perhaps for want of room" : ", before its greeting"}`);
+        noteFailure(
+          dialled,
+          `${peer.closedBy}${peer.status ? ", perhaps for want of room" : ", before its greeting"}`,
+        );
       }
       if (this.connected.delete(peer) && peer.hasKeptUs) this.noteBootNode(peer, true);
       this.classify();
@@ -403,7 +415,9 @@ export class Peers extends EventEmitter<Events> {
       this.barred.add(peer.origin);
       setTimeout(() => this.barred.delete(peer.origin), BARRED_MILLIS);
     });
-    const listening = config.discovery ? formatAddress(plain.localAddress!, config.listen.port) : "";
+    const listening = config.discovery
+      ? formatAddress(plain.localAddress!, config.listen.port)
+      : "";
     const address = config.advertise || listening;
     peer.send({
       type: "hello",

@@ -70,7 +70,8 @@ export function readConfig(file: string) {
   function pins(): { identity: string; address?: string }[] {
     return setting<string[]>("network.pinned", []).map((pin) => {
       const [identity, address] = String(pin).split(/@(.*)/s);
-      const isSound = KEY.test(identity.toLowerCase()) && (address === undefined || parseAddress(address)?.port);
+      const isSound =
+        KEY.test(identity.toLowerCase()) && (address === undefined || parseAddress(address)?.port);
       if (isSound) return { identity: identity.toLowerCase(), address };
       throw new Error(`${file}: each of network.pinned must be 0xIDENTITY or 0xIDENTITY@host:port`);
     });
