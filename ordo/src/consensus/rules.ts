@@ -290,7 +290,7 @@ function prevote(node: Consensus): Firing | undefined {
   const isAdvancing = tree.finalized.header.number > node.heights.h2;
   const isDue =
     rounds.isCompletable(rounds.current) ||
-    hasWaited(node, 2) ||
+    hasWaited(node, 2 * node.slots.T) ||
     (isAdvancing && candidate !== rounds.estimate(rounds.current - 1));
   const due = signers.filter((signer) => isDue || node.passes(signer));
   return due.length > 0 ? vote(node, due, PREVOTE, candidate) : undefined;
@@ -307,7 +307,9 @@ function precommit(node: Consensus): Firing | undefined {
   const isDue =
     rounds.isCompletable(round) ||
     rounds.isSettled(round, PREVOTE) ||
-    hasWaited(node, 4) ||
+    hasWaited(node, 4 * node.slots.T) ||
+    // With short slots, prevotes often split between a block and its parent.
+    (tree.finalized.header.number > node.heights.h2 && hasWaited(node, node.slots.millis)) ||
     (isAdvancing && rounds.childrenOpposed(ghost, round, PREVOTE, node.set.f + 1));
   return isDue ? vote(node, signers, PRECOMMIT, ghost) : undefined;
 }
@@ -342,8 +344,8 @@ function hasPrevoted(node: Consensus, signer: Signer): boolean {
   return !!signer.log.find({ ...node.position, kind: PREVOTE });
 }
 
-function hasWaited({ clock, wakeTimer, slots }: Consensus, periods: number): boolean {
-  return wakeTimer !== undefined && clock.timer >= wakeTimer + periods * slots.T;
+function hasWaited({ clock, wakeTimer }: Consensus, millis: number): boolean {
+  return wakeTimer !== undefined && clock.timer >= wakeTimer + millis;
 }
 
 function ballotFor({ position }: Consensus, kind: number, { header }: TreeBlock): Ballot {

@@ -212,10 +212,11 @@ export class Node extends EventEmitter<Events> {
       }
       this.isInEffect = false;
       clearTimeout(this.timer);
-      const { slots, clock } = this.consensus;
+      const { slots, clock, wakeTimer = 0 } = this.consensus;
       const toNextWindow = slots.width - (clock.millisIntoSlot % slots.width);
       const toNextSlot = slots.millis - clock.millisIntoSlot;
-      const sleepMillis = Math.min(toNextWindow, toNextSlot, LONGEST_REST_MILLIS);
+      const toPrecommit = Math.max(wakeTimer + slots.millis - clock.timer, 0) || Infinity;
+      const sleepMillis = Math.min(toNextWindow, toNextSlot, toPrecommit, LONGEST_REST_MILLIS);
       this.timer = setTimeout(() => this.wake(), sleepMillis);
       this.time.reportSittingOut(clock);
       this.publish();
