@@ -280,9 +280,14 @@ const FAST_STORIES: Record<string, (s: Story, genesis: Block) => Story> = {
   "B8: all are heard while one of the last four spans ended by a skip": skipping(12, false),
   "B8: but an older skip does not matter": skipping(11, true),
 
-  "F9: with timings, a key whose prevotes are split precommits after one slot's time": (s, genesis) => {
+  "F9: with timings, a key whose prevotes are split precommits after one slot's time": (
+    s,
+    genesis,
+  ) => {
     const [a, b] = s.chain(genesis, 8, 2);
-    s.start({ own: [0] }).valid(b).give(a, "valid", { signed: s.prevotes([0], 1, b) });
+    s.start({ own: [0] })
+      .valid(b)
+      .give(a, "valid", { signed: s.prevotes([0], 1, b) });
     s.votes([...s.prevotes([1, 2], 1, b), ...s.prevotes([3, 4], 1, a)]);
     return s.tick(10, -1).tick(10, 0, { signed: s.precommits([0], 1, a) });
   },
