@@ -280,18 +280,6 @@ const FAST_STORIES: Record<string, (s: Story, genesis: Block) => Story> = {
   "B8: all are heard while one of the last four spans ended by a skip": skipping(12, false),
   "B8: but an older skip does not matter": skipping(11, true),
 
-  "F9: with timings, a key whose prevotes are split precommits after one slot's time": (
-    s,
-    genesis,
-  ) => {
-    const [a, b] = s.chain(genesis, 8, 2);
-    s.start({ own: [0] })
-      .valid(b)
-      .give(a, "valid", { signed: s.prevotes([0], 1, b) });
-    s.votes([...s.prevotes([1, 2], 1, b), ...s.prevotes([3, 4], 1, a)]);
-    return s.tick(10, -1).tick(10, 0, { signed: s.precommits([0], 1, a) });
-  },
-
   "B1.2: with timings, a new head 3U back leaves the chain clock alone": ledPast(12, false),
   "B1.2: one further back sets it, at most to the start of the next slot": ledPast(13, true),
 };
@@ -325,12 +313,22 @@ function ledPast(slots: number, isSet: boolean) {
   };
 }
 
+function splitPrevotes(): Vector {
+  const s = new Story(4, FAST);
+  const [a, b] = s.chain(s.genesis, 1, 2);
+  s.start({ own: [0] }).tick(1).give(a, "valid", { signed: s.prevotes([0], 1, a) });
+  s.valid(b).votes(s.prevotes([1, 2], 1, b));
+  s.tick(2, -1).tick(2, 0, { signed: s.precommits([0], 1, a) });
+  return s.told("F9: with timings, a key precommits after a slot's time if the prevotes are split");
+}
+
 export function* turns(): Iterable<Vector> {
   for (const [name, write] of Object.entries(STORIES)) {
     const s = new Story(MEMBERS.length, { ranks: 6 });
     const ranked = range(6).map((rank) => s.child(s.genesis, 2, { rank }));
     yield write(s, s.genesis, ...ranked).told(name);
   }
+  yield splitPrevotes();
   yield* widths();
   for (const [name, write] of Object.entries(FAST_STORIES)) {
     const s = new Story(MEMBERS.length, { ranks: 6, ...FAST });
