@@ -316,7 +316,9 @@ function ledPast(slots: number, isSet: boolean) {
 function splitPrevotes(): Vector {
   const s = new Story(4, FAST);
   const [a, b] = s.chain(s.genesis, 1, 2);
-  s.start({ own: [0] }).tick(1).give(a, "valid", { signed: s.prevotes([0], 1, a) });
+  s.start({ own: [0] })
+    .tick(1)
+    .give(a, "valid", { signed: s.prevotes([0], 1, a) });
   s.valid(b).votes(s.prevotes([1, 2], 1, b));
   s.tick(2, -1).tick(2, 0, { signed: s.precommits([0], 1, a) });
   return s.told("F9: with timings, a key precommits after a slot's time if the prevotes are split");
