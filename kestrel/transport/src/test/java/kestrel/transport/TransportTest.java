@@ -51,7 +51,7 @@ class TransportTest {
       new Status(new BlockId(Hash.ZERO, 2), new BlockId(Hash.ZERO, 1), new Position(7, 3));
 
   private static final Hello HELLO = new Hello(Hello.VERSION, Hash.ZERO, "", "", List.of());
-  private static final Origin LOOPBACK = new Origin("7f000001", "7f0000", true);
+  private static final Origin LOOPBACK = new Origin("127.0.0.1", "7f0000", true);
 
   private final End alice = new End();
   private final End bob = new End();
