@@ -1,5 +1,6 @@
 package kestrel.txpool;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +33,9 @@ final class EvictionOrder {
   private final List<TreeSet<SenderQueue>> runs =
       Stream.generate(() -> new TreeSet<>(CHEAPEST_THEN_LARGEST)).limit(Long.SIZE).toList();
 
+  /** Most pools never fill, so a queue is sorted only once the order is asked for. */
+  private final List<SenderQueue> unsorted = new ArrayList<>();
+
   private long weight;
   private long futureWeight;
 
@@ -45,20 +49,22 @@ final class EvictionOrder {
 
   void add(SenderQueue queue) {
     if (!queue.entries.isEmpty()) {
-      setOf(queue).add(queue);
+      queue.unsortedAt = unsorted.size();
+      unsorted.add(queue);
       weight += queue.weight;
       futureWeight += queue.futureWeight;
     }
   }
 
   void remove(SenderQueue queue) {
-    if (setOf(queue).remove(queue)) {
+    if (removeUnsorted(queue) || setOf(queue).remove(queue)) {
       weight -= queue.weight;
       futureWeight -= queue.futureWeight;
     }
   }
 
   @Nullable SenderQueue firstWithAGap() {
+    sort();
     return withGaps.isEmpty() ? null : withGaps.first();
   }
 
@@ -71,6 +77,7 @@ final class EvictionOrder {
 
   /** Among the runs that are not {@linkplain #isSmall small}. */
   @Nullable SenderQueue cheapestRun(long meanWeight) {
+    sort();
     return runs.subList(magnitude(meanWeight), runs.size()).stream()
         .filter(each -> !each.isEmpty())
         .map(TreeSet::first)
@@ -84,6 +91,22 @@ final class EvictionOrder {
    */
   static boolean isSmall(long weight, long meanWeight) {
     return magnitude(weight) < magnitude(meanWeight);
+  }
+
+  private boolean removeUnsorted(SenderQueue queue) {
+    int at = queue.unsortedAt;
+    if (at >= unsorted.size() || unsorted.get(at) != queue) {
+      return false;
+    }
+    unsorted.getLast().unsortedAt = at;
+    unsorted.set(at, unsorted.getLast());
+    unsorted.removeLast();
+    return true;
+  }
+
+  private void sort() {
+    unsorted.forEach(queue -> setOf(queue).add(queue));
+    unsorted.clear();
   }
 
   private static int magnitude(long weight) {

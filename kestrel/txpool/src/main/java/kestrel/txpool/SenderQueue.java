@@ -33,6 +33,9 @@ final class SenderQueue {
   /** Whether any of its entries has been ready. */
   boolean hasAdvanced;
 
+  /** For {@link EvictionOrder}. */
+  int unsortedAt;
+
   /** How many ready entries have each priority. */
   private final TreeMap<Long, Integer> priorities = new TreeMap<>(Long::compareUnsigned);
 
