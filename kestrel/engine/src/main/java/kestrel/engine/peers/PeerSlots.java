@@ -8,7 +8,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ValidatorSet;
-import kestrel.protocol.vote.Position;
 import org.jspecify.annotations.Nullable;
 
 /** Whom the node has places for (N5). */
@@ -19,8 +18,6 @@ final class PeerSlots {
   private final AddressBook book;
   private long madeRoomForCallerInUnit = -1;
   private long madeRoomForDialInUnit = -1;
-  private Position position = Position.ZERO;
-  private long movedMillis;
 
   PeerSlots(PeerContext context, AddressBook book) {
     this.context = context;
@@ -47,16 +44,10 @@ final class PeerSlots {
    */
   boolean isStalled() {
     long slot = context.slot();
-    if (!position.equals(context.consensus.position())) {
-      position = context.consensus.position();
-      movedMillis = context.now();
-    }
+    boolean hasRoundStalled = context.hasRoundStalled();
     long finalizedSlot = context.consensus.checkpoint().header().slot();
     boolean isMember = ownSets().contains(context.currentSet());
-    return slot - context.retrySlots() >= finalizedSlot
-        || (isMember
-            && slot >= context.retrySlots()
-            && context.now() - movedMillis >= context.units(PeerContext.RETRY_UNITS));
+    return slot - context.retrySlots() >= finalizedSlot || (isMember && hasRoundStalled);
   }
 
   /** Whether the node dials someone new in each U, room or not (N5). */
