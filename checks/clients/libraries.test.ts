@@ -30,7 +30,11 @@ const sendersOf = (library: string) => [
   ecdsaPerson(`${library} by ECDSA`),
 ];
 
-const feeOf = (transaction: Hex, version: number) => FEES[version](BigInt(sizeOf(transaction)));
+/** One byte of such a transfer's signature is free. */
+const BY_ECDSA = /^0x.{4}8400.{64}02/;
+
+const feeOf = (transaction: Hex, version: number) =>
+  FEES[version](BigInt(sizeOf(transaction) - Number(BY_ECDSA.test(transaction))));
 
 interface Transfer {
   sender: Person;

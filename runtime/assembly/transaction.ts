@@ -2,7 +2,7 @@ import { AccountId, HASH_SIZE, lengthOf, span } from "./bytes";
 import { Context } from "./context";
 import { blake2_256, Span } from "./host";
 import { Reader } from "./reader";
-import { isSigned, Scheme, signatureSize } from "./signatures";
+import { isSigned, Scheme, SIGNATURE_SIZE, signatureSize } from "./signatures";
 import { ABSENT } from "./storage";
 import { Writer } from "./writer";
 
@@ -56,6 +56,11 @@ export class Transaction {
 
   get isMortal(): bool {
     return this.period != 0;
+  }
+
+  /** Wallets quote a draft with a signature of 64 bytes, whatever the scheme, so more are free. */
+  paidLength(length: u32): u32 {
+    return length - min(length, signatureSize(this.scheme) - SIGNATURE_SIZE);
   }
 
   /** How many blocks before this one a mortal era began. */

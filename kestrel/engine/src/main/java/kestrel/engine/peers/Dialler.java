@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -50,9 +51,9 @@ final class Dialler {
     timer.paced(PACE_MILLIS);
   }
 
-  void failed(Address address) {
+  void failed(Address address, String why) {
     dialling.remove(address);
-    book.backOff(address, false);
+    book.backOff(address, false, why);
     reconsider();
   }
 
@@ -66,11 +67,11 @@ final class Dialler {
     reconsider();
   }
 
-  void left(Peer peer) {
+  void left(Peer peer, String why) {
     boolean hadLasted = context.now() - peer.connectedMillis >= LASTING_MILLIS;
     if (peer.dialled != null) {
       dialling.remove(peer.dialled);
-      book.backOff(peer.dialled, hadLasted);
+      book.backOff(peer.dialled, hadLasted, why);
     }
     if (hadLasted && peer.isAdmitted()) {
       book.miss(peer.identity);
@@ -188,12 +189,15 @@ final class Dialler {
   /** A peer may claim another's address, so only a dial shows who is there. */
   private List<AddressBook.Entry> unconnected() {
     Set<Key> connected = new HashSet<>();
-    connected.add(context.settings.identity());
     context.connections.values().forEach(peer -> connected.add(peer.identity));
     List<AddressBook.Entry> entries = new ArrayList<>();
     for (AddressBook.Entry entry : book.entries()) {
       if ((entry.isBoot || entry.wants > 0 || context.settings.discovery())
           && !(entry.isProved && connected.contains(entry.identity))
+          // A keeper's address may lead here today, and to the keeper tomorrow (R5.5).
+          && (entry.wants > 0
+              || !(entry.isProved && Objects.equals(context.settings.identity(), entry.identity)))
+          && book.pins.mayDial(entry)
           && !dialling.containsKey(entry.address)) {
         entries.add(entry);
       }

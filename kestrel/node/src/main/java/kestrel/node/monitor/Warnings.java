@@ -29,6 +29,7 @@ public final class Warnings {
   private final Set<Key> contested = new HashSet<>();
   private final Set<Key> overtaken = new HashSet<>();
   private volatile ClockReport report = new ClockReport(0, 0, 0, 0);
+  private final PeerWarnings peerWarnings = new PeerWarnings();
   private final HistoryGap gap;
   private volatile boolean mustJoin;
   private long wallOffsetMillis;
@@ -66,6 +67,7 @@ public final class Warnings {
       status.keys().forEach(this::note);
       noteGap(status, engine.consensus().awaitedNumber(), PeerSummary.mostCredible(engine.peers()));
       note(conditionOf.apply(status));
+      peerWarnings.look(engine);
     }
   }
 
