@@ -56,7 +56,8 @@ public final class Access {
   }
 
   public static int load8S(int address, int offset, Instance in) {
-    return in.memory[at(address, offset, 1, in)];
+    int index = at(address, offset, 1, in);
+    return in.memory[index];
   }
 
   public static int load8U(int address, int offset, Instance in) {
@@ -64,7 +65,8 @@ public final class Access {
   }
 
   public static int load16S(int address, int offset, Instance in) {
-    return (short) SHORT.get(in.memory, at(address, offset, 2, in));
+    int index = at(address, offset, 2, in);
+    return (short) SHORT.get(in.memory, index);
   }
 
   public static int load16U(int address, int offset, Instance in) {
@@ -72,11 +74,13 @@ public final class Access {
   }
 
   public static int load32(int address, int offset, Instance in) {
-    return (int) INT.get(in.memory, at(address, offset, 4, in));
+    int index = at(address, offset, 4, in);
+    return (int) INT.get(in.memory, index);
   }
 
   public static long load64(int address, int offset, Instance in) {
-    return (long) LONG.get(in.memory, at(address, offset, 8, in));
+    int index = at(address, offset, 8, in);
+    return (long) LONG.get(in.memory, index);
   }
 
   public static long longLoad8S(int address, int offset, Instance in) {
@@ -104,7 +108,8 @@ public final class Access {
   }
 
   public static void store8(int address, int value, int offset, Instance in) {
-    in.memory[at(address, offset, 1, in)] = (byte) value;
+    int index = at(address, offset, 1, in);
+    in.memory[index] = (byte) value;
   }
 
   public static void store8(int address, long value, int offset, Instance in) {
@@ -112,7 +117,8 @@ public final class Access {
   }
 
   public static void store16(int address, int value, int offset, Instance in) {
-    SHORT.set(in.memory, at(address, offset, 2, in), (short) value);
+    int index = at(address, offset, 2, in);
+    SHORT.set(in.memory, index, (short) value);
   }
 
   public static void store16(int address, long value, int offset, Instance in) {
@@ -120,7 +126,8 @@ public final class Access {
   }
 
   public static void store32(int address, int value, int offset, Instance in) {
-    INT.set(in.memory, at(address, offset, 4, in), value);
+    int index = at(address, offset, 4, in);
+    INT.set(in.memory, index, value);
   }
 
   public static void store32(int address, long value, int offset, Instance in) {
@@ -128,16 +135,18 @@ public final class Access {
   }
 
   public static void store64(int address, long value, int offset, Instance in) {
-    LONG.set(in.memory, at(address, offset, 8, in), value);
+    int index = at(address, offset, 8, in);
+    LONG.set(in.memory, index, value);
   }
 
   /**
    * The sum does not wrap, and the array's own check would not do: it is longer than the memory.
+   * This may replace the array, so it comes before the array is read.
    */
   private static int at(int address, int offset, int widthBytes, Instance in) {
     long start = (address & 0xffff_ffffL) + (offset & 0xffff_ffffL);
-    if (start > in.memoryBytes - widthBytes) {
-      throw Abort.INSTANCE;
+    if (start > in.readyBytes - widthBytes) {
+      in.reach(start + widthBytes);
     }
     return (int) start;
   }

@@ -9,13 +9,20 @@ public final class Instance {
   static final int ADDED_PAGE_FUEL = 32_000;
   static final int STACK_LIMIT = 16_384;
 
+  private static final int ZEROING_STEP_BYTES = 2048;
+
   final Host host;
   final long[] globals;
 
-  /** Borrowed from the thread. Beyond {@link #memoryBytes} it holds what earlier calls left. */
+  /** Borrowed from the thread. Beyond {@link #readyBytes} it holds what earlier calls left. */
   byte[] memory;
 
+  /** The size that the program sees. */
   int memoryBytes;
+
+  /** How much of that has been zeroed. Most calls reach only a small part of their first page. */
+  int readyBytes;
+
   int stackLeft = STACK_LIMIT;
 
   private final long fuelLimit;
@@ -54,7 +61,7 @@ public final class Instance {
   /** Checks that a span lies in memory (H1), and gives its length. */
   public int measure(long span) {
     long length = span >>> 32;
-    Abort.unless((span & 0xffff_ffffL) + length <= memoryBytes);
+    reach((span & 0xffff_ffffL) + length);
     return (int) length;
   }
 
@@ -67,8 +74,9 @@ public final class Instance {
   public int allocate(int size) {
     long address = (top + 7) & ~7L;
     top = address + Integer.toUnsignedLong(size);
-    if (top > memoryBytes) {
-      grow(Math.ceilDiv(top - memoryBytes, PAGE_BYTES));
+    if (top > readyBytes) {
+      grow(Math.max(0, Math.ceilDiv(top - memoryBytes, PAGE_BYTES)));
+      reach(top);
     }
     return (int) address;
   }
@@ -81,25 +89,37 @@ public final class Instance {
   }
 
   void write(int address, byte[] bytes) {
+    reach((long) address + bytes.length);
     System.arraycopy(bytes, 0, memory, address, bytes.length);
   }
 
   void grow(long pages) {
     Abort.unless(memoryBytes / PAGE_BYTES + pages <= maxPages);
     charge(pages * ADDED_PAGE_FUEL);
-    addZeroedPages((int) pages);
+    addPages((int) pages);
   }
 
-  void addZeroedPages(int pages) {
-    int grownBytes = memoryBytes + pages * PAGE_BYTES;
-    if (grownBytes <= memory.length) {
-      Arrays.fill(memory, memoryBytes, grownBytes, (byte) 0);
+  void addPages(int pages) {
+    memoryBytes += pages * PAGE_BYTES;
+  }
+
+  /** Makes memory ready up to this address, and aborts if that is beyond its size. */
+  void reach(long end) {
+    if (end > readyBytes) {
+      Abort.unless(end <= memoryBytes);
+      zeroUpTo(Math.ceilDiv((int) end, ZEROING_STEP_BYTES) * ZEROING_STEP_BYTES);
+    }
+  }
+
+  private void zeroUpTo(int end) {
+    if (end <= memory.length) {
+      Arrays.fill(memory, readyBytes, end, (byte) 0);
     } else {
-      // Doubling keeps growth page by page from copying in quadratic time.
-      byte[] larger = new byte[Math.clamp(2L * memory.length, grownBytes, MAX_PAGES * PAGE_BYTES)];
-      System.arraycopy(memory, 0, larger, 0, memoryBytes);
+      // Doubling keeps growth step by step from copying in quadratic time.
+      byte[] larger = new byte[Math.clamp(2L * memory.length, end, MAX_PAGES * PAGE_BYTES)];
+      System.arraycopy(memory, 0, larger, 0, readyBytes);
       memory = larger;
     }
-    memoryBytes = grownBytes;
+    readyBytes = end;
   }
 }

@@ -91,7 +91,7 @@ public final class Program {
 
   private byte[] run(Instance instance, int function, byte[] input) {
     instance.charge(CALL_FUEL + INITIAL_PAGE_FUEL * memory.pages() + dataBytes + input.length);
-    instance.addZeroedPages(memory.pages());
+    instance.addPages(memory.pages());
     for (WasmModule.Data segment : memory.data()) {
       instance.write(segment.address(), segment.bytes());
     }
