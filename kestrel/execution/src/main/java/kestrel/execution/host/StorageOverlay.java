@@ -22,18 +22,12 @@ public final class StorageOverlay implements Storage {
   private static final long SKIP_FUEL = 50_000;
 
   /** What the block has done to one key. */
-  private static final class Cell {
-    final byte[] key;
-    boolean written;
-
+  private static final class Cell extends WrittenKeys.Leaf {
     /** In the parent's state. Null until it has been walked. */
     @Nullable PathShape path;
 
-    /** Null if the key is cleared, or not written. */
-    byte @Nullable [] value;
-
     Cell(byte[] key) {
-      this.key = key;
+      super(key);
     }
 
     boolean isCleared() {
@@ -49,12 +43,7 @@ public final class StorageOverlay implements Storage {
   /** Every key that was reached. Its order must reach no result. */
   private final Map<StorageKey, Cell> cells = new HashMap<>();
 
-  /** The cells with a value. H3 does not charge for cleared ones, so they must not be scanned. */
-  private final NavigableMap<byte[], Cell> present = new TreeMap<>(KEY_ORDER);
-
-  /** The other cells that are written. */
-  private final NavigableMap<byte[], Cell> cleared = new TreeMap<>(KEY_ORDER);
-
+  private final WrittenKeys writtenKeys = new WrittenKeys();
   private final List<Undo> journal = new ArrayList<>();
 
   public StorageOverlay(State parent) {
@@ -105,7 +94,7 @@ public final class StorageOverlay implements Storage {
       witness.addPath(key);
     }
     meter.charge(toll(cell(key)));
-    byte[] written = present.higherKey(key);
+    byte[] written = writtenKeys.presentAfter(key);
     byte[] inherited = parent.nextKey(key);
     while (inherited != null && isBefore(inherited, written) && isCleared(inherited)) {
       meter.charge(SKIP_FUEL + toll(cell(inherited)));
@@ -130,7 +119,7 @@ public final class StorageOverlay implements Storage {
   public void undoTo(int mark) {
     while (journal.size() > mark) {
       Undo undo = journal.removeLast();
-      assign(undo.cell, undo.written, undo.value);
+      writtenKeys.assign(undo.cell, undo.written, undo.value);
     }
   }
 
@@ -144,16 +133,13 @@ public final class StorageOverlay implements Storage {
 
   /** The state that the writes lead to, with its root. */
   public State commit() {
-    Changes.Builder changes = Changes.builder();
-    present.forEach((key, cell) -> changes.put(key, cell.value));
-    cleared.keySet().forEach(changes::clear);
-    return parent.apply(changes.build());
+    return parent.apply(writtenKeys.changes());
   }
 
   /** X2: the value of {@code :code}, or null if that is still the parent's. */
   public byte @Nullable [] newCode() {
-    Cell cell = present.get(ProgramCache.CODE);
-    return cell == null || Arrays.equals(cell.value, parent.get(cell.key)) ? null : cell.value;
+    Cell cell = cells.get(new StorageKey(ProgramCache.CODE));
+    return cell == null || cell.value == null || Arrays.equals(cell.value, parent.get(cell.key)) ? null : cell.value;
   }
 
   public boolean isWritten(byte[] key) {
@@ -184,36 +170,10 @@ public final class StorageOverlay implements Storage {
   private void write(Cell cell, byte @Nullable [] value, Meter meter) {
     meter.charge(toll(cell));
     if (!cell.written) {
-      meter.charge(Tolls.ofWrite(pathOf(cell), () -> mostSharedNibbles(cell.key)));
+      meter.charge(Tolls.ofWrite(pathOf(cell), () -> writtenKeys.mostSharedNibbles(cell.key)));
     }
     journal.add(new Undo(cell, cell.written, cell.value));
-    assign(cell, true, value);
-  }
-
-  /** With any key that is written, or -1 if none is. In sorted order, that is with a neighbour. */
-  private int mostSharedNibbles(byte[] key) {
-    return Math.max(
-        Math.max(shared(key, present.lowerKey(key)), shared(key, present.higherKey(key))),
-        Math.max(shared(key, cleared.lowerKey(key)), shared(key, cleared.higherKey(key))));
-  }
-
-  private static int shared(byte[] key, byte @Nullable [] neighbour) {
-    return neighbour == null ? -1 : Nibbles.shared(key, neighbour);
-  }
-
-  private void assign(Cell cell, boolean written, byte @Nullable [] value) {
-    move(cell, present, cell.value != null, value != null);
-    move(cell, cleared, cell.isCleared(), written && value == null);
-    cell.written = written;
-    cell.value = value;
-  }
-
-  private static void move(Cell cell, Map<byte[], Cell> set, boolean wasIn, boolean isIn) {
-    if (isIn && !wasIn) {
-      set.put(cell.key, cell);
-    } else if (wasIn && !isIn) {
-      set.remove(cell.key);
-    }
+    writtenKeys.assign(cell, true, value);
   }
 
   /** Cleared keys are in the witness already. */
