@@ -137,7 +137,7 @@ public final class UpgradeRehearsal {
 
   /** Every transaction comes through these two calls (X7), though no block makes them. */
   private void askAsAPoolWould(BlockContext context, List<Transaction> taken) {
-    List<Validity> answers = taken.stream().map(each -> executor.validate(context, each)).toList();
+    List<Validity> answers = executor.validate(context, taken);
     if (answers.contains(new Validity.Refused("aborted"))) {
       faults.add("validate aborts on this block's transactions");
       return;

@@ -39,10 +39,10 @@ public final class HostFunctions implements Host {
   }
 
   private final Storage storage;
-  private final SignatureCache signatures;
+  private final SignatureCheck signatures;
   private final @Nullable List<HostCall> trace;
 
-  public HostFunctions(Storage storage, SignatureCache signatures, boolean traced) {
+  public HostFunctions(Storage storage, SignatureCheck signatures, boolean traced) {
     this.storage = storage;
     this.signatures = signatures;
     this.trace = traced ? new ArrayList<>() : null;

@@ -18,8 +18,8 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
   /** For fewer, waking a thread costs more than it saves. */
   private static final int MIN_GROUP = 4;
 
-  /** A group's reads go to the disk together, but the real run must wait for a whole group. */
-  private static final int MAX_GROUP = 48;
+  /** A group's reads and signatures go together, but the real run must wait for a whole group. */
+  private static final int MAX_GROUP = 64;
 
   private static final int GROUPS_WANTED = 32;
 

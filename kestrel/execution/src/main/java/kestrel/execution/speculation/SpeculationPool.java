@@ -87,12 +87,8 @@ public final class SpeculationPool {
   }
 
   /** Once for each transaction. Should the head move first, its paths are still in memory. */
-  public void tryPooled(Speculator scout, Transaction transaction) {
-    if (kept.get(transaction.hash()) == null) {
-      SpeculatedTransaction trial =
-          scout.explore(List.of(SpeculatedTransaction.untried(transaction))).getFirst();
-      kept.put(transaction.hash(), trial, trial.heapBytes());
-    }
+  public void tryPooled(Speculator scout, List<Transaction> transactions) {
+    scout.explore(recall(transactions, kept::get)).forEach(trial -> kept.put(trial.transaction().hash(), trial, trial.heapBytes()));
   }
 
   /** There may be many more candidates than fit, and another's block may yet take them. */

@@ -1,0 +1,8 @@
+package kestrel.execution.host;
+
+import kestrel.crypto.SignatureScheme;
+
+/** Answers a program's questions about signatures. */
+public interface SignatureCheck {
+  boolean verify(SignatureScheme scheme, byte[] key, byte[] message, byte[] signature);
+}
