@@ -1,5 +1,7 @@
 package kestrel.txpool;
 
+import kestrel.protocol.wire.LastPlaces;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -57,6 +59,7 @@ public final class PoolMaintainer {
   private long keptBytes;
   private long toldFinalized;
   private byte @Nullable [] code;
+  private @Nullable Header triedOn;
 
   /**
    * @param beforeEntering hears of each block before the pool's watchers do
@@ -108,6 +111,24 @@ public final class PoolMaintainer {
       return;
     }
     pool.check();
+    tryAhead();
+  }
+
+  /** A trial holds only on the head that it was made on, so what is still pooled is tried again. */
+  private void tryAhead() {
+    Header head = pool.head();
+    if (head.equals(triedOn)) {
+      return;
+    }
+    triedOn = head;
+    int places = chain.store().genesis().params().maxTransactions();
+    // The first batch stops short of the last places.
+    int count = places + 2 * LastPlaces.among(places);
+    try {
+      chain.importer().tryAhead(head, pool.candidates(head, count, Set.of()).nextBatch());
+    } catch (StateGone headMoved) {
+      Setback.STATE_GONE.note(headMoved);
+    }
   }
 
   /** Makes the pool's head this final block, unless it descends from it already. */

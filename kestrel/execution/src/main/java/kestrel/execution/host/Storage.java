@@ -14,6 +14,9 @@ public interface Storage {
     void charge(long fuel);
   }
 
+  /** Says which key comes next. It can save time, and changes no answer. */
+  default void expect(KnownKey known) {}
+
   byte @Nullable [] get(byte[] key, Meter meter);
 
   void set(byte[] key, byte[] value, Meter meter);

@@ -1,5 +1,6 @@
 package kestrel.execution.host;
 
+import static java.util.Objects.requireNonNull;
 import static kestrel.trie.State.KEY_ORDER;
 
 import java.util.ArrayList;
@@ -46,6 +47,9 @@ public final class StorageOverlay implements Storage {
   private final WrittenKeys writtenKeys = new WrittenKeys();
   private final List<Undo> journal = new ArrayList<>();
 
+  private @Nullable KnownKey expected;
+  private @Nullable Cell expectedCell;
+
   public StorageOverlay(State parent) {
     this(parent, null);
   }
@@ -57,6 +61,15 @@ public final class StorageOverlay implements Storage {
   }
 
   @Override
+  public void expect(KnownKey known) {
+    if (known.root().equals(parent.root())) {
+      expected = known;
+      expectedCell = cell(known.key());
+      expectedCell.path = known.path();
+    }
+  }
+
+  @Override
   public byte @Nullable [] get(byte[] key, Meter meter) {
     if (witness != null) {
       witness.addValue(key);
@@ -65,6 +78,10 @@ public final class StorageOverlay implements Storage {
     if (cell.written) {
       meter.charge(toll(cell));
       return cell.value;
+    }
+    if (expected != null && expected.isRead() && expected.key().bytes() == key) {
+      meter.charge(toll(cell));
+      return expected.value();
     }
     Reading reading = parent.read(key);
     cell.path = reading.path();
@@ -148,7 +165,12 @@ public final class StorageOverlay implements Storage {
   }
 
   private Cell cell(byte[] key) {
-    return cells.computeIfAbsent(new StorageKey(key), hashed -> new Cell(hashed.bytes()));
+    boolean isExpected = expected != null && expected.key().bytes() == key;
+    return isExpected ? requireNonNull(expectedCell) : cell(new StorageKey(key));
+  }
+
+  private Cell cell(StorageKey key) {
+    return cells.computeIfAbsent(key, hashed -> new Cell(hashed.bytes()));
   }
 
   private boolean isCleared(byte[] key) {

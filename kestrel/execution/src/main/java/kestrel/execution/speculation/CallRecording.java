@@ -1,5 +1,6 @@
 package kestrel.execution.speculation;
 
+import kestrel.execution.host.KnownKey;
 import java.util.Arrays;
 import java.util.List;
 import kestrel.execution.host.Storage;
@@ -27,8 +28,11 @@ public record CallRecording(
     WRITE
   }
 
-  /** The value is the answer, or what was written. Null is absent, or clears the key. */
-  record Access(Kind kind, byte[] key, byte @Nullable [] value) {
+  /**
+   * @param value the answer, or what was written. Null is absent, or clears the key.
+   * @param known what the trial's walk to the key found, which saves a replay from looking it up
+   */
+  record Access(Kind kind, byte[] key, byte @Nullable [] value, @Nullable KnownKey known) {
     private static final int OBJECT_BYTES = 64;
 
     int heapBytes() {
@@ -78,6 +82,9 @@ public record CallRecording(
   }
 
   private static boolean repeat(Access access, Storage storage, SpareFuel spare) {
+    if (access.known != null) {
+      storage.expect(access.known);
+    }
     return switch (access.kind) {
       case GET -> Arrays.equals(storage.get(access.key, spare), access.value);
       case NEXT_KEY -> Arrays.equals(storage.nextKey(access.key, spare), access.value);

@@ -1,10 +1,10 @@
 package kestrel.execution.speculation;
 
+import kestrel.execution.host.KnownKey;
+import kestrel.crypto.Hash;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import kestrel.execution.host.StorageKey;
 import kestrel.trie.Changes;
 import kestrel.trie.PathShape;
@@ -16,24 +16,36 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One state, remembering what was read from it, so that the thread that executes a block need not
- * walk the trie again behind those that ran ahead. It lasts for one block, and so cannot go stale.
+ * walk the trie again behind those that ran ahead. A state never changes, so it cannot go stale.
  */
 final class ReadCache implements State {
   private static final int KEYS_PER_TRANSACTION = 3;
   private static final int LEAST_ROOM = 16_384;
   private static final int MAX_VALUE_BYTES = 512;
 
-  private final State state;
-  private final int maxKeys;
-  private final Map<StorageKey, Reading> readings;
+  /** A walk that has stopped short of the disk. */
+  record Unfinished(StorageKey key, boolean wantsValue, TrieLookup lookup) {}
 
-  /** For keys that were only written. */
-  private final Map<StorageKey, PathShape> paths = new ConcurrentHashMap<>();
+  private final State state;
+  private final Hash root;
+  private final int maxKeys;
+  private final Map<StorageKey, KnownKey> keys;
 
   ReadCache(State state, int transactions) {
+    this(state, transactions, new ConcurrentHashMap<>(KEYS_PER_TRANSACTION * transactions));
+  }
+
+  /** The keys may be shared with other caches of the same state. */
+  ReadCache(State state, int transactions, Map<StorageKey, KnownKey> keys) {
     this.state = state;
+    this.root = state.root();
     this.maxKeys = Math.max(LEAST_ROOM, KEYS_PER_TRANSACTION * transactions);
-    this.readings = new ConcurrentHashMap<>(KEYS_PER_TRANSACTION * transactions);
+    this.keys = keys;
+  }
+
+  @Override
+  public Hash root() {
+    return root;
   }
 
   @Override
@@ -44,43 +56,52 @@ final class ReadCache implements State {
   @Override
   public Reading read(byte[] key) {
     StorageKey hashed = new StorageKey(key);
-    Reading known = readings.get(hashed);
-    return known != null ? known : remember(hashed, state.read(key));
+    if (keys.get(hashed) instanceof KnownKey known && known.isRead()) {
+      return new Reading(known.value(), known.path());
+    }
+    Reading reading = state.read(key);
+    remember(new KnownKey(root, hashed, reading.path(), true, reading.value()));
+    return reading;
   }
 
   @Override
   public PathShape path(byte[] key) {
-    PathShape known = paths.get(new StorageKey(key));
-    return known != null ? known : state.path(key);
+    KnownKey known = keys.get(new StorageKey(key));
+    return known != null ? known.path() : state.path(key);
   }
 
-  /** If the key's path is not in memory, the answer is the guesser's, who gets its lookup. */
-  byte @Nullable [] getOrGuess(byte[] key, Function<TrieLookup, byte @Nullable []> guesser) {
+  /** Null if the key's path is not in memory. Its walk then joins the list. */
+  @Nullable KnownKey approach(byte[] key, boolean wantsValue, List<Unfinished> unfinished) {
     StorageKey hashed = new StorageKey(key);
-    Reading known = readings.get(hashed);
-    if (known != null) {
-      return known.value();
+    if (keys.get(hashed) instanceof KnownKey known && (known.isRead() || !wantsValue)) {
+      return known;
     }
-    TrieLookup lookup = TrieLookup.start(state, key);
-    return lookup.isDone() ? remember(hashed, lookup.reading()).value() : guesser.apply(lookup);
+    Unfinished walk = new Unfinished(hashed, wantsValue, TrieLookup.start(state, key));
+    if (walk.lookup.isDone()) {
+      return conclude(walk);
+    }
+    unfinished.add(walk);
+    return null;
   }
 
-  /** Brings a key's path into memory, or else hands over its lookup. It needs no value. */
-  void approach(byte[] key, Consumer<TrieLookup> unfinished) {
-    TrieLookup lookup = TrieLookup.start(state, key);
-    if (!lookup.isDone()) {
-      unfinished.accept(lookup);
-    } else if (paths.size() < maxKeys) {
-      paths.put(new StorageKey(key), lookup.path());
-    }
+  /** Asks the disk for all of these together. */
+  void finish(List<Unfinished> walks) {
+    TrieLookup.finish(state, walks.stream().map(Unfinished::lookup).toList());
+    walks.forEach(this::conclude);
   }
 
-  private Reading remember(StorageKey key, Reading reading) {
-    byte[] value = reading.value();
-    if ((value == null || value.length <= MAX_VALUE_BYTES) && readings.size() < maxKeys) {
-      readings.put(key, reading);
+  private KnownKey conclude(Unfinished walk) {
+    byte[] value = walk.wantsValue ? walk.lookup.reading().value() : null;
+    KnownKey known = new KnownKey(root, walk.key, walk.lookup.path(), walk.wantsValue, value);
+    remember(known);
+    return known;
+  }
+
+  private void remember(KnownKey known) {
+    byte[] value = known.value();
+    if ((value == null || value.length <= MAX_VALUE_BYTES) && keys.size() < maxKeys) {
+      keys.put(known.key(), known);
     }
-    return reading;
   }
 
   @Override

@@ -19,7 +19,7 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
   private static final int MIN_GROUP = 4;
 
   /** A group's reads and signatures go together, but the real run must wait for a whole group. */
-  private static final int MAX_GROUP = 64;
+  static final int MAX_GROUP = 64;
 
   private static final int GROUPS_WANTED = 32;
 

@@ -14,14 +14,13 @@ import kestrel.crypto.Hash;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.host.ProgramCache;
 import kestrel.execution.host.SignatureCache;
-import kestrel.execution.host.TwoGenerationCache;
+import java.util.concurrent.atomic.AtomicReference;
 import kestrel.protocol.block.Transaction;
 import kestrel.sandbox.SandboxThread;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends out a {@link Speculator} as a transaction is pooled, and keeps its trial until a block
- * wants it. Sends out more ahead of each block's real run.
+ * Sends out a {@link Speculator} as transactions are pooled and as the head moves, and keeps their trials in a {@link Forecast}. Sends out more ahead of each block's real run.
  */
 public final class SpeculationPool {
   /** Enough for dozens of keys. A dispatch that needs more is left to the real run. */
@@ -41,18 +40,21 @@ public final class SpeculationPool {
   private final int cores;
   private final ProgramCache programs;
   private final SignatureCache signatures;
-  private final TwoGenerationCache<SpeculatedTransaction> kept;
+  private final long forecastBytes;
   private final ThreadPoolExecutor workers;
+
+  /** For the pool's head. */
+  private final AtomicReference<@Nullable Forecast> latest = new AtomicReference<>();
 
   public SpeculationPool(
       int cores,
       ProgramCache programs,
       SignatureCache signatures,
-      TwoGenerationCache<SpeculatedTransaction> kept) {
+      long forecastBytes) {
     this.cores = cores;
     this.programs = programs;
     this.signatures = signatures;
-    this.kept = kept;
+    this.forecastBytes = forecastBytes;
     int count = Math.min(WORKERS_PER_CORE * cores, MAX_WORKERS);
     // Nothing depends on work done ahead, so what does not fit the queue is dropped.
     workers =
@@ -75,20 +77,41 @@ public final class SpeculationPool {
   /** For a block of so many transactions. A dispatch with no limit gets its share of the fuel. */
   public Speculator forBlock(BlockContext context, int transactions) {
     int sharers = Math.max(1, Math.min(transactions, context.params().maxTransactions()));
-    ReadCache state = new ReadCache(context.state(), sharers);
+    ReadCache state = cacheOf(context, sharers);
     long share = Math.min(context.params().blockFuel() / sharers, MAX_DISPATCH_FUEL);
     return new Speculator(context, state, programs.of(state), signatures, share, MAX_DISPATCH_FUEL);
   }
 
   public Speculator forPool(BlockContext context) {
-    ReadCache state = new ReadCache(context.state(), 1);
+    ReadCache state = cacheOf(context, 1);
     return new Speculator(
         context, state, programs.of(state), signatures, POOLED_DISPATCH_FUEL, POOLED_DISPATCH_FUEL);
   }
 
-  /** Once for each transaction. Should the head move first, its paths are still in memory. */
+  /** The pool has been asked about this block. It is asked about old ones too. */
+  public void noteHead(BlockContext context) {
+    latest.updateAndGet(held -> held == null || held.isBehind(context) ? new Forecast(context, forecastBytes) : held);
+  }
+
+  /** The pool's head is this block, even if that is a step back. */
+  public void moveHead(BlockContext context) {
+    latest.updateAndGet(held -> held != null && held.isFor(context) ? held : new Forecast(context, forecastBytes));
+  }
+
+  /** Tries each that has no trial yet, until there is no more room or the head moves. */
   public void tryPooled(Speculator scout, List<Transaction> transactions) {
-    scout.explore(recall(transactions, kept::get)).forEach(trial -> kept.put(trial.transaction().hash(), trial, trial.heapBytes()));
+    for (int from = 0; from < transactions.size(); from += SpeculationPipeline.MAX_GROUP) {
+      Forecast forecast = forecastFor(scout.context());
+      if (forecast == null || !forecast.hasRoom()) {
+        return;
+      }
+      List<SpeculatedTransaction> untried =
+          transactions.subList(from, Math.min(from + SpeculationPipeline.MAX_GROUP, transactions.size())).stream()
+              .filter(each -> forecast.trialOf(each.hash()) == null)
+              .map(SpeculatedTransaction::untried)
+              .toList();
+      scout.explore(untried).forEach(forecast::keep);
+    }
   }
 
   /** There may be many more candidates than fit, and another's block may yet take them. */
@@ -97,9 +120,9 @@ public final class SpeculationPool {
     return ahead(scout, batch, group -> exploreWanted(scout, group, candidates));
   }
 
-  /** Spent trials are dropped at once, or the collector would pause to copy them. */
   public SpeculationPipeline aheadOfImporting(Speculator scout, List<Transaction> transactions) {
-    return ahead(scout, transactions, group -> scout.explore(recall(group, kept::take)));
+    var earlier = trialsFor(scout.context());
+    return ahead(scout, transactions, group -> scout.explore(recall(group, earlier)));
   }
 
   /** Spends nothing on candidates that the builder will pass over. */
@@ -112,7 +135,7 @@ public final class SpeculationPool {
     }
     Map<Hash, SpeculatedTransaction> tried = new HashMap<>();
     scout
-        .explore(recall(wanted, kept::get))
+        .explore(recall(wanted, trialsFor(scout.context())))
         .forEach(each -> tried.put(each.transaction().hash(), each));
     return recall(group, tried::get);
   }
@@ -127,6 +150,21 @@ public final class SpeculationPool {
       ahead.start(workers, workers.getMaximumPoolSize(), fitting);
     }
     return ahead;
+  }
+
+  private @Nullable Forecast forecastFor(BlockContext context) {
+    Forecast forecast = latest.get();
+    return forecast != null && forecast.isFor(context) ? forecast : null;
+  }
+
+  private ReadCache cacheOf(BlockContext context, int transactions) {
+    Forecast forecast = forecastFor(context);
+    return forecast == null ? new ReadCache(context.state(), transactions) : forecast.cacheOf(context);
+  }
+
+  private Function<Hash, @Nullable SpeculatedTransaction> trialsFor(BlockContext context) {
+    Forecast forecast = forecastFor(context);
+    return hash -> forecast == null ? null : forecast.trialOf(hash);
   }
 
   private static List<SpeculatedTransaction> recall(

@@ -8,7 +8,7 @@ import kestrel.execution.host.StorageOverlay;
 import kestrel.execution.speculation.CallRecording.Access;
 import kestrel.execution.speculation.CallRecording.Kind;
 import kestrel.sandbox.Abort;
-import kestrel.trie.TrieLookup;
+import kestrel.execution.host.KnownKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,7 @@ final class SpeculativeStorage implements Storage {
 
   private final ReadCache state;
   private final @Nullable StorageOverlay soFar;
-  private final List<TrieLookup> unfinished;
+  private final List<ReadCache.Unfinished> unfinished;
   private final List<Access> accesses = new ArrayList<>();
   private int callStart;
   private boolean guessed;
@@ -30,7 +30,7 @@ final class SpeculativeStorage implements Storage {
   /**
    * @param soFar the block's writes, for a trial on the block's own thread. They are only read.
    */
-  SpeculativeStorage(ReadCache state, @Nullable StorageOverlay soFar, List<TrieLookup> unfinished) {
+  SpeculativeStorage(ReadCache state, @Nullable StorageOverlay soFar, List<ReadCache.Unfinished> unfinished) {
     this.state = state;
     this.soFar = soFar;
     this.unfinished = unfinished;
@@ -47,21 +47,20 @@ final class SpeculativeStorage implements Storage {
 
   @Override
   public byte @Nullable [] get(byte[] key, Meter meter) {
-    Access last = lastAccess(key);
-    return note(Kind.GET, key, last != null ? last.value() : before(key));
-  }
-
-  private byte @Nullable [] before(byte[] key) {
-    return soFar != null && soFar.isWritten(key)
-        ? soFar.get(key, Meter.FREE)
-        : state.getOrGuess(key, lookup -> guess(key, lookup));
+    if (lastAccess(key) instanceof Access last) {
+      return note(Kind.GET, key, last.value(), last.known());
+    }
+    if (soFar != null && soFar.isWritten(key)) {
+      return note(Kind.GET, key, soFar.get(key, Meter.FREE), null);
+    }
+    KnownKey known = state.approach(key, true, unfinished);
+    return note(Kind.GET, key, known == null ? guess(key) : known.value(), known);
   }
 
   /**
    * Keys of one length tend to hold one kind of value, and a call goes further on one than none.
    */
-  private byte @Nullable [] guess(byte[] key, TrieLookup lookup) {
-    unfinished.add(lookup);
+  private byte @Nullable [] guess(byte[] key) {
     guessed = true;
     for (Access access : accesses) {
       if (access.kind() == Kind.GET && access.key().length == key.length) {
@@ -84,7 +83,7 @@ final class SpeculativeStorage implements Storage {
   /** It overlooks all writes, which seldom lie just ahead of it. */
   @Override
   public byte @Nullable [] nextKey(byte[] key, Meter meter) {
-    return note(Kind.NEXT_KEY, key, state.nextKey(key));
+    return note(Kind.NEXT_KEY, key, state.nextKey(key), null);
   }
 
   /** Each call, run or replayed, starts with this. */
@@ -100,16 +99,14 @@ final class SpeculativeStorage implements Storage {
   }
 
   private void write(byte[] key, byte @Nullable [] value) {
-    if (lastAccess(key) == null) {
-      // The new root will need this key's path.
-      state.approach(key, unfinished::add);
-    }
-    note(Kind.WRITE, key, value);
+    Access last = lastAccess(key);
+    // The toll and the new root will need this key's path.
+    note(Kind.WRITE, key, value, last != null ? last.known() : state.approach(key, false, unfinished));
   }
 
-  private byte @Nullable [] note(Kind kind, byte[] key, byte @Nullable [] value) {
+  private byte @Nullable [] note(Kind kind, byte[] key, byte @Nullable [] value, @Nullable KnownKey known) {
     Abort.unless(accesses.size() - callStart < MAX_ACCESSES);
-    accesses.add(new Access(kind, key, value));
+    accesses.add(new Access(kind, known == null ? key : known.key().bytes(), value, known));
     return value;
   }
 

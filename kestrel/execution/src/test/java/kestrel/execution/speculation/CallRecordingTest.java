@@ -67,11 +67,17 @@ class CallRecordingTest {
   }
 
   @Test
+  void whatItKnowsOfOneStateIsNotBelievedOfAnother() {
+    StorageOverlay elsewhere = new StorageOverlay(State.empty());
+    assertThat(copying.replay(PROGRAM, Entry.DISPATCH, copying.input(), Scribe.FUEL_LIMIT, elsewhere)).isNull();
+  }
+
+  @Test
   void aReplayThatFailsHalfwayLeavesNoWrite() {
     CallRecording stale =
         doing(
-            new Access(Kind.WRITE, Scribe.COPY, new byte[1]),
-            new Access(Kind.GET, Scribe.SOURCE, null));
+            new Access(Kind.WRITE, Scribe.COPY, new byte[1], null),
+            new Access(Kind.GET, Scribe.SOURCE, null, null));
     assertThat(replays(stale, Scribe.FUEL_LIMIT)).isFalse();
     assertThat(storage.get(Scribe.COPY, FREE)).isNull();
   }
@@ -79,7 +85,7 @@ class CallRecordingTest {
   @Test
   void anEmptyValueIsNotAnAbsentOne() {
     storage.set(Scribe.COPY, new byte[0], FREE);
-    assertThat(replays(doing(new Access(Kind.GET, Scribe.COPY, null)), Scribe.FUEL_LIMIT))
+    assertThat(replays(doing(new Access(Kind.GET, Scribe.COPY, null, null)), Scribe.FUEL_LIMIT))
         .isFalse();
   }
 
@@ -87,7 +93,7 @@ class CallRecordingTest {
   void aReplayAddsTheSkipsAndTollsOfWhereItIsMadeAndFailsIfTheyDoNotFit() {
     StorageOverlay deep = new StorageOverlay(Scribe.comb(new byte[0], 18));
     deep.clear(new byte[17], FREE);
-    CallRecording scan = doing(new Access(Kind.NEXT_KEY, new byte[16], null));
+    CallRecording scan = doing(new Access(Kind.NEXT_KEY, new byte[16], null, null));
     long fuel = scan.result().fuelUsed() + 20_000 + 50_000 + 40_000;
 
     assertThat(scan.replay(PROGRAM, Entry.DISPATCH, scan.input(), fuel - 1, deep)).isNull();
@@ -98,7 +104,7 @@ class CallRecordingTest {
 
   @Test
   void aNextKeyDoesNotReplayOnceAKeyIsWrittenInBetween() {
-    CallRecording scan = doing(new Access(Kind.NEXT_KEY, new byte[0], Scribe.SOURCE));
+    CallRecording scan = doing(new Access(Kind.NEXT_KEY, new byte[0], Scribe.SOURCE, null));
     assertThat(replays(scan, Scribe.FUEL_LIMIT)).isTrue();
     storage.set(Scribe.COPY, new byte[1], FREE);
     assertThat(replays(scan, Scribe.FUEL_LIMIT)).isFalse();

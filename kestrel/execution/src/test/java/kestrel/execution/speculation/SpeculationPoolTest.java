@@ -1,0 +1,54 @@
+package kestrel.execution.speculation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import kestrel.crypto.Key;
+import kestrel.execution.Scribe;
+import kestrel.execution.host.BlockContext;
+import kestrel.execution.host.ProgramCache;
+import kestrel.execution.host.SignatureCache;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.trie.KeyValue;
+import kestrel.trie.State;
+import org.junit.jupiter.api.Test;
+
+class SpeculationPoolTest {
+  private static final List<Transaction> POOLED = List.of(Scribe.transaction(0));
+
+  private final SpeculationPool scouts =
+      new SpeculationPool(1, new ProgramCache(1), SignatureCache.UNCACHED, 1 << 20);
+
+  @Test
+  void aPooledTrialServesEveryChildOfItsHeadAndNoOtherBlock() {
+    BlockContext head = contextWith(new byte[1]);
+    scouts.moveHead(head);
+    scouts.tryPooled(scouts.forPool(head), POOLED);
+    SpeculatedTransaction trial = trialIn(head);
+
+    BlockContext rival = contextWith(new byte[2]);
+    scouts.noteHead(rival);
+    assertThat(trialIn(rival).dispatch().accesses().getFirst().value()).hasSize(2);
+    assertThat(trialIn(head)).isSameAs(trial);
+
+    scouts.moveHead(rival);
+    assertThat(trialIn(head)).isNotSameAs(trial);
+  }
+
+  private SpeculatedTransaction trialIn(BlockContext context) {
+    try (var ahead = scouts.aheadOfImporting(scouts.forBlock(context, 1), POOLED)) {
+      return ahead.next();
+    }
+  }
+
+  private static BlockContext contextWith(byte[] source) {
+    State state =
+        State.of(List.of(new KeyValue(Scribe.SOURCE, source), new KeyValue(ProgramCache.CODE, Scribe.program())));
+    ValidatorSet set = new ValidatorSet(List.of(Key.fromBytes(new byte[Key.BYTES])));
+    Header genesis = Header.genesis(ChainParams.preset(0, 6000), set, state.root());
+    return new BlockContext(genesis, genesis, state);
+  }
+}
