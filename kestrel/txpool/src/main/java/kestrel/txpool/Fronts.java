@@ -1,10 +1,7 @@
 package kestrel.txpool;
 
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -18,44 +15,66 @@ final class Fronts {
   /** {@code held} is how many its sender had in the pool when building began. */
   record Front(PooledTransaction entry, int held) {}
 
-  private final PriorityQueue<Front> byAge;
-  private final PriorityQueue<Front> byFewest;
+  /** A front in both queues, with all that orders it, so that comparing follows no reference. */
+  private static final class Waiting {
+    final Front front;
+    final long rank;
+    final long arrival;
+    final int held;
 
-  /** Those that one of the queues has given, and the other still holds. */
-  private final Set<Front> chosen = new HashSet<>();
+    /** One queue has given it, and the other may still hold it. */
+    boolean isChosen;
 
+    Waiting(Front front, long rank) {
+      this.front = front;
+      this.rank = rank;
+      this.arrival = front.entry.arrival;
+      this.held = front.held;
+    }
+
+    int byAge(Waiting other) {
+      return rank != other.rank
+          ? Long.compareUnsigned(other.rank, rank)
+          : Long.compare(arrival, other.arrival);
+    }
+
+    int byFewest(Waiting other) {
+      return rank == other.rank && held != other.held
+          ? Integer.compare(held, other.held)
+          : byAge(other);
+    }
+  }
+
+  private final PriorityQueue<Waiting> byAge = new PriorityQueue<>(Waiting::byAge);
+  private final PriorityQueue<Waiting> byFewest = new PriorityQueue<>(Waiting::byFewest);
+  private final LongUnaryOperator rankOfPriority;
   private boolean isTurnOfAge;
 
   Fronts(Collection<Front> fronts, LongUnaryOperator rankOfPriority) {
-    Comparator<Front> byRank =
-        (first, second) ->
-            Long.compareUnsigned(
-                rankOfPriority.applyAsLong(second.entry.priority),
-                rankOfPriority.applyAsLong(first.entry.priority));
-    Comparator<Front> byArrival = Comparator.comparingLong(front -> front.entry.arrival);
-    byAge = new PriorityQueue<>(byRank.thenComparing(byArrival));
-    byFewest = new PriorityQueue<>(byRank.thenComparingInt(Front::held).thenComparing(byArrival));
+    this.rankOfPriority = rankOfPriority;
     fronts.forEach(this::add);
   }
 
   /** Those that are left, in another order. */
   Fronts rankedBy(LongUnaryOperator rankOfPriority) {
     return new Fronts(
-        byAge.stream().filter(front -> !chosen.contains(front)).toList(), rankOfPriority);
+        byAge.stream().filter(each -> !each.isChosen).map(each -> each.front).toList(),
+        rankOfPriority);
   }
 
   void add(Front front) {
-    byAge.add(front);
-    byFewest.add(front);
+    Waiting waiting = new Waiting(front, rankOfPriority.applyAsLong(front.entry.priority));
+    byAge.add(waiting);
+    byFewest.add(waiting);
   }
 
   @Nullable Front poll() {
     isTurnOfAge = !isTurnOfAge;
-    PriorityQueue<Front> queue = isTurnOfAge ? byAge : byFewest;
-    while (queue.poll() instanceof Front front) {
-      if (!chosen.remove(front)) {
-        chosen.add(front);
-        return front;
+    PriorityQueue<Waiting> queue = isTurnOfAge ? byAge : byFewest;
+    while (queue.poll() instanceof Waiting next) {
+      if (!next.isChosen) {
+        next.isChosen = true;
+        return next.front;
       }
     }
     return null;

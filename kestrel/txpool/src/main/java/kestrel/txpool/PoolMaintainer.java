@@ -1,7 +1,5 @@
 package kestrel.txpool;
 
-import kestrel.protocol.wire.LastPlaces;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -28,6 +27,7 @@ import kestrel.protocol.Setback;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.LastPlaces;
 import kestrel.store.api.StateGone;
 import org.jspecify.annotations.Nullable;
 

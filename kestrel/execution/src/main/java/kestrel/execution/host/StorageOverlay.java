@@ -8,10 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import kestrel.trie.Changes;
-import kestrel.trie.Nibbles;
 import kestrel.trie.PathShape;
 import kestrel.trie.ProofBuilder;
 import kestrel.trie.Reading;
@@ -156,7 +153,9 @@ public final class StorageOverlay implements Storage {
   /** X2: the value of {@code :code}, or null if that is still the parent's. */
   public byte @Nullable [] newCode() {
     Cell cell = cells.get(new StorageKey(ProgramCache.CODE));
-    return cell == null || cell.value == null || Arrays.equals(cell.value, parent.get(cell.key)) ? null : cell.value;
+    return cell == null || cell.value == null || Arrays.equals(cell.value, parent.get(cell.key))
+        ? null
+        : cell.value;
   }
 
   public boolean isWritten(byte[] key) {

@@ -166,7 +166,8 @@ final class WrittenKeys {
   /** Follows the key's digits as far as they lead. No key shares more with it than this node's. */
   private static Node nearest(Node top, byte[] key) {
     Node node = top;
-    while (node instanceof Branch branch && branch.children[branch.digitOf(key)] instanceof Node child) {
+    while (node instanceof Branch branch
+        && branch.children[branch.digitOf(key)] instanceof Node child) {
       node = child;
     }
     return node;

@@ -1,8 +1,8 @@
 package kestrel.execution.speculation;
 
-import kestrel.execution.host.KnownKey;
 import java.util.Arrays;
 import java.util.List;
+import kestrel.execution.host.KnownKey;
 import kestrel.execution.host.Storage;
 import kestrel.sandbox.CallResult;
 import kestrel.sandbox.Entry;

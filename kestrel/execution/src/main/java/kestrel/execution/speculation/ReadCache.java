@@ -1,10 +1,10 @@
 package kestrel.execution.speculation;
 
-import kestrel.execution.host.KnownKey;
-import kestrel.crypto.Hash;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import kestrel.crypto.Hash;
+import kestrel.execution.host.KnownKey;
 import kestrel.execution.host.StorageKey;
 import kestrel.trie.Changes;
 import kestrel.trie.PathShape;

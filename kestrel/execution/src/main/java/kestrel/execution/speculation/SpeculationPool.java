@@ -9,18 +9,19 @@ import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import kestrel.crypto.Hash;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.host.ProgramCache;
 import kestrel.execution.host.SignatureCache;
-import java.util.concurrent.atomic.AtomicReference;
 import kestrel.protocol.block.Transaction;
 import kestrel.sandbox.SandboxThread;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends out a {@link Speculator} as transactions are pooled and as the head moves, and keeps their trials in a {@link Forecast}. Sends out more ahead of each block's real run.
+ * Sends out a {@link Speculator} as transactions are pooled and as the head moves, and keeps their
+ * trials in a {@link Forecast}. Sends out more ahead of each block's real run.
  */
 public final class SpeculationPool {
   /** Enough for dozens of keys. A dispatch that needs more is left to the real run. */
@@ -47,10 +48,7 @@ public final class SpeculationPool {
   private final AtomicReference<@Nullable Forecast> latest = new AtomicReference<>();
 
   public SpeculationPool(
-      int cores,
-      ProgramCache programs,
-      SignatureCache signatures,
-      long forecastBytes) {
+      int cores, ProgramCache programs, SignatureCache signatures, long forecastBytes) {
     this.cores = cores;
     this.programs = programs;
     this.signatures = signatures;
@@ -90,12 +88,14 @@ public final class SpeculationPool {
 
   /** The pool has been asked about this block. It is asked about old ones too. */
   public void noteHead(BlockContext context) {
-    latest.updateAndGet(held -> held == null || held.isBehind(context) ? new Forecast(context, forecastBytes) : held);
+    latest.updateAndGet(held ->
+        held == null || held.isBehind(context) ? new Forecast(context, forecastBytes) : held);
   }
 
   /** The pool's head is this block, even if that is a step back. */
   public void moveHead(BlockContext context) {
-    latest.updateAndGet(held -> held != null && held.isFor(context) ? held : new Forecast(context, forecastBytes));
+    latest.updateAndGet(
+        held -> held != null && held.isFor(context) ? held : new Forecast(context, forecastBytes));
   }
 
   /** Tries each that has no trial yet, until there is no more room or the head moves. */
@@ -106,7 +106,9 @@ public final class SpeculationPool {
         return;
       }
       List<SpeculatedTransaction> untried =
-          transactions.subList(from, Math.min(from + SpeculationPipeline.MAX_GROUP, transactions.size())).stream()
+          transactions
+              .subList(from, Math.min(from + SpeculationPipeline.MAX_GROUP, transactions.size()))
+              .stream()
               .filter(each -> forecast.trialOf(each.hash()) == null)
               .map(SpeculatedTransaction::untried)
               .toList();
@@ -159,7 +161,9 @@ public final class SpeculationPool {
 
   private ReadCache cacheOf(BlockContext context, int transactions) {
     Forecast forecast = forecastFor(context);
-    return forecast == null ? new ReadCache(context.state(), transactions) : forecast.cacheOf(context);
+    return forecast == null
+        ? new ReadCache(context.state(), transactions)
+        : forecast.cacheOf(context);
   }
 
   private Function<Hash, @Nullable SpeculatedTransaction> trialsFor(BlockContext context) {

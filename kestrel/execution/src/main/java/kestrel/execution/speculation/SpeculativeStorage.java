@@ -3,12 +3,12 @@ package kestrel.execution.speculation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import kestrel.execution.host.KnownKey;
 import kestrel.execution.host.Storage;
 import kestrel.execution.host.StorageOverlay;
 import kestrel.execution.speculation.CallRecording.Access;
 import kestrel.execution.speculation.CallRecording.Kind;
 import kestrel.sandbox.Abort;
-import kestrel.execution.host.KnownKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,8 @@ final class SpeculativeStorage implements Storage {
   /**
    * @param soFar the block's writes, for a trial on the block's own thread. They are only read.
    */
-  SpeculativeStorage(ReadCache state, @Nullable StorageOverlay soFar, List<ReadCache.Unfinished> unfinished) {
+  SpeculativeStorage(
+      ReadCache state, @Nullable StorageOverlay soFar, List<ReadCache.Unfinished> unfinished) {
     this.state = state;
     this.soFar = soFar;
     this.unfinished = unfinished;
@@ -101,10 +102,15 @@ final class SpeculativeStorage implements Storage {
   private void write(byte[] key, byte @Nullable [] value) {
     Access last = lastAccess(key);
     // The toll and the new root will need this key's path.
-    note(Kind.WRITE, key, value, last != null ? last.known() : state.approach(key, false, unfinished));
+    note(
+        Kind.WRITE,
+        key,
+        value,
+        last != null ? last.known() : state.approach(key, false, unfinished));
   }
 
-  private byte @Nullable [] note(Kind kind, byte[] key, byte @Nullable [] value, @Nullable KnownKey known) {
+  private byte @Nullable [] note(
+      Kind kind, byte[] key, byte @Nullable [] value, @Nullable KnownKey known) {
     Abort.unless(accesses.size() - callStart < MAX_ACCESSES);
     accesses.add(new Access(kind, known == null ? key : known.key().bytes(), value, known));
     return value;

@@ -69,7 +69,9 @@ class CallRecordingTest {
   @Test
   void whatItKnowsOfOneStateIsNotBelievedOfAnother() {
     StorageOverlay elsewhere = new StorageOverlay(State.empty());
-    assertThat(copying.replay(PROGRAM, Entry.DISPATCH, copying.input(), Scribe.FUEL_LIMIT, elsewhere)).isNull();
+    assertThat(
+            copying.replay(PROGRAM, Entry.DISPATCH, copying.input(), Scribe.FUEL_LIMIT, elsewhere))
+        .isNull();
   }
 
   @Test

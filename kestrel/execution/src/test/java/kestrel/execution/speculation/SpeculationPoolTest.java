@@ -46,7 +46,10 @@ class SpeculationPoolTest {
 
   private static BlockContext contextWith(byte[] source) {
     State state =
-        State.of(List.of(new KeyValue(Scribe.SOURCE, source), new KeyValue(ProgramCache.CODE, Scribe.program())));
+        State.of(
+            List.of(
+                new KeyValue(Scribe.SOURCE, source),
+                new KeyValue(ProgramCache.CODE, Scribe.program())));
     ValidatorSet set = new ValidatorSet(List.of(Key.fromBytes(new byte[Key.BYTES])));
     Header genesis = Header.genesis(ChainParams.preset(0, 6000), set, state.root());
     return new BlockContext(genesis, genesis, state);

@@ -252,11 +252,15 @@ public final class BlockService {
     };
   }
 
-  /** A block that took longer than T to build would arrive as its backup begins. It must also be sealed within its slot, which may be shorter than T. */
+  /**
+   * A block that took longer than T to build would arrive as its backup begins. It must also be
+   * sealed within its slot, which may be shorter than T.
+   */
   private Event draft(Effect.Build order) {
     ChainParams params = store.genesis().params();
     long startedMillis = clock.wallMillis();
-    long deadlineMillis = clock.timerMillis() + Math.min(params.gossipMillis(), params.slotMillis() / 3);
+    long deadlineMillis =
+        clock.timerMillis() + Math.min(params.gossipMillis(), params.slotMillis() / 3);
     BuildResult build =
         importer.build(
             order.parent(),
