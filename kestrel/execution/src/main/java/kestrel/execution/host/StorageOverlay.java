@@ -76,7 +76,7 @@ public final class StorageOverlay implements Storage {
       meter.charge(toll(cell));
       return cell.value;
     }
-    if (expected != null && expected.isRead() && expected.key().bytes() == key) {
+    if (expected != null && expected.isRead() && Arrays.equals(expected.key().bytes(), key)) {
       meter.charge(toll(cell));
       return expected.value();
     }
@@ -164,7 +164,7 @@ public final class StorageOverlay implements Storage {
   }
 
   private Cell cell(byte[] key) {
-    boolean isExpected = expected != null && expected.key().bytes() == key;
+    boolean isExpected = expected != null && Arrays.equals(expected.key().bytes(), key);
     return isExpected ? requireNonNull(expectedCell) : cell(new StorageKey(key));
   }
 
