@@ -18,7 +18,7 @@ final class WrittenKeys {
   /** The end of a key, and then the 16 nibbles. */
   private static final int DIGITS = 17;
 
-  private static class Node {
+  static class Node {
     /** For a branch, the oldest key below it. */
     final byte[] key;
 
@@ -44,7 +44,7 @@ final class WrittenKeys {
     }
   }
 
-  private static final class Branch extends Node {
+  static final class Branch extends Node {
     /** The nibbles that all its keys share. */
     final int depth;
 

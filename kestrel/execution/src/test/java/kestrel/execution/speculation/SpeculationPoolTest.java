@@ -1,5 +1,6 @@
 package kestrel.execution.speculation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -31,7 +32,7 @@ class SpeculationPoolTest {
 
     BlockContext rival = contextWith(new byte[2]);
     scouts.noteHead(rival);
-    assertThat(trialIn(rival).dispatch().accesses().getFirst().value()).hasSize(2);
+    assertThat(requireNonNull(trialIn(rival).dispatch()).accesses().getFirst().value()).hasSize(2);
     assertThat(trialIn(head)).isSameAs(trial);
 
     scouts.moveHead(rival);
