@@ -117,7 +117,7 @@ public final class PoolMaintainer {
   /** A trial holds only on the head that it was made on, so what is still pooled is tried again. */
   private void tryAhead() {
     Header head = pool.head();
-    if (head.equals(triedOn)) {
+    if (Objects.equals(head, triedOn)) {
       return;
     }
     triedOn = head;
