@@ -99,7 +99,7 @@ final class ElectedSets implements Rules {
     return !isReal(transaction)
         || trials.computeIfAbsent(
             new Trial(head.hash(), transaction),
-            _ -> EXECUTOR.validate(contextOn(head), transaction) instanceof Validity.Valid);
+            _ -> EXECUTOR.validate(contextOn(head), List.of(transaction)).getFirst() instanceof Validity.Valid);
   }
 
   @Override
