@@ -99,7 +99,9 @@ final class ElectedSets implements Rules {
     return !isReal(transaction)
         || trials.computeIfAbsent(
             new Trial(head.hash(), transaction),
-            _ -> EXECUTOR.validate(contextOn(head), List.of(transaction)).getFirst() instanceof Validity.Valid);
+            _ ->
+                EXECUTOR.validate(contextOn(head), List.of(transaction)).getFirst()
+                    instanceof Validity.Valid);
   }
 
   @Override
