@@ -112,7 +112,8 @@ public final class TransactionPool {
 
   /** Makes it cheaper to offer or accept these next. It changes no result. */
   public void expect(List<Transaction> transactions) {
-    List<Transaction> unknown = locked(() -> transactions.stream().filter(this::isNew).toList());
+    List<Transaction> unknown =
+        locked(() -> transactions.stream().filter(this::isNew).distinct().toList());
     try {
       if (unknown.size() > 1) {
         answers.prepare(head(), unknown);
