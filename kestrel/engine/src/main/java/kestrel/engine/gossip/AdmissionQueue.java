@@ -41,7 +41,6 @@ public final class AdmissionQueue {
   /** What checking any transaction costs, counted as if it were this much longer. */
   private static final int OVERHEAD_BYTES = 256;
 
-  private static final int BLOCKS_IN_STOCK = 2;
   private static final int SHARES_OF_ROOM = 4;
 
   /** A newcomer would overtake what has more than this ahead of it, since it holds fewer (X11). */
@@ -151,7 +150,8 @@ public final class AdmissionQueue {
     List<RankedTransaction> ready =
         isShedding || !context.load.blocksHaveRoom() ? ready() : List.of();
     int perBlock = Math.max(1, context.load.transactionsPerSlot());
-    int stock = BLOCKS_IN_STOCK * perBlock;
+    // For the next block, and for those that are made while more are fetched.
+    int stock = Math.toIntExact((1 + context.params.slotsIn(1)) * perBlock);
     wantsOnlyReports = context.load.level() == Load.Level.BEHIND;
     if (wantsOnlyReports) {
       room = 0;

@@ -167,7 +167,7 @@ public final class TransactionFetch {
       }
     }
     if (isStockDue) {
-      stockTimer.after(context.params.gossipMillis() / 2);
+      stockTimer.after(context.betweenBlocks(context.params.gossipMillis() / 2));
       admission.takeStock();
       takeUpDeferred(asking);
     }

@@ -129,7 +129,7 @@ public final class TransactionGossip {
     boolean isLate =
         context.consensus.head().number() >= context.finalizedNumber() + context.params.slotsIn(1);
     if (context.load.isShedding() || (isLate && untilHurryMillis <= periodMillis)) {
-      timer.paced(2 * context.timeoutMillis());
+      timer.paced(context.betweenBlocks(2 * context.timeoutMillis()));
     } else if (untilHurryMillis <= 0 || context.millisIntoSlot() < periodMillis / 5) {
       timer.paced(Math.max(periodMillis / 30, 10));
     } else {
@@ -140,7 +140,7 @@ public final class TransactionGossip {
 
   private void owe(Peer peer) {
     owed.add(peer);
-    sweepTimer.paced(context.params.gossipMillis());
+    sweepTimer.paced(context.betweenBlocks(context.params.gossipMillis()));
   }
 
   private void sweep() {

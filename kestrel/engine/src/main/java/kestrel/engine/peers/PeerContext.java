@@ -205,6 +205,11 @@ public final class PeerContext {
     return Math.toIntExact(retrySlots() + 3);
   }
 
+  /** A pause in the flow of transactions. With short slots, a longer one would leave blocks empty. */
+  public long betweenBlocks(long millis) {
+    return params.slotsIn(1) == 1 ? millis : Math.min(millis, params.slotMillis() / 3);
+  }
+
   /** Lets consensus act on what it has been given. */
   public void settle() {
     for (Effect effect : consensus.settle(nowMillis)) {
