@@ -149,6 +149,9 @@ public final class Consensus {
                 writes,
                 outbox));
     holdSavedVotes();
+    if (!isConformanceTarget) {
+      authoring.awaitLateParents();
+    }
   }
 
   // Inputs.

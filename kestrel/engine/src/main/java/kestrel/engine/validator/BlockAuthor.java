@@ -27,6 +27,7 @@ public final class BlockAuthor {
   private Effect.@Nullable Build building;
   private @Nullable UnsealedHeader built;
   private int maxTransactions;
+  private boolean awaitsLateParents;
 
   /** The last build that gave no block, which would give none again. */
   private Effect.@Nullable Build failed;
@@ -47,6 +48,11 @@ public final class BlockAuthor {
     this.claims = claims;
     this.outbox = outbox;
     this.maxTransactions = genesis.params().maxTransactions();
+  }
+
+  /** F10 lets a running node act later than B7 says. */
+  public void awaitLateParents() {
+    awaitsLateParents = true;
   }
 
   /** N13. Any limit below the chain's says that the network is overloaded. */
@@ -158,11 +164,20 @@ public final class BlockAuthor {
                     && turns.turnOf(child) < turn);
     // The half keeps it out of step with a later backup that has not seen that header (B7).
     long due = params.windowMillis(slot, turn) + (isBodyComing ? 3 * params.widthMillis() / 2 : 0);
+    if (awaitsLateParents && head.children.stream().anyMatch(child -> isLate(child, slot))) {
+      due = Math.max(due, params.slotStartMillis(slot) + params.slotMillis() / 2);
+    }
     if (maxTransactions < params.maxTransactions()) {
       return Math.max(due, params.slotStartMillis(slot) + turn * params.unitMillis() / 2);
     }
     boolean isLagging = head.number() > tree.finalized().number() + params.slotsIn(1);
     return isLagging ? Math.max(due, params.thirdsMillis(slot, turn)) : due;
+  }
+
+  /** A short slot may begin before the last block is imported, and one beside it would lose (B6). */
+  private boolean isLate(LiveBlock child, long slot) {
+    long age = slot - child.header.slot();
+    return age > 0 && age < genesis.params().slotsIn(1) && !child.isValid() && child.rejected == null;
   }
 
   /** Only a block with its body silences a backup, or a bare header could empty a slot. */
