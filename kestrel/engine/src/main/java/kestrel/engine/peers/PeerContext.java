@@ -205,7 +205,9 @@ public final class PeerContext {
     return Math.toIntExact(retrySlots() + 3);
   }
 
-  /** A pause in the flow of transactions. With short slots, a longer one would leave blocks empty. */
+  /**
+   * A pause in the flow of transactions. With short slots, a longer one would leave blocks empty.
+   */
   public long betweenBlocks(long millis) {
     return params.slotsIn(1) == 1 ? millis : Math.min(millis, params.slotMillis() / 3);
   }

@@ -174,10 +174,15 @@ public final class BlockAuthor {
     return isLagging ? Math.max(due, params.thirdsMillis(slot, turn)) : due;
   }
 
-  /** A short slot may begin before the last block is imported, and one beside it would lose (B6). */
+  /**
+   * A short slot may begin before the last block is imported, and one beside it would lose (B6).
+   */
   private boolean isLate(LiveBlock child, long slot) {
     long age = slot - child.header.slot();
-    return age > 0 && age < genesis.params().slotsIn(1) && !child.isValid() && child.rejected == null;
+    return age > 0
+        && age < genesis.params().slotsIn(1)
+        && !child.isValid()
+        && child.rejected == null;
   }
 
   /** Only a block with its body silences a backup, or a bare header could empty a slot. */
