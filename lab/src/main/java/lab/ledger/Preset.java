@@ -11,9 +11,9 @@ public enum Preset {
   FULL(6_000),
 
   /** For payments at a till. Its timings suit regions that are up to 200 ms apart. */
-  FAST(250);
+  FAST(400);
 
-  private static final Timings LEAST = new Timings(500, 400, 1_000);
+  private static final Timings LEAST = new Timings(500, 200, 1_000);
 
   /** A sixth of a shorter slot is too little for a block to be built and cross between regions. */
   private static final long SHORTEST_FULL_SLOT_MILLIS = 1_000;
@@ -35,7 +35,8 @@ public enum Preset {
     if (this == FULL) {
       return full;
     }
-    return full.with(
+    // Room for 10,000 transactions a second, so that bursts of twice the target leave no queue.
+    return new ChainParams(genesisMillis, full.slotMillis(), full.ranks(), 2 * full.maxTransactions(), 2 * full.maxBodyBytes(), full.beginFuel(), full.admitFuel(), 2 * full.endFuel(), 2 * full.blockFuel(),
         new Timings(
             Math.max(full.gossipMillis(), LEAST.gossipMillis()),
             Math.max(full.widthMillis(), LEAST.widthMillis()),

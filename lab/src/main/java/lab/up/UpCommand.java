@@ -79,13 +79,13 @@ public final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--slot-millis",
       paramLabel = "MS",
-      description = "The length of a slot. Default: 6000, or 250 if fast.")
+      description = "The length of a slot. Default: 6000, or 400 if fast.")
   private @Nullable Long slotMillis;
 
   @Option(
       names = "--epoch-blocks",
       paramLabel = "N",
-      description = "Blocks between elections; 0 for none. Default: 10, or 240 if fast.")
+      description = "Blocks between elections; 0 for none. Default: 10, or 150 if fast.")
   private @Nullable Integer epochBlocks;
 
   @Option(

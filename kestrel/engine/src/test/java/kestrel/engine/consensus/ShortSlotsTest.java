@@ -10,7 +10,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.VoteKind;
 import org.junit.jupiter.api.Test;
 
-/** T is two slots, as in the fast preset. */
+/** T is longer than a slot, as in the fast preset. */
 class ShortSlotsTest {
   private static final Timings TIMINGS = new Timings(2 * Story.SLOT, Story.SLOT, 4 * Story.SLOT);
 
