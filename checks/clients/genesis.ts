@@ -18,6 +18,9 @@ export const PRESET = {
   blockFuel: 2_000_000_000,
 };
 
+/** The fast preset's slot and timings, and the blocks in its U. */
+export const FAST = { slotMillis: 400, timings: [500, 200, 1000], pace: 3 };
+
 export interface Genesis {
   /** The bytes of the genesis file (spec X10). */
   file: Hex;
@@ -45,12 +48,14 @@ export function genesisHeader(validators: Person[], params: Hex, root: Hex): Hex
 export async function makeGenesis(
   validators: Person[],
   pairs: Iterable<[Hex, Hex]>,
-  settings: Clock & Partial<typeof PRESET> = { genesisMillis: 0, slotMillis: 6000 },
+  settings: Clock & Partial<typeof PRESET & typeof FAST> = { genesisMillis: 0, slotMillis: 6000 },
 ): Promise<Genesis> {
   const [paramsKey, params] = stored("system.params", { ...PRESET, ...settings });
   const state: State = new Map([[paramsKey, params], [CODE, program(1)], ...pairs]);
+  if (settings.pace) state.set(...stored("system.pace", settings.pace));
   const root = await stateRoot(state);
-  const header = genesisHeader(validators, params, root);
+  const timings = (settings.timings ?? []).map((millis) => u32(millis));
+  const header = genesisHeader(validators, join(params, ...timings), root);
   const records = [...state.keys()].sort().map((key) => join(bytes(key), bytes(state.get(key)!)));
   const file = records.reduce(
     (all, record) => `${all}${record.slice(2)}`,

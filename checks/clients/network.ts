@@ -3,13 +3,15 @@ import { once } from "node:events";
 import { closeSync, mkdirSync, openSync, readFileSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { hexToU8a } from "@polkadot/util";
-import { makeGenesis } from "./genesis.js";
+import { FAST, makeGenesis } from "./genesis.js";
 import { claimPorts } from "./ports.js";
 import { type Client, type Hex, launcher } from "./repository.js";
 import { type Person, person } from "./wallet.js";
 import { temporaryFolder } from "./folders.js";
 
 export const SLOT_MILLIS = 1000;
+/** With `TESSERA_PRESET=fast` the same tests run on that preset, whose U is as long as their slot. */
+const OTHER_PRESET = process.env.TESSERA_PRESET === "fast" ? FAST : {};
 /** Nodes with new logs vote only if they were up before slot 0 (spec S2), even on a busy machine. */
 const LEAD_MILLIS = 25_000;
 const DEADLINE_MILLIS = 120_000;
@@ -86,7 +88,11 @@ export class Network {
   static async start(clients: Client[], pairs: [Hex, Hex][]): Promise<Network> {
     const folder = temporaryFolder("tessera-checks-");
     const validators = clients.map((_, index) => person(`validator ${index}`));
-    const clock = { genesisMillis: Date.now() + LEAD_MILLIS, slotMillis: SLOT_MILLIS };
+    const clock = {
+      genesisMillis: Date.now() + LEAD_MILLIS,
+      slotMillis: SLOT_MILLIS,
+      ...OTHER_PRESET,
+    };
     const genesis = await makeGenesis(validators, pairs, clock);
     writeFileSync(`${folder}/genesis.bin`, hexToU8a(genesis.file));
     mkdirSync(`${folder}/genesis.bin.launch`);

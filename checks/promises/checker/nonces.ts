@@ -1,6 +1,7 @@
 // P33: the next nonce is neither final, nor that of a transaction which the node keeps. And P28: it
 // is held back only where spec R1.1 says so.
 
+import { chainSlotMillis } from "../common/layout.js";
 import { isUndecided } from "../common/answers.js";
 import { append } from "../common/maps.js";
 import type { Line } from "../common/record.js";
@@ -96,7 +97,7 @@ export class NextNonces {
     const inForce = steps.filter((_, at) => (steps[at + 1]?.time ?? Infinity) > run.time);
     const ahead = Math.max(0, ...inForce.map(({ offsetMillis }) => offsetMillis));
     const { genesisAt, options } = runs.setup;
-    return Math.floor((startedBy + ahead - genesisAt) / Number(options.slot));
+    return Math.floor((startedBy + ahead - genesisAt) / chainSlotMillis(options));
   }
 
   /** The highest slot of a block that its head may have left. A feed may skip heads, so any orphan counts. */

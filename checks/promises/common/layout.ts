@@ -42,3 +42,18 @@ export function relayedNode(host: string, hosts: string[]): Record<string, unkno
     "network.boot_nodes": others.map((other) => `${other}:${Port.Relay}`),
   };
 }
+
+/** The options of `lab genesis`. On the fast preset, `slot` is only the unit of the run's own waits. */
+export function clockOptions({ preset, slot }: { preset: string; slot: string }): string[] {
+  return [`--preset=${preset}`, `--slot-millis=${chainSlotMillis({ preset, slot })}`];
+}
+
+export function chainSlotMillis({
+  preset,
+  slot,
+}: {
+  preset?: string;
+  slot: string | number;
+}): number {
+  return preset === "fast" ? 400 : Number(slot);
+}

@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { launcher } from "../../clients/repository.js";
 import { Dice } from "../common/dice.js";
-import { command, LOCK_SLOTS } from "../common/layout.js";
+import { command, LOCK_SLOTS, clockOptions } from "../common/layout.js";
 import { say } from "../common/time.js";
 
 export const {
@@ -18,6 +18,7 @@ export const {
     minutes: { type: "string", default: "3" },
     syncs: { type: "string", default: "slow" },
     acts: { type: "string", default: "" },
+    preset: { type: "string", default: "full" },
     slot: { type: "string", default: "1000" },
     "first-starts": { type: "string", default: "" },
     keep: { type: "boolean" },
@@ -42,7 +43,7 @@ await command(
   "--epoch-blocks=24",
   `--lock-slots=${LOCK_SLOTS}`,
   "--accounts=36",
-  `--slot-millis=${SLOT_MILLIS}`,
+  ...clockOptions(options),
   `--genesis-millis=${genesisMillis}`,
   `--report=${folder}/genesis.json`,
   `${folder}/genesis.bin`,

@@ -5,9 +5,9 @@ import { accountKey, Signer } from "../../attacks/protocol/transactions.js";
 import { launcher, program } from "../../clients/repository.js";
 import { blake256 } from "../../history/crypto.js";
 import { Cursor, hex, type Hex, unhex } from "../../history/scale.js";
-import { command, LOCK_SLOTS } from "../common/layout.js";
+import { command, LOCK_SLOTS, clockOptions } from "../common/layout.js";
 import { hashOf } from "../common/program.js";
-import { folder, options, SLOT_MILLIS } from "./run.js";
+import { folder, options } from "./run.js";
 
 export const EPOCH_BLOCKS = 24;
 const LEAD_MILLIS = 35_000;
@@ -43,7 +43,7 @@ await command(
   `--epoch-blocks=${EPOCH_BLOCKS}`,
   `--lock-slots=${LOCK_SLOTS}`,
   "--accounts=48",
-  `--slot-millis=${SLOT_MILLIS}`,
+  ...clockOptions(options),
   `--genesis-millis=${genesisMillis}`,
   `--report=${folder}/genesis.json`,
   `${folder}/genesis.bin`,

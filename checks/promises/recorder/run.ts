@@ -13,6 +13,7 @@ export const options = parseArgs({
   options: {
     seed: { type: "string", default: "1" },
     acts: { type: "string", default: "" },
+    preset: { type: "string", default: "full" },
     slot: { type: "string", default: "1000" },
     rate: { type: "string", default: "25" },
     keep: { type: "boolean", default: false },
