@@ -66,7 +66,7 @@ final class BlockMaker implements AutoCloseable {
   static int writeChain(Path file, Store store, Workload workload, int count) throws IOException {
     Header tip = store.genesis();
     TrafficMix traffic = workload.traffic(workload.genesis().users(), tip.hash(), workload.seed());
-    int size = tip.params().maxTransactions();
+    int size = workload.blockSize(tip.params());
     try (BlockMaker maker = new BlockMaker(store, workload, file, count)) {
       var next = CompletableFuture.completedFuture(traffic.take(size));
       for (int i = 0; i < count; i++) {

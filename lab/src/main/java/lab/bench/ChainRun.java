@@ -36,6 +36,7 @@ final class ChainRun {
   private final LabPeer peer;
   private final Courier courier;
   private final ChainParams params;
+  private final int blockSize;
   private final LongConsumer progress;
   private final Timings catchUp = new Timings("catch_up");
   private final Timings pooled = new Timings("pooled");
@@ -54,8 +55,9 @@ final class ChainRun {
   private int latePools;
 
   /** {@code progress} hears the number of the node's head. */
-  ChainRun(Stage stage, LongConsumer progress) {
+  ChainRun(Stage stage, int blockSize, LongConsumer progress) {
     this.stage = stage;
+    this.blockSize = blockSize;
     this.node = stage.node();
     this.peer = stage.peer();
     this.courier = stage.courier();
@@ -171,8 +173,7 @@ final class ChainRun {
             catchUp, pooled, pooledOwn, unseen, unseenOwn, built, builtOwn, pooledCpu, unseenCpu);
     report.put("catch_up_blocks_per_s", catchUpBlocksPerSecond);
     report.put("warm_catch_up_blocks_per_s", warmBlocksPerSecond);
-    phases.forEach(
-        (name, used) -> used.reportPerTransaction(report, name, params.maxTransactions()));
+    phases.forEach((name, used) -> used.reportPerTransaction(report, name, blockSize));
     all.forEach(timings -> timings.summarize(report));
     report.put("builds_not_full", shortBuilds);
     report.put("pools_not_full", shortPools);
@@ -251,7 +252,7 @@ final class ChainRun {
     node.await("author in slot " + held.slot(), () -> peer.authored(held.slot()) != null);
     LabPeer.Authored own = requireNonNull(peer.authored(held.slot()));
     built.add(Timings.millisBetween(openedNanos, own.heardNanos()));
-    shortBuilds += own.transactions() < params.maxTransactions() ? 1 : 0;
+    shortBuilds += own.transactions() < blockSize ? 1 : 0;
     node.await("adopt " + own.header(), () -> peer.headNanos(own.header()) != null);
     JsonNode times = node.timesOf(own.header());
     builtOwn.add((double) (times.get("built").asLong() - times.get("buildStarted").asLong()));

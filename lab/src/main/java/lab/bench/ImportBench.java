@@ -49,8 +49,13 @@ final class ImportBench implements Callable<Integer> {
       description = "Add stored items, about as large as the accounts.")
   private boolean halfStorage;
 
-  @Option(names = "--blocks", description = "Each has 2,000 transactions.")
+  @Option(names = "--blocks", description = "How many are timed.")
   private int blocks = 120;
+
+  @Option(
+      names = "--transactions",
+      description = "In each of them. By default they are full, with 2,000.")
+  private @Nullable Integer transactions;
 
   @Option(names = "--paced", description = "How many of the blocks; -1 for three quarters.")
   private int paced = -1;
@@ -137,7 +142,8 @@ final class ImportBench implements Callable<Integer> {
             seed,
             accounts,
             halfStorage ? Workload.MANY_OWNERS : Workload.FEW_OWNERS,
-            programOf == null ? plan.build() : new Build(programOf));
+            programOf == null ? plan.build() : new Build(programOf),
+            transactions);
     plan.build().ensure();
     workload.build().ensure();
     StoreOptions making = StoreOptions.defaults().withRowBytes(rowBytes);
@@ -169,6 +175,9 @@ final class ImportBench implements Callable<Integer> {
     }
     if (paced >= blocks || forkDepth < 0 || costly < 0 || deepKeys < 1) {
       throw new IllegalArgumentException("some blocks must not be paced, and no count is negative");
+    }
+    if (transactions != null && transactions < 1) {
+      throw new IllegalArgumentException("a block needs a transaction at least");
     }
     if (intervalMillis < 1 || intervalMillis > Plan.MAX_INTERVAL_MILLIS) {
       throw new IllegalArgumentException(

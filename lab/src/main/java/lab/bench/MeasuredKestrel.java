@@ -65,11 +65,12 @@ final class MeasuredKestrel {
     List<Header> old = chain.headers().subList(0, plan.catchUpBlocks());
     List<Header> fresh = chain.headers().subList(old.size(), plan.chainBlocks());
     Library library = new Library(committee, List.of(chain));
+    int blockSize = workload.blockSize(committee.genesis().params());
     ArrayNode samples = report.putArray("samples");
     try (Stage stage =
             start("CHAIN", committee, library, old.getLast(), old.getLast().slot(), true);
         ProgressBar bar = Progress.of("Importing", plan.chainBlocks())) {
-      ChainRun run = new ChainRun(stage, number -> note(number, bar, samples));
+      ChainRun run = new ChainRun(stage, blockSize, number -> note(number, bar, samples));
       stage.node().awaitRpc();
       FinalizedReads reads = new FinalizedReads(stage.node().rpcUri(), workload);
       run.catchUp(old);
@@ -79,7 +80,7 @@ final class MeasuredKestrel {
       run.keepPace(fresh.subList(plan.rejoinBlocks(), fresh.size()), plan.intervalMillis());
       run.report(report);
       reads.stop(report);
-      reportCosts(stage.node(), committee.genesis().params().maxTransactions());
+      reportCosts(stage.node(), blockSize);
     }
   }
 

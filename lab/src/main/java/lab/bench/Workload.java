@@ -16,14 +16,17 @@ import lab.ledger.Program;
 import lab.ledger.TrafficMix;
 import lab.network.Build;
 import me.tongfei.progressbar.ProgressBar;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A large first state, from a seed. Up to a million of its accounts have keys and send, half of
  * them on sr25519.
  *
  * @param build whose on-chain program it has
+ * @param transactions how many each block of its chain has, or null if they are full
  */
-record Workload(long seed, int accounts, int accountsPerOwner, Build build) {
+record Workload(
+    long seed, int accounts, int accountsPerOwner, Build build, @Nullable Integer transactions) {
   /** One account in so many has stored items, which are then a twentieth of the state. */
   static final int FEW_OWNERS = 100;
 
@@ -38,7 +41,11 @@ record Workload(long seed, int accounts, int accountsPerOwner, Build build) {
   private static final int AGED_PER_PART = 4000;
 
   Workload(long seed, int accounts) {
-    this(seed, accounts, FEW_OWNERS, Build.CURRENT);
+    this(seed, accounts, FEW_OWNERS, Build.CURRENT, null);
+  }
+
+  int blockSize(ChainParams params) {
+    return transactions == null ? params.maxTransactions() : transactions;
   }
 
   int users() {
