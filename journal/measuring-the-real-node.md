@@ -68,3 +68,20 @@ slots. Skipping 42 s made the lab a silent peer (N3), so the node dropped it, an
 
 Those two runs were to test another idea: giving the threads that work in bulk a longer time slice than Linux's default, so that a waking RPC thread takes a core from them at once.
 Reads had a p99 of 7.4 ms with it and 8.7 without, which one run each cannot tell from noise, and neither is the 5 that we want. It was not built in.
+
+## Four ways in which it flattered
+
+A profile showed no sr25519 at all, and a pool that never had to follow a head. So the benchmark was changed before any work on speed:
+
+| It had | It has |
+|---|---|
+| Only Ed25519 senders | Every second user on sr25519. At `25bae47e` those signatures are 58 of the 192 µs that a transaction costs in catching up |
+| Each block's transactions pooled on its own parent | They come before the parent does, so the pool holds two blocks' worth and must follow a head. The first block of a series cannot be so, and is not timed |
+| Bytes written for a block, over the whole run | Processor time and bytes for a transaction, in each phase. Pruning starts after 256 blocks, so `25bae47e` wrote 5.7 kB while catching up, and 10.3 when paced |
+| A failure at 9.2 to 9.6 GB with default settings | The lab drops page cache when the node's memory is used up |
+
+**The measure of memory was wrong, and not the node.** Linux fills free memory with page cache, and this machine has 125 GB. On one of 8 it would drop pages, and the node would read them again.
+Leaving the cache out of the sum would have given the node those reads for nothing. So twice a second the lab drops whole files, at random, until the process and its cache fit with a twelfth to spare. Linux would choose better.
+
+**Limits.** On a few thousand accounts the pool does not take two blocks' worth, we think because of its bound for one sender, and `pools_not_full` says so.
+If pooling takes longer than the interval, the lab holds the block back and counts that in `pools_late`, not in the import's time.

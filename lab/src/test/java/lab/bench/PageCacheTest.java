@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -25,5 +26,20 @@ class PageCacheTest {
     }
 
     assertThat(PageCache.residentBytes(folder)).isEqualTo(MIB);
+  }
+
+  @Test
+  void droppingStopsOnceEnoughIsFreeAndCountsWhatWent(@TempDir Path folder) throws IOException {
+    for (String name : new String[] {"a", "b", "c"}) {
+      Files.write(
+          folder.resolve(name), new byte[MIB], StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+    }
+
+    assertThat(PageCache.drop(folder, 0)).isZero();
+    long freed = PageCache.drop(folder, 1);
+
+    // A file system that lives in memory frees nothing.
+    assertThat(freed).isLessThanOrEqualTo(MIB);
+    assertThat(PageCache.residentBytes(folder)).isEqualTo(3 * MIB - freed);
   }
 }
