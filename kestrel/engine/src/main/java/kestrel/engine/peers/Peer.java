@@ -2,6 +2,7 @@ package kestrel.engine.peers;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import kestrel.crypto.Hash;
@@ -17,6 +18,7 @@ import kestrel.protocol.wire.Feature;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Route;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Wants;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,8 @@ public final class Peer {
     ORDINARY,
     /** In one of the places kept for validators. */
     RESERVED,
+    /** In a place of its own (N5.1). */
+    PINNED,
     /** About to be closed. */
     LEAVING
   }
@@ -44,6 +48,7 @@ public final class Peer {
   public final Origin origin;
   final @Nullable Address dialled;
   boolean isBootNode;
+  boolean isPinned;
   final long connectedMillis;
 
   /** A small number that no other open connection has, to stand for this one in bitmaps. */
@@ -57,13 +62,16 @@ public final class Peer {
   List<Key> provedKeys = List.of();
   public WorkLedger.Account account;
 
-  /** The member that pays for it, if its address does not. */
-  @Nullable Key payingMember;
+  /** The member or the pinned identity that pays for it, if its address does not. */
+  @Nullable Key payer;
 
   /** What it wants from this node, and what this node has said that it wants from it (N13). */
   public Wants wants = Wants.NOTHING;
 
   public Wants wanted = Wants.NOTHING;
+
+  /** The last that it sent (N13.1). */
+  public Route route = Route.UNKNOWN;
 
   /** While this is so, it is sent only what cannot wait. */
   public boolean isCongested;
@@ -99,6 +107,11 @@ public final class Peer {
     return features.contains(feature);
   }
 
+  /** N13.1: whether it takes transactions, and so has some to pass on. */
+  public boolean relays() {
+    return status().followsVotes() || !understands(Feature.ROUTES);
+  }
+
   public boolean hasStatus() {
     return status != null;
   }
@@ -113,7 +126,7 @@ public final class Peer {
   }
 
   boolean isAdmitted() {
-    return standing == Standing.ORDINARY || standing == Standing.RESERVED;
+    return standing != Standing.GREETING && standing != Standing.LEAVING;
   }
 
   public boolean isLeaving() {
@@ -147,7 +160,7 @@ public final class Peer {
 
   /** N14: whether it is a peer that nobody can become just by connecting. */
   public boolean isVetted() {
-    return dialled != null || isBootNode || payingMember != null;
+    return dialled != null || isBootNode || payer != null;
   }
 
   /** Lower is asked sooner: vetted peers before strangers, and each kind by its recent misses. */
@@ -158,6 +171,13 @@ public final class Peer {
 
   public boolean isMemberOf(ValidatorSet set) {
     return keyIn(set) != null;
+  }
+
+  /** The members whose keys it has proved, by their indices in this set. */
+  public BitSet membersIn(ValidatorSet set) {
+    BitSet members = new BitSet();
+    provedKeys.stream().mapToInt(set::indexOf).filter(index -> index >= 0).forEach(members::set);
+    return members;
   }
 
   /** The first key that it has proved of this set. */
@@ -172,7 +192,7 @@ public final class Peer {
 
   public PeerSummary summary(ValidatorSet set) {
     Hello greeting = requireNonNull(hello);
-    String address = dialled == null ? greeting.address() : dialled.toString();
+    String address = dialled == null ? origin.address() : dialled.toString();
     return new PeerSummary(
         id,
         identity,
@@ -180,6 +200,7 @@ public final class Peer {
         address,
         dialled != null,
         isMemberOf(set),
+        isPinned,
         status(),
         wallOffsetMillis);
   }

@@ -66,6 +66,9 @@ final class Failback {
 
   private long askMillis;
 
+  /** The highest position that a present node has reached with no leap. */
+  private Position walked = Position.ZERO;
+
   Failback(ChainParams params, boolean failsOver, LongSupplier wallSlot) {
     this.params = params;
     this.failsOver = failsOver;
@@ -82,6 +85,10 @@ final class Failback {
     for (Seat seat : present) {
       if (!(seat.progress instanceof Progress told)) {
         continue;
+      }
+      walked = later(walked, highest);
+      if (!isPast(told.position(), walked, OPEN_ROUNDS)) {
+        walked = later(walked, told.position());
       }
       if (position == null) {
         position = told.position();
@@ -170,7 +177,7 @@ final class Failback {
     }
     return movedSlot == null
         ? judgeSince(then, LEASE_SLOTS, log.key(), now, nowMillis)
-        : isPast(now, then, LEASE_SLOTS);
+        : isPast(now, later(then, walked), LEASE_SLOTS);
   }
 
   private boolean judgeSince(Position then, int rounds, Key key, Position now, long nowMillis) {
