@@ -56,7 +56,18 @@ class StoreModelTest {
   @ParameterizedTest
   @MethodSource("settings")
   void forksFinalityPruningAndRestartsAgreeWithTheModel(StoreOptions options) throws Exception {
+    agreeWithTheModel(options, false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("settings")
+  void theyAlsoAgreeWhenMostChangesAreOverwrites(StoreOptions options) throws Exception {
+    agreeWithTheModel(options, true);
+  }
+
+  private void agreeWithTheModel(StoreOptions options, boolean mostlyOverwrites) throws Exception {
     try (TestChain chain = new TestChain(temp, options.rowBytes(), options)) {
+      chain.mostlyOverwrites = mostlyOverwrites;
       Random random = chain.random;
       List<Header> all = new ArrayList<>(List.of(chain.genesis));
       List<Header> live = new ArrayList<>(all);

@@ -37,6 +37,7 @@ public final class TestChain implements AutoCloseable {
   final Path genesisFile;
   final Header genesis;
   Store store;
+  boolean mostlyOverwrites;
   private final StoreOptions options;
   private final Map<Hash, Model> models = new HashMap<>();
   private long nextSlot = 1;
@@ -79,7 +80,10 @@ public final class TestChain implements AutoCloseable {
 
   Header grow(Header parent, @Nullable ValidatorSet announcement) {
     int count = random.nextInt(20) == 0 ? 150 : random.nextInt(12);
-    Changes changes = model(parent).randomChanges(random, count);
+    Changes changes =
+        mostlyOverwrites
+            ? model(parent).mostlyOverwrites(random, count)
+            : model(parent).randomChanges(random, count);
     State state = store.state(parent.hash()).apply(changes);
     Block block = child(parent, state.root(), announcement);
     store.blocks().put(block);

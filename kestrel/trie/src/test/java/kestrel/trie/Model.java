@@ -54,6 +54,22 @@ public record Model(NavigableMap<byte[], byte[]> map) {
     return changes.build();
   }
 
+  /** As payments make them: most alter a byte of a value, and a few add or clear keys. */
+  public Changes mostlyOverwrites(Random random, int count) {
+    Changes.Builder changes = Changes.builder();
+    List<KeyValue> pairs = pairs();
+    for (int i = 0; i < count && !pairs.isEmpty(); i++) {
+      KeyValue pair = pairs.get(random.nextInt(pairs.size()));
+      byte[] value = pair.value().clone();
+      if (value.length > 0) {
+        value[random.nextInt(value.length)] = (byte) random.nextInt();
+      }
+      changes.put(pair.key(), value);
+    }
+    randomChanges(random, random.nextInt(2 + count / 8)).list().forEach(changes::add);
+    return changes.build();
+  }
+
   public Model apply(Changes changes) {
     NavigableMap<byte[], byte[]> next = new TreeMap<>(map);
     changes.list().forEach(change -> next.compute(change.key(), (_, _) -> change.value()));
