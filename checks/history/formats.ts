@@ -74,6 +74,8 @@ export interface Params {
 
 export interface Genesis extends Params {
   header: Header;
+  /** U, in which the spec counts waits (B1.0). */
+  unitMillis: number;
   pairs: [Hex, Buffer][];
 }
 
@@ -177,9 +179,12 @@ export function readVote(cursor: Cursor): Vote {
   };
 }
 
-export function isGenuine({ kind, hash, number, round, set, key, signature }: Vote): boolean {
-  const message = concat(uint(1, kind), hash, uint(4, number), uint(8, round), uint(8, set));
-  return isSigned(key, message, signature);
+export function messageOf({ kind, hash, number, round, set }: Vote): Buffer {
+  return concat(uint(1, kind), hash, uint(4, number), uint(8, round), uint(8, set));
+}
+
+export function isGenuine(vote: Vote): boolean {
+  return isSigned(vote.key, messageOf(vote), vote.signature);
 }
 
 export function readJustification(cursor: Cursor): Justification {
@@ -223,9 +228,12 @@ export function readGenesis(file: Cursor): Genesis {
 
   const pairs: [Hex, Buffer][] = [];
   while (!file.isAtEnd()) pairs.push([hex(file.bytes()), file.bytes()]);
+  const limits = readParams(params);
+  const gossipMillis = params.isAtEnd() ? 0 : params.number(4);
   return {
     header: { hash: hex(blake256(encoded)), ...roots, slot: 0, rank: 0, announced },
-    ...readParams(params),
+    ...limits,
+    unitMillis: Math.max(limits.slotMillis, 2 * gossipMillis),
     pairs,
   };
 }

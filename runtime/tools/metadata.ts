@@ -150,8 +150,7 @@ function extrinsic(table: TypeTable, types: Common) {
   const signature = table.enum("sp_runtime::MultiSignature", {
     Ed25519: [0, types.signature],
     Sr25519: [1, types.signature],
-    // polkadot-api signs nothing unless this name is listed, so it holds a type with no values.
-    Ecdsa: [2, table.enum("tessera::Unsupported", {})],
+    Ecdsa: [2, table.array(types.u8, 65)],
   });
   const extra = table.tuple(...extensions.map(([, type]) => type));
   const params = { Address: address, Call: call, Signature: signature, Extra: extra };
@@ -251,6 +250,7 @@ function system(table: TypeTable, types: Common, version: number): Pallet {
       map("MoreEvents", "Identity", u32, table.vec(record)),
       zerosIfAbsent(plain("EventPages", u32), 4),
       plain("Params", params),
+      plain("Pace", u32),
       // Never written. Clients take the type of a header's digest from it.
       zerosIfAbsent(plain("Digest", digest), 1),
     ],
