@@ -25,6 +25,11 @@ public final class Header implements Encodable {
   private final byte[] encoded;
   private final Hash hash;
 
+  /**
+   * It costs a hash, and a node that is catching up asks it of thousands of headers at each step.
+   */
+  private @Nullable Boolean hasEmptyBody;
+
   Header(
       UnsealedHeader fields,
       @Nullable Signature seal,
@@ -192,7 +197,12 @@ public final class Header implements Encodable {
 
   /** Whether its root says that the block has no transactions. */
   public boolean hasEmptyBody() {
-    return Body.EMPTY.root(inherent()).equals(bodyRoot());
+    Boolean known = hasEmptyBody;
+    if (known == null) {
+      known = Body.EMPTY.root(inherent()).equals(bodyRoot());
+      hasEmptyBody = known;
+    }
+    return known;
   }
 
   /** Whether it has a seed that names this genesis. */
