@@ -395,7 +395,7 @@
             <configuration>
               <compilerArgs>
                 <arg>-Werror</arg>
-                <arg>-Xlint:all,-classfile,-path,-processing,-restricted,-serial,-try</arg>
+                <arg>-Xlint:all,-classfile,-incubating,-path,-processing,-restricted,-serial,-try</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <arg>

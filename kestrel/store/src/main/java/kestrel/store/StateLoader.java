@@ -88,7 +88,7 @@ public final class StateLoader implements AutoCloseable {
   /** Applies a part. It may also overwrite or clear what earlier parts set. */
   public void add(Changes part) {
     flush();
-    RowState next = state.apply(part, nextSerial++);
+    RowState next = state.load(part, nextSerial++);
     NewRows added = requireNonNull(next.origin()).added();
     rows.stage(added);
     writers.submit(() -> write(added));

@@ -84,7 +84,7 @@ public final class Store implements AutoCloseable {
       closers.add(stateDatabase::close);
       rows = new RowStore(stateDatabase, folder.rows(), options);
       closers.add(rows::close);
-      states = new StateStore(stateDatabase, rows, blocks);
+      states = new StateStore(stateDatabase, rows, blocks, folder);
       closers.add(states::close);
       upkeep =
           new BlockUpkeep(chain, blocks, states, options, folder.chain().toFile()::getUsableSpace);

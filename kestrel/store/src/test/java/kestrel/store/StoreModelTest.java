@@ -21,6 +21,7 @@ import kestrel.store.api.UnknownState;
 import kestrel.store.disk.DatabaseKeys;
 import kestrel.store.disk.RocksDatabase;
 import kestrel.store.rows.DiskRows;
+import kestrel.store.rows.NewRows;
 import kestrel.store.rows.RowReader.Linked;
 import kestrel.store.rows.RowReader.LinkedValue;
 import kestrel.trie.Model;
@@ -177,16 +178,26 @@ class StoreModelTest {
     return result;
   }
 
-  static void collectRows(@Nullable Subtree subtree, Set<Long> ids) {
+  /** Adds the rows that a state needs, with the bases of those that are patches. */
+  static void collectRows(@Nullable Subtree subtree, Set<Long> needed) {
+    Set<Long> ids = new HashSet<>();
+    collectRows(subtree, ids, needed);
+    needed.addAll(ids);
+  }
+
+  private static void collectRows(@Nullable Subtree subtree, Set<Long> ids, Set<Long> bases) {
     if (subtree == null || (subtree instanceof Linked linked && !ids.add(linked.id))) {
       return;
+    }
+    if (subtree instanceof Linked linked && linked.base() != NewRows.NO_ROW) {
+      bases.add(linked.base());
     }
     TrieNode node = subtree.open();
     if (node.value() instanceof LinkedValue value) {
       ids.add(value.id);
     }
     for (int nibble = 0; nibble < TrieNode.WIDTH; nibble++) {
-      collectRows(node.child(nibble), ids);
+      collectRows(node.child(nibble), ids, bases);
     }
   }
 

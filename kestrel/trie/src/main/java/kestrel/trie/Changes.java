@@ -19,8 +19,10 @@ public final class Changes {
       Comparator.comparing(Change::key, State.KEY_ORDER);
 
   private final List<Change> sorted;
+  private final boolean hasGrafts;
 
-  private Changes(List<Change> sorted) {
+  private Changes(List<Change> sorted, boolean hasGrafts) {
+    this.hasGrafts = hasGrafts;
     this.sorted = sorted;
   }
 
@@ -42,6 +44,26 @@ public final class Changes {
     return sorted.get(index);
   }
 
+  /** Of some changes whose keys agree up to a nibble, where those that share the first's end. */
+  public int endOfNibble(int from, int to, int depth) {
+    int nibble = Nibbles.at(get(from).key, depth);
+    int low = from + 1;
+    int high = to;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (Nibbles.at(get(middle).key, depth) == nibble) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  public boolean hasGrafts() {
+    return hasGrafts;
+  }
+
   public List<Change> list() {
     return sorted;
   }
@@ -50,6 +72,7 @@ public final class Changes {
   public static final class Builder {
     private final List<Change> writes = new ArrayList<>();
     private boolean ascending = true;
+    private boolean hasGrafts;
 
     private Builder() {}
 
@@ -60,6 +83,7 @@ public final class Changes {
 
     public Builder add(Change change) {
       ascending = ascending && (writes.isEmpty() || BY_KEY.compare(writes.getLast(), change) < 0);
+      hasGrafts |= change.graft != null;
       writes.add(change);
       return this;
     }
@@ -70,7 +94,7 @@ public final class Changes {
 
     public Changes build() {
       if (ascending) {
-        return new Changes(List.copyOf(writes));
+        return new Changes(List.copyOf(writes), hasGrafts);
       }
       writes.sort(BY_KEY);
       List<Change> last = new ArrayList<>(writes.size());
@@ -79,7 +103,7 @@ public final class Changes {
           last.add(writes.get(i));
         }
       }
-      return new Changes(List.copyOf(last));
+      return new Changes(List.copyOf(last), hasGrafts);
     }
   }
 }

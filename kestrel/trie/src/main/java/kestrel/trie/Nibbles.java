@@ -35,7 +35,7 @@ public final class Nibbles {
     return 2 * at + (at(first, 2 * at) == at(second, 2 * at) ? 1 : 0);
   }
 
-  static int at(byte[] bytes, int index) {
+  public static int at(byte[] bytes, int index) {
     int both = bytes[index >>> 1];
     return ((index & 1) == 0 ? both >>> 4 : both) & 0xf;
   }

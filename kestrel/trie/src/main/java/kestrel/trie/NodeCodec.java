@@ -27,10 +27,11 @@ public final class NodeCodec {
     }
 
     static Kind of(boolean branch, @Nullable Value value) {
-      if (value == null) {
-        return BRANCH;
-      }
-      if (value.isHashed()) {
+      return value == null ? BRANCH : withValue(branch, value.isHashed());
+    }
+
+    static Kind withValue(boolean branch, boolean isHashed) {
+      if (isHashed) {
         return branch ? BRANCH_HASHED : LEAF_HASHED;
       }
       return branch ? BRANCH_VALUE : LEAF;
@@ -64,11 +65,7 @@ public final class NodeCodec {
     int children = node.children();
     Kind kind = Kind.of(children != 0, value);
     byte[] out = new byte[length(node, kind, value)];
-    int at = partial.pack(out, writeHeader(out, kind, partial.length()));
-    if (children != 0) {
-      out[at++] = (byte) children;
-      out[at++] = (byte) (children >>> 8);
-    }
+    int at = writeOpening(out, 0, kind, partial, children);
     if (value != null) {
       at = writeValue(out, at, value);
     }
@@ -102,11 +99,26 @@ public final class NodeCodec {
     return length + (kind.isBranch() ? 2 : 0);
   }
 
-  private static int writeHeader(byte[] out, Kind kind, int nibbles) {
-    out[0] = (byte) (kind.bits | Math.min(nibbles, kind.mask));
-    int at = 1;
-    for (int rest = nibbles - kind.mask; rest >= 0; rest -= 255) {
+  /** Writes all of a branch with no value that comes before its children, and gives the end. */
+  public static int openBranch(byte[] out, int at, Nibbles partial, int children) {
+    return writeOpening(out, at, Kind.BRANCH, partial, children);
+  }
+
+  /** Writes all of a leaf that comes before its value, and gives the end. */
+  public static int openLeaf(byte[] out, int at, Nibbles partial, boolean isValueHashed) {
+    return writeOpening(out, at, Kind.withValue(false, isValueHashed), partial, 0);
+  }
+
+  private static int writeOpening(byte[] out, int start, Kind kind, Nibbles partial, int children) {
+    int at = start;
+    out[at++] = (byte) (kind.bits | Math.min(partial.length(), kind.mask));
+    for (int rest = partial.length() - kind.mask; rest >= 0; rest -= 255) {
       out[at++] = (byte) Math.min(rest, 255);
+    }
+    at = partial.pack(out, at);
+    if (children != 0) {
+      out[at++] = (byte) children;
+      out[at++] = (byte) (children >>> 8);
     }
     return at;
   }
@@ -123,7 +135,7 @@ public final class NodeCodec {
   }
 
   /** Nothing inside a node is over 32 bytes, so its length takes one byte (E1). */
-  private static byte shortCompact(int length) {
+  public static byte shortCompact(int length) {
     return (byte) (length << 2);
   }
 

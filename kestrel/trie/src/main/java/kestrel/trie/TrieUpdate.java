@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinTask;
+import java.util.function.Function;
 import kestrel.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
@@ -25,33 +26,62 @@ public final class TrieUpdate {
   /** The changes from one index to another, whose keys agree in their first nibbles. */
   private record Span(int from, int to, int depth, int forksLeft) {}
 
+  /** Lets a caller bring subtrees to which it has already applied their changes. */
+  public interface Finished {
+    Finished NONE = child -> child;
+
+    /** What has become of the child: null if it is gone, and itself if it is still to do. */
+    @Nullable Subtree after(Subtree child);
+  }
+
   private final Changes changes;
   private final NodeSink layout;
+  private final Finished finished;
 
-  private TrieUpdate(Changes changes, NodeSink layout) {
+  private TrieUpdate(Changes changes, NodeSink layout, Finished finished) {
     this.changes = changes;
     this.layout = layout;
+    this.finished = finished;
   }
 
   /** The new top node: the old one if nothing changed, and null if no key is left. */
   public static @Nullable Subtree apply(@Nullable Subtree top, Changes changes, NodeSink layout) {
-    if (changes.size() == 0) {
+    return new TrieUpdate(changes, layout, Finished.NONE)
+        .replace(top, 0, changes.size(), 0, node -> Hash.of(NodeCodec.encode(node)).toBytes());
+  }
+
+  /** The same for any subtree, and the changes whose first {@code depth} nibbles lead to it. */
+  public static @Nullable Subtree applyPart(
+      Subtree top,
+      Changes changes,
+      int from,
+      int to,
+      int depth,
+      NodeSink layout,
+      Finished finished) {
+    return new TrieUpdate(changes, layout, finished)
+        .replace(top, from, to, depth, NodeCodec::reference);
+  }
+
+  private @Nullable Subtree replace(
+      @Nullable Subtree top, int from, int to, int depth, Function<TrieNode, byte[]> referenceOf) {
+    if (from == to) {
       return top;
     }
-    Span all = new Span(0, changes.size(), 0, ForkJoinTask.inForkJoinPool() ? MAX_NESTED_FORKS : 0);
+    Span all = new Span(from, to, depth, ForkJoinTask.inForkJoinPool() ? MAX_NESTED_FORKS : 0);
     TrieNode before = top == null ? null : top.open();
-    TrieNode after = new TrieUpdate(changes, layout).rewrite(before, all);
+    TrieNode after = rewrite(before, all);
     if (isSame(before, after)) {
       return top;
     }
     if (top != null) {
       layout.replaced(top);
     }
-    return after == null ? null : layout.keep(after, Hash.of(NodeCodec.encode(after)).toBytes());
+    return after == null ? null : layout.keep(after, referenceOf.apply(after));
   }
 
-  @SuppressWarnings("ReferenceEquality") // An untouched node is handed back as it came.
-  private static boolean isSame(@Nullable TrieNode before, @Nullable TrieNode after) {
+  @SuppressWarnings("ReferenceEquality") // What is untouched is handed back as it came.
+  private static boolean isSame(@Nullable Object before, @Nullable Object after) {
     return before == after;
   }
 
@@ -91,7 +121,7 @@ public final class TrieUpdate {
     List<ForkJoinTask<?>> tasks = parallel ? new ArrayList<>() : List.of();
     for (int from = span.from; from < span.to; ) {
       int nibble = Nibbles.at(key(from), span.depth);
-      int to = endOfNibble(nibble, from, span);
+      int to = changes.endOfNibble(from, span.to, span.depth);
       Span part = new Span(from, to, span.depth + 1, span.forksLeft - 1);
       if (parallel && to - from >= CHANGES_PER_TASK) {
         tasks.add(ForkJoinTask.adapt(() -> draft.rewriteChild(nibble, part)));
@@ -103,20 +133,6 @@ public final class TrieUpdate {
     if (parallel) {
       ForkJoinTask.invokeAll(tasks);
     }
-  }
-
-  private int endOfNibble(int nibble, int from, Span span) {
-    int low = from + 1;
-    int high = span.to;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (Nibbles.at(key(middle), span.depth) == nibble) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
   }
 
   /** Whether the change clears a key that cannot be at or below this node. */
@@ -163,6 +179,12 @@ public final class TrieUpdate {
 
     void rewriteChild(int nibble, Span span) {
       Subtree subtree = untouched[nibble];
+      Subtree ready = subtree == null ? null : finished.after(subtree);
+      if (!isSame(subtree, ready)) {
+        untouched[nibble] = ready;
+        changed = true;
+        return;
+      }
       TrieNode before = subtree == null ? fresh[nibble] : subtree.open();
       TrieNode after = rewrite(before, span);
       if (isSame(before, after)) {

@@ -26,6 +26,9 @@ public final class LinuxAio {
   private static final long IO_GETEVENTS = 208;
   private static final long IO_SUBMIT = 209;
   private static final long FADVISE = 221;
+  private static final long PREADV2 = 327;
+  private static final long RWF_NOWAIT = 8;
+  private static final long FADV_RANDOM = 1;
   private static final long O_DIRECT = 0x4000;
   private static final long O_CLOEXEC = 0x8_0000;
   private static final long FADV_WILLNEED = 3;
@@ -41,7 +44,9 @@ public final class LinuxAio {
   static int open(Path path, boolean direct) {
     try (Arena arena = Arena.ofConfined()) {
       long name = arena.allocateFrom(path.toString()).address();
-      return (int) call(OPEN, name, O_CLOEXEC | (direct ? O_DIRECT : 0), 0, 0);
+      int descriptor = (int) call(OPEN, name, O_CLOEXEC | (direct ? O_DIRECT : 0), 0, 0);
+      call(FADVISE, descriptor, 0, 0, FADV_RANDOM);
+      return descriptor;
     }
   }
 
@@ -52,6 +57,11 @@ public final class LinuxAio {
   /** Starts to bring part of a file into the page cache. */
   public static void willNeed(int descriptor, long position, int length) {
     call(FADVISE, descriptor, position, length, FADV_WILLNEED);
+  }
+
+  /** Gives how many bytes came, or -1. */
+  static long read(int descriptor, MemorySegment target, long position, boolean mayWait) {
+    return call(PREADV2, descriptor, target.address(), 1, position, mayWait ? 0 : RWF_NOWAIT);
   }
 
   /** Zero if there is none to be had. */
@@ -83,11 +93,16 @@ public final class LinuxAio {
   }
 
   private static long call(long number, long a, long b, long c, long d) {
+    return call(number, a, b, c, d, 0);
+  }
+
+  /** No call here has a use for its fifth argument. */
+  private static long call(long number, long a, long b, long c, long d, long sixth) {
     if (SYSCALL == null) {
       return -1;
     }
     try {
-      return (long) SYSCALL.invokeExact(number, a, b, c, d, 0L);
+      return (long) SYSCALL.invokeExact(number, a, b, c, d, 0L, sixth);
     } catch (RuntimeException | Error e) {
       throw e;
     } catch (Throwable e) {
@@ -104,7 +119,7 @@ public final class LinuxAio {
     return linker.downcallHandle(
         linker.defaultLookup().findOrThrow("syscall"),
         FunctionDescriptor.of(
-            JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+            JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
         Linker.Option.firstVariadicArg(1));
   }
 }

@@ -20,6 +20,9 @@ import kestrel.store.api.StoreRefused;
 public record StoreFolder(Path path) {
   private static final String FORMAT = "kestrel store, format 2";
 
+  /** All that the other holds, and also patches and merged files of rows. */
+  private static final String FORMAT_WITH_PATCHES = "kestrel store, format 3";
+
   public Path chain() {
     return path.resolve("chain");
   }
@@ -67,12 +70,25 @@ public record StoreFolder(Path path) {
     }
   }
 
+  /**
+   * From now on an earlier version refuses the folder, which it would otherwise take for damaged.
+   */
+  public void allowPatches() {
+    try {
+      if (!Files.readString(marker()).strip().equals(FORMAT_WITH_PATCHES)) {
+        DurableFiles.write(marker(), FORMAT_WITH_PATCHES + "\n");
+      }
+    } catch (IOException e) {
+      throw new LocalFault("cannot write " + marker() + ": " + e, e);
+    }
+  }
+
   private void checkFormat() throws IOException {
     String found = Files.readString(marker()).strip();
-    if (!found.equals(FORMAT)) {
+    if (!found.equals(FORMAT) && !found.equals(FORMAT_WITH_PATCHES)) {
       throw new StoreRefused(
           "%s holds \"%s\", and this version reads \"%s\". Sync into an empty folder instead."
-              .formatted(path, found, FORMAT));
+              .formatted(path, found, FORMAT_WITH_PATCHES));
     }
   }
 

@@ -2,7 +2,6 @@ package kestrel.store.rows;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
-import static kestrel.store.disk.RocksDatabase.Table.BULK;
 import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +20,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.protocol.LocalFault;
@@ -34,22 +36,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows on disk. A large update gets a {@link RowFile}; a small one goes into the database, and
- * so do the last few rows of a file, and the smallest files when there are too many.
+ * so do the last few rows of any update, and the smallest files when there are too many.
  *
  * <p>The database alone says what exists. A file is durable before the database names it, and is
  * deleted only once the database has durably stopped naming it. Deleting a row from a file only
- * notes its id, in the caller's batch. A sweep later takes up those notes, and rewrites the files
+ * notes its id, in the caller's batch. A sweep later takes up those notes, and merges the files
  * with the most dead rows.
  */
 public final class DiskRows implements AutoCloseable {
   private static final char FILE = 'f';
   private static final char GARBAGE = 'g';
 
-  /** Files are rewritten until at most this share of all their bytes is dead. */
-  private static final double MAX_DEAD_SHARE = 0.2;
+  /** An update that is in a file takes memory of its own, which fewer rows are not worth. */
+  private static final int MIN_ROWS_IN_PART = 16;
 
-  /** A file this dead is cheap to rewrite, so it need not wait until room is short. */
-  private static final double CHEAP_DEAD_SHARE = 0.6;
+  /** A sweep may write a bit for every row. At this many it writes 4 bytes for each that died. */
+  private static final int ROWS_PER_NOTE = 32;
 
   /** Each holds a descriptor. A state of 40 GB is loaded into fewer. */
   private static final int MAX_FILES = 16_384;
@@ -62,15 +64,22 @@ public final class DiskRows implements AutoCloseable {
   private final Path folder;
   private final int fileBytes;
   private final boolean direct;
-  private final Map<Long, RowFile> files = new ConcurrentHashMap<>();
+  private final DatabaseRows unfiled;
+  private final Set<RowFile> files = ConcurrentHashMap.newKeySet();
+
+  /** By serial number. An update that is not here has its rows, if any, in the database. */
+  private final Map<Long, RowFile.Part> parts = new ConcurrentHashMap<>();
+
   private final Prefetcher prefetcher;
   private final WriteBehind sweeper = new WriteBehind("row-sweeper", 1, 2);
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private final AtomicLong unswept = new AtomicLong();
+  private volatile long rowsInFiles;
   private volatile boolean closing;
 
   public DiskRows(RocksDatabase database, Path folder, StoreOptions options) {
     this.database = database;
+    this.unfiled = new DatabaseRows(database);
     this.folder = folder;
     this.fileBytes = options.fileBytes();
     this.direct = options.directReads();
@@ -81,8 +90,7 @@ public final class DiskRows implements AutoCloseable {
             .toList();
     try {
       entries.parallelStream()
-          .forEach(
-              entry -> io(() -> files.put(entry.serial(), new RowFile(folder, entry, direct))));
+          .forEach(entry -> io(() -> admit(new RowFile(folder, entry, direct))));
       io(() -> deleteAllBut(entries.stream().map(RowFile.Entry::fileName).collect(toSet())));
     } catch (LocalFault e) {
       close();
@@ -101,10 +109,29 @@ public final class DiskRows implements AutoCloseable {
     }
   }
 
-  byte @Nullable [] read(long id) {
-    for (RowFile file; (file = files.get(NewRows.serialOf(id))) != null; ) {
+  /** Null if it is gone, or its base is. */
+  @Nullable Row read(long id) {
+    return whole(id, this::readStored);
+  }
+
+  /** Null unless the page cache has all of it. */
+  @Nullable Row readWithoutWaiting(long id) {
+    return whole(id, prefetcher::readWithoutWaiting);
+  }
+
+  private static @Nullable Row whole(long id, LongFunction<@Nullable StoredRow> source) {
+    StoredRow row = source.apply(id);
+    if (row == null || !row.isPatch()) {
+      return row == null ? null : Row.of(row.bytes());
+    }
+    StoredRow base = source.apply(Patch.baseOf(row.bytes()));
+    return base == null ? null : Patch.apply(row.bytes(), base.bytes());
+  }
+
+  private @Nullable StoredRow readStored(long id) {
+    for (RowFile.Part part; (part = parts.get(NewRows.serialOf(id))) != null; ) {
       try {
-        return file.read(id);
+        return part.read(id);
       } catch (ClosedChannelException _) {
         // A file is closed only after it has left the map, so the next try finds its successor.
       } catch (IOException e) {
@@ -114,55 +141,91 @@ public final class DiskRows implements AutoCloseable {
     if (closing) {
       throw new LocalFault("the store is closed");
     }
-    return database.get(BULK, DatabaseKeys.number(id));
+    return unfiled.read(id);
   }
 
-  /** Reads ahead in one file. It may find nothing, even if the rows exist. */
-  void readRun(long first, long last, Prefetcher.RowSink sink) {
-    RowFile file = files.get(NewRows.serialOf(first));
+  /** Reads ahead in one update's rows. It may find nothing, even if the rows exist. */
+  void readRun(long first, long last, RowSink<Row> sink) {
+    RowFile.Part part = parts.get(NewRows.serialOf(first));
+    Mender mender = new Mender(sink);
     try {
-      if (file != null) {
-        file.readRun(first, last, sink);
+      if (part != null) {
+        part.readRun(first, last, mender);
       }
     } catch (ClosedChannelException _) {
       // The file was being rewritten.
     } catch (IOException e) {
       throw fault(e);
     }
+    mender.fetchBases();
   }
 
-  void prefetch(long[] ids, Prefetcher.RowSink sink) {
-    prefetcher.fetch(ids, sink);
+  void prefetch(long[] ids, RowSink<Row> sink) {
+    Mender mender = new Mender(sink);
+    prefetcher.fetch(ids, mender);
+    mender.fetchBases();
+  }
+
+  /** Passes whole rows on, and keeps patches until their bases have been fetched together. */
+  private final class Mender implements RowSink<StoredRow> {
+    private record Waiting(long id, byte[] patch) {}
+
+    private final RowSink<Row> sink;
+    private final Map<Long, Waiting> byBase = new HashMap<>();
+
+    Mender(RowSink<Row> sink) {
+      this.sink = sink;
+    }
+
+    @Override
+    public void accept(long id, StoredRow row) {
+      if (row.isPatch()) {
+        byBase.put(Patch.baseOf(row.bytes()), new Waiting(id, row.bytes()));
+      } else {
+        sink.accept(id, Row.of(row.bytes()));
+      }
+    }
+
+    void fetchBases() {
+      prefetcher.fetch(
+          byBase.keySet().stream().mapToLong(Long::longValue).toArray(),
+          (id, base) -> {
+            Waiting waiting = requireNonNull(byBase.get(id));
+            sink.accept(waiting.id, Patch.apply(waiting.patch, base.bytes()));
+          });
+    }
   }
 
   private Prefetcher.@Nullable Extent extent(long id) {
-    RowFile file = files.get(NewRows.serialOf(id));
-    return file == null ? null : file.extent(id);
+    RowFile.Part part = parts.get(NewRows.serialOf(id));
+    return part == null ? null : part.extent(id);
   }
 
   void put(Batch batch, NewRows added) {
     if (added.bytes() < fileBytes) {
-      for (int place = 0; place < added.rows().size(); place++) {
-        batch.put(
-            BULK, DatabaseKeys.number(NewRows.id(added.serial(), place)), added.rows().get(place));
-      }
+      unfiled.put(batch, added);
       return;
     }
     io(() -> {
       RowFile file = RowFile.write(folder, added, direct);
       name(batch, file);
-      files.put(added.serial(), file);
+      admit(file);
     });
+  }
+
+  private void admit(RowFile file) {
+    file.parts.forEach(part -> parts.put(part.serial, part));
+    files.add(file);
   }
 
   /** No row is ever deleted twice, so a note can take its key from one of its ids. */
   void delete(Batch batch, long[] ids) {
     LongStream.Builder inFiles = LongStream.builder();
     for (long id : ids) {
-      if (files.containsKey(NewRows.serialOf(id))) {
+      if (parts.containsKey(NewRows.serialOf(id))) {
         inFiles.add(id);
       } else {
-        batch.delete(BULK, DatabaseKeys.number(id));
+        unfiled.delete(batch, id);
       }
     }
     long[] noted = inFiles.build().toArray();
@@ -174,27 +237,31 @@ public final class DiskRows implements AutoCloseable {
 
   /** Durably deletes every row of these updates, in one write with some others. */
   synchronized void deleteSerials(long from, long until, Consumer<Batch> others) {
+    List<RowFile> emptied = new ArrayList<>();
     database.writeDurably(batch -> {
-      batch.deleteRange(
-          BULK,
-          DatabaseKeys.number(NewRows.id(from, 0)),
-          DatabaseKeys.number(NewRows.id(until, 0)));
-      batch.deleteRange(RECORDS, DatabaseKeys.of(FILE, from), DatabaseKeys.of(FILE, until));
+      unfiled.deleteSerials(batch, from, until);
+      for (RowFile file : files) {
+        List<RowFile.Part> going =
+            file.parts.stream().filter(part -> part.serial >= from && part.serial < until).toList();
+        if (going.size() == file.parts.size()) {
+          emptied.add(file);
+          batch.delete(RECORDS, keyOf(file));
+        } else if (!going.isEmpty()) {
+          going.forEach(RowFile.Part::markAllDead);
+          name(batch, file);
+        }
+      }
       others.accept(batch);
     });
-    for (long serial : List.copyOf(files.keySet())) {
-      if (serial >= from && serial < until) {
-        RowFile file = requireNonNull(files.remove(serial));
-        prefetcher.awaitSubmitted();
-        io(file::delete);
-      }
-    }
+    emptied.forEach(this::discard);
   }
 
   /** A sweep writes an entry for each file that it touches, so it waits for a few blocks' notes. */
   void sweepIfDue() {
     sweeper.check();
-    boolean isDue = unswept.get() >= fileBytes / 16 || files.size() > MAX_FILES;
+    boolean isDue =
+        unswept.get() >= Math.max(fileBytes / 16, rowsInFiles / ROWS_PER_NOTE)
+            || files.size() > MAX_FILES;
     if (isDue && scheduled.compareAndSet(false, true)) {
       sweeper.submit(this::sweep);
     }
@@ -209,39 +276,29 @@ public final class DiskRows implements AutoCloseable {
     scheduled.set(false);
     unswept.set(0);
     markDead();
-    keepAtMost(MAX_FILES);
-    long bytes = files.values().stream().mapToLong(RowFile::bytes).sum();
-    long dead = files.values().stream().mapToLong(RowFile::deadBytes).sum();
-    List<RowFile> worstFirst = new ArrayList<>(files.values());
-    worstFirst.sort(Comparator.comparingDouble(RowFile::deadShare).reversed());
-    for (RowFile file : worstFirst) {
-      if (closing || (dead <= bytes * MAX_DEAD_SHARE && file.deadShare() < CHEAP_DEAD_SHARE)) {
-        return;
+    List<RowFile> all = List.copyOf(files);
+    rowsInFiles = all.stream().mapToLong(RowFile::rows).sum();
+    for (List<RowFile> group : SweepPlan.groups(all, MAX_FILES / 2, fileBytes)) {
+      if (!closing) {
+        io(() -> merge(group));
       }
-      io(() -> shrink(file));
-      dead -= file.deadBytes();
-      bytes -= file.deadBytes();
     }
+    keepAtMost(MAX_FILES);
   }
 
   synchronized void keepAtMost(int count) {
     while (files.size() > count && !closing) {
-      RowFile smallest =
-          Collections.min(files.values(), Comparator.comparingLong(DiskRows::liveBytes));
+      RowFile smallest = Collections.min(files, Comparator.comparingLong(RowFile::liveBytes));
       if (!isNamed(smallest)) {
         return;
       }
-      io(() -> dissolve(smallest));
+      io(() -> rewrite(List.of(smallest), _ -> false));
     }
   }
 
   /** Until the batch that made a file is written, that batch would name it again after it went. */
   private boolean isNamed(RowFile file) {
-    return database.get(RECORDS, DatabaseKeys.of(FILE, file.entry.serial())) != null;
-  }
-
-  private static int liveBytes(RowFile file) {
-    return file.bytes() - file.deadBytes();
+    return database.get(RECORDS, keyOf(file)) != null;
   }
 
   private void markDead() {
@@ -250,12 +307,12 @@ public final class DiskRows implements AutoCloseable {
       Set<RowFile> touched = new HashSet<>();
       for (KeyValue note : notes) {
         for (long id : DatabaseKeys.unpack(note.value())) {
-          RowFile file = files.get(NewRows.serialOf(id));
-          if (file == null) {
-            batch.delete(BULK, DatabaseKeys.number(id));
+          RowFile.Part part = parts.get(NewRows.serialOf(id));
+          if (part == null) {
+            unfiled.delete(batch, id);
           } else {
-            file.markDead(id);
-            touched.add(file);
+            part.markDead(id);
+            touched.add(part.file());
           }
         }
         batch.delete(RECORDS, note.key());
@@ -264,39 +321,48 @@ public final class DiskRows implements AutoCloseable {
     });
   }
 
-  /** The durable write also covers whatever gave up the dead rows, so no crash wants them back. */
-  private void shrink(RowFile file) throws IOException {
-    if (liveBytes(file) <= fileBytes / 4) {
-      dissolve(file);
-      return;
+  private void merge(List<RowFile> group) throws IOException {
+    boolean fillsAFile = group.stream().mapToLong(RowFile::liveBytes).sum() > fileBytes / 4;
+    rewrite(group, part -> fillsAFile && part.liveRows() >= MIN_ROWS_IN_PART);
+  }
+
+  /**
+   * Moves the live rows of these files into one, or else into the database. The durable write also
+   * covers whatever gave up the dead rows, so no crash wants them back.
+   */
+  private void rewrite(List<RowFile> group, Predicate<RowFile.Part> staysInAFile)
+      throws IOException {
+    List<RowFile.Part> filed = new ArrayList<>();
+    List<RowFile.Part> rest = new ArrayList<>();
+    for (RowFile file : group) {
+      file.parts.forEach(part -> (staysInAFile.test(part) ? filed : rest).add(part));
     }
-    RowFile next = file.rewrite(folder, direct);
-    database.writeDurably(batch -> name(batch, next));
-    files.put(file.entry.serial(), next);
-    discard(file);
+    List<RowFile> made =
+        filed.isEmpty() ? List.of() : List.of(RowFile.merge(folder, filed, direct));
+    database.writeDurably(batch -> {
+      RowFile.RowVisitor move =
+          (id, stored) -> unfiled.put(batch, id, requireNonNull(StoredRow.read(id, stored)));
+      rest.forEach(part -> io(() -> part.forEachLive(move)));
+      group.forEach(file -> batch.delete(RECORDS, keyOf(file)));
+      made.forEach(file -> name(batch, file));
+    });
+    made.forEach(this::admit);
+    group.forEach(this::discard);
   }
 
-  private void dissolve(RowFile file) throws IOException {
-    database.writeDurably(batch -> moveToDatabase(batch, file));
-    files.remove(file.entry.serial());
-    discard(file);
-  }
-
-  private void discard(RowFile file) throws IOException {
+  private void discard(RowFile file) {
+    file.parts.forEach(part -> parts.remove(part.serial, part));
+    files.remove(file);
     prefetcher.awaitSubmitted();
-    file.delete();
-  }
-
-  private void moveToDatabase(Batch batch, RowFile file) {
-    RowFile.RowVisitor move =
-        (id, stored) ->
-            batch.put(BULK, DatabaseKeys.number(id), requireNonNull(StoredRow.read(id, stored)));
-    io(() -> file.forEachLive(move));
-    batch.delete(RECORDS, DatabaseKeys.of(FILE, file.entry.serial()));
+    io(file::delete);
   }
 
   private static void name(Batch batch, RowFile file) {
-    batch.put(RECORDS, DatabaseKeys.of(FILE, file.entry.serial()), file.entry.encode());
+    batch.put(RECORDS, keyOf(file), file.entry.encode());
+  }
+
+  private static byte[] keyOf(RowFile file) {
+    return DatabaseKeys.of(FILE, file.entry.serial());
   }
 
   private List<KeyValue> garbage() {
@@ -306,7 +372,7 @@ public final class DiskRows implements AutoCloseable {
   /** The ids of the rows in files that are not marked dead. */
   public synchronized Set<Long> liveInFiles() {
     Set<Long> ids = new HashSet<>();
-    files.values().forEach(file -> io(() -> file.forEachLive((id, _) -> ids.add(id))));
+    parts.values().forEach(part -> io(() -> part.forEachLive((id, _) -> ids.add(id))));
     return ids;
   }
 
@@ -326,7 +392,8 @@ public final class DiskRows implements AutoCloseable {
   public void close() {
     closing = true;
     sweeper.close();
-    List<RowFile> open = List.copyOf(files.values());
+    List<RowFile> open = List.copyOf(files);
+    parts.clear();
     files.clear();
     prefetcher.close();
     open.forEach(file -> io(file::close));

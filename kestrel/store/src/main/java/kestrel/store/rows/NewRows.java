@@ -1,12 +1,21 @@
 package kestrel.store.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one update did: the rows that it made, and the ids of those that it replaced. A row's id is
  * its update's serial number, then its place among that update's rows.
+ *
+ * @param rows null for one that the update itself replaced
+ * @param replaced what the disk can give up with the parent's state. That leaves out a row that a
+ *     new {@link Patch} needs, and takes in one that only a replaced patch did
+ * @param outdated the parent's rows that lookups in the new state no longer come to
  */
-public record NewRows(long serial, List<byte[]> rows, long bytes, long[] replaced) {
+public record NewRows(
+    long serial, List<@Nullable Row> rows, long bytes, long[] replaced, long[] outdated) {
   private static final int INDEX_BITS = 24;
 
   /** The top row of the empty state. Serial numbers start at 1, so no row has this id. */
@@ -27,7 +36,7 @@ public record NewRows(long serial, List<byte[]> rows, long bytes, long[] replace
     return (int) id & ((1 << INDEX_BITS) - 1);
   }
 
-  byte[] row(long id) {
-    return rows.get(placeOf(id));
+  Row row(long id) {
+    return requireNonNull(rows.get(placeOf(id)));
   }
 }

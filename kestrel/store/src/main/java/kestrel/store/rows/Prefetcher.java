@@ -5,8 +5,9 @@ import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongFunction;
+import kestrel.store.disk.CachedRead;
 import kestrel.store.disk.LinuxAio;
 import kestrel.store.disk.ReadBatch;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +20,9 @@ final class Prefetcher implements AutoCloseable {
   /** Where a row lies. */
   record Extent(int descriptor, int position, int length) {}
 
-  interface RowSink {
-    void accept(long id, byte[] row);
-  }
-
   private final LongFunction<@Nullable Extent> extents;
   private final boolean direct;
-  private final ReadWriteLock descriptors = new ReentrantReadWriteLock();
+  private final ReadWriteLock descriptors = new StampedLock().asReadWriteLock();
 
   /** There are as many as threads have ever needed at once. */
   private final Queue<ReadBatch> idle = new ConcurrentLinkedQueue<>();
@@ -45,10 +42,31 @@ final class Prefetcher implements AutoCloseable {
     descriptors.writeLock().unlock();
   }
 
-  /** Direct reads go to the sink. Others go only as far as the page cache. */
-  void fetch(long[] ids, RowSink sink) {
+  /** Null unless the page cache has it. */
+  @Nullable StoredRow readWithoutWaiting(long id) {
+    return direct ? null : readCached(id, false);
+  }
+
+  private @Nullable StoredRow readCached(long id, boolean mayWait) {
+    ByteBuffer stored;
+    descriptors.readLock().lock();
+    try {
+      Extent at = extents.apply(id);
+      stored = at == null ? null : CachedRead.read(at.descriptor, at.position, at.length, mayWait);
+    } finally {
+      descriptors.readLock().unlock();
+    }
+    return stored == null ? null : StoredRow.read(id, stored);
+  }
+
+  void fetch(long[] ids, RowSink<StoredRow> sink) {
     if (!direct) {
       advise(ids);
+      for (long id : ids) {
+        if (readCached(id, true) instanceof StoredRow row) {
+          sink.accept(id, row);
+        }
+      }
       return;
     }
     ReadBatch batch = idle.poll();
@@ -62,12 +80,12 @@ final class Prefetcher implements AutoCloseable {
     idle.add(batch);
   }
 
-  private void read(long[] ids, ReadBatch batch, RowSink sink) {
+  private void read(long[] ids, ReadBatch batch, RowSink<StoredRow> sink) {
     int[] reads = submit(ids, batch);
     batch.await();
     for (int i = 0; i < ids.length; i++) {
       ByteBuffer stored = reads[i] < 0 ? null : batch.result(reads[i]);
-      byte[] row = stored == null ? null : StoredRow.read(ids[i], stored);
+      StoredRow row = stored == null ? null : StoredRow.read(ids[i], stored);
       if (row != null) {
         sink.accept(ids[i], row);
       }

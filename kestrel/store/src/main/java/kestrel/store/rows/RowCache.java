@@ -42,7 +42,10 @@ final class RowCache {
   /** A slab starts with its number. Nothing else may refer to it, or it is collected late. */
   private static final int FIRST_ENTRY = Integer.BYTES;
 
-  /** An entry is an id, a length and the row. No id is zero, so a zero ends the slab. */
+  /**
+   * An entry is an id, a length (complemented if the row is patched) and the row. No id is zero, so
+   * a zero ends the slab.
+   */
   private static final int HEAD_BYTES = Long.BYTES + Integer.BYTES;
 
   // A slot holds, from the top: two flags, 8 bits of the id's hash, a slab's number and an offset.
@@ -101,9 +104,44 @@ final class RowCache {
     return null;
   }
 
-  synchronized void put(long id, byte[] row) {
-    if (maxSlabs > 1 && HEAD_BYTES + row.length <= slabBytes / 2 && find(id) < 0) {
-      append(id, Row.of(row), RowNode.onlyLinks(row));
+  /** A row whose room was {@linkplain #reserve reserved} is not copied. */
+  @SuppressWarnings("ReferenceEquality") // It asks whether the array is the slab itself.
+  synchronized void put(long id, Row row) {
+    if (!fits(row.extent()) || find(id) >= 0) {
+      return;
+    }
+    if (row.bytes().length == slabBytes && slabs.get(place(numberOf(row.bytes()))) == row.bytes()) {
+      index(id, row, RowNode.onlyLinks(row));
+    } else {
+      append(id, row, RowNode.onlyLinks(row));
+    }
+  }
+
+  /**
+   * Finds room for the successors of these rows, so that they are made where they will stay. Nobody
+   * finds one until it is {@link #put}.
+   */
+  synchronized void reserve(long firstId, List<RowEdit> edits, Row[] room) {
+    for (int i = 0; i < room.length; i++) {
+      int length = edits.get(i).old.length();
+      boolean isPatched = edits.get(i).mask != null;
+      int extent = Row.extent(length, isPatched);
+      room[i] =
+          fits(extent)
+              ? newEntry(firstId + i, length, isPatched)
+              : new Row(new byte[extent], 0, length, isPatched);
+    }
+  }
+
+  private boolean fits(int extent) {
+    return maxSlabs > 1 && HEAD_BYTES + extent <= slabBytes / 2;
+  }
+
+  /** The row goes with its slab, unless it is read again. */
+  synchronized void stopSparing(long id) {
+    int index = find(id);
+    if (index >= 0) {
+      replaceSlot(index, slots.get(index) & ~(READ | BRANCH));
     }
   }
 
@@ -159,14 +197,20 @@ final class RowCache {
         }
         clear(index);
       }
-      at = row.start() + row.length();
+      at = row.start() + row.extent();
     }
     slabs.set(place(number), null);
     spared.forEach(entry -> append(entry.id, entry.row, entry.branch));
   }
 
   private void append(long id, Row row, boolean branch) {
-    if (filled + HEAD_BYTES + row.length() > slabBytes) {
+    Row copy = newEntry(id, row.length(), row.isPatched());
+    System.arraycopy(row.bytes(), row.start(), copy.bytes(), copy.start(), row.extent());
+    index(id, copy, branch);
+  }
+
+  private Row newEntry(long id, int length, boolean isPatched) {
+    if (filled + HEAD_BYTES + Row.extent(length, isPatched) > slabBytes) {
       if (nextSlab - oldestSlab == maxSlabs) {
         dropOldest(false);
       }
@@ -179,12 +223,15 @@ final class RowCache {
     int number = (int) (nextSlab - 1) & NUMBER_MASK;
     byte[] slab = slab(number);
     I64.set(slab, filled, id);
-    I32.set(slab, filled + Long.BYTES, row.length());
-    System.arraycopy(row.bytes(), row.start(), slab, filled + HEAD_BYTES, row.length());
-    long hash = hash(id);
-    long slot = (branch ? BRANCH : 0) | tag(hash) | (long) number << OFFSET_BITS | filled;
-    slots.setRelease(vacate(id), slot);
-    filled += HEAD_BYTES + row.length();
+    I32.set(slab, filled + Long.BYTES, isPatched ? ~length : length);
+    Row row = new Row(slab, filled + HEAD_BYTES, length, isPatched);
+    filled += HEAD_BYTES + row.extent();
+    return row;
+  }
+
+  private void index(long id, Row row, boolean branch) {
+    long where = (long) numberOf(row.bytes()) << OFFSET_BITS | (row.start() - HEAD_BYTES);
+    slots.setRelease(vacate(id), (branch ? BRANCH : 0) | tag(hash(id)) | where);
     branchBytes += branch ? row.length() : 0;
   }
 
@@ -202,7 +249,12 @@ final class RowCache {
   }
 
   private void clear(int index) {
-    long slot = slots.getAndSet(index, EMPTY);
+    replaceSlot(index, EMPTY);
+  }
+
+  private void replaceSlot(int index, long notABranch) {
+    long slot = slots.get(index);
+    slots.setRelease(index, notABranch);
     if ((slot & BRANCH) != 0) {
       branchBytes -= rowAt(slab(number(slot)), offset(slot)).length();
     }
@@ -224,7 +276,7 @@ final class RowCache {
       return null;
     }
     byte[] slab = slabs.getAcquire(place(number(slot)));
-    if (slab == null || (int) I32.get(slab, 0) != number(slot)) {
+    if (slab == null || numberOf(slab) != number(slot)) {
       return null;
     }
     return idAt(slab, offset(slot)) == id ? slab : null;
@@ -262,11 +314,16 @@ final class RowCache {
     return (int) slot & OFFSET_MASK;
   }
 
+  private static int numberOf(byte[] slab) {
+    return (int) I32.get(slab, 0);
+  }
+
   private static long idAt(byte[] slab, int at) {
     return (long) I64.get(slab, at);
   }
 
   private static Row rowAt(byte[] slab, int at) {
-    return new Row(slab, at + HEAD_BYTES, (int) I32.get(slab, at + Long.BYTES));
+    int length = (int) I32.get(slab, at + Long.BYTES);
+    return new Row(slab, at + HEAD_BYTES, length ^ length >> 31, length < 0);
   }
 }

@@ -28,14 +28,17 @@ final class RowLayout implements NodeSink {
   private static final int MAX_EMBEDDED_VALUE_BYTES = 512;
 
   private final RowReader reader;
+  private final RowCache cache;
   private final long serial;
   private final int rowBytes;
-  private final List<byte[]> rows = new ArrayList<>();
+  private final List<@Nullable Row> rows = new ArrayList<>();
   private final LongStream.Builder replaced = LongStream.builder();
+  private final LongStream.Builder outdated = LongStream.builder();
   private long addedBytes;
 
-  RowLayout(RowReader reader, long serial, int rowBytes) {
+  RowLayout(RowReader reader, RowCache cache, long serial, int rowBytes) {
     this.reader = reader;
+    this.cache = cache;
     this.serial = serial;
     this.rowBytes = rowBytes;
   }
@@ -62,20 +65,20 @@ final class RowLayout implements NodeSink {
     if (value.length <= MAX_EMBEDDED_VALUE_BYTES) {
       return Value.of(value);
     }
-    return reader.new LinkedValue(Hash.of(value), add(value));
+    return reader.new LinkedValue(Hash.of(value), add(Row.of(value)));
   }
 
   @Override
   public void replaced(Subtree subtree) {
     if (subtree instanceof Linked linked) {
-      replace(linked.id);
+      replace(linked.id, linked.base());
     }
   }
 
   @Override
   public void replaced(Value value) {
     if (value instanceof LinkedValue linked) {
-      replace(linked.id);
+      replace(linked.id, NewRows.NO_ROW);
     }
   }
 
@@ -84,34 +87,68 @@ final class RowLayout implements NodeSink {
     return top == null ? NewRows.NO_ROW : link(top).id;
   }
 
-  NewRows finish() {
-    return new NewRows(serial, rows, addedBytes, replaced.build().toArray());
+  synchronized NewRows finish() {
+    return new NewRows(
+        serial, rows, addedBytes, replaced.build().toArray(), outdated.build().toArray());
   }
 
-  private Linked link(Subtree subtree) {
+  Linked link(Subtree subtree) {
     if (!(subtree instanceof Embedded embedded)) {
       return (Linked) subtree;
     }
-    byte[] row =
+    byte[] bytes =
         embedded.size == embedded.bytes.length
             ? embedded.bytes
             : Arrays.copyOfRange(embedded.bytes, embedded.start, embedded.start + embedded.size);
     byte[] reference = new byte[subtree.referenceLength()];
     subtree.writeReference(reference, 0);
-    return reader.new Linked(reference, 0, reference.length, add(row));
+    Row row = Row.of(bytes);
+    return reader.new Linked(reference, 0, reference.length, add(row)).holding(row);
   }
 
-  private long add(byte[] row) {
-    synchronized (rows) {
-      rows.add(row);
-      addedBytes += row.length;
-      return NewRows.id(serial, rows.size() - 1);
+  /**
+   * Replaces rows that keep their shape. It finds room for each one's successor, and gives the
+   * first of their ids, which follow one another.
+   */
+  long succeed(List<RowEdit> edits, Row[] room) {
+    long[] bases = new long[room.length];
+    for (int i = 0; i < room.length; i++) {
+      bases[i] = Patch.baseOf(edits.get(i).old);
+    }
+    synchronized (this) {
+      long firstId = NewRows.id(serial, rows.size());
+      cache.reserve(firstId, edits, room);
+      for (int i = 0; i < room.length; i++) {
+        long oldId = edits.get(i).oldId;
+        add(room[i]);
+        if (!room[i].isPatched()) {
+          replace(oldId, bases[i]);
+        } else if (bases[i] != NewRows.NO_ROW) {
+          replace(oldId, NewRows.NO_ROW);
+        } else {
+          outdated.add(oldId);
+        }
+      }
+      return firstId;
     }
   }
 
-  private void replace(long id) {
-    synchronized (replaced) {
+  private synchronized long add(Row row) {
+    rows.add(row);
+    addedBytes += row.length();
+    return NewRows.id(serial, rows.size() - 1);
+  }
+
+  /** {@code base} goes with it, if it is a row. */
+  private synchronized void replace(long id, long base) {
+    if (NewRows.serialOf(id) == serial) {
+      rows.set(NewRows.placeOf(id), null);
+    } else {
       replaced.add(id);
+      outdated.add(id);
+    }
+    if (base != NewRows.NO_ROW) {
+      replaced.add(base);
     }
   }
 }

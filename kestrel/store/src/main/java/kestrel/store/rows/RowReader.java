@@ -13,24 +13,56 @@ public record RowReader(RowSource source, boolean checked) {
   public final class Linked extends Subtree {
     public final long id;
 
+    /** Once it has been fetched. Threads that race to set it all set the same bytes. */
+    private @Nullable Row row;
+
     Linked(byte[] reference, int offset, int length, long id) {
       super(reference, offset, length);
       this.id = id;
     }
 
+    Linked holding(Row known) {
+      row = known;
+      return this;
+    }
+
+    Row row() {
+      Row known = row;
+      if (known == null) {
+        known = source.row(id, checked);
+        row = known;
+      }
+      return known;
+    }
+
+    /** The row without which the disk cannot give this one, or {@link NewRows#NO_ROW}. */
+    public long base() {
+      return Patch.baseOf(row());
+    }
+
     @Override
     public TrieNode open() {
-      Row row = source.row(id, checked);
-      RowNode node = nodeOf(this, row.bytes(), row.start());
+      Row known = row();
+      RowNode node = nodeOf(this, known.bytes(), known.start());
       source.entered(node);
       return node;
     }
 
     @Override
     public @Nullable TrieNode openIfAtHand() {
-      Row row = checked ? null : source.atHand(id);
-      return row == null ? null : nodeOf(this, row.bytes(), row.start());
+      Row found = checked ? null : source.withoutWaiting(id);
+      return found == null ? null : nodeOf(this, found.bytes(), found.start());
     }
+  }
+
+  /** For a row that is only to be opened and replaced, so that its reference does not matter. */
+  Linked linkTo(Row row, long id) {
+    return new Linked(row.bytes(), 0, 0, id).holding(row);
+  }
+
+  /** For a row that no source has yet. */
+  Linked linkTo(Row row, byte[] slot) {
+    return new Linked(slot, 1, slot[0], RowNode.i64(slot, RowNode.POINTER_OFFSET)).holding(row);
   }
 
   /**

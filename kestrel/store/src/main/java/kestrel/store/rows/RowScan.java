@@ -23,7 +23,7 @@ final class RowScan implements RowSource {
 
   private final RowStore rows;
   private final RowSource oneByOne;
-  private final Map<Long, byte[]> held = new HashMap<>();
+  private final Map<Long, Row> held = new HashMap<>();
 
   /** For each row on the path, the rows that it points to, in the walk's order. */
   private final Deque<long[]> path = new ArrayDeque<>();
@@ -54,8 +54,8 @@ final class RowScan implements RowSource {
 
   @Override
   public @Nullable Row atHand(long id) {
-    byte[] row = held.get(id);
-    return row == null ? oneByOne.atHand(id) : Row.of(row);
+    Row row = held.get(id);
+    return row == null ? oneByOne.atHand(id) : row;
   }
 
   /** Leaves the rows that the walk has finished with. */

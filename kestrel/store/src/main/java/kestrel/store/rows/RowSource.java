@@ -13,6 +13,11 @@ interface RowSource {
   /** Null unless the row is in memory. */
   @Nullable Row atHand(long id);
 
+  /** The same, but it may also come from the system's page cache. */
+  default @Nullable Row withoutWaiting(long id) {
+    return atHand(id);
+  }
+
   /** A row that was just asked for has been opened as a node. */
   default void entered(RowNode top) {}
 
@@ -20,12 +25,17 @@ interface RowSource {
   record WithNew(RowSource stored, NewRows added) implements RowSource {
     @Override
     public Row row(long id, boolean checked) {
-      return isNew(id) ? Row.of(added.row(id)) : stored.row(id, checked);
+      return isNew(id) ? added.row(id) : stored.row(id, checked);
     }
 
     @Override
     public @Nullable Row atHand(long id) {
-      return isNew(id) ? Row.of(added.row(id)) : stored.atHand(id);
+      return isNew(id) ? added.row(id) : stored.atHand(id);
+    }
+
+    @Override
+    public @Nullable Row withoutWaiting(long id) {
+      return isNew(id) ? added.row(id) : stored.withoutWaiting(id);
     }
 
     private boolean isNew(long id) {

@@ -29,19 +29,37 @@ public record RowState(
 
   @Override
   public State apply(Changes changes) {
-    return apply(changes, rows.nextSerial());
+    // A rejection is confirmed on a checked state, which thus shares no shortcut with the
+    // suspicion.
+    boolean isPlain = reader.checked() || changes.hasGrafts() || changes.size() == 0;
+    RowLayout layout = rows.layout(reader, rows.nextSerial());
+    return after(
+        layout,
+        rows.inParallel(
+            changes.size(),
+            () ->
+                !isPlain && top() instanceof RowReader.Linked top
+                    ? new RowUpdate(rows, reader, layout, changes).apply(top)
+                    : TrieUpdate.apply(top(), changes, layout)));
   }
 
-  public RowState apply(Changes changes, long serial) {
-    RowLayout layout = new RowLayout(reader, serial, rows.options().rowBytes());
-    Subtree top = rows.inParallel(changes.size(), () -> TrieUpdate.apply(top(), changes, layout));
+  /**
+   * Applies a part of a state that is being loaded. Its rows are whole, and stay out of the cache.
+   */
+  public RowState load(Changes changes, long serial) {
+    RowLayout layout = rows.layout(reader, serial);
+    return after(
+        layout, rows.inParallel(changes.size(), () -> TrieUpdate.apply(top(), changes, layout)));
+  }
+
+  private RowState after(RowLayout layout, @Nullable Subtree top) {
     long newTopRow = layout.topRow(top);
     NewRows added = layout.finish();
     return new RowState(
         rows,
         new RowReader(new RowSource.WithNew(reader.source(), added), reader.checked()),
         newTopRow,
-        top == null ? EMPTY_ROOT : top.hash(),
+        top == null ? EMPTY_ROOT : top.isHashed() ? top.hash() : Hash.of(top.reference()),
         new Origin(topRow, added, new AtomicBoolean()));
   }
 

@@ -65,7 +65,7 @@ public final class RowStore implements AutoCloseable {
       if (held != null) {
         return held;
       }
-      byte[] row = disk.read(id);
+      Row row = disk.read(id);
       if (row == null) {
         throw whyMissing.get();
       }
@@ -73,7 +73,7 @@ public final class RowStore implements AutoCloseable {
       if (!checked) {
         cache.put(id, row);
       }
-      return Row.of(row);
+      return row;
     }
 
     @Override
@@ -81,11 +81,25 @@ public final class RowStore implements AutoCloseable {
       Row cached = cache.get(id);
       return cached != null ? cached : unwritten(id);
     }
+
+    @Override
+    public @Nullable Row withoutWaiting(long id) {
+      Row row = atHand(id);
+      if (row == null && (row = disk.readWithoutWaiting(id)) != null) {
+        count(row);
+        cache.put(id, row);
+      }
+      return row;
+    }
+  }
+
+  RowLayout layout(RowReader reader, long serial) {
+    return new RowLayout(reader, cache, serial, options.rowBytes());
   }
 
   private @Nullable Row unwritten(long id) {
     NewRows waiting = unwritten.get(NewRows.serialOf(id));
-    return waiting == null ? null : Row.of(waiting.row(id));
+    return waiting == null ? null : waiting.row(id);
   }
 
   /** Brings what it can of these rows closer to hand. */
@@ -94,24 +108,24 @@ public final class RowStore implements AutoCloseable {
   }
 
   /** The same, but what comes as far as the heap goes to the sink. */
-  void prefetch(long[] ids, Prefetcher.RowSink sink) {
+  void prefetch(long[] ids, RowSink<Row> sink) {
     disk.prefetch(ids, counting(sink));
   }
 
-  private Prefetcher.RowSink counting(Prefetcher.RowSink sink) {
+  private RowSink<Row> counting(RowSink<Row> sink) {
     return (id, row) -> {
       count(row);
       sink.accept(id, row);
     };
   }
 
-  private void count(byte[] rowRead) {
+  private void count(Row rowRead) {
     rowsRead.increment();
-    bytesRead.add(rowRead.length);
+    bytesRead.add(rowRead.length());
   }
 
   /** Gives what it can of the rows from one id to another, which are in one file. */
-  void readRun(long first, long last, Prefetcher.RowSink sink) {
+  void readRun(long first, long last, RowSink<Row> sink) {
     disk.readRun(first, last, counting(sink));
   }
 
@@ -139,9 +153,15 @@ public final class RowStore implements AutoCloseable {
     bytesWritten.add(added.bytes());
   }
 
+  /** The rows that these outdate stay for readers of earlier states, until their turn to go. */
   public void cache(NewRows added) {
     for (int i = 0; i < added.rows().size(); i++) {
-      cache.put(NewRows.id(added.serial(), i), added.rows().get(i));
+      if (added.rows().get(i) instanceof Row row) {
+        cache.put(NewRows.id(added.serial(), i), row);
+      }
+    }
+    for (long id : added.outdated()) {
+      cache.stopSparing(id);
     }
     cache.tidy();
   }
@@ -162,7 +182,6 @@ public final class RowStore implements AutoCloseable {
   }
 
   public void delete(Batch batch, long[] ids) {
-    uncache(ids);
     disk.delete(batch, ids);
   }
 

@@ -60,9 +60,8 @@ public final class LayerRecords {
         .toList();
   }
 
-  /** The block is final. The rows that it replaced are only history now, and leave the cache. */
+  /** The block is final. */
   void keep(BlockId block) {
-    rows.uncache(longs(REPLACED, block));
     database.write(batch -> batch.delete(RECORDS, DatabaseKeys.of(UNSETTLED, block)));
   }
 
@@ -74,6 +73,7 @@ public final class LayerRecords {
     }
     long[] ids =
         IntStream.range(0, (int) extent[1]).mapToLong(i -> NewRows.id(extent[0], i)).toArray();
+    rows.uncache(ids);
     database.write(batch -> {
       rows.delete(batch, ids);
       for (char kind : new char[] {TOP_ROW, UNSETTLED, REPLACED}) {

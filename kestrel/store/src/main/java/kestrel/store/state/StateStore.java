@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
@@ -21,6 +22,7 @@ import kestrel.store.blocks.BlockStore;
 import kestrel.store.blocks.BlockUpkeep;
 import kestrel.store.disk.DatabaseKeys;
 import kestrel.store.disk.RocksDatabase;
+import kestrel.store.disk.StoreFolder;
 import kestrel.store.disk.WriteBehind;
 import kestrel.store.rows.NewRows;
 import kestrel.store.rows.RowState;
@@ -35,24 +37,37 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
 
   private static final char MADE_BY = 'M';
 
-  private record Layer(Header header, long topRow, CompletableFuture<Void> written) {
+  /** {@code write} is its number for {@link EarlySync}, once it is written. */
+  private record Layer(
+      Header header, long topRow, CompletableFuture<Void> written, AtomicLong write) {
     static Layer stored(Header header, long topRow) {
-      return new Layer(header, topRow, CompletableFuture.completedFuture(null));
+      return new Layer(
+          header,
+          topRow,
+          CompletableFuture.completedFuture(null),
+          new AtomicLong(EarlySync.EARLIER_RUNS));
     }
   }
 
   private final RocksDatabase database;
   private final RowStore rows;
   private final BlockStore blocks;
+  private final StoreFolder folder;
   private final LayerRecords records;
   private final StatePruner history;
+  private final EarlySync syncs;
   private final WriteBehind writer = new WriteBehind("state-writer", 1, MAX_UNWRITTEN);
   private final Map<Hash, Layer> live = new ConcurrentHashMap<>();
 
-  public StateStore(RocksDatabase database, RowStore rows, BlockStore blocks) {
+  /** The writer's alone. */
+  private boolean hasWritten;
+
+  public StateStore(RocksDatabase database, RowStore rows, BlockStore blocks, StoreFolder folder) {
+    this.folder = folder;
     this.database = database;
     this.rows = rows;
     this.blocks = blocks;
+    this.syncs = new EarlySync(database::sync);
     this.records = new LayerRecords(database, rows);
     this.history = new StatePruner(database, records, blocks, rows.options().historyBlocks());
   }
@@ -180,15 +195,22 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
     long topRow = ((RowState) state).topRow();
     NewRows added = origin.added();
     rows.stage(added);
-    CompletableFuture<Void> written = writer.submit(() -> write(header.id(), topRow, added));
-    live.put(header.hash(), new Layer(header, topRow, written));
+    AtomicLong write = new AtomicLong();
+    CompletableFuture<Void> written =
+        writer.submit(() -> write.set(write(header.id(), topRow, added)));
+    live.put(header.hash(), new Layer(header, topRow, written, write));
     return true;
   }
 
-  private void write(BlockId block, long topRow, NewRows added) {
+  private long write(BlockId block, long topRow, NewRows added) {
     rows.cache(added);
+    if (!hasWritten) {
+      folder.allowPatches();
+      hasWritten = true;
+    }
     records.add(block, topRow, added);
     rows.unstage(added);
+    return syncs.follow();
   }
 
   /** Makes this block's state durable, and gives the blocks above F up to it, ascending. */
@@ -205,7 +227,7 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
       path.add(layer.header);
     }
     writer.await(target.written);
-    database.sync();
+    syncs.await(target.write.get());
     return path.reversed();
   }
 
@@ -290,6 +312,7 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
   @Override
   public void close() {
     writer.close();
+    syncs.close();
     history.close();
   }
 }

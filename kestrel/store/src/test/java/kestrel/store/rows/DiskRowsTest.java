@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,17 +17,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.protocol.LocalFault;
 import kestrel.store.TestChain;
 import kestrel.store.api.StoreOptions;
 import kestrel.store.disk.RocksDatabase;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskRowsTest {
   private static final int ROWS = 1000;
@@ -41,14 +46,16 @@ class DiskRowsTest {
   /** Of every length from none to many pages, with runs of zeros. */
   private static NewRows randomRows() {
     Random random = new Random(1);
-    List<byte[]> rows = new ArrayList<>();
+    List<@Nullable Row> rows = new ArrayList<>();
+    long bytes = 0;
     for (int i = 0; i < ROWS; i++) {
       byte[] row = new byte[i == 501 ? 1_500_000 : 3 * i];
       random.nextBytes(row);
       Arrays.fill(row, row.length / 3, row.length / 2, (byte) 0);
-      rows.add(row);
+      rows.add(Row.of(row));
+      bytes += row.length;
     }
-    return new NewRows(7, rows, rows.stream().mapToLong(row -> row.length).sum(), new long[0]);
+    return new NewRows(7, rows, bytes, new long[0], new long[0]);
   }
 
   @BeforeEach
@@ -70,7 +77,7 @@ class DiskRowsTest {
 
   @Test
   void theSmallestFilesMoveIntoTheDatabaseWhenThereAreTooMany() {
-    NewRows small = new NewRows(8, added.rows().subList(0, 400), 240_000, new long[0]);
+    NewRows small = new NewRows(8, added.rows().subList(0, 400), 240_000, new long[0], new long[0]);
     database.write(batch -> disk.put(batch, small));
     disk.keepAtMost(1);
     close();
@@ -78,12 +85,12 @@ class DiskRowsTest {
 
     assertThat(folder.toFile().list()).hasSize(1);
     assertThat(disk.liveInFiles()).hasSize(ROWS);
-    assertThat(disk.read(NewRows.id(8, 399))).isEqualTo(small.rows().get(399));
+    assertThat(read(NewRows.id(8, 399))).isEqualTo(small.row(399).toBytes());
   }
 
   @Test
   void aFileThatTheDatabaseDoesNotNameYetIsNotMoved() {
-    NewRows small = new NewRows(8, added.rows().subList(0, 400), 240_000, new long[0]);
+    NewRows small = new NewRows(8, added.rows().subList(0, 400), 240_000, new long[0], new long[0]);
     database.write(batch -> {
       disk.put(batch, small);
       disk.keepAtMost(1);
@@ -91,7 +98,7 @@ class DiskRowsTest {
     close();
     open(OPTIONS);
 
-    assertThat(disk.read(NewRows.id(8, 399))).isEqualTo(small.rows().get(399));
+    assertThat(read(NewRows.id(8, 399))).isEqualTo(small.row(399).toBytes());
   }
 
   @Test
@@ -109,7 +116,7 @@ class DiskRowsTest {
     assertThat(fileNames()).containsExactly("7-1.rows");
     assertThat(Files.size(folder.resolve("7-1.rows"))).isLessThan(before / 2);
     assertRows(place -> place % 2 == 0);
-    assertThat(disk.read(id(1))).isNull();
+    assertThat(read(id(1))).isNull();
 
     delete(place -> place % 2 == 0 && place % 100 != 0);
     disk.awaitIdle();
@@ -117,7 +124,65 @@ class DiskRowsTest {
     reader.join();
     assertThat(fileNames()).isEmpty();
     assertRows(place -> place % 100 == 0);
-    assertThat(disk.read(id(2))).isNull();
+    assertThat(read(id(2))).isNull();
+  }
+
+  @Test
+  void filesAreMergedAndAJoinDeletesOnlyItsOwnUpdatesFromTheResult() throws IOException {
+    for (long serial = 8; serial <= 10; serial++) {
+      NewRows more =
+          new NewRows(serial, added.rows().subList(0, 400), 240_000, new long[0], new long[0]);
+      int kept = serial == 10 ? 3 : 150;
+      long[] dead = LongStream.range(NewRows.id(serial, kept), NewRows.id(serial, 400)).toArray();
+      database.write(batch -> disk.put(batch, more));
+      database.write(batch -> disk.delete(batch, dead));
+    }
+    disk.awaitIdle();
+    close();
+    open(OPTIONS);
+
+    assertThat(fileNames()).hasSize(2);
+    assertThat(disk.liveInFiles()).hasSize(ROWS + 300);
+    assertThat(read(NewRows.id(8, 149))).isEqualTo(added.row(149).toBytes());
+    assertThat(read(NewRows.id(8, 150))).isNull();
+    assertThat(read(NewRows.id(10, 2))).isEqualTo(added.row(2).toBytes());
+
+    disk.deleteSerials(0, 9, _ -> {});
+    close();
+    open(OPTIONS);
+
+    assertThat(disk.liveInFiles()).hasSize(150).allMatch(id -> NewRows.serialOf(id) == 9);
+    assertThat(read(NewRows.id(9, 149))).isEqualTo(added.row(149).toBytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100_000})
+  void aPatchedRowIsItsBaseWithItsChangesAndIsGoneWithoutIt(int claimedBytes) {
+    byte[] wanted = added.row(333).toBytes().clone();
+    byte[] mask = Patch.maskAfter(added.row(333));
+    for (int at : new int[] {0, 500, wanted.length - 1}) {
+      wanted[at]++;
+      Patch.mark(mask, at, 1);
+    }
+    Row row =
+        new Row(Arrays.copyOf(wanted, Row.extent(wanted.length, true)), 0, wanted.length, true);
+    Patch.writeHead(row, id(333), mask);
+    NewRows patched =
+        new NewRows(
+            8,
+            Collections.<@Nullable Row>singletonList(row),
+            claimedBytes,
+            new long[0],
+            new long[0]);
+    database.write(batch -> disk.put(batch, patched));
+    delete(place -> place % 2 == 1 && place != 333);
+    disk.awaitIdle();
+
+    assertThat(read(NewRows.id(8, 0))).isEqualTo(wanted);
+
+    delete(place -> place % 2 == 0 || place == 333);
+    disk.awaitIdle();
+    assertThat(read(NewRows.id(8, 0))).isNull();
   }
 
   @Test
@@ -158,12 +223,12 @@ class DiskRowsTest {
     close();
     flipABitOfTheFirstRow();
     open(OPTIONS.withDirectReads(true));
-    Map<Long, byte[]> fetched = new HashMap<>();
+    Map<Long, Row> fetched = new HashMap<>();
     long[] absent = {id(ROWS), NewRows.id(8, 0)};
     disk.prefetch(absent, fetched::put);
     disk.prefetch(IntStream.range(0, ROWS).mapToLong(this::id).toArray(), fetched::put);
     assertThat(fetched).hasSize(ROWS - 2).doesNotContainKeys(id(0), id(501));
-    fetched.forEach((id, row) -> assertThat(row).isEqualTo(added.row(id)));
+    fetched.forEach((id, row) -> assertThat(row.toBytes()).isEqualTo(added.row(id).toBytes()));
   }
 
   @Test
@@ -189,7 +254,11 @@ class DiskRowsTest {
   private void assertRows(IntPredicate which) {
     IntStream.range(0, ROWS)
         .filter(which)
-        .forEach(place -> assertThat(disk.read(id(place))).isEqualTo(added.rows().get(place)));
+        .forEach(place -> assertThat(read(id(place))).isEqualTo(added.row(place).toBytes()));
+  }
+
+  private byte @Nullable [] read(long id) {
+    return disk.read(id) instanceof Row row ? row.toBytes() : null;
   }
 
   private long id(int place) {

@@ -31,7 +31,7 @@ class RowCacheTest {
       long id = 1L + random.nextInt(4000);
       Row row = cache.get(id);
       if (row == null) {
-        cache.put(id, rowOf(id));
+        cache.put(id, Row.of(rowOf(id)));
       } else {
         assertThat(row.toBytes()).isEqualTo(rowOf(id));
         hits++;
@@ -50,11 +50,11 @@ class RowCacheTest {
     branch[2] = 3;
     branch[4] = -1;
     branch[5] = -1;
-    cache.put(1, branch);
-    cache.put(2, rowOf(2));
-    cache.put(3, rowOf(3));
+    cache.put(1, Row.of(branch));
+    cache.put(2, Row.of(rowOf(2)));
+    cache.put(3, Row.of(rowOf(3)));
     for (long id = 4; id < 6000; id++) {
-      cache.put(id, rowOf(id));
+      cache.put(id, Row.of(rowOf(id)));
       cache.tidy();
       assertThat(cache.get(2)).isNotNull();
     }
