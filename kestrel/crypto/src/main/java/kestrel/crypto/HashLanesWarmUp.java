@@ -43,7 +43,7 @@ final class HashLanesWarmUp {
     for (int tries = 0; tries < MAX_TRIES && !isWarm; tries++) {
       long before = threads.getCurrentThreadAllocatedBytes();
       for (int call = 0; call < CALLS_PER_TRY; call++) {
-        lanes.compress(2);
+        lanes.compress(1);
       }
       isWarm = threads.getCurrentThreadAllocatedBytes() == before;
       // A busy compiler may take long to come to it.

@@ -62,6 +62,12 @@ final class RowCache {
   private static final VarHandle I64 =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final int LINE_BYTES = 64;
+
+  /** With its entry's head, a branch that has every child takes about so much. */
+  private static final int BRANCH_BYTES = 680;
+
+  private long unlikely = Long.MAX_VALUE;
   private final int slabBytes;
   private final AtomicReferenceArray<byte @Nullable []> slabs;
   private final int maxSlabs;
@@ -95,6 +101,7 @@ final class RowCache {
       long slot = slots.getAcquire(index);
       byte[] slab = slabHolding(slot, id, hash);
       if (slab != null) {
+        touch(slab, offset(slot), BRANCH_BYTES);
         if ((slot & READ) == 0) {
           slots.compareAndSet(index, slot, slot | READ);
         }
@@ -102,6 +109,34 @@ final class RowCache {
       }
     }
     return null;
+  }
+
+  /**
+   * Starts to bring an id's bucket from memory. A loop of these waits for many at once, where a
+   * loop of {@link #get} waits for each.
+   */
+  void touch(long id) {
+    use(slots.getPlain(firstSlot(id)));
+  }
+
+  /** The same for a whole row. */
+  void touch(Row row) {
+    touch(row.bytes(), row.start(), row.extent());
+  }
+
+  private void touch(byte[] bytes, int start, int count) {
+    int sum = 0;
+    for (int at = Math.min(start + count, bytes.length - 1); at >= start; at -= LINE_BYTES) {
+      sum += bytes[at];
+    }
+    use(sum);
+  }
+
+  /** Java has no prefetch, and the compiler drops a read whose value nothing uses. */
+  private void use(long value) {
+    if (value == unlikely) {
+      unlikely++;
+    }
   }
 
   /** A row whose room was {@linkplain #reserve reserved} is not copied. */
@@ -139,7 +174,13 @@ final class RowCache {
 
   /** The row goes with its slab, unless it is read again. */
   synchronized void stopSparing(long id) {
-    int index = find(id);
+    // A tag that is alone in its bucket is trusted, since a mistake costs only a read.
+    int index = -1;
+    for (int each = firstSlot(id), end = each + SLOTS_PER_BUCKET; each < end; each++) {
+      if ((slots.getPlain(each) & TAG_MASK) == tag(hash(id))) {
+        index = index < 0 ? each : find(id);
+      }
+    }
     if (index >= 0) {
       replaceSlot(index, slots.get(index) & ~(READ | BRANCH));
     }
@@ -232,7 +273,7 @@ final class RowCache {
   private void index(long id, Row row, boolean branch) {
     long where = (long) numberOf(row.bytes()) << OFFSET_BITS | (row.start() - HEAD_BYTES);
     slots.setRelease(vacate(id), (branch ? BRANCH : 0) | tag(hash(id)) | where);
-    branchBytes += branch ? row.length() : 0;
+    branchBytes += branch ? BRANCH_BYTES : 0;
   }
 
   /** An empty slot of this bucket. A full one, which is rare, loses a row. */
@@ -256,7 +297,7 @@ final class RowCache {
     long slot = slots.get(index);
     slots.setRelease(index, notABranch);
     if ((slot & BRANCH) != 0) {
-      branchBytes -= rowAt(slab(number(slot)), offset(slot)).length();
+      branchBytes -= BRANCH_BYTES;
     }
   }
 

@@ -26,7 +26,7 @@ public final class RowStore implements AutoCloseable {
 
   private final DiskRows disk;
   private final StoreOptions options;
-  private final RowCache cache;
+  final RowCache cache;
   private final Map<Long, NewRows> unwritten = new ConcurrentHashMap<>();
   private final AtomicLong nextSerial;
   private final AtomicLong highestStagedSerial = new AtomicLong();
@@ -159,6 +159,9 @@ public final class RowStore implements AutoCloseable {
       if (added.rows().get(i) instanceof Row row) {
         cache.put(NewRows.id(added.serial(), i), row);
       }
+    }
+    for (long id : added.outdated()) {
+      cache.touch(id);
     }
     for (long id : added.outdated()) {
       cache.stopSparing(id);

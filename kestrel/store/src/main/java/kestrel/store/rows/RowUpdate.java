@@ -93,11 +93,17 @@ final class RowUpdate {
   private void fetch(List<RowEdit> level) {
     List<RowEdit> waiting = new ArrayList<>();
     for (RowEdit edit : level) {
+      rows.cache.touch(edit.oldId);
+    }
+    for (RowEdit edit : level) {
       if (reader.source().atHand(edit.oldId) instanceof Row row) {
         edit.old = row;
       } else {
         waiting.add(edit);
       }
+    }
+    for (RowEdit edit : level) {
+      rows.cache.touch(edit.old);
     }
     if (waiting.size() > 1) {
       rows.prefetch(waiting.stream().mapToLong(edit -> edit.oldId).toArray());
