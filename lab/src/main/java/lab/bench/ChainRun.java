@@ -129,6 +129,7 @@ final class ChainRun {
       long cpuBeforeMillis = node.proc().cpuMillis();
       Announce announcement = beginSlotOf(block);
       peer.finalizeBehind(stage.library().ancestor(block, 1));
+      boolean builds = mayBeBuilt(i) && canBuildInPlaceOf(block);
       boolean opensSeries = isPooled(i) && !isPooled(i - 1);
       boolean poolsNext = isPooled(i) && isPooled(i + 1) && i + 1 < blocks.size();
       if (opensSeries) {
@@ -148,7 +149,7 @@ final class ChainRun {
       } else if (!isPooled(i)) {
         timeImport(announcement, pace, unseen, unseenOwn);
         unseenCpu.add((double) (node.proc().cpuMillis() - cpuBeforeMillis));
-      } else if (pooled.count() > 0 && canBuildInPlaceOf(block)) {
+      } else if (builds) {
         timeBuild(block, pace);
         courier.deliver(announcement);
       } else {
@@ -160,6 +161,27 @@ final class ChainRun {
       progress.accept(block.number());
     }
     phases.put("paced", Usage.of(node.proc(), blocks.size()).since(start));
+  }
+
+  /** The first pooled block that is timed is always imported. */
+  private static boolean mayBeBuilt(int pacedIndex) {
+    return pacedIndex > 2 && isPooled(pacedIndex) && isPooled(pacedIndex - 1);
+  }
+
+  /** The authors follow from the genesis, so in a short run it is luck whether the node builds. */
+  static int turnsToBuild(Committee committee, int unpacedBlocks, int pacedBlocks) {
+    int turns = 0;
+    long slot = committee.genesis().slot();
+    for (int i = -unpacedBlocks; i < pacedBlocks; i++) {
+      long parentSlot = slot;
+      slot = committee.slotAfter(parentSlot);
+      turns += mayBeBuilt(i) && isTurnToBuild(committee, parentSlot, slot) ? 1 : 0;
+    }
+    return turns;
+  }
+
+  private static boolean isTurnToBuild(Committee committee, long parentSlot, long slot) {
+    return committee.isNodeFirstBackup(slot) && slot - parentSlot < FROZEN_SLOTS;
   }
 
   private static boolean isPooled(int pacedIndex) {
@@ -211,8 +233,7 @@ final class ChainRun {
   }
 
   private boolean canBuildInPlaceOf(Header block) {
-    return stage.committee().isNodeFirstBackup(block.slot())
-        && slotsSinceParent(block) < FROZEN_SLOTS
+    return isTurnToBuild(stage.committee(), stage.library().ancestor(block, 1).slot(), block.slot())
         && node.clockMillis() < backupMillis(block);
   }
 

@@ -34,6 +34,10 @@ record Plan(
    * for the node to see a fresh block become final (S9).
    */
   int rejoinBlocks() {
+    return rejoinBlocks(blocks);
+  }
+
+  static int rejoinBlocks(int blocks) {
     return 6 + blocks / 32;
   }
 

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.conformance.Json;
+import kestrel.store.Store;
+import kestrel.store.api.StoreOptions;
 import lab.Repository;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,11 +25,26 @@ class ShortBenchesTest {
     JsonNode report =
         bench(
             "import --accounts 5000 --blocks 18 --paced 16 --interval-millis 100"
-                + " --fork-depth 1 --costly 1 --deep-keys 1");
+                + " --fork-depth 1 --costly 1 --deep-keys 1 --seed "
+                + seedThatLetsTheNodeBuild());
 
     assertThat(report.get("build_count").asInt()).isPositive();
     for (CostlyBlocks.Kind kind : CostlyBlocks.Kind.values()) {
       assertThat(report.has("costly_" + kind + "_max_ms")).as("%s", kind).isTrue();
+    }
+  }
+
+  private long seedThatLetsTheNodeBuild() {
+    for (long seed = 1; ; seed++) {
+      Workload workload = new Workload(seed, 5000);
+      try (Store store =
+          Store.open(
+              folder.resolve("seed-" + seed), StoreOptions.defaults().unsynced(), workload::load)) {
+        Committee committee = new Committee(workload, store.genesis());
+        if (ChainRun.turnsToBuild(committee, 2 + Plan.rejoinBlocks(18), 16) >= 2) {
+          return seed;
+        }
+      }
     }
   }
 
