@@ -36,6 +36,7 @@ final class ChainRun {
   private final LabPeer peer;
   private final Courier courier;
   private final ChainParams params;
+  private final int blockSize;
   private final LongConsumer progress;
   private final Timings catchUp = new Timings("catch_up");
   private final Timings pooled = new Timings("pooled");
@@ -54,8 +55,9 @@ final class ChainRun {
   private int latePools;
 
   /** {@code progress} hears the number of the node's head. */
-  ChainRun(Stage stage, LongConsumer progress) {
+  ChainRun(Stage stage, int blockSize, LongConsumer progress) {
     this.stage = stage;
+    this.blockSize = blockSize;
     this.node = stage.node();
     this.peer = stage.peer();
     this.courier = stage.courier();
@@ -127,6 +129,7 @@ final class ChainRun {
       long cpuBeforeMillis = node.proc().cpuMillis();
       Announce announcement = beginSlotOf(block);
       peer.finalizeBehind(stage.library().ancestor(block, 1));
+      boolean builds = mayBeBuilt(i) && canBuildInPlaceOf(block);
       boolean opensSeries = isPooled(i) && !isPooled(i - 1);
       boolean poolsNext = isPooled(i) && isPooled(i + 1) && i + 1 < blocks.size();
       if (opensSeries) {
@@ -146,7 +149,7 @@ final class ChainRun {
       } else if (!isPooled(i)) {
         timeImport(announcement, pace, unseen, unseenOwn);
         unseenCpu.add((double) (node.proc().cpuMillis() - cpuBeforeMillis));
-      } else if (pooled.count() > 0 && canBuildInPlaceOf(block)) {
+      } else if (builds) {
         timeBuild(block, pace);
         courier.deliver(announcement);
       } else {
@@ -160,6 +163,27 @@ final class ChainRun {
     phases.put("paced", Usage.of(node.proc(), blocks.size()).since(start));
   }
 
+  /** The first pooled block that is timed is always imported. */
+  private static boolean mayBeBuilt(int pacedIndex) {
+    return pacedIndex > 2 && isPooled(pacedIndex) && isPooled(pacedIndex - 1);
+  }
+
+  /** The authors follow from the genesis, so in a short run it is luck whether the node builds. */
+  static int turnsToBuild(Committee committee, int unpacedBlocks, int pacedBlocks) {
+    int turns = 0;
+    long slot = committee.genesis().slot();
+    for (int i = -unpacedBlocks; i < pacedBlocks; i++) {
+      long parentSlot = slot;
+      slot = committee.slotAfter(parentSlot);
+      turns += mayBeBuilt(i) && isTurnToBuild(committee, parentSlot, slot) ? 1 : 0;
+    }
+    return turns;
+  }
+
+  private static boolean isTurnToBuild(Committee committee, long parentSlot, long slot) {
+    return committee.isNodeFirstBackup(slot) && slot - parentSlot < FROZEN_SLOTS;
+  }
+
   private static boolean isPooled(int pacedIndex) {
     int place = pacedIndex % ROUND_BLOCKS;
     return place >= 1 && place <= 1 + POOLED_AHEAD;
@@ -171,8 +195,7 @@ final class ChainRun {
             catchUp, pooled, pooledOwn, unseen, unseenOwn, built, builtOwn, pooledCpu, unseenCpu);
     report.put("catch_up_blocks_per_s", catchUpBlocksPerSecond);
     report.put("warm_catch_up_blocks_per_s", warmBlocksPerSecond);
-    phases.forEach(
-        (name, used) -> used.reportPerTransaction(report, name, params.maxTransactions()));
+    phases.forEach((name, used) -> used.reportPerTransaction(report, name, blockSize));
     all.forEach(timings -> timings.summarize(report));
     report.put("builds_not_full", shortBuilds);
     report.put("pools_not_full", shortPools);
@@ -210,8 +233,7 @@ final class ChainRun {
   }
 
   private boolean canBuildInPlaceOf(Header block) {
-    return stage.committee().isNodeFirstBackup(block.slot())
-        && slotsSinceParent(block) < FROZEN_SLOTS
+    return isTurnToBuild(stage.committee(), stage.library().ancestor(block, 1).slot(), block.slot())
         && node.clockMillis() < backupMillis(block);
   }
 
@@ -251,7 +273,7 @@ final class ChainRun {
     node.await("author in slot " + held.slot(), () -> peer.authored(held.slot()) != null);
     LabPeer.Authored own = requireNonNull(peer.authored(held.slot()));
     built.add(Timings.millisBetween(openedNanos, own.heardNanos()));
-    shortBuilds += own.transactions() < params.maxTransactions() ? 1 : 0;
+    shortBuilds += own.transactions() < blockSize ? 1 : 0;
     node.await("adopt " + own.header(), () -> peer.headNanos(own.header()) != null);
     JsonNode times = node.timesOf(own.header());
     builtOwn.add((double) (times.get("built").asLong() - times.get("buildStarted").asLong()));
