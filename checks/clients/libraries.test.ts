@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { LIBRARIES, type Library } from "./libraries.js";
-import { Network, type Node } from "./network.js";
+import { Network, type Node, OTHER_PRESET } from "./network.js";
 import { AMOUNT, connect, FEES, QUOTE_BLOCKS, sendUntilFinal } from "./payments.js";
 import { type Hex, program } from "./repository.js";
 import { sizeOf } from "./scale.js";
@@ -152,7 +152,7 @@ test("client libraries, through Kestrel", { timeout: 600_000, concurrency: true 
       api.tx.upgrade.schedule(program(2), at),
     );
     assert.equal(dispatchError, undefined);
-    const firstBirth = await node.finalizedHash(at + QUOTE_BLOCKS);
+    const firstBirth = await node.finalizedHash(at + QUOTE_BLOCKS * (OTHER_PRESET.pace ?? 1));
     await Promise.all(users.map((user) => user.hearsOf(firstBirth)));
     await allPay(2);
     for (const user of users) {

@@ -11,7 +11,7 @@ import { temporaryFolder } from "./folders.js";
 
 export const SLOT_MILLIS = 1000;
 /** With `TESSERA_PRESET=fast` the same tests run on that preset, whose U is as long as their slot. */
-const OTHER_PRESET = process.env.TESSERA_PRESET === "fast" ? FAST : {};
+export const OTHER_PRESET: Partial<typeof FAST> = process.env.TESSERA_PRESET === "fast" ? FAST : {};
 /** Nodes with new logs vote only if they were up before slot 0 (spec S2), even on a busy machine. */
 const LEAD_MILLIS = 25_000;
 const DEADLINE_MILLIS = 120_000;

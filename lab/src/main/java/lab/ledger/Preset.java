@@ -36,7 +36,16 @@ public enum Preset {
       return full;
     }
     // Room for 10,000 transactions a second, so that bursts of twice the target leave no queue.
-    return new ChainParams(genesisMillis, full.slotMillis(), full.ranks(), 2 * full.maxTransactions(), 2 * full.maxBodyBytes(), full.beginFuel(), full.admitFuel(), 2 * full.endFuel(), 2 * full.blockFuel(),
+    return new ChainParams(
+        genesisMillis,
+        full.slotMillis(),
+        full.ranks(),
+        2 * full.maxTransactions(),
+        2 * full.maxBodyBytes(),
+        full.beginFuel(),
+        full.admitFuel(),
+        2 * full.endFuel(),
+        2 * full.blockFuel(),
         new Timings(
             Math.max(full.gossipMillis(), LEAST.gossipMillis()),
             Math.max(full.widthMillis(), LEAST.widthMillis()),
