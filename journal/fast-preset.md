@@ -1,0 +1,78 @@
+# Final in a second: the fast preset
+
+**The problem.** Six of a user's seven seconds were the slot. Shortening the slot alone failed: with 500 ms a mixed network's p99 was 2.9 to 12 s, and with 250 ms it fell hundreds of blocks behind.
+All figures here are for 600 keys in three regions, 80, 140 and 200 ms apart, at 500 transactions a second, unless said otherwise. [The results](../docs/results/fast.md) have the current ones.
+
+## Were transactions lost?
+
+In a collapsed network the history checker had called 1,440 accepted transactions lost. We collapsed one again at `82e20c19`: 250 ms slots, eight mixed processes on five cores, 1,500 a second for 30 s.
+Five minutes later 34,316 of the 45,062 that had been accepted were not final, and the checker called some of them lost. None was.
+
+- Both wallet nodes still counted every one in their next nonces.
+- We restarted the same folders without the delays, and sent nothing again. All 34,316 were in finalized blocks 124 s later.
+
+The checker calls a transaction lost once three blocks with room have passed it over, and blocks were nearly empty. By our reading of the code, T was 41 ms, so validators took themselves to be behind and wanted no transactions.
+We left the check as it is: a network that does this should fail.
+
+## Taking time out of the slot's arithmetic
+
+T and a backup's window were a sixth of a slot, and some sixty waits were counted in slots.
+
+| Option | Verdict |
+|---|---|
+| Floors in the code, such as T ≥ 500 ms | Changes what every existing genesis with short slots means |
+| A setting for each wait | Sixty settings, most combinations unsafe |
+| **Three timings in the genesis, and one unit, U = max(slot, 2T)** | Chosen. They are optional bytes at the end of `Params`, so an old genesis keeps its hash, and its U is its slot |
+
+The program had the same fault. A roll call allowed for three blocks of lag, which a healthy fast chain always has, and a quote could double in two seconds.
+We first meant it to read T from `System.Params`. But the metadata gives that item a fixed type, and libraries decode by it. So the genesis stores `System.Pace`, the blocks in one U.
+
+Eras stay counts of blocks. The program could have tried older births, but a wallet that believes a payment has expired may sign another, and pay twice.
+
+**What one missed constant costs.** Before the signing rules were in U, any lag of three slots made all 600 keys send a heartbeat in every slot, which kept finality late for good: 2 to 4 s from slot to finality, on nine Kestrels with seven cores.
+
+## The length of a slot
+
+The floor for a round is 200 ms, since each phase needs a vote from the farthest region. We traced a round on nine Kestrels with twelve busy cores. Medians, in ms:
+
+| Wire | Finalizing | Saving the votes, twice | Signing and its log, twice | Gossip and checks, twice | Round |
+|---|---|---|---|---|---|
+| 200 | 11 | 22 | 26 | about 50 | 315 |
+
+So with 250 ms slots every block waits for the last block's round. We had expected the shortest slot to win. On 18 Kestrels and 32 cores, three seeds each, run alternately (`fast/ramp.toml`):
+
+| | 250 ms, no backups | 400 ms, a backup after 200 |
+|---|---|---|
+| p99 at 500 a second, s | 1.34, 0.89, 0.89 | **0.85, 0.84, 0.85** |
+| Median from slot to finality, ms | 586, 452, 468 | 315, 327, 310 |
+| Cores for a validator | 1.1 to 1.4 | 0.95 |
+| Worst p99 of 5 s, while 30% hang and return | 1.53, 1.24, 1.37 | 1.36, 2.64, 1.09 |
+| The same, in 10 s at 1,500 a second | 1.92, 1.41, 1.76 | 1.19, 1.64, 4.30 |
+
+We chose 400 ms for the calm figure and the CPU. The last two rows do not favour it, and we did not find the cause of its two slow spells.
+
+## Split prevotes
+
+With short slots a block often arrives while members prevote, so that some name it and some its parent. With all members up, the remaining votes settle that.
+With 180 down, any count from 221 to 400 for the block is neither a quorum nor opposed by over f, and the round waited 4T, or 2 s. We found this by reading, and have not measured the fix alone.
+
+| Option | Verdict |
+|---|---|
+| Count members that are not heard as opposing | They are still heard in the second that matters, and in a stall all are |
+| Precommit any ghost above F at once | Loses the newest block in calm rounds, for want of a few milliseconds |
+| **Precommit one slot after waking, while finality advances** | Chosen. With 6 s slots it never applies, so no old chain changes |
+
+## Two changes that were not measured alone
+
+- **Shedding starved short slots.** A loaded node paused its transactions for up to 2.5 s, and stocked two blocks. With short slots it now pauses for a third of a slot at most, and stocks U of blocks and one more.
+- **An author waits for a late parent,** for up to half a slot. In a starved run at 250 ms many heights had two or three blocks, of which the later always lose.
+
+## The simulator
+
+Its fast runs have negative numbers, so that every earlier run is as it was. Its bounds were in slots, and we first read them all as U. Seven of 300 runs then broke "liars delay finality by at most 2 slots".
+That reading was wrong: liars can make a round wait 4T, which is already 2U. The bound is now 12T, which is the same two slots without timings.
+
+## The history checker
+
+Short slots record twenty times as many votes. In a profile, signatures were half of the model's time, and decoding all votes anew for each check was a third of the rest.
+Signatures are now verified ahead on other threads, which nobody waits for, and the votes are gathered once.
