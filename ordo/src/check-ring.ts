@@ -6,6 +6,9 @@ export const MAX_MESSAGE_BYTES = 256;
 const MESSAGE_AT = 32 + 64 + 2;
 const PLACE_BYTES = MESSAGE_AT + MAX_MESSAGE_BYTES;
 
+/** Waking a thread can cost as much as a check, so none is woken for fewer. */
+const CHECKS_PER_WAKING = 4;
+
 /** A place's state has the count of its uses above these, so that a late verdict is not taken. */
 const [REFUSED, WAITING, TAKEN, ACCEPTED] = [0, 1, 2, 3];
 
@@ -32,10 +35,8 @@ export class CheckRing {
     bytes.set(message, bytes.writeUInt16LE(message.length, place * PLACE_BYTES + 96));
     Atomics.store(states, place, (Atomics.load(states, place) | 3) + 1 + WAITING);
     Atomics.store(states, PLACES, (place + 1) % PLACES);
-  }
-
-  wakeOne(): void {
-    Atomics.notify(this.states, PLACES, 1);
+    const earlier = Atomics.load(states, (place + PLACES - CHECKS_PER_WAKING) % PLACES);
+    if (place % CHECKS_PER_WAKING === 0 && (earlier & 3) === WAITING) Atomics.notify(states, PLACES, 1);
   }
 
   /** A copy. */

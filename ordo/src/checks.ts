@@ -11,8 +11,6 @@ import { SCHEMES } from "./crypto.js";
 const THREADS = Math.min(availableParallelism() - 1, 3);
 /** So many checks in a second take a twentieth of the node's thread. */
 const BUSY_CHECKS = 1000;
-/** Waking a thread costs a sixth of a check. */
-const CHECKS_PER_WAKING = 4;
 /** A bad signature wastes no more checks than this. */
 export const CHECKS_AHEAD = 32;
 
@@ -50,7 +48,6 @@ export class Check {
     posted[this.place]?.settle();
     posted[this.place] = this;
     ring.post(key, message, signature);
-    if (this.place % CHECKS_PER_WAKING === 0) ring.wakeOne();
   }
 
   get isOpen(): boolean {

@@ -35,6 +35,7 @@ const TUNING = {
   valueEncoding: "buffer",
   compression: false,
   cacheSize: 4 << 20,
+  blockSize: 1024,
 };
 
 /**

@@ -4,11 +4,12 @@
  */
 
 import type { Hash, Header } from "../codec/block.js";
-import { toHex, u64, type Codec } from "../codec/scale.js";
+import { toHex, u64 } from "../codec/scale.js";
 import { Recent } from "../recent.js";
 import type { Steps } from "../steps.js";
 import type { Update } from "../trie/edit.js";
 import { digest, fromBinary, NO_ADDRESS, type Binary } from "../trie/node.js";
+import { isIntact } from "../trie/pages.js";
 import { Trie, type Entries } from "../trie/trie.js";
 import type { Database } from "./database.js";
 
@@ -16,7 +17,6 @@ import type { Database } from "./database.js";
 const CACHE_BYTES = 2 ** 25;
 const LAST_PAGE = "last-page";
 
-const Page: Codec<Buffer> = { read: (reader) => reader.take(reader.remaining), write: (it) => it };
 export const pageKey = (number: number) => `page/${number.toString(16).padStart(10, "0")}`;
 
 /** A state was dropped while it was being read (F10). That is no fault of the disk. */
@@ -73,9 +73,12 @@ export class States {
       if (entry && digest(entry) === hash) return entry;
       return lacking(`the trie entry ${toHex(fromBinary(hash))}`);
     }
-    const readPage = (key: string) => database.read(Page, key) ?? lacking(key);
+    function readPage(number: number): Buffer {
+      const page = database.get(pageKey(number));
+      return page && isIntact(page, number) ? page : lacking(pageKey(number));
+    }
     return {
-      page: (number) => cache.obtain(number, () => readPage(pageKey(number))),
+      page: (number) => cache.obtain(number, () => readPage(number)),
       newPage: () => ++this.lastPage,
       byHash: (hash) => cache.obtain(hash, () => readEntry(hash)),
     };
@@ -83,7 +86,7 @@ export class States {
 
   putPages(pages: Update["pages"]): void {
     for (const [number, page] of pages) {
-      this.database.write(Page, pageKey(number), page);
+      this.database.put(pageKey(number), page);
       this.cache.obtain(number, () => page);
     }
     this.database.write(u64, LAST_PAGE, this.lastPage);

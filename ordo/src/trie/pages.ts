@@ -4,12 +4,15 @@
  * ones, so the database need not merge them. See journal/ordo-pages.md.
  */
 
+import { crc32 } from "node:zlib";
 import { Node, type Address } from "./node.js";
 
 /** An entry that is larger has a page to itself. */
 const PAGE_BYTES = 2048;
 const OFFSETS = 2 ** 11;
 const LENGTH_BYTES = 3;
+/** Each page ends in one. It starts from the page's number, so that none can pass for another. */
+const CHECKSUM_BYTES = 4;
 
 export interface Pages {
   page(number: number): Buffer;
@@ -32,6 +35,13 @@ const asBytes = (page: Buffer, start: number, end: number) => page.subarray(star
 export const nodeAt = (pages: Pages, address: Address) => at(pages, address, asNode);
 export const entryAt = (pages: Pages, address: Address) => at(pages, address, asBytes);
 
+const checksumOf = (page: Buffer, number: number) => crc32(page.subarray(0, -CHECKSUM_BYTES), number % 2 ** 32);
+
+export function isIntact(page: Buffer, number: number): boolean {
+  const end = page.length - CHECKSUM_BYTES;
+  return end > 0 && page.readUInt32LE(end) === checksumOf(page, number);
+}
+
 export class PageWriter {
   private readonly written = new Map<number, Buffer>();
   private page = Buffer.alloc(0);
@@ -42,9 +52,10 @@ export class PageWriter {
 
   /** Takes the first `bytes` of the source, of which the first `entryBytes` are the entry. */
   add(source: Buffer, entryBytes: number, bytes = entryBytes): Address {
-    if (this.length + LENGTH_BYTES + bytes > this.page.length) {
+    const needed = LENGTH_BYTES + bytes + CHECKSUM_BYTES;
+    if (this.length + needed > this.page.length) {
       this.close();
-      this.page = Buffer.allocUnsafe(Math.max(PAGE_BYTES, LENGTH_BYTES + bytes));
+      this.page = Buffer.allocUnsafe(Math.max(PAGE_BYTES, needed));
       this.number = this.pages.newPage();
       this.length = 0;
     }
@@ -55,7 +66,9 @@ export class PageWriter {
   }
 
   close(): Map<number, Buffer> {
-    if (this.length > 0) this.written.set(this.number, this.page.subarray(0, this.length));
-    return this.written;
+    if (this.length === 0) return this.written;
+    const page = this.page.subarray(0, this.length + CHECKSUM_BYTES);
+    page.writeUInt32LE(checksumOf(page, this.number), this.length);
+    return this.written.set(this.number, page);
   }
 }
