@@ -36,7 +36,8 @@ export class CheckRing {
     Atomics.store(states, place, (Atomics.load(states, place) | 3) + 1 + WAITING);
     Atomics.store(states, PLACES, (place + 1) % PLACES);
     const earlier = Atomics.load(states, (place + PLACES - CHECKS_PER_WAKING) % PLACES);
-    if (place % CHECKS_PER_WAKING === 0 && (earlier & 3) === WAITING) Atomics.notify(states, PLACES, 1);
+    if (place % CHECKS_PER_WAKING === 0 && (earlier & 3) === WAITING)
+      Atomics.notify(states, PLACES, 1);
   }
 
   /** A copy. */

@@ -177,6 +177,15 @@ test("an author that runs out of time still has last places", () => {
   assert.deepEqual([given.length, given.indexOf(`put 0 ${PUT}`)], [129, 127]);
 });
 
+test("in a short queue the newest of the usual priority go last, and in a long one they do not", () => {
+  function block(transfers: number): string {
+    const { pool, submit } = newPool();
+    submit("put 0 1", ...Array.from({ length: transfers }, (_, index) => `${index} 0 5`));
+    return [...pool.candidates(4)].map((it) => String(it).split(" ")[0]).join();
+  }
+  assert.deepEqual([4, 6, 7].map(block), ["0,1,2,put", "0,1,2,put", "0,1,2,3"]);
+});
+
 test("a high priority goes as soon as its sender's lower nonces have", () => {
   const { pool, submit } = newPool();
   submit("a 0 1", "b 0 1", "a 1 9");

@@ -2,7 +2,7 @@
 
 import type { Draft } from "../chain/execution.js";
 import { drawMessages, drawOf } from "../chain/stake.js";
-import type { Draw, Header } from "../codec/block.js";
+import { ZERO_HASH, type Draw, type Header } from "../codec/block.js";
 import type { Duty } from "../consensus/consensus.js";
 import { isUndoubted, nextToExecute } from "../consensus/rationing.js";
 import type { TreeBlock } from "../consensus/tree.js";
@@ -14,6 +14,8 @@ import { describe, report } from "../report.js";
 const LAGGING_UNITS = 2;
 /** B7: higher above F than this, a block gets no transactions, so that a stall fills no disk. */
 const LOADED_BLOCKS = 1024;
+/** V8 compiles only what has run, so a first block takes four times as long as a later one. */
+const WARMING_TRANSACTIONS = 400;
 
 export class Executor {
   /** Why each rejected block was, in case it is later justified (D3). */
@@ -25,6 +27,7 @@ export class Executor {
   private lateSince?: number;
   /** Since the last job, too many valid blocks may have lost. */
   private mayDrop = true;
+  private isWarm = false;
   private readonly draws = new WeakMap<Duty, Draw | undefined>();
   built?: { draft: Draft; startMillis: number; endMillis: number };
 
@@ -52,6 +55,25 @@ export class Executor {
       tree.isBetter(next.header, tree.head.header);
     if (mayBuild && !isNewHead) this.run(this.build(duty));
     else if (next) this.run(this.import(next));
+    else if (!this.isWarm && this.node.pool.entries.size >= WARMING_TRANSACTIONS)
+      this.run(this.warmUp());
+  }
+
+  /** Builds a block, and throws it away. */
+  private async warmUp(): Promise<void> {
+    const { chain, pool, tree } = this.node;
+    this.isWarm = true;
+    const parent = tree.head.header;
+    const draw = parent.seed && { secret: ZERO_HASH, commitment: ZERO_HASH };
+    const order = {
+      parent,
+      slot: parent.slot + 1,
+      rank: 0,
+      author: tree.head.nextAuthors[0],
+      draw,
+    };
+    const candidates = pool.candidates(WARMING_TRANSACTIONS, this.timer());
+    await inSlices(chain.building(order, candidates));
   }
 
   /** While the rules wait for the disk. Building and dropping wait for them. */
@@ -139,13 +161,10 @@ export class Executor {
       return;
     }
     const startMillis = this.node.now();
-    // A late block loses to a backup, and delays finality, so a slow author takes fewer.
-    const beganMillis = performance.now();
-    const partOfTimeUsed = () => (performance.now() - beganMillis) / consensus.slots.blockMillis;
     const { parent, slot, rank, signer } = duty;
     const isLoaded = parent.header.number < tree.finalized.header.number + LOADED_BLOCKS;
     const most = isLoaded ? Math.ceil(this.mostTransactions()) : 0;
-    const candidates = pool.candidates(most, partOfTimeUsed);
+    const candidates = pool.candidates(most, this.timer());
     const order = {
       parent: parent.header,
       slot,
@@ -161,6 +180,12 @@ export class Executor {
     }
     this.built = { draft, startMillis, endMillis: this.node.now() };
     duty.built = draft.header;
+  }
+
+  /** Gives the part of a block's time that is used. A late block loses, so a slow author takes fewer. */
+  private timer(): () => number {
+    const startMillis = performance.now();
+    return () => (performance.now() - startMillis) / this.node.consensus.slots.blockMillis;
   }
 
   /** N13: only the node's own work is a measure of load. */

@@ -1,7 +1,7 @@
 /** The order in which an author takes ready transactions (X11, Building). */
 
 import Heap from "tinyqueue";
-import { highestFirst, inLastPlaces, type Priority } from "./priority.js";
+import { highestFirst, inLastPlaces, REPORT_PRIORITY, type Priority } from "./priority.js";
 
 interface Ready {
   readonly priority: Priority;
@@ -15,15 +15,34 @@ interface Place<T> {
   readonly pooled: number;
 }
 
+/** In a short queue, those of the usual priority that first come, first served would leave out. */
+function latecomersAmong<T extends Ready>(ready: T[], most: number): T[] {
+  if (ready.length <= most || ready.length > (7 * most) / 4) return [];
+  const usual = ready.map(({ priority }) => priority).sort(highestFirst)[ready.length >> 1];
+  const isUsual = ({ priority }: T) => priority === usual;
+  if (usual >= REPORT_PRIORITY || 2 * ready.filter(isUsual).length <= ready.length) return [];
+  return ready
+    .sort((a, b) => a.arrival - b.arrival)
+    .slice(most)
+    .filter(isUsual);
+}
+
 export class BuildingOrder<T extends Ready> {
   private readonly open: Set<Place<T>>;
   /** Choices alternate between the two. Each also holds the places that the other has chosen. */
   private heaps: Heap<Place<T>>[];
+  private readonly latecomers: Set<T>;
   private choices = 0;
   private last?: Place<T>;
   private isInLastPlaces = false;
 
-  constructor(senders: { ready: T[]; pooled: number }[]) {
+  constructor(senders: { ready: T[]; pooled: number }[], most: number) {
+    this.latecomers = new Set(
+      latecomersAmong(
+        senders.flatMap(({ ready }) => ready),
+        most,
+      ),
+    );
     const withReady = senders.filter(({ ready }) => ready.length > 0);
     this.open = new Set(withReady.map((sender) => ({ ...sender, index: 0 })));
     this.heaps = this.sorted((priority) => priority);
@@ -55,6 +74,7 @@ export class BuildingOrder<T extends Ready> {
       return new Heap([...this.open], (a, b) => {
         const [first, second] = [a.ready[a.index], b.ready[b.index]];
         return (
+          Number(this.latecomers.has(first)) - Number(this.latecomers.has(second)) ||
           highestFirst(rankOf(first.priority), rankOf(second.priority)) ||
           (fewestFirst && a.pooled - b.pooled) ||
           first.arrival - second.arrival

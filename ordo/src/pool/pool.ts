@@ -431,6 +431,7 @@ export class Pool extends EventEmitter<{
         ready: run.filter(({ rank }) => rank !== NOT_READY),
         pooled: run.length,
       })),
+      most,
     );
     let staleReports = 0;
     for (let entry, taken = 0; taken < most && (entry = order.choose());) {

@@ -35,7 +35,8 @@ const asBytes = (page: Buffer, start: number, end: number) => page.subarray(star
 export const nodeAt = (pages: Pages, address: Address) => at(pages, address, asNode);
 export const entryAt = (pages: Pages, address: Address) => at(pages, address, asBytes);
 
-const checksumOf = (page: Buffer, number: number) => crc32(page.subarray(0, -CHECKSUM_BYTES), number % 2 ** 32);
+const checksumOf = (page: Buffer, number: number) =>
+  crc32(page.subarray(0, -CHECKSUM_BYTES), number % 2 ** 32);
 
 export function isIntact(page: Buffer, number: number): boolean {
   const end = page.length - CHECKSUM_BYTES;
