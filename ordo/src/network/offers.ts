@@ -43,7 +43,7 @@ const byLastRank = ({ offer: a }: Place, { offer: b }: Place) =>
   highestFirst(a.lastRank, b.lastRank) || a.order - b.order;
 const byDepth = ({ offer: a }: Place, { offer: b }: Place) =>
   a.depth! - b.depth! || a.order - b.order;
-const isWanted = ({ offer }: Place, least: Priority) =>
+const isWanted = ({ offer }: Pick<Place, "offer">, least: Priority) =>
   higher(offer.rank, 0n) >= least || offer.lastRank >= inLastPlaces(least);
 
 /** Every other offer goes to senders in turn, since a long run of high tips may never be paid. */
@@ -67,13 +67,11 @@ class Lane {
     );
   }
 
-  sort(): void {
-    for (const offer of this.unsorted.splice(0)) {
-      const place = { offer, isTaken: false };
-      this.ranked.push(place);
-      this.lastRanked.push(place);
-      if (offer.depth !== undefined) this.inTurn.push(place);
-    }
+  sortIn(offer: Offer): void {
+    const place = { offer, isTaken: false };
+    this.ranked.push(place);
+    this.lastRanked.push(place);
+    if (offer.depth !== undefined) this.inTurn.push(place);
   }
 
   highest(least: Priority): Place | undefined {
@@ -108,7 +106,7 @@ class Queue {
   private readonly direct = new Lane();
   offered = 0;
   /** It starts with all that is pooled. */
-  private hasBacklog = true;
+  private isNew = true;
 
   get length(): number {
     return this.relayed.length + this.direct.length;
@@ -128,23 +126,23 @@ class Queue {
   ): Offer[] {
     if (least === null || this.offered >= most) return [];
     const lanes = offers ? [this.direct, this.relayed] : [this.direct];
-    const unsorted = ([] as Offer[]).concat(
-      ...lanes.map((lane) => (lane.unsorted = lane.unsorted.filter(isOfUse))),
-    );
-    const fits = least === 0n && this.offered + unsorted.length <= most;
-    if (fits && !this.hasBacklog) {
-      for (const lane of lanes) lane.unsorted = [];
-      this.offered += unsorted.length;
-      return unsorted;
+    for (const lane of lanes) lane.unsorted = lane.unsorted.filter(isOfUse);
+    const fits = lanes.reduce((sum, { unsorted }) => sum + unsorted.length, this.offered) <= most;
+    const mayGoAsTheyCame = fits && !this.isNew && !lanes.some((lane) => lane.highest(least));
+    this.isNew = false;
+    const taken: Offer[] = [];
+    for (const lane of lanes) {
+      for (const offer of lane.unsorted.splice(0)) {
+        if (mayGoAsTheyCame && isWanted({ offer }, least)) taken.push(offer);
+        else lane.sortIn(offer);
+      }
     }
-    for (const lane of lanes) lane.sort();
-    const taken = [];
+    this.offered += taken.length;
     for (let offer; this.offered < most && (offer = this.pop(lanes, least));) {
       if (!isOfUse(offer)) continue;
       taken.push(offer);
       this.offered++;
     }
-    this.hasBacklog = [this.direct, this.relayed].some((lane) => lane.highest(0n));
     return taken;
   }
 
