@@ -3,7 +3,7 @@
 import btree from "sorted-btree";
 import { Recent } from "../recent.js";
 import type { Writes } from "../trie/edit.js";
-import { countBits, type Nibbles, type Node } from "../trie/node.js";
+import { countBits, type Address, type Nibbles, type Node } from "../trie/node.js";
 import type { Trie } from "../trie/trie.js";
 
 export const MAX_KEY_BYTES = 512;
@@ -18,17 +18,19 @@ const CHILD_FUEL = 5000;
 const FREE_REWRITE = 300_000;
 export const toll = { freeNodes: 16 };
 
+/** Names a node of the parent's state. One with no address goes by the way to it. */
+type Place = Address | Nibbles;
 /** The nodes on the way to a key in the parent's state, and the one that holds its value. */
-type Path = { nodes: { depthNibbles: number; bitmap: number }[]; holder?: Node };
-
-const inOrder = () => new btree.default<Nibbles>([], (a, b) => (a < b ? -1 : a === b ? 0 : 1));
+type Path = { nodes: { place: Place; bitmap: number }[]; holder?: Node };
 
 export class Overlay {
   readonly writes: Writes = new Map();
-  private readonly journal: { key: Nibbles; before: Buffer | null | undefined }[] = [];
-  /** The keys of `writes` in order, and those that it sets, once a program has asked for a next key. */
-  private readonly written = inOrder();
-  private present?: ReturnType<typeof inOrder>;
+  private readonly journal: { key: Nibbles; before: Buffer | null | undefined; places: Place[] }[] =
+    [];
+  /** The nodes on the paths of the keys of `writes`. */
+  private readonly rewritten = new Set<Place>();
+  /** The keys that `writes` sets, in order, once a program has asked for a next key. */
+  private present?: btree.default<Nibbles>;
   /** A call uses a few keys several times each. */
   private readonly paths = new Recent<Path>(8);
 
@@ -44,15 +46,17 @@ export class Overlay {
   private pathTo(key: Nibbles): Path {
     return this.paths.obtain(key, () => {
       const nodes: Path["nodes"] = [];
-      const holder = this.parent.find(key, ({ bitmap }, depthNibbles) => {
-        nodes.push({ depthNibbles, bitmap });
+      const holder = this.parent.find(key, ({ address, bitmap }, depthNibbles) => {
+        nodes.push({ place: address || key.slice(0, depthNibbles), bitmap });
       });
       return { nodes, holder };
     });
   }
 
   write(key: Nibbles, value: Buffer | null): void {
-    this.journal.push({ key, before: this.writes.get(key) });
+    const places = this.newlyRewritten(key).map(({ place }) => place);
+    for (const place of places) this.rewritten.add(place);
+    this.journal.push({ key, before: this.writes.get(key), places });
     this.change(key, value);
   }
 
@@ -61,7 +65,8 @@ export class Overlay {
   }
 
   undoTo(checkpoint: number): void {
-    for (const { key, before } of this.journal.splice(checkpoint).reverse()) {
+    for (const { key, before, places } of this.journal.splice(checkpoint).reverse()) {
+      for (const place of places) this.rewritten.delete(place);
       this.change(key, before);
     }
   }
@@ -71,17 +76,16 @@ export class Overlay {
     return DEPTH_FUEL * Math.max(this.pathTo(key).nodes.length - toll.freeNodes, 0);
   }
 
-  /** H5. The nearest written keys on either side share most of this one's path. */
+  /** H5 */
   writeToll(key: Nibbles): number {
-    if (this.writes.has(key)) return 0;
-    const neighbours = [this.written.nextLowerKey(key), this.written.nextHigherKey(key)];
     let cost = 0;
-    for (const { depthNibbles, bitmap } of this.pathTo(key).nodes.toReversed()) {
-      const place = key.slice(0, depthNibbles);
-      if (neighbours.some((other) => other?.slice(0, depthNibbles) === place)) break;
+    for (const { bitmap } of this.newlyRewritten(key))
       cost += NODE_FUEL + CHILD_FUEL * countBits(bitmap);
-    }
     return Math.max(cost - FREE_REWRITE, 0);
+  }
+
+  private newlyRewritten(key: Nibbles): Path["nodes"] {
+    return this.pathTo(key).nodes.filter(({ place }) => !this.rewritten.has(place));
   }
 
   nextKey(after: Nibbles, charge: (fuel: number) => void): Nibbles | undefined {
@@ -98,7 +102,7 @@ export class Overlay {
 
   firstSetAfter(after: Nibbles): Nibbles | undefined {
     if (!this.present) {
-      this.present = inOrder();
+      this.present = new btree.default<Nibbles>();
       for (const [key, value] of this.writes) if (value) this.present.set(key, undefined);
     }
     return this.present.nextHigherKey(after);
@@ -107,11 +111,7 @@ export class Overlay {
   private change(key: Nibbles, value: Buffer | null | undefined): void {
     if (value) this.present?.set(key, undefined);
     else this.present?.delete(key);
-    if (value === undefined) {
-      for (const keys of [this.writes, this.written]) keys.delete(key);
-    } else {
-      if (!this.writes.has(key)) this.written.set(key, undefined);
-      this.writes.set(key, value);
-    }
+    if (value === undefined) this.writes.delete(key);
+    else this.writes.set(key, value);
   }
 }

@@ -142,7 +142,7 @@ export class Edit {
       const until = from + 1 + (source[from] >> 2);
       if (!child && bitmap & (1 << nibble)) {
         while (from < until) out[at++] = source[from++];
-        addresses.push(base.address(index));
+        addresses.push(base.addressOf(index));
       }
       from = until;
       index++;

@@ -64,7 +64,7 @@ export class Node {
     readonly source: Buffer,
     readonly start: number,
     readonly end: number,
-    private readonly isInPage = false,
+    readonly address = NO_ADDRESS,
   ) {
     const kind = KIND_BY_BYTE[source[start]];
     ensureCanonical(kind);
@@ -89,7 +89,7 @@ export class Node {
         : 0;
     this.valueAt = at;
     this.childrenAt = at + valueBytes;
-    if (isInPage) return;
+    if (address) return;
     const children = countBits(this.bitmap);
     ensureCanonical(this.skipReferences(children) === end);
     ensureCanonical(!kind.branch || children > (this.hasValue ? 0 : 1));
@@ -101,7 +101,7 @@ export class Node {
   }
 
   get valueAddress(): Address {
-    return this.address(countBits(this.bitmap));
+    return this.addressOf(countBits(this.bitmap));
   }
 
   has(nibble: number): boolean {
@@ -113,8 +113,8 @@ export class Node {
     return countBits(this.bitmap & ((1 << nibble) - 1));
   }
 
-  address(index: number): Address {
-    if (!this.isInPage) return NO_ADDRESS;
+  addressOf(index: number): Address {
+    if (!this.address) return NO_ADDRESS;
     return this.source.readUIntLE(this.end + ADDRESS_BYTES * index, ADDRESS_BYTES);
   }
 

@@ -20,20 +20,20 @@ export interface Pages {
   newPage(): number;
 }
 
-function at<T>(
-  pages: Pages,
-  address: Address,
-  view: (page: Buffer, start: number, end: number) => T,
-) {
-  const page = pages.page(Math.floor(address / OFFSETS));
-  const start = (address & (OFFSETS - 1)) + LENGTH_BYTES;
-  return view(page, start, start + page.readUIntLE(start - LENGTH_BYTES, LENGTH_BYTES));
+const pageOf = (pages: Pages, address: Address) => pages.page(Math.floor(address / OFFSETS));
+const startOf = (address: Address) => (address & (OFFSETS - 1)) + LENGTH_BYTES;
+const endOf = (page: Buffer, start: number) =>
+  start + page.readUIntLE(start - LENGTH_BYTES, LENGTH_BYTES);
+
+export function nodeAt(pages: Pages, address: Address): Node {
+  const page = pageOf(pages, address);
+  return new Node(page, startOf(address), endOf(page, startOf(address)), address);
 }
 
-const asNode = (page: Buffer, start: number, end: number) => new Node(page, start, end, true);
-const asBytes = (page: Buffer, start: number, end: number) => page.subarray(start, end);
-export const nodeAt = (pages: Pages, address: Address) => at(pages, address, asNode);
-export const entryAt = (pages: Pages, address: Address) => at(pages, address, asBytes);
+export function entryAt(pages: Pages, address: Address): Buffer {
+  const page = pageOf(pages, address);
+  return page.subarray(startOf(address), endOf(page, startOf(address)));
+}
 
 const checksumOf = (page: Buffer, number: number) =>
   crc32(page.subarray(0, -CHECKSUM_BYTES), number % 2 ** 32);

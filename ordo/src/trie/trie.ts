@@ -53,7 +53,7 @@ export class Trie {
 
   child(parent: Node, nibble: number): Node {
     const index = parent.indexOf(nibble);
-    const address = parent.address(index);
+    const address = parent.addressOf(index);
     let child;
     if (address) {
       child = nodeAt(this.entries, address);
