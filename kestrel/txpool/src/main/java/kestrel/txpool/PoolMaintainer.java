@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -26,6 +27,7 @@ import kestrel.protocol.Setback;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.LastPlaces;
 import kestrel.store.api.StateGone;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,7 @@ public final class PoolMaintainer {
   private long keptBytes;
   private long toldFinalized;
   private byte @Nullable [] code;
+  private @Nullable Header triedOn;
 
   /**
    * @param beforeEntering hears of each block before the pool's watchers do
@@ -108,6 +111,24 @@ public final class PoolMaintainer {
       return;
     }
     pool.check();
+    tryAhead();
+  }
+
+  /** A trial holds only on the head that it was made on, so what is still pooled is tried again. */
+  private void tryAhead() {
+    Header head = pool.head();
+    if (Objects.equals(head, triedOn)) {
+      return;
+    }
+    triedOn = head;
+    int places = chain.store().genesis().params().maxTransactions();
+    // The first batch stops short of the last places.
+    int count = places + 2 * LastPlaces.among(places);
+    try {
+      chain.importer().tryAhead(head, pool.candidates(head, count, Set.of()).nextBatch());
+    } catch (StateGone headMoved) {
+      Setback.STATE_GONE.note(headMoved);
+    }
   }
 
   /** Makes the pool's head this final block, unless it descends from it already. */
