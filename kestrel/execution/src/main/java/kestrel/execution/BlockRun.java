@@ -37,6 +37,7 @@ final class BlockRun {
   private record Step(int storageMark, long transactionBytes, long fuelUsed) {}
 
   private static final int END_FUEL_PER_BYTE = 200;
+  private static final int USUAL_RECEIPT_BYTES = 192;
   private static final int FAILED_PROBATION = 1;
   private static final byte[] INHERENT_TAG = new ScaleWriter().ascii("TSRT").toBytes();
 
@@ -156,7 +157,7 @@ final class BlockRun {
   /** X2.1: if new code cannot run a block, the program is told, and ends this one again. */
   private CallResult callEnd() throws Rejection {
     ScaleWriter input =
-        new ScaleWriter().raw(sharedInput).u64(beginFuel).list(receipts, ScaleWriter::put);
+        new ScaleWriter(USUAL_RECEIPT_BYTES * (receipts.size() + 1)).raw(sharedInput).u64(beginFuel).list(receipts, ScaleWriter::put);
     int mark = session.storage.mark();
     CallResult end = callEnd(session, input.toBytes());
     outlookOf(end);

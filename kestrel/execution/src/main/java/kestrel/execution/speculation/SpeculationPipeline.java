@@ -33,6 +33,9 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
   private final AtomicInteger unclaimed = new AtomicInteger();
   private int handedOut;
 
+  @SuppressWarnings("UnusedVariable") // Storing it is what keeps the reads.
+  private long warmed;
+
   public SpeculationPipeline(
       List<Transaction> transactions,
       Function<List<Transaction>, List<SpeculatedTransaction>> explore) {
@@ -70,6 +73,9 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
       tryIfUnclaimed(group);
     }
     List<SpeculatedTransaction> tried = groups.get(group).join();
+    if (index % groupSize == 0) {
+      warmed += CacheWarming.read(tried);
+    }
     return tried.isEmpty()
         ? SpeculatedTransaction.untried(transactions.get(index))
         : tried.get(index % groupSize);
