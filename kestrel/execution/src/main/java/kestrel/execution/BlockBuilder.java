@@ -1,5 +1,12 @@
 package kestrel.execution;
 
+import kestrel.execution.speculation.SpeculationPipeline;
+import java.util.function.BiFunction;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+import static kestrel.execution.BlockExecutor.guarded;
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -14,30 +21,72 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 
-/** Builds one block by X5. */
-final class BlockBuilder {
+/** Builds one block by X5, from one offer of candidates or several. For one thread at a time. */
+public final class BlockBuilder {
   private final BlockContext context;
   private final Authorship turn;
+  private final BiFunction<List<Transaction>, Candidates, SpeculationPipeline> tryAhead;
+  private final List<SpeculatedTransaction> included = new ArrayList<>();
+  private final Set<Hash> taken = new HashSet<>();
   private final List<LeftOut> leftOut = new ArrayList<>();
 
-  BlockBuilder(BlockContext context, Authorship turn) {
+  /** One of these two is null. */
+  private @Nullable BlockRun run;
+
+  private Verdict.@Nullable Rejected failedBegin;
+
+  /** Calls begin. */
+  BlockBuilder(BlockContext context, Authorship turn, CallSession session, BiFunction<List<Transaction>, Candidates, SpeculationPipeline> tryAhead) {
     this.context = context;
     this.turn = turn;
-  }
-
-  BuildResult build(
-      CallSession session,
-      Candidates candidates,
-      Iterator<SpeculatedTransaction> trials,
-      BooleanSupplier stop) {
-    BlockRun run;
+    this.tryAhead = tryAhead;
     try {
       run = new BlockRun(context, turn, session);
     } catch (Rejection rejection) {
-      return new BuildResult.NoBlock(rejection.verdict());
+      failedBegin = rejection.verdict();
     }
-    List<SpeculatedTransaction> included = new ArrayList<>();
-    int room = candidates.limit();
+  }
+
+  public Header parent() {
+    return context.parent();
+  }
+
+  public Authorship turn() {
+    return turn;
+  }
+
+  public int size() {
+    return included.size();
+  }
+
+  /** A view of the transactions that it holds. */
+  public Set<Hash> taken() {
+    return Collections.unmodifiableSet(taken);
+  }
+
+  /** It asks {@code stop} before each candidate. */
+  public void fill(Candidates candidates, BooleanSupplier stop) {
+    if (run instanceof BlockRun begun) {
+      guarded(() -> {
+        try (var trials = new CandidateTrials(candidates, batch -> tryAhead.apply(batch, candidates))) {
+          take(begun, candidates, trials, stop);
+        }
+        return size();
+      });
+    }
+  }
+
+  /**
+   * Ends the block. Nothing may follow this.
+   *
+   * @param settle whether to give up the search for a larger size, if end has failed
+   */
+  public BuildResult finish(BooleanSupplier settle) {
+    return run instanceof BlockRun begun ? guarded(() -> end(begun, settle)) : new BuildResult.NoBlock(requireNonNull(failedBegin));
+  }
+
+  private void take(BlockRun run, Candidates candidates, Iterator<SpeculatedTransaction> trials, BooleanSupplier stop) {
+    int room = candidates.limit() - size();
     while (room > 0 && !run.isFull() && !stop.getAsBoolean() && trials.hasNext()) {
       SpeculatedTransaction candidate = trials.next();
       if (candidates.isPassedOver(candidate.transaction())) {
@@ -46,6 +95,7 @@ final class BlockBuilder {
       try {
         run.include(candidate);
         included.add(candidate);
+        taken.add(candidate.transaction().hash());
         candidates.taken();
         room--;
       } catch (Rejection rejection) {
@@ -53,11 +103,14 @@ final class BlockBuilder {
         candidates.leftOut(candidate.transaction());
       }
     }
+  }
+
+  private BuildResult end(BlockRun run, BooleanSupplier settle) {
     try {
       return draft(run);
     } catch (Rejection whole) {
       try {
-        shrink(run, included, candidates.keepsMost() ? stop : () -> true, whole);
+        shrink(run, settle, whole);
         return draft(run);
       } catch (Rejection rejection) {
         return new BuildResult.NoBlock(rejection.verdict());
@@ -70,7 +123,7 @@ final class BlockBuilder {
    * between that size and the last one that failed.
    */
   private void shrink(
-      BlockRun run, List<SpeculatedTransaction> included, BooleanSupplier stop, Rejection why)
+      BlockRun run, BooleanSupplier stop, Rejection why)
       throws Rejection {
     if (included.isEmpty()) {
       throw why;

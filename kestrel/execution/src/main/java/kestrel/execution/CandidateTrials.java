@@ -16,11 +16,10 @@ final class CandidateTrials implements Iterator<SpeculatedTransaction>, AutoClos
 
   CandidateTrials(
       Candidates candidates,
-      List<Transaction> first,
       Function<List<Transaction>, SpeculationPipeline> start) {
     this.candidates = candidates;
     this.start = start;
-    batch = start.apply(first);
+    batch = start.apply(List.of());
   }
 
   @Override

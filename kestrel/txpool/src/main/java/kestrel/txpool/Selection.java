@@ -55,6 +55,7 @@ final class Selection implements Candidates {
 
   Selection(
       List<Front> firsts,
+      Set<Hash> taken,
       int pooled,
       int limit,
       Set<Hash> shunned,
@@ -63,13 +64,29 @@ final class Selection implements Candidates {
       ToLongFunction<Key> nonceAtParent) {
     this.pooled = pooled;
     this.limit = limit;
-    this.placesLeft = limit;
-    this.fronts = new Fronts(firsts, priority -> priority);
-    this.latecomers = pooled > limit ? Latecomers.among(firsts, successor, limit) : Set.of();
+    this.placesLeft = limit - taken.size();
+    List<Front> open = taken.isEmpty() ? firsts : after(taken, firsts, successor);
+    this.fronts = new Fronts(open, priority -> priority);
+    this.latecomers = pooled > limit ? Latecomers.among(open, successor, placesLeft) : Set.of();
     this.shunned = shunned;
     this.poolLock = poolLock;
     this.successor = successor;
     this.nonceAtParent = nonceAtParent;
+  }
+
+  /** Each sender's first ready transaction that the block does not hold. */
+  private static List<Front> after(Set<Hash> taken, List<Front> firsts, Function<PooledTransaction, @Nullable PooledTransaction> successor) {
+    List<Front> open = new ArrayList<>();
+    for (Front first : firsts) {
+      PooledTransaction entry = first.entry();
+      while (entry != null && taken.contains(entry.transaction.hash())) {
+        entry = successor.apply(entry);
+      }
+      if (entry != null) {
+        open.add(new Front(entry, first.held()));
+      }
+    }
+    return open;
   }
 
   /** It takes the lock once, since each time it may have to queue behind every admission. */

@@ -226,9 +226,15 @@ public final class TransactionPool {
    *
    * @param shunned these are not offered, nor their senders' later ones (G7)
    */
-  public synchronized Candidates candidates(Header parent, int count, Set<Hash> shunned) {
+  public Candidates candidates(Header parent, int count, Set<Hash> shunned) {
+    return candidates(parent, count, shunned, Set.of());
+  }
+
+  /** The same for a block that has taken some already. */
+  public synchronized Candidates candidates(Header parent, int count, Set<Hash> shunned, Set<Hash> taken) {
     return new Selection(
         queues.firsts(),
+        taken,
         queues.size(),
         count,
         shunned,

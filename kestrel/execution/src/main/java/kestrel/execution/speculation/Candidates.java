@@ -14,7 +14,7 @@ public interface Candidates {
     return Integer.MAX_VALUE;
   }
 
-  /** About how many the block will take, if that is more than the first batch. */
+  /** About how many the block will take. */
   default int expected() {
     return 0;
   }
@@ -51,6 +51,11 @@ public interface Candidates {
       @Override
       public int limit() {
         return limit;
+      }
+
+      @Override
+      public int expected() {
+        return transactions.size();
       }
     };
   }

@@ -1,5 +1,8 @@
 package kestrel.node.service;
 
+import kestrel.execution.BlockBuilder;
+import kestrel.execution.Authorship;
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -58,6 +61,8 @@ public final class BlockService {
   private final Executor confirming;
   private final Executor building;
   private final Executor disk;
+  private final HeadStart headStart;
+  private final AtomicInteger ordersWaiting = new AtomicInteger();
 
   /** How many lists of dropped blocks the disk has yet to delete. */
   private final AtomicInteger forgetting = new AtomicInteger();
@@ -88,6 +93,7 @@ public final class BlockService {
     this.confirming = threads.executor(NodeThread.CONFIRM);
     this.building = threads.executor(NodeThread.BUILD);
     this.disk = threads.executor(NodeThread.DISK);
+    this.headStart = new HeadStart(chain, pool, signer, clock, threads, () -> ordersWaiting.get() > 0);
     threads.executor(NodeThread.REHEARSE).execute(this::rehearse);
   }
 
@@ -122,7 +128,9 @@ public final class BlockService {
 
   public void build(Effect.Build order) {
     working = true;
+    ordersWaiting.incrementAndGet();
     building.execute(() -> {
+      ordersWaiting.decrementAndGet();
       try {
         events.accept(draft(order));
       } catch (StateGone gone) {
@@ -243,30 +251,33 @@ public final class BlockService {
     }
   }
 
-  private Candidates candidatesFor(Effect.Build order) {
+  private Candidates candidatesFor(Effect.Build order, Set<Hash> taken) {
     return switch (order.source()) {
       case Effect.Build.Source.Pool(Set<Hash> except) ->
-          pool.candidates(order.parent(), order.maxTransactions(), except);
+          pool.candidates(order.parent(), order.maxTransactions(), except, taken);
       case Effect.Build.Source.Only(List<Transaction> only) ->
           Candidates.of(only, order.maxTransactions());
     };
   }
 
-  /**
-   * A block that took longer than T to build would arrive as its backup begins. It must also be
-   * sealed within its slot, which may be shorter than T.
-   */
+  private BuildResult buildUntil(Effect.Build order, BooleanSupplier isLate) {
+    Authorship turn = importer.turn(order.parent(), order.slot(), order.rank(), order.author(), signer);
+    BlockBuilder begun = headStart.take(order, turn);
+    Candidates candidates = candidatesFor(order, begun == null ? Set.of() : begun.taken());
+    BlockBuilder block = begun == null ? importer.begin(order.parent(), turn, candidates.expected()) : begun;
+    int early = block.size();
+    long startedMillis = clock.timerMillis();
+    block.fill(candidates, isLate);
+    headStart.learn(order, block.size() - early, clock.timerMillis() - startedMillis);
+    log.debug("Took {} transactions before slot {}, of {}", early, order.slot(), block.size());
+    return block.finish(candidates.keepsMost() ? isLate : () -> true);
+  }
+
   private Event draft(Effect.Build order) {
     ChainParams params = store.genesis().params();
     long startedMillis = clock.wallMillis();
-    long deadlineMillis =
-        clock.timerMillis() + Math.min(params.gossipMillis(), params.slotMillis() / 3);
-    BuildResult build =
-        importer.build(
-            order.parent(),
-            importer.turn(order.parent(), order.slot(), order.rank(), order.author(), signer),
-            candidatesFor(order),
-            () -> clock.timerMillis() > deadlineMillis);
+    long deadlineMillis = clock.timerMillis() + HeadStart.buildMillis(params);
+    BuildResult build = buildUntil(order, () -> clock.timerMillis() > deadlineMillis);
     return switch (build) {
       case BuildResult.Draft draft -> {
         boolean isLate = clock.timerMillis() > deadlineMillis;
