@@ -1,25 +1,27 @@
 package kestrel.execution;
 
-import kestrel.execution.speculation.SpeculationPipeline;
-import java.util.function.BiFunction;
+import static java.util.Objects.requireNonNull;
+import static kestrel.execution.BlockExecutor.guarded;
+
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.Set;
-import static kestrel.execution.BlockExecutor.guarded;
-import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import kestrel.crypto.Hash;
 import kestrel.execution.BuildResult.LeftOut;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.speculation.Candidates;
 import kestrel.execution.speculation.SpeculatedTransaction;
+import kestrel.execution.speculation.SpeculationPipeline;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
+import org.jspecify.annotations.Nullable;
 
 /** Builds one block by X5, from one offer of candidates or several. For one thread at a time. */
 public final class BlockBuilder {
@@ -36,7 +38,11 @@ public final class BlockBuilder {
   private Verdict.@Nullable Rejected failedBegin;
 
   /** Calls begin. */
-  BlockBuilder(BlockContext context, Authorship turn, CallSession session, BiFunction<List<Transaction>, Candidates, SpeculationPipeline> tryAhead) {
+  BlockBuilder(
+      BlockContext context,
+      Authorship turn,
+      CallSession session,
+      BiFunction<List<Transaction>, Candidates, SpeculationPipeline> tryAhead) {
     this.context = context;
     this.turn = turn;
     this.tryAhead = tryAhead;
@@ -68,7 +74,8 @@ public final class BlockBuilder {
   public void fill(Candidates candidates, BooleanSupplier stop) {
     if (run instanceof BlockRun begun) {
       guarded(() -> {
-        try (var trials = new CandidateTrials(candidates, batch -> tryAhead.apply(batch, candidates))) {
+        try (var trials =
+            new CandidateTrials(candidates, batch -> tryAhead.apply(batch, candidates))) {
           take(begun, candidates, trials, stop);
         }
         return size();
@@ -82,10 +89,16 @@ public final class BlockBuilder {
    * @param settle whether to give up the search for a larger size, if end has failed
    */
   public BuildResult finish(BooleanSupplier settle) {
-    return run instanceof BlockRun begun ? guarded(() -> end(begun, settle)) : new BuildResult.NoBlock(requireNonNull(failedBegin));
+    return run instanceof BlockRun begun
+        ? guarded(() -> end(begun, settle))
+        : new BuildResult.NoBlock(requireNonNull(failedBegin));
   }
 
-  private void take(BlockRun run, Candidates candidates, Iterator<SpeculatedTransaction> trials, BooleanSupplier stop) {
+  private void take(
+      BlockRun run,
+      Candidates candidates,
+      Iterator<SpeculatedTransaction> trials,
+      BooleanSupplier stop) {
     int room = candidates.limit() - size();
     while (room > 0 && !run.isFull() && !stop.getAsBoolean() && trials.hasNext()) {
       SpeculatedTransaction candidate = trials.next();
@@ -122,9 +135,7 @@ public final class BlockBuilder {
    * After end has failed, halves the block until it does not. Then, until told to stop, searches
    * between that size and the last one that failed.
    */
-  private void shrink(
-      BlockRun run, BooleanSupplier stop, Rejection why)
-      throws Rejection {
+  private void shrink(BlockRun run, BooleanSupplier stop, Rejection why) throws Rejection {
     if (included.isEmpty()) {
       throw why;
     }

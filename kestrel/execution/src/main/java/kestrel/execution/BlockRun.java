@@ -157,7 +157,10 @@ final class BlockRun {
   /** X2.1: if new code cannot run a block, the program is told, and ends this one again. */
   private CallResult callEnd() throws Rejection {
     ScaleWriter input =
-        new ScaleWriter(USUAL_RECEIPT_BYTES * (receipts.size() + 1)).raw(sharedInput).u64(beginFuel).list(receipts, ScaleWriter::put);
+        new ScaleWriter(USUAL_RECEIPT_BYTES * (receipts.size() + 1))
+            .raw(sharedInput)
+            .u64(beginFuel)
+            .list(receipts, ScaleWriter::put);
     int mark = session.storage.mark();
     CallResult end = callEnd(session, input.toBytes());
     outlookOf(end);

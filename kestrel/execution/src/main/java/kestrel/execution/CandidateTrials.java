@@ -14,9 +14,7 @@ final class CandidateTrials implements Iterator<SpeculatedTransaction>, AutoClos
   private final Function<List<Transaction>, SpeculationPipeline> start;
   private SpeculationPipeline batch;
 
-  CandidateTrials(
-      Candidates candidates,
-      Function<List<Transaction>, SpeculationPipeline> start) {
+  CandidateTrials(Candidates candidates, Function<List<Transaction>, SpeculationPipeline> start) {
     this.candidates = candidates;
     this.start = start;
     batch = start.apply(List.of());

@@ -7,19 +7,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.execution.BuildResult;
 import kestrel.execution.host.ProgramCache;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.SteppedThreads;
 import kestrel.node.service.Activity;
 import kestrel.node.service.BlockService;
-import kestrel.sandbox.NonceProgram;
-import kestrel.trie.KeyValue;
-import kestrel.engine.api.Effect;
-import kestrel.engine.api.Event;
-import kestrel.execution.BuildResult;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.sandbox.NonceProgram;
+import kestrel.trie.KeyValue;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,14 +31,23 @@ class HeadStartTest {
   /** A head start that holds more than the engine then allows must be dropped. */
   @ParameterizedTest
   @CsvSource({"2000, 1510", "700, 700"})
-  void aBuilderThatRanOutOfTimeBeginsItsNextBlockEarly(int allowed, int expected, @TempDir Path folder) throws IOException {
+  void aBuilderThatRanOutOfTimeBeginsItsNextBlockEarly(
+      int allowed, int expected, @TempDir Path folder) throws IOException {
     KeyValue code = new KeyValue(ProgramCache.CODE, NonceProgram.program());
     try (TestNetwork network = new TestNetwork(folder, 1, List.of(wallet.genesisRow(), code))) {
       TestNode node = network.start();
       Header parent = node.pool().head();
       ChainParams params = parent.params();
       SteppedThreads threads = new SteppedThreads(params.slotStartMillis(1));
-      BlockService service = new BlockService(node.chain(), node.pool(), (_, _) -> Optional.empty(), slowClock(threads, params), threads, new Activity(), events::add);
+      BlockService service =
+          new BlockService(
+              node.chain(),
+              node.pool(),
+              (_, _) -> Optional.empty(),
+              slowClock(threads, params),
+              threads,
+              new Activity(),
+              events::add);
       wallet.flood(node, 1500);
 
       service.build(order(parent, 1, 2000));
@@ -54,7 +63,8 @@ class HeadStartTest {
 
       List<Transaction> body = lastBuilt().body().transactions();
       assertThat(body).hasSize(expected);
-      var atOnce = (BuildResult.Draft) node.chain().importer().build(parent, 2, 0, TestNetwork.key(0), body);
+      var atOnce =
+          (BuildResult.Draft) node.chain().importer().build(parent, 2, 0, TestNetwork.key(0), body);
       assertThat(lastBuilt().header()).isEqualTo(atOnce.header());
     }
   }
@@ -64,7 +74,8 @@ class HeadStartTest {
   }
 
   private static Effect.Build order(Header parent, long slot, int allowed) {
-    return new Effect.Build(parent, slot, 0, TestNetwork.key(0), allowed, Effect.Build.Source.WHOLE_POOL);
+    return new Effect.Build(
+        parent, slot, 0, TestNetwork.key(0), allowed, Effect.Build.Source.WHOLE_POOL);
   }
 
   /** The builder reads the timer before each transaction, so its time does for a thousand. */

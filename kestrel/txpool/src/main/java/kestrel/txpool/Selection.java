@@ -75,7 +75,10 @@ final class Selection implements Candidates {
   }
 
   /** Each sender's first ready transaction that the block does not hold. */
-  private static List<Front> after(Set<Hash> taken, List<Front> firsts, Function<PooledTransaction, @Nullable PooledTransaction> successor) {
+  private static List<Front> after(
+      Set<Hash> taken,
+      List<Front> firsts,
+      Function<PooledTransaction, @Nullable PooledTransaction> successor) {
     List<Front> open = new ArrayList<>();
     for (Front first : firsts) {
       PooledTransaction entry = first.entry();

@@ -231,7 +231,8 @@ public final class TransactionPool {
   }
 
   /** The same for a block that has taken some already. */
-  public synchronized Candidates candidates(Header parent, int count, Set<Hash> shunned, Set<Hash> taken) {
+  public synchronized Candidates candidates(
+      Header parent, int count, Set<Hash> shunned, Set<Hash> taken) {
     return new Selection(
         queues.firsts(),
         taken,

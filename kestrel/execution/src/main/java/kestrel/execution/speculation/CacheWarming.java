@@ -38,7 +38,8 @@ final class CacheWarming {
     }
     for (Access access : accesses) {
       if (access.known() instanceof KnownKey known && known.path().size() > 0) {
-        sum += known.key().hash() + known.path().depthOf(known.path().size() - 1) + read(access.key());
+        sum +=
+            known.key().hash() + known.path().depthOf(known.path().size() - 1) + read(access.key());
       }
     }
     return sum;

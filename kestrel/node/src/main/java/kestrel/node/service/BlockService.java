@@ -1,12 +1,10 @@
 package kestrel.node.service;
 
-import kestrel.execution.BlockBuilder;
-import kestrel.execution.Authorship;
-import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import kestrel.chain.BlockImporter;
 import kestrel.chain.BlockTimes;
@@ -20,6 +18,8 @@ import kestrel.engine.api.Drop;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.Reasons;
+import kestrel.execution.Authorship;
+import kestrel.execution.BlockBuilder;
 import kestrel.execution.BuildResult;
 import kestrel.execution.Rule;
 import kestrel.execution.Verdict;
@@ -93,7 +93,8 @@ public final class BlockService {
     this.confirming = threads.executor(NodeThread.CONFIRM);
     this.building = threads.executor(NodeThread.BUILD);
     this.disk = threads.executor(NodeThread.DISK);
-    this.headStart = new HeadStart(chain, pool, signer, clock, threads, () -> ordersWaiting.get() > 0);
+    this.headStart =
+        new HeadStart(chain, pool, signer, clock, threads, () -> ordersWaiting.get() > 0);
     threads.executor(NodeThread.REHEARSE).execute(this::rehearse);
   }
 
@@ -261,10 +262,12 @@ public final class BlockService {
   }
 
   private BuildResult buildUntil(Effect.Build order, BooleanSupplier isLate) {
-    Authorship turn = importer.turn(order.parent(), order.slot(), order.rank(), order.author(), signer);
+    Authorship turn =
+        importer.turn(order.parent(), order.slot(), order.rank(), order.author(), signer);
     BlockBuilder begun = headStart.take(order, turn);
     Candidates candidates = candidatesFor(order, begun == null ? Set.of() : begun.taken());
-    BlockBuilder block = begun == null ? importer.begin(order.parent(), turn, candidates.expected()) : begun;
+    BlockBuilder block =
+        begun == null ? importer.begin(order.parent(), turn, candidates.expected()) : begun;
     int early = block.size();
     long startedMillis = clock.timerMillis();
     block.fill(candidates, isLate);

@@ -5,20 +5,20 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import kestrel.chain.Blockchain;
 import kestrel.crypto.Key;
+import kestrel.engine.api.Effect;
 import kestrel.execution.Authorship;
 import kestrel.execution.BlockBuilder;
+import kestrel.node.loop.Clock;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.loop.Threads;
+import kestrel.protocol.Setback;
 import kestrel.protocol.block.AuthorSchedule;
-import kestrel.protocol.block.ValidatorSet;
-import kestrel.engine.api.Effect;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
-import kestrel.txpool.TransactionPool;
+import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.stake.StatementSigner;
-import kestrel.node.loop.Clock;
-import kestrel.node.loop.Threads;
-import kestrel.node.loop.NodeThread;
 import kestrel.store.api.StateGone;
-import kestrel.protocol.Setback;
+import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +49,13 @@ final class HeadStart {
   private boolean isScheduled;
   private @Nullable BlockBuilder begun;
 
-  HeadStart(Blockchain chain, TransactionPool pool, StatementSigner signer, Clock clock, Threads threads, BooleanSupplier isOrderWaiting) {
+  HeadStart(
+      Blockchain chain,
+      TransactionPool pool,
+      StatementSigner signer,
+      Clock clock,
+      Threads threads,
+      BooleanSupplier isOrderWaiting) {
     this.chain = chain;
     this.params = chain.store().genesis().params();
     this.pool = pool;
@@ -71,7 +77,13 @@ final class HeadStart {
   @Nullable BlockBuilder take(Effect.Build order, Authorship turn) {
     BlockBuilder block = begun;
     begun = null;
-    return block != null && isFromWholePool(order) && block.parent().equals(order.parent()) && block.turn().equals(turn) && block.size() <= order.maxTransactions() ? block : null;
+    return block != null
+            && isFromWholePool(order)
+            && block.parent().equals(order.parent())
+            && block.turn().equals(turn)
+            && block.size() <= order.maxTransactions()
+        ? block
+        : null;
   }
 
   /** Hears how many transactions a build took in its slot, and in what time. */
@@ -89,17 +101,27 @@ final class HeadStart {
     }
   }
 
+  private static boolean isFromWholePool(Effect.Build order) {
+    return order.source().equals(Effect.Build.Source.WHOLE_POOL);
+  }
+
   /** The second pass takes what has arrived since the first began. */
   private void schedule(long slot) {
     isScheduled = reserved < limit;
     if (isScheduled) {
-      before(slot, 2 * buildMillis(params), () -> {
-        advance(slot);
-        before(slot, buildMillis(params) / 3, () -> {
-          advance(slot);
-          schedule(Math.max(slot, params.slotAt(clock.wallMillis())) + 1);
-        });
-      });
+      before(
+          slot,
+          2 * buildMillis(params),
+          () -> {
+            advance(slot);
+            before(
+                slot,
+                buildMillis(params) / 3,
+                () -> {
+                  advance(slot);
+                  schedule(Math.max(slot, params.slotAt(clock.wallMillis())) + 1);
+                });
+          });
     }
   }
 
@@ -109,7 +131,8 @@ final class HeadStart {
   }
 
   private void advance(long slot) {
-    BooleanSupplier stop = () -> isOrderWaiting.getAsBoolean() || clock.wallMillis() >= params.slotStartMillis(slot);
+    BooleanSupplier stop =
+        () -> isOrderWaiting.getAsBoolean() || clock.wallMillis() >= params.slotStartMillis(slot);
     Header parent = pool.head();
     if (stop.getAsBoolean() || parent.slot() >= slot || reserved >= limit) {
       return;
@@ -118,7 +141,9 @@ final class HeadStart {
       BlockBuilder block = blockFor(parent, slot);
       begun = block;
       if (block != null) {
-        block.fill(pool.candidates(parent, limit, Set.of(), block.taken()), () -> block.size() >= limit - reserved || stop.getAsBoolean());
+        block.fill(
+            pool.candidates(parent, limit, Set.of(), block.taken()),
+            () -> block.size() >= limit - reserved || stop.getAsBoolean());
       }
     } catch (StateGone gone) {
       Setback.STATE_GONE.note(gone);
@@ -135,6 +160,8 @@ final class HeadStart {
     if (!authors.contains(first) || pool.size() < LEAST_SAMPLE) {
       return null;
     }
-    return chain.importer().begin(parent, chain.importer().turn(parent, slot, 0, first, signer), pool.size());
+    return chain
+        .importer()
+        .begin(parent, chain.importer().turn(parent, slot, 0, first, signer), pool.size());
   }
 }
