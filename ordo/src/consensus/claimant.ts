@@ -9,13 +9,13 @@ import { compareClaims, runOf } from "../signing/claim.js";
 import type { Signer } from "../signing/signer.js";
 import type { Consensus } from "./consensus.js";
 import { isInWindow, type Counted, type Move } from "./counting.js";
-import { hasRejoinWaitEnded, rejoinNow } from "./returning.js";
 import { comparePositions, type Position } from "./set.js";
 import type { TreeBlock } from "./tree.js";
 
 /** S13's constants, in units of U. */
 const TERM_LEASE_UNITS = 6;
 const ABSENCE_UNITS = 16;
+const LOST_LOG_UNITS = 16;
 const QUIET_UNITS = 2;
 const QUIET_MOVES = 2;
 
@@ -24,7 +24,7 @@ export type Step = () => void;
 
 export abstract class Claimant {
   claim?: Challenge;
-  private claimAnchor?: Position;
+  private anchor?: Position;
   /** The base of the last claim that it withdrew. It has the withdrawal only until it draws again. */
   protected withdrawnBase = -1;
   protected withdrawal?: Challenge;
@@ -133,7 +133,7 @@ export abstract class Claimant {
   }
 
   dropClaim(): void {
-    this.claim = this.claimAnchor = undefined;
+    this.claim = this.anchor = undefined;
   }
 
   /** S15's first case, and S14's claim anchor. */
@@ -141,7 +141,7 @@ export abstract class Claimant {
     const { signer } = this;
     const { log } = signer;
     const claims = this.ownAmong(counted);
-    if (this.claim && claims.includes(this.claim)) this.claimAnchor ??= mark;
+    if (this.claim && claims.includes(this.claim)) this.anchor ??= mark;
     const unknown = claims.filter(
       (it) => this.isForeign(it) && log.exceedsTerm(it) && !log.knows(it),
     );
@@ -168,10 +168,9 @@ export abstract class Claimant {
 
   /** S14 */
   get isAdmissionDue(): boolean {
-    const { claimAnchor, node, signer } = this;
-    if (!claimAnchor || comparePositions(node.position, claimAnchor) <= 0) return false;
-    if (this.isOutbid(node.tree.finalized)) return false;
-    return signer.voting || hasRejoinWaitEnded(node, signer);
+    const { anchor, node } = this;
+    if (!anchor || comparePositions(node.position, anchor) <= 0) return false;
+    return !this.isOutbid(node.tree.finalized);
   }
 
   private admit(): void {
@@ -182,7 +181,12 @@ export abstract class Claimant {
       this.barredToSlot = tree.finalized.header.slot + slots.inSlots(TERM_LEASE_UNITS);
     }
     this.beginTerm(this.claim!);
-    rejoinNow(this.node, signer, this.claimAnchor!);
+    signer.log.raiseFloor(this.anchor!);
+    if (!signer.log.trusted) {
+      signer.log.recordSlots([], slots.at(clock.confirmed) + slots.inSlots(LOST_LOG_UNITS));
+    }
+    signer.admit();
+    this.node.logsChanged = true;
     this.isReplaced = false;
     this.dropClaim();
   }
@@ -206,8 +210,7 @@ export abstract class Claimant {
     const { clock, slots } = this.node;
     const { contested, log, wasVoting } = this.signer;
     const base = this.drawnBase;
-    if (wasVoting || log.trusted || this.claimAnchor || base <= this.withdrawnBase)
-      return undefined;
+    if (wasVoting || log.trusted || this.anchor || base <= this.withdrawnBase) return undefined;
     if (!contested && clock.finalityAge < slots.inSlots(ABSENCE_UNITS)) return undefined;
     return () => {
       this.withdrawnBase = base;

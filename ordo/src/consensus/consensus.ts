@@ -393,8 +393,6 @@ export class Consensus {
     for (const claimant of hasFollowed ? this.claimants : []) claimant.noteFollowed();
     this.lease.noteFinality();
     this.caughtUp ||= block.isFresh;
-    const anchor = { ...mark, atTimer: this.clock.timer };
-    for (const signer of block.isFresh ? this.returning : []) signer.anchor ??= anchor;
     for (const { resumed } of block.isFresh ? this.signers : [])
       if (resumed) resumed.isCleared = true;
     this.justifications = [announcement ? justification : this.justifications[0], justification];

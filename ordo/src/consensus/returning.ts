@@ -6,10 +6,8 @@ import type { Signer } from "../signing/signer.js";
 import { CLOCK_SPREAD_MILLIS, STALL_AGE } from "./clock.js";
 import type { Consensus } from "./consensus.js";
 import type { Firing } from "./rules.js";
-import { comparePositions, type Position } from "./set.js";
+import { comparePositions } from "./set.js";
 
-/** How far past the confirmed clock a key that has lost its log seals nothing. */
-const LOST_LOG_SLOTS = 32;
 /** How far past F every key beats, which lets the others go on sealing (S4, S17). */
 const RENEW_UNITS = 4;
 
@@ -46,25 +44,6 @@ export function contest(node: Consensus): Firing | undefined {
   return due.map(({ key }) => ({ type: "contested", key }));
 }
 
-/** S5. A key with an untrusted log may be a standby, and the process that it replaces may be alive. */
-export function hasRejoinWaitEnded({ position, lease }: Consensus, { anchor, log }: Signer) {
-  if (!anchor || comparePositions(position, anchor) <= 0) return false;
-  return log.trusted || lease.hasStoodBy(anchor.atTimer);
-}
-
-/** What S5 and S14 both do, once the rounds are saved. */
-export function rejoinNow(node: Consensus, signer: Signer, { setId, round }: Position): void {
-  const { log } = signer;
-  log.raiseFloor({ setId, round });
-  if (!log.trusted) {
-    log.recordSlots([], node.slots.at(node.clock.confirmed) + LOST_LOG_SLOTS);
-    node.lease.noteTakeover(signer.key);
-  }
-  signer.hasRejoined ||= !signer.voting;
-  signer.admit();
-  node.logsChanged = true;
-}
-
 /** F9's rule 6, which takes one step with each key (S18). */
 export function claim(node: Consensus): Firing | undefined {
   const { rounds } = node;
@@ -79,16 +58,6 @@ export function claim(node: Consensus): Firing | undefined {
     for (const step of node.isReading() ? [] : dueSteps()) step();
   }
   return dueSteps().length > 0 ? firing() : undefined;
-}
-
-/** S5, for a key that has no claims (S18). */
-export function rejoin(node: Consensus): Firing | undefined {
-  const isDue = (signer: Signer) => !signer.claimant && hasRejoinWaitEnded(node, signer);
-  function* firing(): Firing {
-    yield { type: "saveRounds" };
-    for (const signer of node.signers.filter(isDue)) rejoinNow(node, signer, signer.anchor!);
-  }
-  return node.signers.some(isDue) ? firing() : undefined;
 }
 
 /** G8: the signer raises a floor to this position, so the position must outlast this process. */
@@ -116,7 +85,7 @@ function challengeToSend(node: Consensus, signer: Signer): Challenge | undefined
   if (heartbeats.of(signer.key).some((held) => signer.isOthers(held))) return own;
   const mayNameBlock = tree.head.header.slot === slot || clock.millisIntoSlot >= slots.half;
   if (signer.lastBeatSlot !== undefined && !mayNameBlock) return undefined;
-  if (!signer.countsAsAdmitted || signer.shownAtTimer === undefined || node.needsEcho) return own;
+  if (!signer.admitted || signer.shownAtTimer === undefined || node.needsEcho) return own;
   if (clock.isAheadOfConfirmed) return ZERO_CHALLENGE;
   const lagSlots = Math.max(slot - tree.finalized.header.slot, clock.finalityAge);
   if (lagSlots >= slots.inSlots(RENEW_UNITS)) return ZERO_CHALLENGE;

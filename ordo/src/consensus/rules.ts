@@ -9,10 +9,10 @@ import { passOf, PRECOMMIT, PREVOTE, PROPOSAL } from "../codec/votes.js";
 import type { UnsealedHeader } from "../codec/block.js";
 import type { Ballot, Beat, Heartbeat, Justification, Vote } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
-import { AHEAD_SLOTS, CLOCK_SPREAD_MILLIS, STALL_AGE } from "./clock.js";
+import { CLOCK_SPREAD_MILLIS, STALL_AGE } from "./clock.js";
 import type { Consensus, Duty } from "./consensus.js";
 import { justify } from "./justification.js";
-import { beat, claim, clear, contest, rejoin, resume, tellRejoined } from "./returning.js";
+import { beat, claim, clear, contest, resume, tellRejoined } from "./returning.js";
 import { comparePositions } from "./set.js";
 import type { TreeBlock } from "./tree.js";
 
@@ -49,7 +49,7 @@ const MAX_ECHOED = 2000;
 const FIRED: Firing = [];
 /** Rules 1 to 4. No other fires while F has expired (F12). */
 const FINALITY: Rule[] = [contest, confirm, mark, diverge, finalize];
-const COMING_BACK: Rule[] = [claim, rejoin, tellRejoined, beat, resume, clear];
+const COMING_BACK: Rule[] = [claim, tellRejoined, beat, resume, clear];
 const RULES = [...FINALITY, jump, ...COMING_BACK, author, wake, propose, prevote, precommit, leave];
 /** Rules 6 to 13 wait while the signer reads the chain (G13.1). */
 const WHILE_READING = [...FINALITY, jump, leave];
@@ -203,10 +203,6 @@ function maySeal(node: Consensus, { signer, slot }: Duty): boolean {
   if (slot !== clock.slot || !signer.log.allowsSlot(slot)) return false;
   // An earlier run may have sealed any slot that had begun, and a rolled-back log would not know.
   if (clock.timer < CLOCK_SPREAD_MILLIS + clock.millisIntoSlot) return false;
-  // With a wrong clock, it may have sealed later ones too.
-  const restoredMillis = (AHEAD_SLOTS + clock.nearSlots + 1) * slots.millis;
-  const mayBeRestored = signer.hasRejoined && signer.pair;
-  if (mayBeRestored && clock.timer < restoredMillis + clock.millisIntoSlot) return false;
   if (!signer.log.trusted || signer.contested) return false;
   if (signer.log.isAheadOf(node.position)) return false;
   if (!caughtUp && isKnownBehind(node)) return false;

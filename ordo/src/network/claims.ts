@@ -31,7 +31,7 @@ export class ClaimGossip {
 
   private carry(): void {
     const { beaters, clock, slots } = this.node.consensus;
-    const carriers = beaters.filter(({ countsAsAdmitted }) => countsAsAdmitted);
+    const carriers = beaters.filter(({ admitted }) => admitted);
     for (const [peer, { atTimer }] of this.kept) {
       const isOld = clock.timer >= atTimer + KEPT_UNITS * slots.U;
       if (isOld || peer.closedBy) this.kept.delete(peer);

@@ -16,7 +16,7 @@ import { Judge } from "./judge.js";
 import { SignerLine } from "./line.js";
 import type { SignerMessage } from "./messages.js";
 import { Showing } from "./showing.js";
-import { Terms } from "./terms.js";
+import { offersClaims, Terms } from "./terms.js";
 import { tried } from "./trials.js";
 import { Twins } from "./twins.js";
 
@@ -151,6 +151,7 @@ export class Pairing {
   private takeKeys({ genesisHash, run, keys }: SignerMessage<"keys">, isFirst: boolean): void {
     const { consensus } = this.node;
     ensure(genesisHash === consensus.genesis.hash, "it serves another genesis");
+    ensure(offersClaims(run), "it is too old to make claims: upgrade the signer");
     const isStart = isFirst || run !== this.run;
     if (run !== this.run) {
       report(`the signer has begun a run with ${keys.length} keys, which are silent for now`);

@@ -11,7 +11,8 @@ import type { SignerMessage } from "./messages.js";
 
 const OFFER = "signer";
 
-function offersClaims(run: Hex): boolean {
+/** G1 */
+export function offersClaims(run: Hex): boolean {
   const bytes = fromHex(run);
   return bytes.toString("latin1").startsWith(OFFER) && (bytes[OFFER.length] & 1) === 1;
 }
@@ -19,8 +20,8 @@ function offersClaims(run: Hex): boolean {
 export class Terms {
   /** By key, since they outlast a signer's run. */
   private readonly claimants = new Map<Key, PairClaimant>();
-  /** `old` while the signer offers no claims, and `reading` from a start until Terms. */
-  private state: "old" | "unserved" | "reading" | "served" = "old";
+  /** It is `reading` from a start until Terms. */
+  private state: "unserved" | "reading" | "served" = "unserved";
   /** The answer for each header that has been asked about, once it has come. */
   private answers = new WeakMap<Header, Counted[] | undefined>();
   private readonly asked = new Map<number, Header>();
@@ -36,13 +37,9 @@ export class Terms {
   /** On the first Keys of a connection, and on a new run. */
   start(run: Hex, isFirst: boolean): void {
     const { node, line } = this;
-    const isOffered = offersClaims(run);
-    this.state = isOffered ? "reading" : "old";
+    this.state = "reading";
     this.answers = new WeakMap();
     this.asked.clear();
-    node.counting = undefined;
-    for (const signer of node.signers) signer.claimant = undefined;
-    if (!isOffered) return;
     node.counting = new Counting(node.slots, this.answerFor.bind(this), node.tree.finalized);
     line.send({ type: "start", run });
     for (const signer of node.signers) {
@@ -59,14 +56,12 @@ export class Terms {
 
   /** When a connection ends. */
   end(): void {
-    if (this.state === "old") return;
     this.state = "unserved";
     this.node.counting = undefined;
     for (const claimant of this.claimants.values()) claimant.reset();
   }
 
   takeTerms({ run, terms }: SignerMessage<"terms">): void {
-    if (this.state === "old") return;
     this.state = "served";
     this.node.tree.run = run;
     for (const { key, term, claims, covered } of terms) {
@@ -91,7 +86,7 @@ export class Terms {
 
   /** What keeps the node from consenting to a wish of these keys, on that draft's parent or estimate. */
   objection(block: TreeBlock, keys: Iterable<Key>): "work" | "better" | undefined {
-    const wishing = this.state === "old" ? [] : [...keys];
+    const wishing = [...keys];
     if (wishing.length === 0) return undefined;
     if (!this.node.counting?.ofChain(block) || this.isReading()) return "work";
     return wishing.some((key) => this.claimants.get(key)?.isFenced(block)) ? "better" : undefined;
@@ -99,7 +94,7 @@ export class Terms {
 
   /** It also asks for what is unread. */
   private isReading(): boolean {
-    if (this.state !== "served") return this.state !== "old";
+    if (this.state !== "served") return true;
     const { counting, rounds, tree } = this.node;
     const ghost = rounds.ghost(rounds.current) ?? tree.finalized;
     const blocks = [tree.finalized, tree.head, rounds.estimate(rounds.current - 1), ghost];

@@ -27,12 +27,9 @@ export class Signer {
   /** In this process. */
   wasVoting = false;
   wasAdmitted = false;
-  /** Its part in S13 to S17. A pair's key has none, unless its signer offers claims (G13). */
+  /** Its part in S13 to S16, from its start on. */
   claimant?: Claimant;
   contested = false;
-  /** It was admitted while silent, in this process. */
-  hasRejoined = false;
-  anchor?: Position & { atTimer: number };
   /** Where S8 made it voting. It is cleared once no earlier run can have been in a later set. */
   resumed?: { at: Position; isCleared: boolean };
   lastBeatSlot?: number;
@@ -87,11 +84,6 @@ export class Signer {
 
   beat(genesis: Hash, beat: Beat): Heartbeat {
     return { ...beat, key: this.key, signature: this.pair!.sign(heartbeatMessage(genesis, beat)) };
-  }
-
-  /** S18 */
-  get countsAsAdmitted(): boolean {
-    return this.claimant ? this.admitted : this.voting;
   }
 
   /** S7.1: what it carries for others takes turns, and must not replace a claim that is on its way. */
@@ -201,7 +193,6 @@ export class Signer {
   startVoting(): void {
     this.log.trusted = true;
     this.voting = this.wasVoting = true;
-    this.anchor = undefined;
   }
 
   /** S14 */
@@ -229,7 +220,7 @@ export class Signer {
   /** Its log stays as it is. */
   fallSilent(): void {
     this.voting = this.admitted = false;
-    this.anchor = this.resumed = undefined;
+    this.resumed = undefined;
     this.claimant?.noteSilence();
   }
 
