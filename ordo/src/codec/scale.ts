@@ -284,3 +284,13 @@ export function tagged<F extends Record<string, Codec<any>>>(
     },
   };
 }
+
+/** The types for `tagged`. Each has the next tag, unless it is given a later one. */
+export function byTag<T extends string>(
+  fields: Record<T, unknown>,
+  jumps: Partial<Record<NoInfer<T>, number>>,
+): T[] {
+  const types: T[] = [];
+  for (const type of Object.keys(fields) as T[]) types[jumps[type] ?? types.length] = type;
+  return types;
+}

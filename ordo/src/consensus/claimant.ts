@@ -1,5 +1,5 @@
 /**
- * How one key asks the chain for its term, and gives way to another process (S13 to S17). A claim
+ * How one key asks the chain for its term, and gives way to another process (S13 to S16). A claim
  * that is final admits the key. Another's greater claim in the last estimate silences it.
  * What takes the claim secret is left to a subclass, since a pair's node must ask its signer.
  */
@@ -9,12 +9,12 @@ import { compareClaims, runOf } from "../signing/claim.js";
 import type { Signer } from "../signing/signer.js";
 import type { Consensus } from "./consensus.js";
 import { isInWindow, type Counted, type Move } from "./counting.js";
+import { countBackers } from "./seals.js";
 import { comparePositions, type Position } from "./set.js";
+import { ABSENCE_UNITS, LEASE_UNITS } from "./slots.js";
 import type { TreeBlock } from "./tree.js";
 
-/** S13's constants, in units of U. */
-const TERM_LEASE_UNITS = 6;
-const ABSENCE_UNITS = 16;
+/** How far past the confirmed clock a key that has lost its log seals nothing. */
 const LOST_LOG_UNITS = 16;
 const QUIET_UNITS = 2;
 const QUIET_MOVES = 2;
@@ -89,31 +89,13 @@ export abstract class Claimant {
     return isOthers && (admitted || !log.knows(claim));
   }
 
-  /** S17 */
-  allowsSeal(parent: TreeBlock): boolean {
-    const { clock, lease, rounds, set, slots, tree } = this.node;
-    const { voting } = this.signer;
-    const finalized = tree.finalized.header;
-    const ghost = rounds.ghost(rounds.current);
-    if (!this.hasWaitedToSeal()) return false;
-    if (this.isFenced(parent) || (ghost && this.isFenced(ghost))) return false;
-    if (voting && clock.slot <= finalized.slot + slots.inSlots(TERM_LEASE_UNITS)) return true;
-    if (!voting || clock.isLed || finalized.number === 0)
-      return lease.backers(this.countsAsMember) >= set.t;
-    return lease.isBacked(this.countsAsMember);
-  }
-
-  /** S16: for who backs it. */
-  private get countsAsMember(): boolean {
-    return this.node.set.has(this.signer.key) && !this.node.mayAwaitNextSet;
-  }
-
-  protected hasWaitedToSeal(): boolean {
+  /** S5 */
+  hasWaitedToSeal(): boolean {
     const { timer, slot } = this.node.clock;
     return timer >= (this.waitUntilTimer ?? Infinity) && slot > this.barredToSlot;
   }
 
-  /** S16: no run came before a launch. */
+  /** S5: no run came before a launch. */
   noteLaunch(): void {
     this.waitUntilTimer = -Infinity;
   }
@@ -151,7 +133,7 @@ export abstract class Claimant {
     signer.doubt();
   }
 
-  /** The first that applies, in S18's order. */
+  /** The first that applies, in S16's order. */
   dueStep(estimate: TreeBlock): Step | undefined {
     const { node, signer } = this;
     if (signer.contested) return this.withdrawing();
@@ -177,8 +159,8 @@ export abstract class Claimant {
     const { clock, slots, tree } = this.node;
     const { signer } = this;
     if (!signer.voting) {
-      this.waitUntilTimer = clock.timer + TERM_LEASE_UNITS * slots.U;
-      this.barredToSlot = tree.finalized.header.slot + slots.inSlots(TERM_LEASE_UNITS);
+      this.waitUntilTimer = clock.timer + LEASE_UNITS * slots.U;
+      this.barredToSlot = tree.finalized.header.slot + slots.inSlots(LEASE_UNITS);
     }
     this.beginTerm(this.claim!);
     signer.log.raiseFloor(this.anchor!);
@@ -207,11 +189,11 @@ export abstract class Claimant {
 
   /** S15.1 */
   private withdrawing(): Step | undefined {
-    const { clock, slots } = this.node;
+    const { clock } = this.node;
     const { contested, log, wasVoting } = this.signer;
     const base = this.drawnBase;
     if (wasVoting || log.trusted || this.anchor || base <= this.withdrawnBase) return undefined;
-    if (!contested && clock.finalityAge < slots.inSlots(ABSENCE_UNITS)) return undefined;
+    if (!contested && !clock.hasStoodFor(ABSENCE_UNITS)) return undefined;
     return () => {
       this.withdrawnBase = base;
       this.standBack();
@@ -244,19 +226,19 @@ export abstract class Claimant {
     return !this.isReplaced || (set.has(key) && quietUnits >= ABSENCE_UNITS);
   }
 
-  /** S16 */
+  /** S5 */
   private waiting(): Step | undefined {
-    const { lease, set } = this.node;
+    const { node } = this;
     const { log, voting } = this.signer;
     if (this.waitUntilTimer !== undefined || !log.trusted) return undefined;
-    if (!voting && lease.backers(this.countsAsMember) < set.t) return undefined;
+    if (!voting && countBackers(node, this.signer) < node.set.t) return undefined;
     return () => (this.waitUntilTimer = this.endOfWait());
   }
 
   protected endOfWait(): number {
     const { clock, slots, tree } = this.node;
-    const lastSlot = tree.head.header.slot + slots.inSlots(TERM_LEASE_UNITS);
-    return clock.timer + slots.start(lastSlot + 1) - clock.now;
+    const lastSlot = tree.head.header.slot + slots.inSlots(LEASE_UNITS);
+    return clock.timer + Math.max(slots.start(lastSlot + 1) - clock.now, 2 * slots.T);
   }
 
   private standBack(): void {

@@ -70,6 +70,11 @@ export class Clock {
     return this.slots.start(this.slot - AHEAD_SLOTS) > this.confirmed;
   }
 
+  /** S2: no process that had ended when the timer read so can have signed for that slot. */
+  isNew(slot: number, startTimer = 0): boolean {
+    return this.slots.start(slot) >= this.now - (this.timer - startTimer) + CLOCK_SPREAD_MILLIS;
+  }
+
   get now(): number {
     return this.isLed ? this.chainMillis : this.local;
   }

@@ -14,11 +14,10 @@ import { Counting } from "./counting.js";
 import { Expiry, type Trust } from "./expiry.js";
 import { Heartbeats } from "./heartbeats.js";
 import { isValidJustification } from "./justification.js";
-import { Lease } from "./lease.js";
 import { OwnClaimant } from "./own-claimant.js";
 import { Rounds } from "./rounds.js";
 import { comparePositions, ValidatorSet, type Position } from "./set.js";
-import { LEASE_SLOTS, Slots, STALE_UNITS } from "./slots.js";
+import { ABSENCE_UNITS, Slots, STALE_UNITS } from "./slots.js";
 import { BlockTree, type Status, type TreeBlock } from "./tree.js";
 import { Turns } from "./turns.js";
 
@@ -86,7 +85,6 @@ export class Consensus {
   /** In ascending key order. */
   signers: Signer[];
   readonly heartbeats: Heartbeats;
-  readonly lease = new Lease(this);
   rounds: Rounds;
   /** As in `SavedChain`. */
   justifications: SavedChain["justifications"];
@@ -138,13 +136,9 @@ export class Consensus {
     this.rounds = new Rounds(this.tree, chain.set, 1);
     this.justifications = chain.justifications;
     this.heartbeats = new Heartbeats(this.clock, chain.set, (key) => this.isIncoming(key));
-    this.lease.renew();
     this.startClaimants(signers.filter(({ pair }) => pair));
     this.startKeys(start.isLaunch);
     for (const signer of signers) if (start.isAdmitted && signer.voting) signer.admit();
-    for (const { key, pair, log } of start.isLaunch ? [] : signers) {
-      if (pair && log.hasYielded) this.lease.beginYielding(key);
-    }
     this.tree.beginRun(start.challenge);
     for (const { header, status } of chain.blocks) this.reload(header, status);
     for (const { header, isWhole } of savedRounds?.blocks ?? []) {
@@ -201,11 +195,6 @@ export class Consensus {
     return this.signers.flatMap(({ claimant }) => claimant ?? []);
   }
 
-  /** Whether the key passes at the node's position (S4.1, S8.1). */
-  passes(signer: Signer): boolean {
-    return signer.passesAt(this.position) || this.lease.passes(signer.key);
-  }
-
   get set(): ValidatorSet {
     return this.rounds.set;
   }
@@ -233,10 +222,10 @@ export class Consensus {
   }
 
   /** S4: the members may have skipped (S12) without the authors of a set that is yet to take over. */
-  get mayAwaitNextSet(): boolean {
+  get isLeftOut(): boolean {
     const { head, finalized } = this.tree;
     const isChangeWaiting = head !== finalized && !!(head.header.announcement || head.changeBelow);
-    return !this.caughtUp && isChangeWaiting && this.clock.finalityAge >= LEASE_SLOTS;
+    return !this.caughtUp && isChangeWaiting && this.clock.hasStoodFor(ABSENCE_UNITS);
   }
 
   /** G3: an honest member has finalized more than this node, and its votes stand for nothing here. */
@@ -369,12 +358,11 @@ export class Consensus {
     }
   }
 
-  /** S15, S4.1: F is about to move to that block. It may be told so twice. */
+  /** S15: F is about to move to that block. It may be told so twice. */
   noteEndBy(block: TreeBlock): void {
     const mark = { setId: this.set.id, round: this.tree.marks.get(block)!.round };
     this.counting?.noteMove(block, mark);
     this.readMoves();
-    this.lease.noteEnd(mark, block.header, !!block.header.announcement);
   }
 
   /** The rule Finalize, with what follows from it by S5, S9 and S14. */
@@ -389,9 +377,7 @@ export class Consensus {
       mark.round < this.rounds.current ||
       this.rounds.poll(mark.round, PRECOMMIT).byMember.size >= this.set.t;
     this.tree.finalize(block);
-    if (hasFollowed || !this.caughtUp) this.lease.renew();
     for (const claimant of hasFollowed ? this.claimants : []) claimant.noteFollowed();
-    this.lease.noteFinality();
     this.caughtUp ||= block.isFresh;
     for (const { resumed } of block.isFresh ? this.signers : [])
       if (resumed) resumed.isCleared = true;
@@ -403,7 +389,7 @@ export class Consensus {
   private listenIfMissed(next: Header): void {
     const behind = this.slot - this.tree.finalized.header.slot;
     const endsSet = !!next.announcement && Math.min(this.clock.finalityAge, behind) >= STALL_AGE;
-    const renewsLease = behind >= LEASE_SLOTS && this.slot < next.slot + LEASE_SLOTS;
+    const renewsLease = behind >= ABSENCE_UNITS && this.slot < next.slot + ABSENCE_UNITS;
     if (!endsSet && !renewsLease) return;
     for (const signer of this.signers) {
       const hasVoted = signer.log.votes.some(({ targetHash }) => targetHash === next.hash);

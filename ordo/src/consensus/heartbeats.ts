@@ -20,8 +20,6 @@ export class Heartbeats {
   private readonly callsByKey = new Map<Key, Held[]>();
   /** The members that have had one held, in this process (S13.2). */
   readonly everHeld = new Set<Key>();
-  /** Since when t members have agreed on the time, while they do (S4). */
-  agreedAtTimer?: number;
 
   constructor(
     private readonly clock: Clock,

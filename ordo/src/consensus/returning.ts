@@ -1,7 +1,7 @@
 /** The rules of F9 by which a silent key comes back, or learns that it must not (S5 to S8, S18). */
 
 import { ZERO_CHALLENGE, type Challenge } from "../codec/block.js";
-import { UNTRUSTED, VOTING, type Heartbeat } from "../codec/votes.js";
+import { UNTRUSTED, type Heartbeat } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
 import { CLOCK_SPREAD_MILLIS, STALL_AGE } from "./clock.js";
 import type { Consensus } from "./consensus.js";
@@ -32,12 +32,6 @@ export function contest(node: Consensus): Firing | undefined {
     return isElsewhere && !signer.contested;
   });
   tree.freshAuthors.clear();
-  for (const { author, header } of tree.newSeals.splice(0)) {
-    // The log is an old copy, and the run that went on from it may be alive (S4.1).
-    const signer = node.signer(author);
-    if (signer?.pair && signer.log.allowsSlot(header.slot)) node.lease.yieldFor(author, header);
-  }
-  node.lease.review();
   if (due.length === 0) return node.logsChanged ? [] : undefined;
   for (const signer of due) signer.contest();
   node.logsChanged = true;
@@ -89,12 +83,6 @@ function challengeToSend(node: Consensus, signer: Signer): Challenge | undefined
   if (clock.isAheadOfConfirmed) return ZERO_CHALLENGE;
   const lagSlots = Math.max(slot - tree.finalized.header.slot, clock.finalityAge);
   if (lagSlots >= slots.inSlots(RENEW_UNITS)) return ZERO_CHALLENGE;
-  if (clock.finalityAge < STALL_AGE) return undefined;
-  const isWanted =
-    clock.isLed ||
-    clock.slotsSince(tree.headAtTimer) >= STALL_AGE ||
-    heartbeats.all.some(({ standing }) => standing !== VOTING);
-  return isWanted ? ZERO_CHALLENGE : undefined;
 }
 
 /** S6.4: brings `calling` up to date, and gives what a key that is no member sends now, if anything. */
@@ -121,7 +109,7 @@ export function beat(node: Consensus): Firing | undefined {
   return due.map(({ signer, challenge }) => {
     const slot = slotToBeatFor(node, signer);
     const view = { ...node.position, slot, head: tree.head.header.hash };
-    const beat = { ...view, challenge: challenge!, standing: signer.standingAt(node.position) };
+    const beat = { ...view, challenge: challenge!, standing: signer.standingAt(node) };
     if (signer.calling) signer.noteCall(beat, clock.timer);
     else signer.noteBeat(beat, tree.head.isFresh, clock.timer);
     if (!signer.pair) return { type: "wishBeat", key: signer.key, beat };

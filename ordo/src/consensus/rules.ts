@@ -9,10 +9,10 @@ import { passOf, PRECOMMIT, PREVOTE, PROPOSAL } from "../codec/votes.js";
 import type { UnsealedHeader } from "../codec/block.js";
 import type { Ballot, Beat, Heartbeat, Justification, Vote } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
-import { CLOCK_SPREAD_MILLIS, STALL_AGE } from "./clock.js";
 import type { Consensus, Duty } from "./consensus.js";
 import { justify } from "./justification.js";
 import { beat, claim, clear, contest, resume, tellRejoined } from "./returning.js";
+import { maySeal } from "./seals.js";
 import { comparePositions } from "./set.js";
 import type { TreeBlock } from "./tree.js";
 
@@ -39,9 +39,6 @@ export type Effect =
 export type Firing = Iterable<Effect>;
 type Cast = { signer: Signer; ballot: Ballot };
 type Rule = (node: Consensus) => Firing | undefined;
-
-/** S4's `LED_ALONE`. */
-const LED_ALONE_SLOTS = 16;
 
 /** E4 */
 const MAX_ECHOED = 2000;
@@ -89,9 +86,7 @@ function adopt({ clock, tree, turns, heartbeats, caughtUp }: Consensus): void {
 
 /** B1.3. It is the end of the first rule, and does not start the rules again. */
 function confirm({ clock, heartbeats }: Consensus): undefined {
-  const isAgreed = heartbeats.quorumAgrees;
-  heartbeats.agreedAtTimer = isAgreed ? (heartbeats.agreedAtTimer ?? clock.timer) : undefined;
-  if (isAgreed) clock.noteAgreement();
+  if (heartbeats.quorumAgrees) clock.noteAgreement();
 }
 
 function mark(node: Consensus): Firing | undefined {
@@ -129,8 +124,7 @@ function finalize(node: Consensus): Firing | undefined {
 }
 
 function* moveFinalized(node: Consensus, block: TreeBlock): Firing {
-  // Once F is saved, a restart could not tell that a key was replaced (S15) or passed over (S4.1).
-  // The waits may be long, so `finalize` judges the latter again.
+  // Once F is saved, a restart could not tell that a key was replaced (S15).
   node.noteEndBy(block);
   if (node.logsChanged) yield* saveLogs(node);
   yield { type: "saveFinalized", block, justification: node.tree.marks.get(block)! };
@@ -142,10 +136,6 @@ function jump(node: Consensus): Firing | undefined {
   const highest = rounds.held.findLast((q) => q > rounds.current && rounds.isCompletable(q));
   const round = highest === undefined ? node.dueSavedRound : highest + 1;
   if (round <= rounds.current) return undefined;
-  if (highest !== undefined) {
-    node.lease.noteEnd({ setId: node.set.id, round: highest }, rounds.ghost(highest)!.header);
-    node.lease.renew();
-  }
   node.enterRound(round);
   if (highest !== undefined) node.listenAgain();
   return FIRED;
@@ -179,7 +169,6 @@ function mayAuthor(node: Consensus, duty: Duty): boolean {
   return (
     head.slot < duty.slot &&
     maySeal(node, duty) &&
-    (duty.signer.claimant?.allowsSeal(duty.parent) ?? true) &&
     isTurnOf(node, duty) &&
     ![...tree.unexecuted].some(isRival)
   );
@@ -194,45 +183,6 @@ function isTurnOf({ tree, clock, slots }: Consensus, { signer, parent, slot }: D
   const isLagging = parent.header.number > tree.finalized.header.number + slots.perUnit;
   const lagMillis = isLagging ? Math.floor((turn * slots.U) / 3) : 0;
   return clock.millisIntoSlot >= Math.max(turn * slots.width + bodyMillis, lagMillis);
-}
-
-/** S4 */
-function maySeal(node: Consensus, { signer, slot }: Duty): boolean {
-  const { clock, heartbeats, tree, caughtUp, set, slots } = node;
-  const hasListened = signer.hasListened(clock);
-  if (slot !== clock.slot || !signer.log.allowsSlot(slot)) return false;
-  // An earlier run may have sealed any slot that had begun, and a rolled-back log would not know.
-  if (clock.timer < CLOCK_SPREAD_MILLIS + clock.millisIntoSlot) return false;
-  if (!signer.log.trusted || signer.contested) return false;
-  if (signer.log.isAheadOf(node.position)) return false;
-  if (!caughtUp && isKnownBehind(node)) return false;
-  // A key that joins or leaves the set loses sight of its twin, which may not beat for a slot.
-  const { foreignAtTimer, joined } = signer;
-  const unseenMillis = joined && joined.atTimer >= foreignAtTimer ? slots.millis : 0;
-  if (!hasListened && clock.timer < foreignAtTimer + unseenMillis + 2 * slots.T) return false;
-  if (!hasListened && caughtUp && clock.finalityAge < STALL_AGE) return false;
-  // No head can be fresh before somebody seals, so a twin gets this time to answer instead.
-  const { agreedAtTimer = Infinity } = heartbeats;
-  if (!hasListened && clock.timer < agreedAtTimer + 2 * slots.T) return false;
-  const { calledAtTimer = Infinity } = signer.calling ?? {};
-  if (!set.has(signer.key) && clock.timer < calledAtTimer + 2 * slots.T) return false;
-  if (!node.lease.allows(signer)) return false;
-  if (heartbeats.quorumAgrees) return true;
-  if (!signer.voting || !hasListened) return false;
-  if (clock.isLed && clock.finalityAge >= LED_ALONE_SLOTS) return false;
-  if (tree.finalized.header.number === 0 && slot > LED_ALONE_SLOTS) return false;
-  return !clock.isAheadOfConfirmed;
-}
-
-/** S4: headers are enough to follow the rounds, so the position alone does not show it. */
-function isKnownBehind(node: Consensus): boolean {
-  const { rounds, heartbeats, position, set } = node;
-  const areMany = (accepts: (beat: Heartbeat) => boolean) =>
-    [...heartbeats.byMember.values()].filter((held) => held.every(accepts)).length > set.f;
-  if (areMany(({ setId }) => setId > set.id)) return true;
-  if (node.mayAwaitNextSet) return false;
-  if (rounds.estimate(rounds.current - 1).status !== "valid") return true;
-  return areMany((beat) => comparePositions(beat, position) > 0);
 }
 
 function* seal(node: Consensus, duty: Duty): Firing {
@@ -270,7 +220,7 @@ function propose(node: Consensus): Firing | undefined {
   const { rounds, tree } = node;
   const primary = voters(node, PROPOSAL).filter((signer) => {
     const isPrimary = signer.key === node.set.primary(rounds.current);
-    return isPrimary && !hasPrevoted(node, signer) && !node.passes(signer);
+    return isPrimary && !hasPrevoted(node, signer) && !signer.passesAt(node.position);
   });
   if (primary.length === 0 || node.wakeTimer === undefined) return undefined;
   const estimate = rounds.estimate(rounds.current - 1);
@@ -288,7 +238,7 @@ function prevote(node: Consensus): Firing | undefined {
     rounds.isCompletable(rounds.current) ||
     hasWaited(node, 2) ||
     (isAdvancing && candidate !== rounds.estimate(rounds.current - 1));
-  const due = signers.filter((signer) => isDue || node.passes(signer));
+  const due = signers.filter((signer) => isDue || signer.passesAt(node.position));
   return due.length > 0 ? vote(node, due, PREVOTE, candidate) : undefined;
 }
 
@@ -312,7 +262,6 @@ function leave(node: Consensus): Firing | undefined {
   const { rounds } = node;
   if (!rounds.isCompletable(rounds.current)) return undefined;
   if (node.endsLate(rounds.ghost(rounds.current)!.header)) node.listenAgain();
-  node.lease.renew();
   node.enterRound(rounds.current + 1);
   return FIRED;
 }
@@ -346,14 +295,14 @@ function ballotFor({ position }: Consensus, kind: number, { header }: TreeBlock)
   return { kind, targetHash: header.hash, targetNumber: header.number, ...position };
 }
 
-/** A key that passes here names the last round's estimate instead (S4.1, S8.1). */
+/** A key that passes here names the last round's estimate instead (S8.1). */
 function vote(node: Consensus, signers: Signer[], stage: number, target: TreeBlock) {
   const { position, rounds } = node;
   const ballot = ballotFor(node, stage, target);
   const pass = ballotFor(node, passOf(stage), rounds.estimate(position.round - 1));
   const casts = signers.map((signer) => ({
     signer,
-    ballot: node.passes(signer) ? pass : ballot,
+    ballot: signer.passesAt(node.position) ? pass : ballot,
   }));
   // The target is at least the estimate, so what is saved for it serves a pass too.
   const saved = casts.some((it) => it.ballot === ballot) ? ballot : pass;
@@ -380,7 +329,6 @@ function* sign(node: Consensus, casts: Cast[], saved: Ballot): Firing {
   const recorded = casts.filter(({ signer }) => signer.voting && signer.hasListened(node.clock));
   for (const { signer, ballot } of recorded) {
     signer.log.record(ballot);
-    node.lease.noteVote(signer.key, ballot);
     signer.noteSigning();
   }
   yield* saveLogs(node);

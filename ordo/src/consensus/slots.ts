@@ -6,7 +6,10 @@ import type { Params } from "../codec/block.js";
 export const STALE_UNITS = 5;
 
 /** For how long after F a key may seal with nobody on its side (S4). */
-export const LEASE_SLOTS = 16;
+export const LEASE_UNITS = 6;
+
+/** After so long with no finality, or with no sign of its successor, a process stops waiting. */
+export const ABSENCE_UNITS = 16;
 
 const WINDOW_UNITS = 64;
 

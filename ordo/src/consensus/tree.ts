@@ -116,12 +116,8 @@ export class BlockTree {
   run: Hex = "";
   /** Who sealed the fresh blocks that have come from elsewhere, until S6 has looked. */
   readonly freshAuthors = new Set<Key>();
-  /** The blocks that have become live, until S4.1 has looked. */
-  readonly newSeals: TreeBlock[] = [];
   /** The blocks that a signer will sign nothing for (G4). */
   bans = new Set<Hash>();
-  /** When the head last changed. */
-  headAtTimer = 0;
   private notedHead: TreeBlock;
   /** The numbers of its own blocks that were dropped. One that comes back is no twin's (S6.3). */
   private readonly droppedOwn = new Map<Hash, number>();
@@ -287,7 +283,6 @@ export class BlockTree {
     const isEchoed = parent.isFresh || !!header.echo?.some(isNew);
     block.isFresh = isEchoed && !this.reloaded.has(header.hash);
     if (block.isFresh && !block.isOwn) this.freshAuthors.add(block.author);
-    this.newSeals.push(block);
     block.parent = parent;
     block.nextAuthors = header.announcement ?? parent.nextAuthors;
     this.relateToFinalized(block);
@@ -338,7 +333,6 @@ export class BlockTree {
     if (mayChange || this.isEarly(this.head)) this.chooseHead();
     if (this.head === this.notedHead) return;
     this.notedHead = this.head;
-    this.headAtTimer = this.clock.timer;
     this.clock.meet(this.head.header);
     this.turns.keepTime();
   }

@@ -12,6 +12,7 @@ import {
 } from "../codec/block.js";
 import { LooseBody, LooseHeader } from "../codec/malformed.js";
 import {
+  byTag,
   ascending,
   bool,
   bytes,
@@ -166,10 +167,7 @@ export type MessageType = keyof typeof FIELDS;
 export type Message<T extends MessageType = MessageType> = Tagged<typeof FIELDS, T>;
 
 /** Each tag follows the one before, except where a feature's begin (N3.1). */
-const FIRST_TAGS: Partial<Record<MessageType, number>> = { claims: 32 };
-const TYPES: MessageType[] = [];
-for (const type of Object.keys(FIELDS) as MessageType[])
-  TYPES[FIRST_TAGS[type] ?? TYPES.length] = type;
+const TYPES = byTag(FIELDS, { claims: 32 });
 
 const ANSWER_TAGS = new Set([11, 13, 15, 17, 19]);
 const LANE_1_TAGS = new Set([5, 6, 7, 9, ...ANSWER_TAGS, 25, 26, 27, 29]);

@@ -65,13 +65,14 @@ export class PairClaimant extends Claimant {
     return signer.admitted || signer.log.exceedsTerm(admittedBy) ? admittedBy : signer.log.term;
   }
 
-  protected override hasWaitedToSeal(): boolean {
+  override hasWaitedToSeal(): boolean {
     return (this.signer.admitted && this.admittedBy === this.covered) || super.hasWaitedToSeal();
   }
 
   /** A node is not told of a launch. */
   protected override endOfWait(): number {
-    return this.node.tree.head.header.number === 0 ? -Infinity : super.endOfWait();
+    const { clock, slots, tree } = this.node;
+    return tree.head.header.number === 0 ? clock.timer + 2 * slots.T : super.endOfWait();
   }
 
   protected get drawnBase(): number {

@@ -175,7 +175,7 @@ export class Judge {
     if (order > 0 || !target.reaches(rounds.estimate(position.round - 1))) return wait("votes");
     if (ballot.kind === PROPOSAL) return CONSENT;
     // A partner that always passed would otherwise keep the pair from finalizing anything.
-    const wouldVote = (it: Signer) => passers.has(it.key) && it.voting && !consensus.passes(it);
+    const wouldVote = (it: Signer) => passers.has(it.key) && it.voting && !it.passesAt(position);
     if (signers.some(wouldVote)) return wait("better");
     if (isPass(ballot.kind)) {
       const last = position.round - 1;

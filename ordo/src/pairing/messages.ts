@@ -4,6 +4,7 @@ import { Block, Body, Challenge, Hash, Header, Key, Signature, Slot } from "../c
 import {
   bool,
   bytes,
+  byTag,
   fixedHex,
   mapped,
   option,
@@ -103,7 +104,6 @@ const FIELDS = {
   }),
   tried: struct({ id: u32, agrees: vec(bool) }),
   heard: struct({ beat: Beat }),
-  steady: struct({ setId: u64, round: u64, finalizedSlot: u64, keys: vec(Key) }),
   start: struct({ run: fixedHex(16) }),
   terms: struct({
     run: fixedHex(6),
@@ -121,4 +121,4 @@ export type SignerMessage<T extends keyof typeof FIELDS = keyof typeof FIELDS> =
   typeof FIELDS,
   T
 >;
-export const SignerMessage = tagged(FIELDS);
+export const SignerMessage = tagged(FIELDS, byTag(FIELDS, { start: 17 }));

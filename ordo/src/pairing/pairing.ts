@@ -1,11 +1,9 @@
 /** A node's dealings with the signer that holds its keys: wishes, results and coming back (G2, G8). */
 
 import { randomBytes } from "node:crypto";
-import { isDeepStrictEqual } from "node:util";
 import type { Hash, Header, Key } from "../codec/block.js";
 import { ensure, toHex } from "../codec/scale.js";
 import { PROPOSAL, type Ballot, type Vote } from "../codec/votes.js";
-import type { Steady } from "../consensus/lease.js";
 import type { Identity } from "../network/identity.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
@@ -53,7 +51,6 @@ export class Pairing {
   private readonly rejoined = new Set<Key>();
   private slot = 0;
   private head?: Hash;
-  private toldSteady?: Steady;
   /** Each key as it was in an earlier run. A new run clears nearly all that is known of it. */
   private readonly earlier = new Map<Key, Signer>();
 
@@ -61,7 +58,7 @@ export class Pairing {
     private readonly node: Node,
     identity: Identity,
   ) {
-    this.line = new SignerLine(node, identity, this.take.bind(this), () => this.noteEnd());
+    this.line = new SignerLine(node, identity, this.take.bind(this), () => this.terms.end());
     this.terms = new Terms(node.consensus, this.line);
     this.drafts = new Drafts(node, this.line, () => this.pair);
     this.showing = new Showing(node, this.line);
@@ -70,7 +67,6 @@ export class Pairing {
     node.consensus.isRejoinedDue = () => this.rejoining.length > 0;
     node.consensus.mayDraft = (duty) => this.drafts.mayDraft(duty);
     node.on("changed", () => this.review());
-    node.on("settled", () => this.tellSteady());
   }
 
   start(): void {
@@ -95,7 +91,6 @@ export class Pairing {
     if (able.length < keys.length) return consensus.wishes.clear();
     for (const signer of able) {
       signer.noteSigning();
-      consensus.lease.noteVote(signer.key, ballot);
     }
     this.line.send({ type: "wishVote", ballot, keys });
   }
@@ -129,9 +124,6 @@ export class Pairing {
         return this.showing.takeShow(message);
       case "heard":
         return this.twins.takeHeard(message.beat);
-      case "steady":
-        this.node.consensus.lease.partners = message;
-        return;
       case "terms":
         return this.terms.takeTerms(message);
       case "drawn":
@@ -177,8 +169,6 @@ export class Pairing {
     if (!isFirst) return;
     // While the signer was away, the keys could not answer a twin (G8.1).
     for (const signer of consensus.signers) signer.forgetShowing();
-    consensus.lease.noteService(true);
-    this.toldSteady = undefined;
     this.judge.forget();
     this.drafts.reconnect();
     this.line.tellProgress();
@@ -190,11 +180,6 @@ export class Pairing {
     for (const { key, log, voting } of this.node.consensus.signers) {
       log.trusted = voting || !this.untrusted.has(key);
     }
-  }
-
-  private noteEnd(): void {
-    this.node.consensus.lease.noteService(false);
-    this.terms.end();
   }
 
   private takePair(pair: SignerMessage<"pair">): void {
@@ -246,13 +231,6 @@ export class Pairing {
     this.showHead();
     this.drafts.concedeIfDue();
     this.judge.review();
-  }
-
-  /** G8.2 */
-  private tellSteady(): void {
-    const { steady } = this.node.consensus.lease;
-    if (!isDeepStrictEqual(steady, this.toldSteady)) this.line.send({ type: "steady", ...steady });
-    this.toldSteady = steady;
   }
 
   /** G2: only a wish shows that the partner is hung, or makes it ask for what it lacks. */

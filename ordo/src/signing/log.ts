@@ -106,11 +106,6 @@ export class SigningLog {
     this.recordClaims([]);
   }
 
-  /** S4.1: whether the key has yielded since its last seal, which would be above the floor. */
-  get hasYielded(): boolean {
-    return this.slotFloor > 0 && this.slots.length === 0;
-  }
-
   /** S1: the node has yet to come back to where the key has been. */
   isAheadOf(position: Position): boolean {
     return [this.floor, ...this.votes].some((own) => comparePositions(own, position) > 0);

@@ -13,6 +13,7 @@ import {
 import type { Ballot, Beat, Heartbeat, Vote } from "../codec/votes.js";
 import type { Claimant } from "../consensus/claimant.js";
 import type { Clock } from "../consensus/clock.js";
+import type { Consensus } from "../consensus/consensus.js";
 import type { Position } from "../consensus/set.js";
 import type { KeyPair } from "../crypto.js";
 import type { SigningLog } from "./log.js";
@@ -67,10 +68,11 @@ export class Signer {
     this.key = log.key;
   }
 
-  /** A key that is ahead must not tell others that it has got no further than its node (S8.1). */
-  standingAt(position: Position): number {
-    if (this.log.isAheadOf(position)) return UNTRUSTED;
-    return this.voting ? VOTING : this.log.trusted ? TRUSTED : UNTRUSTED;
+  /** S7: `untrusted` tells the others not to count on this key's position, or on its log. */
+  standingAt({ position, rounds }: Consensus): number {
+    if (!this.log.trusted || this.log.isAheadOf(position)) return UNTRUSTED;
+    if (this.claimant!.isFenced(rounds.estimate(position.round - 1))) return UNTRUSTED;
+    return this.voting ? VOTING : TRUSTED;
   }
 
   /** S8.1: a machine that was restored may have voted in these two rounds, and forgotten it. */

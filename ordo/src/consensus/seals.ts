@@ -1,0 +1,39 @@
+/** Whether a key may seal (S4). A process that has been replaced stops before the next one starts. */
+
+import { UNTRUSTED, type Heartbeat } from "../codec/votes.js";
+import type { Signer } from "../signing/signer.js";
+import type { Consensus, Duty } from "./consensus.js";
+import { comparePositions } from "./set.js";
+import { LEASE_UNITS } from "./slots.js";
+
+export function countBackers({ heartbeats, position, set, isLeftOut }: Consensus, { key }: Signer) {
+  const isLevel = (beat: Heartbeat) =>
+    set.has(key) && !isLeftOut ? comparePositions(beat, position) <= 0 : beat.setId <= set.id;
+  return heartbeats.members(
+    (beat) => heartbeats.agrees(beat) && beat.standing !== UNTRUSTED && isLevel(beat),
+  );
+}
+
+export function maySeal(node: Consensus, { signer, parent, slot }: Duty): boolean {
+  const { clock, rounds, set, slots, tree } = node;
+  const claimant = signer.claimant!;
+  if (slot !== clock.slot || !clock.isNew(slot) || !signer.log.allowsSlot(slot)) return false;
+  if (signer.standingAt(node) === UNTRUSTED) return false;
+  if (!claimant.hasWaitedToSeal() || !signer.hasListened(clock)) return false;
+  const estimate = rounds.estimate(rounds.current - 1);
+  const ghost = rounds.ghost(rounds.current);
+  if (claimant.isFenced(parent) || (ghost && claimant.isFenced(ghost))) return false;
+  // Headers are enough to follow the rounds, so the position alone does not show that it is behind.
+  if (!node.caughtUp && !node.isLeftOut && estimate.status !== "valid") return false;
+  if (clock.isAheadOfConfirmed) return false;
+  const finalized = tree.finalized.header;
+  if (signer.voting && slot <= finalized.slot + slots.inSlots(LEASE_UNITS)) return true;
+  const backers = countBackers(node, signer);
+  if (backers >= set.t) return true;
+  if (!signer.voting || clock.isLed || finalized.number === 0) return false;
+  // A change block may be final elsewhere, and the next set may not need those who are here.
+  const isChangeInSight = [estimate, ghost].some(
+    (it) => it !== tree.finalized && it?.header.announcement,
+  );
+  return !isChangeInSight && backers > set.f;
+}
