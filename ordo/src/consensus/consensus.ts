@@ -9,14 +9,14 @@ import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
 import { verify } from "../crypto.js";
 import type { Signer } from "../signing/signer.js";
 import type { Claimant } from "./claimant.js";
-import { Clock, STALL_AGE } from "./clock.js";
+import { Clock } from "./clock.js";
 import { Counting } from "./counting.js";
 import { Expiry, type Trust } from "./expiry.js";
 import { Heartbeats } from "./heartbeats.js";
 import { isValidJustification } from "./justification.js";
 import { OwnClaimant } from "./own-claimant.js";
 import { Rounds } from "./rounds.js";
-import { comparePositions, ValidatorSet, type Position } from "./set.js";
+import { ValidatorSet, type Position } from "./set.js";
 import { ABSENCE_UNITS, Slots, STALE_UNITS } from "./slots.js";
 import { BlockTree, type Status, type TreeBlock } from "./tree.js";
 import { Turns } from "./turns.js";
@@ -94,8 +94,6 @@ export class Consensus {
   /** S13.2: since when it has heard t members, and the keys whose votes it has heard until then. */
   heardAtTimer?: number;
   private readonly voters = new Set<Key>();
-  /** When the node came to its position. */
-  private enteredAtTimer = 0;
   duty?: Duty;
   /** What a signer need not be asked for again just now (G2). */
   readonly wishes = new Set<string>();
@@ -328,24 +326,9 @@ export class Consensus {
     if (heard.length >= set.t) this.heardAtTimer = clock.timer;
   }
 
-  /** S6.2: the node has been away. */
-  listenAgain(): void {
-    for (const signer of this.signers) signer.listenAgain();
-  }
-
-  /** S6.2: the votes that end this round on that block may be old ones, which a peer gives in order. */
-  endsLate(block: Header): boolean {
-    const { clock, heartbeats, position } = this;
-    const lateSlots = Math.min(clock.slotsSince(this.enteredAtTimer), this.slot - block.slot);
-    const isHere = (beat: Heartbeat) =>
-      heartbeats.agrees(beat) && comparePositions(beat, position) <= 0;
-    return lateSlots >= STALL_AGE && heartbeats.members(isHere) < this.set.t;
-  }
-
   /** F6 */
   enterRound(round: number): void {
     this.rounds.enter(round);
-    this.enteredAtTimer = this.clock.timer;
     const { h0, h1 } = this.heights;
     this.heights = { h0: this.tree.finalized.header.number, h1: h0, h2: h1 };
     this.wakeTimer = undefined;
@@ -371,8 +354,6 @@ export class Consensus {
     const justification = this.tree.marks.get(block)!;
     const mark = { setId: this.set.id, round: justification.round };
     this.noteEndBy(block);
-    this.listenIfMissed(block.header);
-    if (announcement && this.endsLate(block.header)) this.listenAgain();
     const hasFollowed =
       mark.round < this.rounds.current ||
       this.rounds.poll(mark.round, PRECOMMIT).byMember.size >= this.set.t;
@@ -383,18 +364,6 @@ export class Consensus {
       if (resumed) resumed.isCleared = true;
     this.justifications = [announcement ? justification : this.justifications[0], justification];
     if (announcement) this.changeSet(new ValidatorSet(mark.setId + 1, announcement));
-  }
-
-  /** S6.2: a block that ends a stall with no vote of the key's may end a cut, and needs no jump. */
-  private listenIfMissed(next: Header): void {
-    const behind = this.slot - this.tree.finalized.header.slot;
-    const endsSet = !!next.announcement && Math.min(this.clock.finalityAge, behind) >= STALL_AGE;
-    const renewsLease = behind >= ABSENCE_UNITS && this.slot < next.slot + ABSENCE_UNITS;
-    if (!endsSet && !renewsLease) return;
-    for (const signer of this.signers) {
-      const hasVoted = signer.log.votes.some(({ targetHash }) => targetHash === next.hash);
-      if (!hasVoted) signer.listenAgain();
-    }
   }
 
   private changeSet(next: ValidatorSet): void {
@@ -415,7 +384,6 @@ export class Consensus {
   private openSet(): void {
     this.heights = { h0: this.tree.finalized.header.number, h1: -1, h2: -1 };
     this.wakeTimer = undefined;
-    this.enteredAtTimer = this.clock.timer;
     for (const vote of this.savedRounds?.votes ?? []) this.hold(vote, true);
     for (const signer of this.signers) {
       const ballots = signer.log.votes.filter(({ setId, round }) => {

@@ -137,7 +137,6 @@ function jump(node: Consensus): Firing | undefined {
   const round = highest === undefined ? node.dueSavedRound : highest + 1;
   if (round <= rounds.current) return undefined;
   node.enterRound(round);
-  if (highest !== undefined) node.listenAgain();
   return FIRED;
 }
 
@@ -261,7 +260,6 @@ function precommit(node: Consensus): Firing | undefined {
 function leave(node: Consensus): Firing | undefined {
   const { rounds } = node;
   if (!rounds.isCompletable(rounds.current)) return undefined;
-  if (node.endsLate(rounds.ghost(rounds.current)!.header)) node.listenAgain();
   node.enterRound(rounds.current + 1);
   return FIRED;
 }

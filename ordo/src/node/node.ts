@@ -17,7 +17,6 @@ import {
   type Heartbeat,
   type Vote,
 } from "../codec/votes.js";
-import { STALL_AGE } from "../consensus/clock.js";
 import { Consensus } from "../consensus/consensus.js";
 import { isValidJustification } from "../consensus/justification.js";
 import { fire, type Effect } from "../consensus/rules.js";
@@ -151,10 +150,7 @@ export class Node extends EventEmitter<Events> {
   /** Reads the clocks into the state machine, and gives the wall clock's time. */
   now(): number {
     const { clock } = this.consensus;
-    const { timer, slot } = clock;
     this.time.readInto(clock);
-    // The process was frozen, and a standby may have taken its keys over (S6.2).
-    if (slot >= 0 && clock.slotsSince(timer) >= STALL_AGE) this.consensus.listenAgain();
     return clock.wall;
   }
 

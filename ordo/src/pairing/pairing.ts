@@ -167,8 +167,6 @@ export class Pairing {
     consensus.wishes.clear();
     this.rejoined.clear();
     if (!isFirst) return;
-    // While the signer was away, the keys could not answer a twin (G8.1).
-    for (const signer of consensus.signers) signer.forgetShowing();
     this.judge.forget();
     this.drafts.reconnect();
     this.line.tellProgress();

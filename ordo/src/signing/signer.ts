@@ -55,9 +55,6 @@ export class Signer {
   /** What this process's heartbeats said, oldest first. */
   private readonly ownBeats = new Set<Hex>();
   private hasActed = false;
-  private highestBeatSlot = -1;
-  /** Its heartbeats up to this slot may be ones that this process has forgotten. */
-  private ownUntilSlot = -1;
 
   /** There is no `pair` if a signer holds the key (G2). It says which Beats are `strangers` (G8.1). */
   constructor(
@@ -104,7 +101,6 @@ export class Signer {
       this.showing = { slot: beat.slot, beats: new Set(), latestSlot: beat.slot };
     }
     this.ownBeats.add(hexOf(beat));
-    this.highestBeatSlot = Math.max(this.highestBeatSlot, beat.slot);
     if (!this.hasActed) return void this.showing?.beats.add(hexOf(beat));
     // Until the key has acted, a heartbeat that it had forgotten would contest it.
     for (const own of this.ownBeats) {
@@ -117,7 +113,6 @@ export class Signer {
     this.calling!.calledAtTimer ??= timer;
     this.calling!.lastSlot = beat.slot;
     this.ownBeats.add(hexOf(beat));
-    this.highestBeatSlot = Math.max(this.highestBeatSlot, beat.slot);
   }
 
   /** It has acted: from its first vote or seal on, it is the other process that must give way. */
@@ -144,15 +139,8 @@ export class Signer {
   /** S6.2, when the set changes and it is not a member of both. */
   beginAgain(joined: Signer["joined"]): void {
     this.forgetShowing();
-    this.ownUntilSlot = -1;
     this.joined = joined;
     this.calling = undefined;
-  }
-
-  /** S6.2, when its node has been away, and a standby may have taken over. */
-  listenAgain(): void {
-    if (this.hasActed) this.ownUntilSlot = this.highestBeatSlot;
-    this.forgetShowing();
   }
 
   /** S6.2: any of these may have hidden the key's showing, or a twin's answer to it. */
@@ -188,7 +176,7 @@ export class Signer {
 
   /** S6.3 */
   isForeign(beat: Beat): boolean {
-    const isNew = beat.slot > this.ownUntilSlot && beat.setId >= (this.joined?.setId ?? 0);
+    const isNew = beat.setId >= (this.joined?.setId ?? 0);
     return !this.hasActed && isNew && this.isOthers(beat);
   }
 
