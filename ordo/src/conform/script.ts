@@ -152,7 +152,6 @@ class ScriptedNode {
       voting: node.signers.filter(({ voting }) => voting).map(({ key }) => key),
       admitted: node.signers.filter(({ admitted }) => admitted).map(({ key }) => key),
       claims: node.claimants.flatMap(({ claim }) => claim ?? []),
-      contested: node.signers.filter(({ contested }) => contested).map(({ key }) => key),
       signed,
     };
   }

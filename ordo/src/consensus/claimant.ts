@@ -127,7 +127,7 @@ export abstract class Claimant {
     const unknown = claims.filter(
       (it) => this.isForeign(it) && log.exceedsTerm(it) && !log.knows(it),
     );
-    if (unknown.length === 0 || signer.contested) return;
+    if (unknown.length === 0) return;
     this.isReplaced = signer.wasAdmitted;
     this.noteOvertaken(unknown.sort(compareClaims).at(-1)!);
     signer.doubt();
@@ -136,7 +136,6 @@ export abstract class Claimant {
   /** The first that applies, in S16's order. */
   dueStep(estimate: TreeBlock): Step | undefined {
     const { node, signer } = this;
-    if (signer.contested) return this.withdrawing();
     if (signer.voting && this.isFenced(estimate)) return () => signer.fallSilent();
     if (this.isAdmissionDue) return () => this.admit();
     return (
@@ -190,10 +189,10 @@ export abstract class Claimant {
   /** S15.1 */
   private withdrawing(): Step | undefined {
     const { clock } = this.node;
-    const { contested, log, wasVoting } = this.signer;
+    const { log, wasVoting } = this.signer;
     const base = this.drawnBase;
     if (wasVoting || log.trusted || this.anchor || base <= this.withdrawnBase) return undefined;
-    if (!contested && !clock.hasStoodFor(ABSENCE_UNITS)) return undefined;
+    if (!clock.hasStoodFor(ABSENCE_UNITS)) return undefined;
     return () => {
       this.withdrawnBase = base;
       this.standBack();
@@ -218,7 +217,7 @@ export abstract class Claimant {
   private hasWaitedToDraw(): boolean {
     const { clock, heardAtTimer = Infinity, set, slots, tree } = this.node;
     const { key, log, voting } = this.signer;
-    if (log.trusted && !this.isFenced(tree.head)) {
+    if (log.trusted && !this.isFenced(tree.head) && !this.signer.yields(clock)) {
       return voting || !set.has(key) || clock.timer >= heardAtTimer + 2 * slots.T;
     }
     const quietUnits = (clock.timer - this.quiet.sinceTimer) / slots.U;

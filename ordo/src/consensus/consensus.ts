@@ -162,7 +162,7 @@ export class Consensus {
   startKeys(isLaunch: boolean): void {
     if (!isLaunch) return;
     // S6.1 may have doubted a key already, since a running node settles its launch last.
-    const signers = this.signers.filter(({ unknownVotes }) => unknownVotes.length === 0);
+    const signers = this.signers.filter(({ wasDoubted }) => !wasDoubted);
     for (const { log, claimant } of signers) {
       log.trusted = true;
       claimant?.noteLaunch();
@@ -170,10 +170,7 @@ export class Consensus {
     this.logsChanged = true;
     if (this.slot >= 0) return;
     this.caughtUp = this.isLaunched = true;
-    for (const signer of signers) {
-      signer.startVoting();
-      if (this.set.has(signer.key)) signer.noteLaunch();
-    }
+    for (const signer of signers) signer.startVoting();
   }
 
   /** G8: a signer has started, and nothing made before is fresh. */
@@ -236,24 +233,14 @@ export class Consensus {
     return !this.isLaunched && !this.tree.head.isFresh;
   }
 
-  /** The keys that may sign heartbeats. */
+  /** The keys whose heartbeats are echoed. */
   get beaters(): Signer[] {
-    return this.signers.filter(({ key, contested }) => !contested && this.set.has(key));
+    return this.signers.filter(({ key }) => this.set.has(key));
   }
 
-  /** S6.4: it is no member, but its set authors the head's children. */
+  /** S7: it is no member, but its set authors the head's children. */
   isIncoming(key: Key): boolean {
     return !this.set.has(key) && this.tree.head.nextAuthors.includes(key);
-  }
-
-  /** S6.4: twins that are not members go on heeding each other, even once they have sealed. */
-  noteSealing(key: Key): void {
-    if (this.set.has(key)) this.signer(key)?.noteSigning();
-  }
-
-  /** The silent keys that may take an anchor, or resume (S5, S8). */
-  get returning(): Signer[] {
-    return this.signers.filter(({ voting, contested }) => !voting && !contested);
   }
 
   /** The saved round if the chain has come far enough for it (S3.2), and otherwise 0. */
@@ -290,6 +277,7 @@ export class Consensus {
     if (!this.heartbeats.wants(beat)) return true;
     if (!verify(beat.key, heartbeatMessage(this.genesis.hash, beat), beat.signature)) return false;
     this.heartbeats.hold(beat);
+    this.signer(beat.key)?.hear(beat, this);
     return true;
   }
 
@@ -368,11 +356,10 @@ export class Consensus {
 
   private changeSet(next: ValidatorSet): void {
     this.turns.noteSetChange();
-    const joined = { setId: next.id, atTimer: this.clock.timer };
     for (const signer of this.signers) {
       // An earlier run may have voted in the new set (S8.1).
       if (signer.resumed?.isCleared === false) signer.fallSilent();
-      if (!next.has(signer.key) || !this.set.has(signer.key)) signer.beginAgain(joined);
+      if (!this.set.has(signer.key)) signer.shownAtTimer = undefined;
       if (next.has(signer.key) && !this.set.has(signer.key)) signer.claimant?.noteJoining();
     }
     this.rounds = new Rounds(this.tree, next, 1);

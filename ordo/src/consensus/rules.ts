@@ -9,9 +9,10 @@ import { passOf, PRECOMMIT, PREVOTE, PROPOSAL } from "../codec/votes.js";
 import type { UnsealedHeader } from "../codec/block.js";
 import type { Ballot, Beat, Heartbeat, Justification, Vote } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
+import { beat } from "./beating.js";
 import type { Consensus, Duty } from "./consensus.js";
 import { justify } from "./justification.js";
-import { beat, claim, clear, contest, resume, tellRejoined } from "./returning.js";
+import { claim, clear, resume, tellRejoined } from "./returning.js";
 import { maySeal } from "./seals.js";
 import { comparePositions } from "./set.js";
 import type { TreeBlock } from "./tree.js";
@@ -26,7 +27,6 @@ export type Effect =
   | { type: "diverged"; rejected: TreeBlock; justification: Justification }
   /** The caller sets `duty.built`, now or later. */
   | { type: "build"; duty: Duty }
-  | { type: "contested"; key: Key }
   | { type: "sealed"; header: Header }
   | { type: "voted"; vote: Vote }
   | { type: "beat"; heartbeat: Heartbeat }
@@ -45,7 +45,7 @@ const MAX_ECHOED = 2000;
 
 const FIRED: Firing = [];
 /** Rules 1 to 4. No other fires while F has expired (F12). */
-const FINALITY: Rule[] = [contest, confirm, mark, diverge, finalize];
+const FINALITY: Rule[] = [confirm, mark, diverge, finalize];
 const COMING_BACK: Rule[] = [claim, tellRejoined, beat, resume, clear];
 const RULES = [...FINALITY, jump, ...COMING_BACK, author, wake, propose, prevote, precommit, leave];
 /** Rules 6 to 13 wait while the signer reads the chain (G13.1). */
@@ -193,7 +193,6 @@ function* seal(node: Consensus, duty: Duty): Firing {
     return yield { type: "wishSeal", key: signer.key, header: withEcho(node, duty) };
   }
   signer.log.recordSlots([duty.slot], node.tree.finalized.header.slot);
-  node.noteSealing(signer.key);
   yield* saveLogs(node);
   // S6.1 may have come to doubt the log during the wait.
   if (!signer.log.trusted) return;
@@ -265,12 +264,12 @@ function leave(node: Consensus): Firing | undefined {
 }
 
 function voters(node: Consensus, kind: number): Signer[] {
-  const { set, position, slot, clock } = node;
+  const { set, position, slot } = node;
   if (slot < 0) return [];
   const next = { ...position, kind };
   const able = node.signers.filter((signer) => {
     const { key, voting, log } = signer;
-    return voting && set.has(key) && signer.hasListened(clock) && log.allows(next);
+    return voting && set.has(key) && !signer.isListening(node) && log.allows(next);
   });
   return able.length > 0 && isOpen(node) ? able : [];
 }
@@ -321,14 +320,11 @@ function wishFor({ wishes }: Consensus, casts: Cast[], ballot: Ballot): Effect |
   return keys.length > 0 ? { type: "wishVote", keys, ballot } : undefined;
 }
 
-/** S3.1, in its order. During either wait, S6 may silence a key or have it listen again. */
+/** S3.1, in its order. During either wait, S6 may silence a key or have it listen. */
 function* sign(node: Consensus, casts: Cast[], saved: Ballot): Firing {
   yield { type: "saveRounds", ballot: saved };
-  const recorded = casts.filter(({ signer }) => signer.voting && signer.hasListened(node.clock));
-  for (const { signer, ballot } of recorded) {
-    signer.log.record(ballot);
-    signer.noteSigning();
-  }
+  const recorded = casts.filter(({ signer }) => signer.voting && !signer.isListening(node));
+  for (const { signer, ballot } of recorded) signer.log.record(ballot);
   yield* saveLogs(node);
   const votes = recorded
     .filter(({ signer }) => signer.voting)

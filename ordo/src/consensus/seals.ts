@@ -19,7 +19,7 @@ export function maySeal(node: Consensus, { signer, parent, slot }: Duty): boolea
   const claimant = signer.claimant!;
   if (slot !== clock.slot || !clock.isNew(slot) || !signer.log.allowsSlot(slot)) return false;
   if (signer.standingAt(node) === UNTRUSTED) return false;
-  if (!claimant.hasWaitedToSeal() || !signer.hasListened(clock)) return false;
+  if (!claimant.hasWaitedToSeal() || signer.isListening(node)) return false;
   const estimate = rounds.estimate(rounds.current - 1);
   const ghost = rounds.ghost(rounds.current);
   if (claimant.isFenced(parent) || (ghost && claimant.isFenced(ghost))) return false;

@@ -15,7 +15,6 @@ const WINDOW_UNITS = 64;
 
 export class Slots {
   readonly millis: number;
-  readonly half: number;
   readonly width: number;
   readonly T: number;
   /** The unit of most waits, since a slot may be shorter than a trip across the network. */
@@ -30,7 +29,6 @@ export class Slots {
   constructor(private readonly params: Params) {
     const { timings } = params;
     this.millis = params.slotMillis;
-    this.half = Math.floor(this.millis / 2);
     this.width = timings?.widthMillis ?? Math.floor(this.millis / Math.max(params.ranks, 3));
     this.T = timings?.gossipMillis ?? Math.floor(this.millis / 6);
     this.U = Math.max(this.millis, 2 * this.T);
@@ -47,6 +45,11 @@ export class Slots {
   /** So many U, rounded up. */
   inSlots(units: number): number {
     return Math.ceil((units * this.U) / this.millis);
+  }
+
+  /** S7.1: the period of U in which it starts. */
+  periodOf(slot: number): number {
+    return Math.floor((slot * this.millis) / this.U);
   }
 
   start(slot: number): number {

@@ -114,13 +114,9 @@ export class BlockTree {
   readonly freshValues = new Set<Challenge>();
   /** The process's run. Any value that has it is fresh too (S13). */
   run: Hex = "";
-  /** Who sealed the fresh blocks that have come from elsewhere, until S6 has looked. */
-  readonly freshAuthors = new Set<Key>();
   /** The blocks that a signer will sign nothing for (G4). */
   bans = new Set<Hash>();
   private notedHead: TreeBlock;
-  /** The numbers of its own blocks that were dropped. One that comes back is no twin's (S6.3). */
-  private readonly droppedOwn = new Map<Hash, number>();
   /** The waiting headers by their parent's hash, and those that B4 may now apply to. */
   private readonly orphans = new Map<Hash, Set<TreeBlock>>();
   private toPlace: TreeBlock[] = [];
@@ -183,7 +179,7 @@ export class BlockTree {
       this.waiting.set(header.hash, block);
       this.toPlace.push(block);
     }
-    block.isOwn ||= isOwn || this.droppedOwn.has(header.hash);
+    block.isOwn ||= isOwn;
     if (status !== "header" && block.status === "header") block.status = "whole";
     if (status === "valid" || status === "rejected") block.verdict ??= status;
     this.applyVerdicts(block);
@@ -244,7 +240,6 @@ export class BlockTree {
     const dropped = new Set(blocks);
     for (const block of dropped) {
       for (const child of block.children) dropped.add(child);
-      if (block.isOwn) this.droppedOwn.set(block.header.hash, block.header.number);
       this.live.delete(block.header.hash);
       this.unexecuted.delete(block);
       this.version++;
@@ -282,7 +277,6 @@ export class BlockTree {
     const isNew = (value: Challenge) => this.freshValues.has(value) || runOf(value) === this.run;
     const isEchoed = parent.isFresh || !!header.echo?.some(isNew);
     block.isFresh = isEchoed && !this.reloaded.has(header.hash);
-    if (block.isFresh && !block.isOwn) this.freshAuthors.add(block.author);
     block.parent = parent;
     block.nextAuthors = header.announcement ?? parent.nextAuthors;
     this.relateToFinalized(block);
@@ -418,9 +412,6 @@ export class BlockTree {
     this.dead.clear();
     this.live.clear();
     this.marks.delete(target);
-    for (const [hash, number] of this.droppedOwn) {
-      if (number <= target.header.number) this.droppedOwn.delete(hash);
-    }
     this.finalized = target.votable = target;
     target.parent = target.changeBelow = target.announcer = undefined;
     target.bytesAboveFinalized = 0;

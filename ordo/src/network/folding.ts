@@ -70,7 +70,7 @@ export class Folding {
     this.hasFolded = false;
     this.fold();
     this.ask(chooseCarriers([...this.peers.connected]));
-    this.askingUnits = this.wantsEcho && clock.slot >= 0 ? this.askingUnits + 1 : 0;
+    this.askingUnits = this.node.consensus.needsEcho && clock.slot >= 0 ? this.askingUnits + 1 : 0;
   }
 
   takeChallenge(peer: Peer, message: Message<"challenge">): void {
@@ -92,14 +92,8 @@ export class Folding {
     }
   }
 
-  /** Even after a launch, a key must have a fresh head by the time that it is next seated (S6.2). */
-  private get wantsEcho(): boolean {
-    const { needsEcho, signers, tree } = this.node.consensus;
-    return needsEcho || (!tree.head.isFresh && signers.length > 0);
-  }
-
   private ask(peers: Peer[]): void {
-    if (!this.wantsEcho) return;
+    if (!this.node.consensus.needsEcho) return;
     const { challenge } = this.node.consensus;
     for (const peer of peers) peer.send({ type: "challenge", challenge, hops: MAX_HOPS });
   }

@@ -45,6 +45,7 @@ export const CLIENT = { name: "ordo", version: "1.0.0" };
 
 /** So that the end of a wait, or a jump of the wall clock, is soon noticed. */
 const LONGEST_REST_MILLIS = 50;
+const WARN_EVERY_MILLIS = 60_000;
 
 interface Events {
   /** A block is live and whole, and not yet executed unless it is the node's own. */
@@ -85,7 +86,7 @@ export class Node extends EventEmitter<Events> {
 
   /** What listeners were last told. */
   readonly told: { head: Header; finalized: Header; voting: number; alarm: boolean };
-  private readonly trustedKeys = new Set<Key>();
+  private readonly warnedAtTimer = new Map<Key, number>();
   private state: "new" | "running" | "stopped" = "new";
   private firing?: Promise<void>;
   private hasInput = false;
@@ -243,11 +244,6 @@ export class Node extends EventEmitter<Events> {
         return this.reportDivergence();
       case "build":
         return void this.executor.prepare(effect.duty);
-      case "contested":
-        return report(
-          `CONTESTED: key ${effect.key} is in use by another process, and signs nothing more ` +
-            `here. Stop one of the two, then restart this node if it is the one to keep`,
-        );
       case "sealed":
         return this.executor.commit(effect.header);
       case "voted":
@@ -319,16 +315,17 @@ export class Node extends EventEmitter<Events> {
   }
 
   private reportChanges(): void {
-    const { signers, rounds } = this.consensus;
+    const { clock, signers, rounds } = this.consensus;
     const { alarm } = rounds;
-    for (const { key, log } of signers) {
-      if (log.trusted) this.trustedKeys.add(key);
-      else if (this.trustedKeys.delete(key) && !this.pairing) {
-        report(
-          `KEY IN USE ELSEWHERE: another process has signed with ${key}, or claimed it, so its ` +
-            `log here is untrusted. Run the key on one machine only`,
-        );
-      }
+    for (const signer of signers.filter(({ isUsedElsewhere }) => isUsedElsewhere)) {
+      const { key } = signer;
+      signer.isUsedElsewhere = false;
+      if (clock.timer < (this.warnedAtTimer.get(key) ?? -Infinity) + WARN_EVERY_MILLIS) continue;
+      this.warnedAtTimer.set(key, clock.timer);
+      report(
+        `KEY IN USE ELSEWHERE: another process has signed with ${key}, or claimed it. ` +
+          `Run the key on one machine only`,
+      );
     }
     const voting = signers.filter((signer) => signer.voting).length;
     if (voting !== this.told.voting) report(`${voting} of ${signers.length} keys are voting`);

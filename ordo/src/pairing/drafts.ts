@@ -206,7 +206,6 @@ export class Drafts {
       return;
     }
     this.own = draft;
-    consensus.noteSealing(key);
     this.drafted.obtain(place, () => true);
     this.kept.obtain(draft.header.hash, (): Kept => draft).verdict = built;
     this.line.send({ type: "wishSeal", key, draft });

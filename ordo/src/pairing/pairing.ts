@@ -82,16 +82,13 @@ export class Pairing {
     await this.drafts.work;
   }
 
-  /** While the disk was busy, the target may have been banned, or a key made to listen again. */
+  /** While the disk was busy, the target may have been banned, or a key made to listen. */
   wishVote(ballot: Ballot, keys: Key[]): void {
     const { consensus, tree } = this.node;
     if (tree.isBanned(tree.get(ballot.targetHash)!)) return;
     const signers = keys.flatMap((key) => consensus.signer(key) ?? []);
-    const able = signers.filter((signer) => signer.voting && signer.hasListened(consensus.clock));
+    const able = signers.filter((signer) => signer.voting && !signer.isListening(consensus));
     if (able.length < keys.length) return consensus.wishes.clear();
-    for (const signer of able) {
-      signer.noteSigning();
-    }
     this.line.send({ type: "wishVote", ballot, keys });
   }
 
@@ -151,8 +148,8 @@ export class Pairing {
       const silent = logs.map((log) => new Signer(undefined, log, this.twins.strangers));
       for (const signer of consensus.signers) this.earlier.set(signer.key, signer);
       for (const signer of silent) {
-        const { contested, wasVoting, wasAdmitted } = this.earlier.get(signer.key) ?? signer;
-        Object.assign(signer, { contested, wasVoting, wasAdmitted });
+        const { wasVoting, wasAdmitted } = this.earlier.get(signer.key) ?? signer;
+        Object.assign(signer, { wasVoting, wasAdmitted });
       }
       consensus.beginRun(silent, toHex(randomBytes(16)));
       this.run = run;

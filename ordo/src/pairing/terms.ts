@@ -49,6 +49,7 @@ export class Terms {
       this.claimants.set(signer.key, claimant);
       claimant.signer = signer;
       signer.claimant = claimant;
+      signer.startTimer = node.clock.timer;
       claimant.reset();
       if (isFirst) claimant.tellOvertaken();
     }

@@ -38,8 +38,13 @@ export class Twins {
   }
 
   takeHeard(beat: Beat): void {
-    const { strangers } = this;
-    strangers.add(hexOf(beat));
+    const { consensus, strangers } = this;
+    const hex = hexOf(beat);
+    strangers.add(hex);
+    for (const signer of consensus.signers) {
+      const held = consensus.heartbeats.of(signer.key).find((it) => hexOf(it) === hex);
+      if (held) signer.hear(held, consensus);
+    }
     if (strangers.size > REMEMBERED_BEATS) strangers.delete(strangers.values().next().value!);
   }
 

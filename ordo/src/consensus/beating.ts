@@ -1,0 +1,74 @@
+/** When a key signs a heartbeat, and what that carries (S7.1). */
+
+import { ZERO_CHALLENGE, type Challenge } from "../codec/block.js";
+import { UNTRUSTED, type Beat } from "../codec/votes.js";
+import type { Signer } from "../signing/signer.js";
+import { CLOCK_SPREAD_MILLIS } from "./clock.js";
+import type { Consensus } from "./consensus.js";
+import type { Firing } from "./rules.js";
+
+/** How far past F every key beats, which lets the others go on sealing (S4). */
+const RENEW_UNITS = 4;
+
+export function beat(node: Consensus): Firing | undefined {
+  const { clock, heartbeats, set } = node;
+  if (clock.slot < 0) return undefined;
+  const due = node.signers.flatMap((signer) => {
+    const beat = (set.has(signer.key) || node.isIncoming(signer.key)) && dueBeat(node, signer);
+    return beat ? { signer, beat } : [];
+  });
+  if (due.length === 0) return undefined;
+  return due.map(({ signer, beat }) => {
+    signer.noteBeat(beat, clock.timer);
+    if (!signer.pair) return { type: "wishBeat", key: signer.key, beat };
+    const heartbeat = signer.beat(node.genesis.hash, beat);
+    heartbeats.hold(heartbeat);
+    return { type: "beat", heartbeat };
+  });
+}
+
+function dueBeat(node: Consensus, signer: Signer): Beat | undefined {
+  const { clock, heartbeats, slots, tree } = node;
+  const toAnswer = heartbeats
+    .of(signer.key)
+    .filter((held) => signer.isOthers(held) && signer.standingAt(node) !== UNTRUSTED);
+  // A twin whose clock is a little ahead would hold no answer of a lower slot than its own.
+  const latest = slots.at(clock.now + CLOCK_SPREAD_MILLIS);
+  const slot = Math.max(clock.slot, ...toAnswer.map((it) => it.slot).filter((it) => it <= latest));
+  const challenge = valueToSend(node, signer, slot, toAnswer.length > 0);
+  if (!challenge) return undefined;
+  return {
+    ...node.position,
+    slot,
+    head: tree.head.header.hash,
+    challenge,
+    standing: signer.standingAt(node),
+  };
+}
+
+function valueToSend(
+  node: Consensus,
+  signer: Signer,
+  slot: number,
+  mustAnswer: boolean,
+): Challenge | undefined {
+  const { clock, heartbeats, slots, tree } = node;
+  const { lastBeat } = signer;
+  const own = signer.claimant!.value ?? node.challenge;
+  if (signer.hasUnsentClaim && heartbeats.of(signer.key).length <= 1) return own;
+  if (lastBeat?.slot === slot) return undefined;
+  const period = slots.periodOf(clock.slot);
+  if (lastBeat && slots.periodOf(lastBeat.slot) === period && !mustAnswer) return undefined;
+  const passedMillis = clock.now - slots.start(0) - period * slots.U;
+  // One that came at the end of every slot would never be echoed.
+  const mayCarry = node.set.has(signer.key) && slots.U - passedMillis > Math.floor(slots.U / 6);
+  if (mayCarry && signer.toCarry) return signer.toCarry;
+  if (mustAnswer) return own;
+  const mayNameBlock = slots.periodOf(tree.head.header.slot) === period;
+  if (lastBeat && !mayNameBlock && passedMillis < Math.floor(slots.U / 2)) return undefined;
+  if (!signer.admitted) return own;
+  const lagSlots = Math.max(clock.slot - tree.finalized.header.slot, clock.finalityAge);
+  return clock.isAheadOfConfirmed || lagSlots >= slots.inSlots(RENEW_UNITS)
+    ? ZERO_CHALLENGE
+    : undefined;
+}
