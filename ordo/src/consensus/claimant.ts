@@ -57,7 +57,7 @@ export abstract class Claimant {
   /** What it wants echoed: its claim, or else its withdrawal (S7.1, N12.1). */
   get value(): Challenge | undefined {
     const { slots, tree } = this.node;
-    const isOfUse = tree.finalized.header.number < this.withdrawnBase + slots.claimWindow;
+    const isOfUse = tree.finalized.header.number < this.withdrawnBase + 2 * slots.claimWindow;
     return this.claim ?? (isOfUse ? this.withdrawal : undefined);
   }
 
@@ -142,6 +142,7 @@ export abstract class Claimant {
       this.dropping() ??
       this.withdrawing() ??
       this.takingBack([...this.fences(node.tree.head), ...this.fences(estimate)]) ??
+      this.regaining() ??
       this.drawing() ??
       this.waiting()
     );
@@ -197,6 +198,16 @@ export abstract class Claimant {
       this.withdrawnBase = base;
       this.standBack();
       this.withdrawAt(base);
+    };
+  }
+
+  /** S15.1 */
+  private regaining(): Step | undefined {
+    const { node, signer } = this;
+    if (!signer.mayRegainTrust || this.isFenced(node.tree.finalized)) return undefined;
+    return () => {
+      signer.mayRegainTrust = false;
+      signer.log.trusted = node.logsChanged = true;
     };
   }
 

@@ -5,11 +5,11 @@ import type { Slots } from "./slots.js";
 
 /** How far the wall clock may be from the steady clock, and still be followed. */
 const STEP_MILLIS = 500;
-export const AHEAD_SLOTS = 3;
+const AHEAD_UNITS = 3;
 const LAG_UNITS = 5;
 const PATIENCE_UNITS = 100;
 /** S7's `STALL`. */
-export const STALL_AGE = 3;
+export const STALL_UNITS = 3;
 /** How far apart two good clocks may be: S4's `SKEW`. */
 export const CLOCK_SPREAD_MILLIS = 1000;
 /** How far a led node may be past a new head. */
@@ -67,7 +67,7 @@ export class Clock {
 
   /** Whether the current slot starts more than S4's `AHEAD` after the confirmed clock. */
   get isAheadOfConfirmed(): boolean {
-    return this.slots.start(this.slot - AHEAD_SLOTS) > this.confirmed;
+    return this.slots.start(this.slot) > this.confirmed + AHEAD_UNITS * this.slots.U;
   }
 
   /** S2: no process that had ended when the timer read so can have signed for that slot. */
@@ -129,7 +129,7 @@ export class Clock {
 
   /** S7's `NEAR`. */
   get nearSlots(): number {
-    return 2 + Math.floor(CLOCK_SPREAD_MILLIS / this.slots.millis);
+    return this.slots.inSlots(2) + Math.floor(CLOCK_SPREAD_MILLIS / this.slots.millis);
   }
 
   isNear(a: number, b: number): boolean {
@@ -144,7 +144,7 @@ export class Clock {
     const isMeant = this.unitsSince(this.partedAtTimer!) >= PATIENCE_UNITS;
     const isAhead = (slot: number) => slots.start(slot) > steady + CLOCK_SPREAD_MILLIS;
     const mayEndStall =
-      this.finalityAge >= STALL_AGE &&
+      this.hasStoodFor(STALL_UNITS) &&
       (!isCaughtUp || this.wall < steady || othersSlots.some(isAhead));
     const isNearFinalized = (millis: number) => this.isNear(slots.at(millis), this.finalizedSlot);
     const isBorneOut =

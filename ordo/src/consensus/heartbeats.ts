@@ -6,7 +6,7 @@ import type { Clock } from "./clock.js";
 import type { ValidatorSet } from "./set.js";
 import { STALE_UNITS } from "./slots.js";
 
-const HELD_SLOTS = 4;
+const KEEP_UNITS = 4;
 /** Of one member: a pair's two, and a twin's. */
 const HELD_PER_SLOT = 3;
 /** B7 allows this much for a sender whose clock is behind. */
@@ -81,7 +81,7 @@ export class Heartbeats {
     const { clock } = this;
     for (const [key, held] of [...this.byMember, ...this.callsByKey]) {
       const kept = held.filter(
-        (it) => this.isNear(it) && clock.slotsSince(it.atTimer) < HELD_SLOTS,
+        (it) => this.isNear(it) && clock.unitsSince(it.atTimer) < KEEP_UNITS,
       );
       if (kept.length > 0) this.tableOf(key).set(key, kept);
       else this.tableOf(key).delete(key);

@@ -45,6 +45,7 @@ export class OwnClaimant extends Claimant {
   }
 
   protected noteOvertaken(): void {
+    this.signer.mayRegainTrust ||= this.signer.log.trusted;
     this.node.logsChanged ||= this.signer.log.trusted;
   }
 

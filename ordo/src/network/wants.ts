@@ -2,7 +2,7 @@
 
 import { isDeepStrictEqual } from "node:util";
 import { EMPTY } from "../codec/scale.js";
-import { STALL_AGE } from "../consensus/clock.js";
+import { STALL_UNITS } from "../consensus/clock.js";
 import type { Node } from "../node/node.js";
 import { higher, lower, REPORT_PRIORITY } from "../pool/priority.js";
 import { sample } from "./addresses.js";
@@ -77,7 +77,7 @@ export class Wants {
   /** N8: while finality lags, each peer in turn is asked for the heartbeats that are not held. */
   private unheard(peer: Peer): Buffer {
     const { isStalled, heartbeats, set, clock, slots } = this.node.consensus;
-    if (!isStalled && (clock.finalityAge < STALL_AGE || heartbeats.byMember.size === 0))
+    if (!isStalled && (!clock.hasStoodFor(STALL_UNITS) || heartbeats.byMember.size === 0))
       return EMPTY;
     if (
       [...this.peers.connected][Math.floor(clock.timer / slots.T) % this.peers.connected.size] !==

@@ -13,10 +13,10 @@ const REMEMBERED_WITHDRAWALS = 256;
 
 export class PairClaimant extends Claimant {
   /** By which the signer last said that no wait is needed. */
-  covered = ZERO_CHALLENGE;
+  private covered = ZERO_CHALLENGE;
   /** The claim that last admitted the key, since the start. */
   private admittedBy?: Challenge;
-  /** Until the key is admitted, each connection is told of it. */
+  /** Until the key is admitted or takes it back, each connection is told of it. */
   private overtakenBy?: Challenge;
   private greatestBase = -1;
   private unanswered?: { base: number; withdraw: boolean };
@@ -43,6 +43,12 @@ export class PairClaimant extends Claimant {
   tellOvertaken(): void {
     const { overtakenBy: claim, signer } = this;
     if (claim) this.line.send({ type: "overtaken", key: signer.key, claim });
+  }
+
+  takeTerm({ term, claims, covered }: SignerMessage<"terms">["terms"][number]): void {
+    const log = Object.assign(this.signer.log, { term, claims });
+    this.covered = covered;
+    if (this.overtakenBy && log.knows(this.overtakenBy)) this.overtakenBy = undefined;
   }
 
   takeDrawn({ value, withdraw }: SignerMessage<"drawn">): void {
@@ -92,7 +98,8 @@ export class PairClaimant extends Claimant {
   }
 
   /** Only the signer can tell a withdrawal. Its next Terms shows whether this was one. */
-  protected takingBack(fences: Challenge[]): Step | undefined {
+  protected takingBack(fencing: Challenge[]): Step | undefined {
+    const fences = fencing.concat(this.overtakenBy ?? []);
     if (fences.length === 0) return undefined;
     const mayWithdraw = (value: Challenge) =>
       fences.some((claim) => claim !== value && compareClaims(claim, value) === 0) &&

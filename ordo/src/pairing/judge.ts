@@ -17,7 +17,7 @@ import type { Showing } from "./showing.js";
 import type { Terms } from "./terms.js";
 
 const EARLY_DRAFT_MILLIS = 500;
-const BEHIND_SLOTS = 16;
+const BEHIND_UNITS = 16;
 
 type Wait = Extract<Answer, { type: "wait" }>;
 const CONSENT: Answer = { type: "consent" };
@@ -84,7 +84,8 @@ export class Judge {
   /** Whenever anything may have changed. */
   review(): void {
     const { slot, tree } = this.node.consensus;
-    if (slot <= tree.finalized.header.slot + BEHIND_SLOTS) this.isAway = false;
+    if (slot <= tree.finalized.header.slot + this.node.consensus.slots.inSlots(BEHIND_UNITS))
+      this.isAway = false;
     for (const [kind, wish] of this.wishes) {
       const answer = this.judgeChain(wish);
       if (answer.type === "wait") {
@@ -153,7 +154,7 @@ export class Judge {
     if (isBaseOld || chain.some(isPast)) return wait("better");
     if (lacking.length > 0) return wait("block");
     const block = tree.get(base.hash);
-    const isEarly = block && block.header.slot > consensus.slot + 1;
+    const isEarly = block && block.header.slot > consensus.slot + consensus.slots.perUnit;
     if (isEarly && !(ballot && this.isUnderGhost(block))) return wait("time");
     if (block?.status !== "valid") return wait("work");
     if (ballot && block.header.number !== base.number) return refuse(id, "F3");

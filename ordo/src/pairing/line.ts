@@ -13,7 +13,7 @@ import { SignerMessage } from "./messages.js";
 
 /** No peer is offered this, so a node that gossip sends to its own signer is turned away there. */
 const PROTOCOL = "tessera-signer";
-const SILENT_SLOTS = 3;
+const SILENT_UNITS = 3;
 const HANDSHAKE_MILLIS = 5000;
 const SPARE_BYTES = 2 ** 21;
 
@@ -47,7 +47,7 @@ export class SignerLine {
     this.toldProgress = undefined;
     this.tellProgress();
     const limit = Math.max(
-      SILENT_SLOTS * this.node.consensus.slots.millis,
+      SILENT_UNITS * this.node.consensus.slots.U,
       this.hasKeys ? 0 : HANDSHAKE_MILLIS,
     );
     if (!this.link) this.dial();

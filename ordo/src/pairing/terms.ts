@@ -65,12 +65,7 @@ export class Terms {
   takeTerms({ run, terms }: SignerMessage<"terms">): void {
     this.state = "served";
     this.node.tree.run = run;
-    for (const { key, term, claims, covered } of terms) {
-      const claimant = this.claimants.get(key);
-      if (!claimant) continue;
-      claimant.covered = covered;
-      Object.assign(claimant.signer.log, { term, claims });
-    }
+    for (const term of terms) this.claimants.get(term.key)?.takeTerm(term);
   }
 
   takeDrawn(drawn: SignerMessage<"drawn">): void {
