@@ -221,28 +221,20 @@ test("a second process with a key gives way, loudly", async (context) => {
   const first = net.addTrusted([0, 1, 2, 3]).start();
   await first.finalizesMore();
   const twin = net.addTrusted([3]).start();
-  await says(twin, /CONTESTED/);
+  await says(twin, /KEY IN USE ELSEWHERE/);
   const [key] = (await twin.finalizesMore(5)).keys;
   assert.deepEqual([key.voting, key.trusted], [false, false]);
   await first.votes();
 });
 
-test("a key whose process was frozen shows itself again", async (context) => {
+test("a node that was frozen goes on", async (context) => {
   const net = testnet(context, 1);
   const node = net.addTrusted([0]).start();
   await node.finalizesMore(4);
-  const { all, isRead } = await dialler(net.genesis)(node);
-  await isRead();
   process.kill(node.pid, "SIGSTOP");
-  const { genesisMillis, slotMillis } = net.genesis.params!;
-  const frozenIn = (Date.now() - genesisMillis) / slotMillis;
   // At least `STALL`, and longer does no harm.
-  await sleep(4 * slotMillis);
+  await sleep(4 * net.genesis.params!.slotMillis);
   process.kill(node.pid, "SIGCONT");
-  await until("it sends its challenge", () => {
-    const beats = all("heartbeats").flatMap(({ heartbeats }) => heartbeats);
-    return beats.some(({ slot, challenge }) => slot > frozenIn && challenge !== ZERO_CHALLENGE);
-  });
   await node.finalizesMore();
 });
 

@@ -6,14 +6,15 @@ import type { AddressInfo } from "node:net";
 import { type TestContext } from "node:test";
 import { createServer } from "node:tls";
 import { isDeepStrictEqual } from "node:util";
-import { draftHeader, sealHeader } from "../src/codec/block.js";
-import type { Body, Hash, Header, UnsealedHeader } from "../src/codec/block.js";
+import { draftHeader, sealHeader, ZERO_CHALLENGE } from "../src/codec/block.js";
+import type { Body, Challenge, Hash, Header, UnsealedHeader } from "../src/codec/block.js";
 import { decode, encode, toHex } from "../src/codec/scale.js";
 import { stageOf, voteMessage, type Ballot } from "../src/codec/votes.js";
 import { hashOf } from "../src/crypto.js";
 import { identityOf, newIdentityKey, remoteIdentity } from "../src/network/identity.js";
 import { inFrames, Link } from "../src/network/link.js";
 import { SignerMessage, type Answer } from "../src/pairing/messages.js";
+import { ClaimSecret } from "../src/signing/claim.js";
 import { member, Testnet, until } from "./testnet.js";
 
 export const own = member(0);
@@ -30,11 +31,67 @@ export const waitFor = (what: "work" | "time" | "block" | "votes" | "better"): A
   what,
 });
 
+export const newRun = () => toHex(Buffer.concat([Buffer.from("signer\x01"), randomBytes(9)]));
+
+/** The signer's side of G13, for a node with no partner. */
+class FakeTerms {
+  run = "";
+  covered = ZERO_CHALLENGE;
+  claims: Challenge[] = [];
+  /** The Reads that it has yet to answer, while it holds them back. */
+  held?: SignerMessage<"read">[];
+
+  constructor(
+    private readonly signer: FakeSigner,
+    readonly secret: ClaimSecret,
+  ) {}
+
+  tell(): void {
+    const { run, covered, claims } = this;
+    const terms = [{ key: own.key, term: ZERO_CHALLENGE, claims, covered }];
+    this.signer.send({ type: "terms", run, terms });
+  }
+
+  release(): void {
+    const { held = [] } = this;
+    this.held = undefined;
+    for (const read of held) this.answer(read);
+  }
+
+  answer(message: SignerMessage): void {
+    const { secret, signer } = this;
+    if (message.type === "progress") {
+      // Or a node that waits for a Read would hear nothing, and close the connection.
+      signer.repeatPair();
+    } else if (message.type === "start") {
+      this.run = toHex(randomBytes(6));
+      this.tell();
+    } else if (message.type === "draw") {
+      const { key, base, withdraw } = message;
+      const claim = secret.claim(base, this.run);
+      this.claims.push(claim);
+      signer.send({
+        type: "drawn",
+        key,
+        withdraw,
+        value: withdraw ? secret.withdrawal(claim) : claim,
+      });
+    } else if (message.type === "read" && this.held) {
+      this.held.push(message);
+    } else if (message.type === "read") {
+      const counted = message.values
+        .filter((value) => secret.isClaim(value))
+        .map((claim) => ({ key: own.key, claim }));
+      signer.send({ type: "counted", id: message.id, counted });
+    }
+  }
+}
+
 /** It holds the first member's key. It answers Sign, and grants wishes while `isGranting`. */
 export class FakeSigner {
   readonly identity = identityOf(newIdentityKey());
   heard: SignerMessage[] = [];
-  run = toHex(randomBytes(16));
+  run = newRun();
   keys = [own.key];
   trusted = true;
   isGranting = false;
@@ -43,11 +100,14 @@ export class FakeSigner {
   isDown = false;
   caller?: string;
   link!: Link;
-  /** For what else a test has it answer. */
-  answer = (_: SignerMessage) => {};
+  readonly terms: FakeTerms;
+  answer = (message: SignerMessage) => this.terms.answer(message);
+  private pair: Partial<SignerMessage<"pair">> = {};
   private readonly granted = new Map<string, SignerMessage>();
 
-  constructor(private readonly net: Testnet) {}
+  constructor(private readonly net: Testnet) {
+    this.terms = new FakeTerms(this, new ClaimSecret(own, net.genesis.hash));
+  }
 
   private readonly tls = { ...this.identity.tls, ALPNProtocols: ["tessera-signer"] };
 
@@ -67,7 +127,12 @@ export class FakeSigner {
 
   tell(pair: Partial<SignerMessage<"pair">>): void {
     const { drafts } = this;
+    this.pair = pair;
     this.send({ type: "pair", presence: "both", drafts, bans: [], dispute: "", ...pair });
+  }
+
+  repeatPair(): void {
+    this.tell(this.pair);
   }
 
   /** These two pass on a wish of the partner's, and give its id. */

@@ -219,7 +219,7 @@ describe("a network of four", { concurrency }, () => {
       pruning.start("--plant", "prune-early");
       await assertAgreement([pruning, lost]);
       assert.equal(await lost.call("chain_getBlockHash", finalized.number), finalized.hash);
-      assert.doesNotMatch(lost.output, /untrusted|CONTESTED/);
+      assert.doesNotMatch(lost.output, /untrusted|KEY IN USE ELSEWHERE/);
     });
   }
 

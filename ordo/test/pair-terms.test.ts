@@ -3,79 +3,20 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { test, type TestContext } from "node:test";
-import { ZERO_CHALLENGE, type Challenge } from "../src/codec/block.js";
+import type { Challenge } from "../src/codec/block.js";
 import { toHex } from "../src/codec/scale.js";
 import { PREVOTE } from "../src/codec/votes.js";
 import { withFeatures } from "../src/network/features.js";
 import type { SignerMessage } from "../src/pairing/messages.js";
-import { baseOf, ClaimSecret, runOf } from "../src/signing/claim.js";
-import { hasKeys, own, start, waitFor, type FakeSigner } from "./fake-signer.js";
+import { baseOf, runOf } from "../src/signing/claim.js";
+import { hasKeys, start, waitFor } from "./fake-signer.js";
 import { dialler } from "./stranger.js";
 import { until } from "./testnet.js";
-
-const offeringRun = () => toHex(Buffer.concat([Buffer.from("signer\x01"), randomBytes(9)]));
-
-/** The signer's side of G13, for a node with no partner. */
-class FakeTerms {
-  run = "";
-  covered = ZERO_CHALLENGE;
-  claims: Challenge[] = [];
-  /** The Reads that it has yet to answer, while it holds them back. */
-  held?: SignerMessage<"read">[];
-
-  constructor(
-    private readonly signer: FakeSigner,
-    readonly secret: ClaimSecret,
-  ) {
-    signer.run = offeringRun();
-    signer.answer = (message) => this.answer(message);
-  }
-
-  tell(): void {
-    const { run, covered, claims } = this;
-    const terms = [{ key: own.key, term: ZERO_CHALLENGE, claims, covered }];
-    this.signer.send({ type: "terms", run, terms });
-  }
-
-  release(): void {
-    const { held = [] } = this;
-    this.held = undefined;
-    for (const read of held) this.answer(read);
-  }
-
-  private answer(message: SignerMessage): void {
-    const { secret, signer } = this;
-    if (message.type === "progress") {
-      // Or a node that waits for a Read would hear nothing, and close the connection.
-      signer.tell({});
-    } else if (message.type === "start") {
-      this.run = toHex(randomBytes(6));
-      this.tell();
-    } else if (message.type === "draw") {
-      const { key, base, withdraw } = message;
-      const claim = secret.claim(base, this.run);
-      this.claims.push(claim);
-      signer.send({
-        type: "drawn",
-        key,
-        withdraw,
-        value: withdraw ? secret.withdrawal(claim) : claim,
-      });
-    } else if (message.type === "read" && this.held) {
-      this.held.push(message);
-    } else if (message.type === "read") {
-      const counted = message.values
-        .filter((value) => secret.isClaim(value))
-        .map((claim) => ({ key: own.key, claim }));
-      signer.send({ type: "counted", id: message.id, counted });
-    }
-  }
-}
 
 /** The pair's key is one of four members, and the others finalize without it. */
 async function offered(context: TestContext, trusted = true) {
   const { net, signer, node } = await start(context, 300, { members: 4 });
-  const terms = new FakeTerms(signer, new ClaimSecret(own, net.genesis.hash));
+  const { terms } = signer;
   Object.assign(signer, { isGranting: true, trusted });
   node.start();
   const others = net.addTrusted([1, 2, 3]).start();
@@ -97,12 +38,12 @@ async function offered(context: TestContext, trusted = true) {
 const isSigning = (it: SignerMessage) =>
   it.type === "wishSeal" || (it.type === "wishVote" && hasKeys(it));
 
-test("a signer that offers no claims is sent none of their messages", async (context) => {
+test("a signer that makes no claims is told nothing, and the operator is told to upgrade it", async (context) => {
   const { signer, node } = await start(context, 300);
-  signer.isGranting = true;
-  await node.start().finalizesMore(3);
-  const sent = new Set<string>(signer.heard.map(({ type }) => type));
-  assert.ok(!["start", "draw", "read", "admitted", "overtaken"].some((type) => sent.has(type)));
+  signer.run = toHex(randomBytes(16));
+  node.start();
+  await until("it says why", () => node.output.includes("upgrade the signer"));
+  assert.deepEqual(signer.heard, []);
 });
 
 test("an untrusted key wishes and rejoins only once its claim is final", async (context) => {
@@ -131,14 +72,23 @@ test("each connection is a start, after which the key needs a new claim", async 
   assert.ok(runOf(claim) === terms.run && baseOf(claim) > baseOf(first.claim));
 });
 
-test("a node goes back to the older rules if its signer no longer offers claims", async (context) => {
-  const { signer } = await offered(context);
+test("a key whose signer was long away signs nothing beside the standby that has it now", async (context) => {
+  const { net, signer, node, others } = await offered(context);
   await signer.hears("admitted");
-  signer.run = toHex(randomBytes(16));
-  signer.link.close("to restart");
-  signer.heard = [];
-  await signer.hears("wishVote", hasKeys);
-  assert.ok(!signer.heard.some(({ type }) => type === "start" || type === "draw"));
+  signer.isDown = true;
+  signer.link.close("to be away");
+  const standby = net.add([0]).start();
+  await standby.votes();
+  Object.assign(signer, { isDown: false, heard: [] });
+  await signer.hears("start");
+  await node.finalizesMore(20);
+  // It may take the key back, but only by a greater claim, and the standby has then stopped.
+  const signing = signer.heard.findIndex(isSigning);
+  if (signing >= 0) {
+    assert.ok(signer.heard.slice(0, signing).some(({ type }) => type === "admitted"));
+    await standby.reaches("it has given way", ({ keys }) => !keys[0].voting);
+  }
+  await others.finalizesMore();
 });
 
 test("it wishes nothing while a block is unread, and gives way to the claim in it", async (context) => {

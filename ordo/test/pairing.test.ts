@@ -22,6 +22,7 @@ import { SignerMessage } from "../src/pairing/messages.js";
 import {
   CONSENT,
   hasKeys,
+  newRun,
   own,
   refusal,
   start,
@@ -41,7 +42,7 @@ test("keys sign through a signer, and a new run silences them", async (context) 
   await signer.hears("sign", ({ message }) => message.includes("tessera/here"));
   await signer.hears("wishSeal", ({ draft }) => !!draft.header.draw);
 
-  Object.assign(signer, { run: toHex(randomBytes(16)), trusted: false, heard: [] });
+  Object.assign(signer, { run: newRun(), trusted: false, heard: [] });
   signer.link.close("to restart");
   const { keys, caughtUp } = await node.reaches("it is silent", ({ keys }) => !keys[0].voting);
   assert.deepEqual([keys[0].trusted, caughtUp], [false, true]);
@@ -455,7 +456,7 @@ async function beatElsewhere(net: Testnet, node: TestNode, signer: FakeSigner, h
   return signer.hears("heard", (it) => it.beat.challenge === challenge);
 }
 
-test("only a stranger's heartbeat contests a key, and a new run does not free it", async (context) => {
+test("only a stranger's heartbeat is a twin's, and a new run is told of it too", async (context) => {
   const { net, signer, node } = await start(context, 600_000, { members: 4 });
   await node.start().reaches("it answers", () => true);
   const { message } = await signer.hears("sign", (it) => it.message.includes("tessera/beat"));
@@ -473,21 +474,18 @@ test("only a stranger's heartbeat contests a key, and a new run does not free it
   const position = { setId: heard.beat.setId, round: 1 };
   await signer.answers(signer.wishVote({ ...ballot, ...position }), CONSENT);
   await node.call("tessera_status");
-  assert.doesNotMatch(node.output, /CONTESTED/, "it may be the partner's");
+  assert.doesNotMatch(node.output, /KEY IN USE ELSEWHERE/, "it may be the partner's");
   assert.equal(signer.heard.filter(({ type }) => type === "heard").length, 1);
   signer.send(heard);
-  await until("it says so", () => node.output.includes("CONTESTED"));
+  await until("it says so", () => node.output.includes("KEY IN USE ELSEWHERE"));
   assert.equal((await node.call("tessera_status")).keys[0].trusted, true);
 
-  Object.assign(signer, { run: toHex(randomBytes(16)), heard: [] });
+  Object.assign(signer, { run: newRun(), heard: [] });
   signer.link.close("to restart");
   assert.deepEqual(await signer.hears("heard"), heard);
-  await signer.answers(signer.wishVote({ ...ballot, ...position }), CONSENT);
-  await node.call("tessera_status");
-  assert.ok(!signer.heard.some((it) => it.type === "sign" && it.message.includes("tessera/beat")));
 });
 
-test("a key that has wished answers a stranger's heartbeat, and goes on", async (context) => {
+test("an admitted key answers a stranger's heartbeat, and goes on", async (context) => {
   const { net, signer, node } = await start(context, 1000);
   signer.isGranting = true;
   await node.start().finalizesMore(4);
@@ -499,7 +497,7 @@ test("a key that has wished answers a stranger's heartbeat, and goes on", async 
     return message.includes("tessera/beat") && message.subarray(-17, -1).some(Boolean);
   });
   await node.finalizesMore();
-  assert.doesNotMatch(node.output, /CONTESTED/);
+  assert.doesNotMatch(node.output, /KEY IN USE ELSEWHERE/);
 });
 
 test("a key that was cut off from its signer shows itself again", async (context) => {
@@ -512,31 +510,4 @@ test("a key that was cut off from its signer shows itself again", async (context
     return message.includes("tessera/beat") && message.subarray(-17, -1).some(Boolean);
   });
   await node.finalizesMore();
-});
-
-test("a key whose signer was long away is not steady, until the partner says so", async (context) => {
-  const { net, signer, node } = await start(context, 300, { members: 4 });
-  signer.isGranting = true;
-  node.start();
-  net.addTrusted([1, 2, 3]).start();
-  const steady = await signer.hears("steady", ({ keys }) => keys.length > 0);
-  const partners = { ...steady, round: 2 ** 40, finalizedSlot: 2 ** 40 };
-  async function isTaken(message: SignerMessage): Promise<void> {
-    signer.send(message);
-    const id = randomBytes(4).readUInt32LE();
-    signer.send({ type: "trial", id, parent: ZERO_HASH, slot: 1, author: own.key, bodies: [] });
-    const answer = await signer.hears("tried", (it) => it.id === id);
-    signer.heard.splice(0, signer.heard.indexOf(answer));
-  }
-  // That is forgotten with the connection.
-  await isTaken(partners);
-  signer.isDown = true;
-  signer.link.close("to be away");
-  await until("it has noticed", () => node.output.includes("no signer"));
-  await node.finalizesMore(20);
-  Object.assign(signer, { isDown: false, heard: [] });
-  assert.deepEqual((await signer.hears("steady")).keys, []);
-
-  await isTaken(partners);
-  assert.deepEqual((await signer.hears("steady")).keys, [own.key]);
 });

@@ -133,11 +133,11 @@ test("the partner's greater term hides no claim from a key that is admitted", ()
 });
 
 test("a key need not wait to seal while the claim that admitted it is covered", () => {
-  const { node, signer, tell, admit, claim } = paired();
+  const { signer, tell, admit, claim } = paired();
   admit();
   const allowed = [ZERO_CHALLENGE, claim, secret.claim(1, RUN)].map((covered) => {
     tell({ covered });
-    return signer.claimant!.allowsSeal(node.tree.head);
+    return signer.claimant!.hasWaitedToSeal();
   });
   assert.deepEqual(allowed, [false, true, false]);
 });

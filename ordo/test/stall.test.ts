@@ -113,15 +113,3 @@ test("an empty body counts for nothing there, though its header has an inherent"
   for (let slot = 3; slot < 2100; slot++) add(withheld, slot, "whole", EMPTY);
   assert.equal(surplus(consensus).length, 0);
 });
-
-test("a block of its own that is dropped, and comes back, is not taken for a twin's", () => {
-  const { tree } = stalled(0);
-  const place = { parentHash: genesis.hash, number: 1, slot: 1, announcement: null };
-  const header = sealHeader({ ...genesis, ...place, echo: [ZERO_CHALLENGE] }, author);
-  tree.add(header, "valid", true);
-  tree.place();
-  tree.drop([tree.get(header.hash)!]);
-  tree.add(header, "header");
-  tree.place();
-  assert.deepEqual([tree.isFresh(header.hash), tree.freshAuthors.size], [true, 0]);
-});

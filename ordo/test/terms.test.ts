@@ -88,10 +88,13 @@ test("a full node passes values on with a hop fewer, taking its peers in turn", 
   assert.ok(!passed().some(({ challenge }) => challenge === spent.challenge));
 });
 
-test("a frozen node whose key was started on an empty machine gives way when it wakes", async (context) => {
+for (const how of ["frozen", "suspended"])
+test(`a ${how} node whose key was started on an empty machine gives way when it wakes`, async (context) => {
   const net = testnet(context, 4, { hasStake: true });
-  const [others, old] = [net.addTrusted([0, 1, 2]).start(), net.addTrusted([3]).start()];
-  const oldTerm = await newTerm(old);
+  const [others, old] = [net.addTrusted([0, 1, 2]).start(), net.addTrusted([3])];
+  const preload = new URL("./still-timer.js", import.meta.url);
+  if (how === "suspended") old.environment = { NODE_OPTIONS: `--import ${preload}` };
+  const oldTerm = await newTerm(old.start());
   process.kill(old.pid, "SIGSTOP");
   const standby = net.add([3]).start();
   const term = await newTerm(standby);

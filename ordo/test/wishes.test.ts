@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
 import { PREVOTE } from "../src/codec/votes.js";
+import type { Claimant } from "../src/consensus/claimant.js";
 import { Consensus, emptyChain } from "../src/consensus/consensus.js";
 import { fire } from "../src/consensus/rules.js";
 import { ToldLog } from "../src/signing/log.js";
@@ -18,8 +19,8 @@ test("a node changes its wish with its head, but only until it is told of a vote
   const start = { wallMillis: 0, challenge: ZERO_CHALLENGE, isLaunch: false };
   const node = new Consensus(genesis, emptyChain(genesis), [signer], start);
   const { clock, slots, tree } = node;
-  signer.startVoting();
-  signer.noteLaunch();
+  signer.claimant = { isFenced: () => false, hasWaitedToSeal: () => false } as unknown as Claimant;
+  signer.admit();
   function wishedAt(slot: number): number[] {
     clock.advance(slot * slots.millis, slot * slots.millis);
     const ballots = [...fire(node)].flatMap((it) => (it.type === "wishVote" ? it.ballot : []));

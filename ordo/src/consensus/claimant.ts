@@ -158,7 +158,8 @@ export abstract class Claimant {
   private admit(): void {
     const { clock, slots, tree } = this.node;
     const { signer } = this;
-    if (!signer.voting) {
+    // No process came before a launch, so none can have a lease.
+    if (!signer.voting && this.waitUntilTimer !== -Infinity) {
       this.waitUntilTimer = clock.timer + LEASE_UNITS * slots.U;
       this.barredToSlot = tree.finalized.header.slot + slots.inSlots(LEASE_UNITS);
     }

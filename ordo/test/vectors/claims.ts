@@ -4,7 +4,7 @@ import { FENCES } from "./fences.js";
 import {
   authored,
   byKey,
-  FIRST,
+  lateLaunch,
   NO_TERM,
   SECOND,
   T,
@@ -12,6 +12,7 @@ import {
   timeOf,
   unknown,
   UNTRUSTED,
+  VOTING,
 } from "./story.js";
 import type { Block, Log, Stories, Story } from "./story.js";
 import { filled, join, uint, type Vector } from "./vector.js";
@@ -31,6 +32,19 @@ function candidate(s: Story, slot: number, log: Log | null = {}, claims?: Buffer
 function member(s: Story): Story {
   const opening = { own: [0], now: timeOf(1), log: { term: NO_TERM } };
   return s.start(opening, { ...NONE, signed: s.asks([0], 1) });
+}
+
+/** Member 0 draws a claim, and beats with it at once. */
+function drawing(s: Story, slot: number, challenge: Buffer, view = {}) {
+  return { claims: [challenge], signed: s.asks([0], slot, { ...view, challenge }) };
+}
+
+/** Member 0 resumes in slot 1 by that fresh head, draws, and passes. */
+function resuming(s: Story, head: Block): Story {
+  const { claims, signed: beats } = drawing(s, 1, s.claim(0, 1), { head, standing: VOTING });
+  const signed = [...beats, ...s.passedPrevotes([0], 1, s.genesis)];
+  member(s).valid(head).tick(1, 2 * T);
+  return s.heartbeats(s.beats(OTHERS, 1, { head }), { voting: [0], claims, signed });
 }
 
 /** Key 4 has no log, and F moves to two blocks in that way. 2U then pass. */
@@ -94,14 +108,14 @@ const DRAWING: Stories = {
   "S13.2: a member draws 2T after it has heard t members, itself included": (s, genesis) => {
     member(s).votes(s.prevotes([1], 9, genesis));
     s.tick(1, 2 * T, NONE).heartbeats(s.beats([2], 1));
-    s.tick(1, 4 * T - 1, NONE).tick(1, 4 * T, { claims: [s.claim(0, 0)] });
+    s.tick(1, 4 * T - 1, NONE).tick(1, 4 * T, drawing(s, 1, s.claim(0, 0)));
     return s.tick(2, 3 * T, { signed: s.asks([0], 2, { challenge: s.claim(0, 0) }) });
   },
 
   "S13.2: a member that was heard stays so when its heartbeat is dropped": (s, genesis) => {
     member(s).heartbeats(s.beats([1], 1));
     s.tick(6, 3 * T, { signed: s.asks([0], 6) }).votes(s.prevotes([2], 1, genesis));
-    return s.tick(6, 5 * T, { claims: [s.claim(0, 0)] });
+    return s.tick(6, 5 * T, drawing(s, 6, s.claim(0, 0)));
   },
 
   "S13.2: no vote from its disk is heard, even if it comes again": (s, genesis) => {
@@ -109,16 +123,10 @@ const DRAWING: Stories = {
     member(s).votes(s.prevotes([1, 2], 1, genesis));
     s.restart(timeOf(1), {}, { signed }).votes(s.prevotes([1, 2], 1, genesis));
     s.tick(1, 2 * T, NONE).votes(s.precommits([1, 2], 1, genesis));
-    return s.tick(1, 4 * T, { claims: [s.claim(0, 0, SECOND)] });
+    return s.tick(1, 4 * T, drawing(s, 1, s.claim(0, 0, SECOND)));
   },
 
-  "S13.2: a key that resumes draws at once": (s, genesis) => {
-    const head = s.fresh(genesis, 1);
-    member(s)
-      .valid(head)
-      .tick(1, 2 * T);
-    return s.heartbeats(s.beats(OTHERS, 1, { head }), { voting: [0], claims: [s.claim(0, 1)] });
-  },
+  "S13.2: a key that resumes draws at once": (s, genesis) => resuming(s, s.fresh(genesis, 1)),
 
   "S13.2: an untrusted log waits for 2U and two moves of F": afterMoves(
     (s, block) => s.votes(s.precommits(OTHERS, block.number, block)),
@@ -148,7 +156,7 @@ const DRAWING: Stories = {
       .votes(s.both(OTHERS, 2, b));
     s.tick(4, T).votes(s.prevotes([0], 3, unknown("elsewhere")));
     s.votes(s.both(OTHERS, 3, c)).votes(s.both(OTHERS, 4, d));
-    return s.tick(6, T - 1, NONE).tick(6, T, { claims: [s.claim(0, 4)] });
+    return s.tick(6, T - 1, NONE).tick(6, T, drawing(s, 6, s.claim(0, 4), { ...lost, head: d, round: 5 }));
   },
 
   "S13.2: a greater claim in the head's chain drops the key's, and it waits as if untrusted": (
@@ -234,10 +242,10 @@ function admittedFor(blockSlot: number, seals: boolean): Stories[string] {
     const log = { term: NO_TERM, lastSlot: 10, slots: [11] };
     const claim = { challenge: s.claim(own, 0) };
     s.start({ own: [own], now: timeOf(2), log }, { signed: s.asks([own], 2) });
-    s.votes(s.prevotes(others, 1, head)).tick(2, 2 * T);
+    s.votes(s.prevotes(others, 1, head)).tick(2, 2 * T, { signed: s.asks([own], 2, claim) });
     s.tick(6, 4 * T, { signed: s.asks([own], 6, claim) }).valid(head);
     s.votes(s.precommits(others, 1, head), { admitted: [own] });
-    s.tick(11, 3 * T, { signed: s.beats([own], 11, { head, round: 2, challenge: FIRST }) });
+    s.tick(11, 3 * T, { signed: s.beats([own], 11, { head, round: 2 }) });
     s.heartbeats(s.beats(others, 11));
     s.tick(12, 4 * T - 1, { signed: s.beats([own], 12, { head, round: 2 }) });
     const block = s.child(head, 12);
@@ -274,7 +282,7 @@ const ADMISSION: Stories = {
     const head = s.claiming(genesis, 1, 0, 0);
     member(s)
       .votes(s.prevotes(OTHERS, 1, head))
-      .tick(1, 2 * T);
+      .tick(1, 2 * T, drawing(s, 1, s.claim(0, 0)));
     s.valid(head).votes(s.precommits(OTHERS, 1, head), { round: 2, admitted: [0] });
     s.votes(s.prevotes([0], 1, unknown("earlier")), { admitted: [0] });
     return s.votes(s.prevotes([0], 2, unknown("later")), { admitted: [] });
@@ -292,17 +300,25 @@ const ADMISSION: Stories = {
     const fresh = s.fresh(genesis, 1);
     const head = s.claiming(fresh, 2, 0, 1);
     const next = s.child(head, 3);
-    member(s)
-      .valid(fresh)
-      .tick(1, 2 * T);
-    s.heartbeats(s.beats(OTHERS, 1, { head: fresh })).tick(2);
+    resuming(s, fresh).tick(2);
     s.give(head, "valid", { signed: s.beats([0], 2, { head, challenge: s.claim(0, 1) }) });
-    s.votes(s.both(OTHERS, 1, head), { round: 2, admitted: [0] }).tick(3);
+    s.votes(s.both(OTHERS, 1, head), { round: 2, admitted: [0], signed: s.passedPrecommits([0], 1, head) }).tick(3);
     return s.give(next, "valid", { signed: s.prevotes([0], 2, next) });
   },
 
-  "S14: a silent key that is admitted seals after TERM_LEASE": admittedFor(5, true),
-  "S14: but no slot up to TERM_LEASE past F's": admittedFor(6, false),
+  "S14: a key that was launched late need not wait to seal once it is admitted": (s, genesis) => {
+    const own = s.author(2);
+    const others = genesis.set.filter((it) => it !== own);
+    const head = s.claiming(genesis, 1, own, 0, { rank: s.rankWithout([own], 1) });
+    const block = s.child(head, 2, { echo: [s.claim(own, 0)] });
+    s.start(lateLaunch([own], timeOf(1), { term: NO_TERM, lastSlot: 1 }), { signed: s.asks([own], 1) });
+    s.votes(s.prevotes(others, 1, head)).tick(1, 2 * T, { signed: s.asks([own], 1, { challenge: s.claim(own, 0) }) });
+    s.valid(head).votes(s.precommits(others, 1, head), { admitted: [own] });
+    return s.tick(2, 0, { signed: [{ header: block.bytes }, ...s.prevotes([own], 2, block)] });
+  },
+
+  "S14: a silent key that is admitted seals after LEASE": admittedFor(5, true),
+  "S14: but no slot up to LEASE past F's": admittedFor(6, false),
 };
 
 export function claims(): Iterable<Vector> {

@@ -49,39 +49,36 @@ function silentAuthor(log: Log, isAllowed: boolean, beforeMillis = SKEW): Storie
     s.tick(1, 3 * T, { signed: s.asks([own], 1, { standing }) });
     s.heartbeats(s.beats([first], 1));
     const sealed = authored(s.fresh(genesis, 1));
-    const outcome = isAllowed ? { ...sealed, contested: [] } : {};
-    s.heartbeats(s.beats([second], 1));
-    return s.tick(1, 5 * T - 1).tick(1, 5 * T, outcome);
+    const outcome = isAllowed ? sealed : {};
+    return s.heartbeats(s.beats([second], 1), outcome).tick(1, 5 * T);
   };
 }
 
 /**
- * Key 1 takes a block of slot 2 as its anchor in slot 5, and its claim is final in slot 6. By slot 9
- * it is admitted, and becomes the only member. It first seals `slot`.
+ * Key 1 finalizes a block of slot 2 in slot 5, and is admitted in slot 6. In slot 9
+ * it becomes the only member. It first seals `slot`.
  * Unless an earlier F has set the confirmed clock running, those blocks leave it 3 slots behind.
  */
 function rejoinedAuthor(trusted: boolean, isConfirmed: boolean, slot: number): Stories[string] {
   return () => {
     const s = new Story(1);
     const first = s.child(s.genesis, 1);
-    const anchor = s.fresh(first, 2);
-    const claimed = s.claiming(anchor, 3, 1, trusted ? 0 : 2);
+    const second = s.fresh(first, 2);
+    const claimed = s.claiming(second, 3, 1, trusted ? 0 : 2);
     const head = s.child(claimed, 4, { announce: [1] });
     const log = { trusted, lastSlot: 0, term: NO_TERM };
-    s.start({ own: [1], now: timeOf(1), log }).valid(first, anchor);
+    s.start({ own: [1], now: timeOf(1), log }).valid(first, second);
     s.tick(isConfirmed ? 1 : 5).votes(s.both([0], 1, first));
-    s.tick(5).votes(s.both([0], 2, anchor));
+    s.tick(5).votes(s.both([0], 2, second));
     s.tick(6)
       .valid(claimed)
-      .votes(s.both([0], 3, claimed), { voting: trusted ? [1] : [] });
-    s.tick(9, 0, { voting: [1] }).valid(head);
+      .votes(s.both([0], 3, claimed), { voting: [1] });
+    s.tick(9).give(head, "valid", { signed: s.beats([1], 9, { head, round: 4 }) });
     s.justify(s.justification(4, head, s.precommits([0], 4, head)));
-    s.tick(9, T, { signed: s.beats([1], 9, { head, set: 1, challenge: FIRST }) });
-    const passes = [1, 2].flatMap((round) => s.passes([1], round, head, 1)); // It was passed over.
-    s.tick(slot - 1, 3 * T, { signed: [...s.beats([1], slot - 1, { head, set: 1 }), ...passes] });
+    s.tick(slot - 1, 3 * T, { signed: s.beats([1], slot - 1, { head, set: 1 }) });
     const block = s.child(head, slot);
-    const beat = s.beats([1], slot, { head: block, set: 1, round: 3 });
-    return s.tick(slot, 0, { signed: [{ header: block.bytes }, ...beat] });
+    const beat = s.beats([1], slot, { head: block, set: 1 });
+    return s.tick(slot, 0, { signed: [{ header: block.bytes }, ...beat, ...s.both([1], 1, block, 1)] });
   };
 }
 
@@ -136,18 +133,6 @@ function ledEcho(slots: number[], echo: Buffer[]): Stories[string] {
   };
 }
 
-/** The silent first author of slot 1 holds a quorum's heartbeats, and another process's of its key. */
-function afterForeignBeat(slot: number, seals: boolean): Stories[string] {
-  return (s, genesis) => {
-    const own = s.author(1);
-    const others = ALL.filter((member) => member !== own);
-    s.start(lateLaunch([own], timeOf(0), { lastSlot: 0 }), { signed: s.asks([own], 0) });
-    s.heartbeats([...s.beats([own], slot), ...s.beats(others, 0)]);
-    s.tick(1, 0, { signed: s.asks([own], 1) }).tick(1, 2 * T - 1);
-    return s.tick(1, 2 * T, seals ? authored(s.fresh(genesis, 1)) : {});
-  };
-}
-
 /** F moves to slot 10 by a clock that is in slot `steady`. The wall clock then goes back. */
 function setBack(
   steady: number,
@@ -171,7 +156,7 @@ function olderEcho(slotMillis: number, echo?: Buffer[]): Stories[string] {
     const other = ALL.find((member) => member !== own)!;
     s.start(authorOnly(own))
       .valid(head)
-      .slotZero()
+      .tick(0)
       .heartbeats(s.asks([other], 0));
     return s.tick(0, 2 * slotMillis, authored(s.child(head, 2, { echo })));
   };
@@ -258,7 +243,7 @@ const LOCAL: Stories = {
   },
 
   "B1.1: in a stall, a heartbeat that is near the wall clock ends sitting out": (s, _, a) => {
-    sittingOut(s, a, 0).tick(604, 3 * T, { signed: s.beats([0], 4, { head: a }) });
+    sittingOut(s, a, 0).tick(604, 3 * T);
     s.heartbeats([...s.beats([1], 607), ...s.beats([2], 601), ...s.beats([3], 4)]);
     return s.heartbeats(s.asks([1], 606), { signed: s.beats([0], 604, { head: a }) });
   },
@@ -388,7 +373,7 @@ const EARLY: Stories = {
 
   "F5: the candidate is not early": (s, _, a, b) => {
     s.start({ own: [0] })
-      .slotZero(SLOT - 1)
+      .tick(0, SLOT - 1)
       .valid(a, b);
     return s.tick(1, 0, { signed: s.prevotes([0], 1, a) });
   },
@@ -418,7 +403,7 @@ const EARLY: Stories = {
       .give(head, "header")
       .heartbeats(beats);
     s.tick(0, 2 * T, { voting: [], signed: s.asks([0], 0) });
-    return s.heartbeats(beats, { voting: [0] });
+    return s.tick(0, 4 * T, { voting: [] }).heartbeats(beats, { voting: [0], signed: s.passedPrevotes([0], 1, genesis) });
   },
 };
 
@@ -524,11 +509,11 @@ const JUMPS: Stories = {
     return s.heartbeats(s.beats([3], 103), { head: d });
   },
 
-  "S7: a led node beats once F has stood still, though its head moves": (s) => {
+  "S7: a led node beats once F has stood still for RENEW, though its head moves": (s) => {
     s.start({ own: [0], log: { floor: 1 } });
-    const [, , c] = led(s);
-    s.tick(1, 2 * LED_SLOT, { head: c }).tick(1, 3 * SLOT - 1);
-    return s.tick(1, 3 * SLOT, { signed: s.beats([0], 102, { head: c }) });
+    const [, , c, d] = led(s);
+    s.tick(1, 2 * LED_SLOT, { head: c }).tick(1, 4 * SLOT - 1);
+    return s.tick(1, 4 * SLOT, { signed: s.beats([0], 103, { head: d }) });
   },
 
   "S7: it takes t heartbeats, from F's slot on, to set a led node back": (s) => {
@@ -593,7 +578,7 @@ const SEALS: Stories = {
     return s.tick(2, 0, authored(s.child(genesis, 2)));
   },
 
-  "S4: a silent key seals 2T after t members agree, and echoes itself": silentAuthor(
+  "S4: a silent key seals once t members back it, and echoes itself": silentAuthor(
     { lastSlot: 0 },
     true,
   ),
@@ -606,9 +591,6 @@ const SEALS: Stories = {
     SKEW - 1,
   ),
 
-  "S4: nor while it holds a foreign heartbeat": afterForeignBeat(1, false),
-  "S4: but 2T after its answer has replaced that": afterForeignBeat(0, true),
-
   "S4: a machine that is rolled back within a slot seals only the next": (s, genesis) => {
     const beat = { challenge: SECOND };
     const signed = [...s.beats(ALL, 7), { header: s.child(genesis, 7).bytes }];
@@ -619,38 +601,11 @@ const SEALS: Stories = {
     return s.tick(8, 0, { signed: [{ header: head.bytes }, ...s.asks(ALL, 8, { ...beat, head })] });
   },
 
-  "S4: a contested key seals nothing": (s, genesis) => {
-    const own = s.author(2);
-    const head = s.fresh(genesis, 1);
-    s.start({ own: [own], now: timeOf(1), log: sealedIn(1) }, { signed: s.asks([own], 1) });
-    s.valid(head).heartbeats(s.beats(ALL, 1, { head }), { contested: [own] });
-    return s.tick(2, 5 * T);
-  },
+  "S4: a led node seals alone up to 6 slots past F": ledAlone(106, true),
+  "S4: and then not even with more than f backers": ledAlone(107, false),
 
-  "S4: a voting key that has not listened seals only with a quorum's heartbeats": (s, genesis) => {
-    const change = s.child(genesis, 1, { announce: [4] });
-    const callIn = (slot: number) => s.beats([4], slot, { head: change, challenge: FIRST });
-    s.start(authorOnly(4), { voting: [4] }).valid(change);
-    s.tick(2).tick(2, T, { signed: callIn(2) });
-    s.tick(3, 2 * T, { head: change, signed: callIn(3) });
-    s.heartbeats(s.beats(OTHERS, 3)).tick(3, 4 * T - 1);
-    return s.tick(3, 4 * T, authored(s.child(change, 3)));
-  },
-
-  "S4: and, if its node is caught up, only in a stall": (s, genesis) => {
-    const change = s.child(genesis, 1, { announce: [4] });
-    s.start(authorOnly(4)).valid(change).tick(2).heartbeats(s.beats(OTHERS, 2));
-    const callIn = (slot: number) => s.beats([4], slot, { head: change, challenge: FIRST });
-    s.tick(2, T, { signed: callIn(2) }).tick(3, -2, { head: change });
-    const head = s.child(change, 3);
-    return s.tick(3, 0, { head, signed: [...callIn(3), { header: head.bytes }] });
-  },
-
-  "S17: a led node seals alone up to 6 slots past F": ledAlone(106, true),
-  "S17: and then not even with more than f backers": ledAlone(107, false),
-
-  "S17: while F is genesis, a key seals without a quorum up to slot 6": atGenesis(6, true),
-  "S17: and in no later slot": atGenesis(7, false),
+  "S4: while F is genesis, a key seals without a quorum up to slot 6": atGenesis(6, true),
+  "S4: and in no later slot": atGenesis(7, false),
 
   "S7.2: a heartbeat from far ahead hides none that agrees": ledEcho([9000, 100], [FIRST, SECOND]),
   "S7.2: nor does it drop one": ledEcho([100, 9000], [FIRST, SECOND]),
@@ -676,18 +631,18 @@ const SEALS: Stories = {
       .tick(1, 5 * T, { signed: asks(1) });
   },
 
-  "S5: an untrusted log's slot floor is 32 past the confirmed clock": rejoinedAuthor(
+  "S14: an untrusted log's slot floor is 16 past the confirmed clock": rejoinedAuthor(
     false,
     true,
-    42,
+    23,
   ),
-  "S5: and not past the current slot": rejoinedAuthor(false, false, 39),
-  "S5: a trusted one keeps its slot floor": rejoinedAuthor(true, true, 12),
+  "S14: and not past the current slot": rejoinedAuthor(false, false, 20),
+  "S14: a trusted one keeps its slot floor": rejoinedAuthor(true, true, 12),
 
   "B7: with slots of 2,000 ms, an author echoes from one slot below its head": olderEcho(2000, [
     FIRST,
   ]),
-  "B7: an author that holds 2,002 challenges echoes the lowest 2,000": () => {
+  "B7: an author that holds 2,001 challenges echoes the lowest 2,000": () => {
     const s = new Story(668);
     const own = s.author(1);
     const asked = range(668)
@@ -695,11 +650,10 @@ const SEALS: Stories = {
       .flatMap((member) =>
         range(3).map((index) => ({ member, challenge: H(`${member}/${index}`).subarray(0, 16) })),
       );
-    s.start(authorOnly(own)).slotZero();
+    s.start(authorOnly(own)).tick(0);
     s.heartbeats(asked.flatMap(({ member, challenge }) => s.asks([member], 0, { challenge })));
     const echo = asked
       .map(({ challenge }) => challenge)
-      .concat(FIRST)
       .sort(Buffer.compare)
       .slice(0, 2000);
     return s.tick(1, 0, authored(s.child(s.genesis, 1, { echo })));
@@ -716,7 +670,7 @@ const SEALS: Stories = {
     const old = H("old").subarray(0, 16);
     s.start(authorOnly(s.author(2)))
       .valid(a)
-      .slotZero();
+      .tick(0);
     s.heartbeats([
       ...s.beats([x], 0, { challenge: old }),
       ...s.beats([y], 1, { challenge: SECOND }),

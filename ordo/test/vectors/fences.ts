@@ -1,4 +1,4 @@
-/** Scripts about a key that another process claims, and about the waits before a seal (S15 to S17). */
+/** Scripts about a key that another process claims, and about the waits before a seal (S4, S5, S15). */
 
 import { authored, FIRST, NO_TERM, sealedIn, SECOND, T, timeOf, UNTRUSTED } from "./story.js";
 import type { Block, Log, Outcome, Stories, Story } from "./story.js";
@@ -38,7 +38,7 @@ function meeting(
 function fenced(s: Story): Block {
   const head = claimed(s, 0);
   s.start({ own: [0], log: { term: NO_TERM, floor: 1 } }).tick(1);
-  const signed = s.asks([0], 1, { head, round: 2 });
+  const signed = s.asks([0], 1, { ...LOST, head, round: 2 });
   s.valid(head).votes(estimating(s, head), { round: 2, voting: [], signed });
   return head;
 }
@@ -105,7 +105,7 @@ const GIVING_WAY: Stories = {
     s.give(head, "valid", { signed: s.prevotes([0], 1, head) });
     s.votes(s.prevotes(OTHERS, 1, head), { signed: s.precommits([0], 1, head) });
     const split = [...s.precommits([1], 1, head), ...s.precommits([2], 1, s.genesis)];
-    s.votes(split, { round: 2, voting: [], signed: s.asks([0], 1, { head, round: 2 }) });
+    s.votes(split, { round: 2, voting: [], signed: s.asks([0], 1, { ...LOST, head, round: 2 }) });
     return s.tick(1, 5 * T);
   },
 
@@ -146,7 +146,7 @@ const GIVING_WAY: Stories = {
   "S13.2: a member that was replaced draws only after ABSENCE": (s) => {
     const head = replaced(s, 0);
     s.tick(19, -1, { ...NONE, signed: s.asks([0], 18, { ...LOST, head }) });
-    return s.tick(19, 0, { claims: [s.claim(0, 2)] });
+    return s.tick(19, 0, { claims: [s.claim(0, 2)], signed: s.asks([0], 19, { ...LOST, head, challenge: s.claim(0, 2) }) });
   },
   "S13.2: one that is no member draws none": (s) => {
     replaced(s, 4);
@@ -155,10 +155,11 @@ const GIVING_WAY: Stories = {
   "S13.2: and its quiet begins again when it joins": (s) => {
     const change = s.child(replaced(s, 4), 3, { announce: [1, 2, 3, 4] });
     const [a, b] = s.chain(change, 4, 2);
-    const asks = (slot: number) => s.asks([4], slot, { ...LOST, head: b, set: 1 });
-    s.tick(30).valid(change).finalize(change, 3, { set: 1 }).valid(a, b);
+    const asks = (slot: number, challenge = FIRST) => s.asks([4], slot, { ...LOST, head: b, set: 1, challenge });
+    s.tick(30).give(change, "valid", { signed: s.asks([4], 30, { ...LOST, head: change }) });
+    s.finalize(change, 3, { set: 1 }).valid(a, b);
     s.votes(s.precommits(OTHERS, 1, a, 1)).votes(s.precommits(OTHERS, 2, b, 1));
-    return s.tick(46, -1, { ...NONE, signed: asks(45) }).tick(46, 0, { claims: [s.claim(4, 5)] });
+    return s.tick(46, -1, { ...NONE, signed: asks(45) }).tick(46, 0, { claims: [s.claim(4, 5)], signed: asks(46, s.claim(4, 5)) });
   },
   "S13.2: a key that was never admitted is not replaced": (s) => {
     const block = claimed(s, 4);
@@ -171,7 +172,7 @@ const GIVING_WAY: Stories = {
 
   "S8: a key whose estimate is fenced does not resume": (s) => {
     const head = s.fresh(fenced(s), 2);
-    s.tick(2).give(head, "valid", { signed: s.asks([0], 2, { head, round: 2 }) });
+    s.tick(2).give(head, "valid", { signed: s.asks([0], 2, { ...LOST, head, round: 2 }) });
     return s.tick(2, 2 * T).heartbeats(s.beats(OTHERS, 2, { head }), { voting: [] });
   },
 };
@@ -183,7 +184,7 @@ function standby(s: Story): Block {
   s.valid(a, b)
     .votes(s.both(OTHERS, 1, a))
     .votes(s.both(OTHERS, 2, b));
-  s.tick(4, 0, { claims: [s.claim(0, 2)] });
+  s.tick(4, 0, { claims: [s.claim(0, 2)], ...asking(s, 4, b, s.claim(0, 2)) });
   return b;
 }
 
@@ -195,15 +196,30 @@ const asking = (s: Story, slot: number, head: Block, challenge: Buffer): Outcome
 function carrying(value: (s: Story) => Buffer, resumes: boolean): Stories[string] {
   return (s) => {
     const head = s.fresh(fenced(s), 2);
-    s.tick(2).give(head, "valid", { signed: s.asks([0], 2, { head, round: 2 }) });
-    s.heartbeats(s.beats([1], 2, { ...LOST, challenge: value(s) }));
+    s.tick(2).give(head, "valid", { signed: s.asks([0], 2, { ...LOST, head, round: 2 }) });
+    const claiming = s.asks([0], 2, { head, round: 2, challenge: s.claim(0, 2) });
+    s.heartbeats(s.beats([1], 2, { ...LOST, challenge: value(s) }), { signed: resumes ? claiming : [] });
     s.heartbeats(s.beats([2, 3], 2, { head }));
     const signed = resumes ? s.passedPrevotes([0], 2, claimed(s, 0)) : [];
     return s.tick(2, 2 * T, { voting: resumes ? [0] : [], signed });
   };
 }
 
+/** Member 0 is overtaken, perhaps after a vote that its log lacks. That claim is then withdrawn. */
+function withdrawnLate(hasUnknownVote: boolean): Stories[string] {
+  return (s) => {
+    const head = fenced(s);
+    s.finalize(head, 2).votes(hasUnknownVote ? s.prevotes([0], 2, head) : []);
+    s.tick(2, 3 * T, { signed: s.asks([0], 2, { ...LOST, head, round: 2 }) });
+    const signed = s.asks([0], 2, { head, round: 2, challenge: s.claim(0, 1) });
+    return s.heartbeats(s.beats([1], 2, { challenge: s.withdrawal(0, 0, SECOND) }), hasUnknownVote ? NONE : { signed });
+  };
+}
+
 const WITHDRAWING: Stories = {
+  "S15.1: a log regains its trust if the claim that overtook it is withdrawn": withdrawnLate(false),
+  "S15.1: but not after a vote that it lacks": withdrawnLate(true),
+
   "S15.1: a standby withdraws after ABSENCE with no finality, and beats with the withdrawal": (
     s,
   ) => {
@@ -232,14 +248,14 @@ const WITHDRAWING: Stories = {
     return s.give(s.child(d, 5), "valid", { claims: [s.claim(4, 5)] });
   },
 
-  "S15.1: it has the withdrawal only while a block could count the claim": (s) => {
-    const blocks = s.chain(standby(s), 3, 64);
+  "S15.1: it has the withdrawal only for twice WINDOW": (s) => {
+    const blocks = s.chain(standby(s), 3, 128);
     const [last, head] = blocks.slice(-2);
     s.tick(18, 0, NONE)
-      .tick(70)
+      .tick(170)
       .valid(...blocks.toReversed());
-    s.finalize(last, 3).tick(70, 3 * T, asking(s, 70, head, s.withdrawal(0, 2)));
-    return s.finalize(head, 4).tick(71, 3 * T, asking(s, 71, head, FIRST));
+    s.finalize(last, 3).tick(170, 3 * T, asking(s, 170, head, s.withdrawal(0, 2)));
+    return s.finalize(head, 4).tick(171, 3 * T, asking(s, 171, head, FIRST));
   },
 
   "S15.1: a key with a claim anchor withdraws nothing": (s) => {
@@ -261,12 +277,6 @@ const WITHDRAWING: Stories = {
     s.votes(s.precommits(OTHERS, 1, block)).votes(s.precommits(OTHERS, 2, head));
     return s.tick(5, 0, { claims: [s.claim(4, 2)] }).tick(30, 0, { claims: [s.claim(4, 2)] });
   },
-  "S18: a key drops its claim as it is contested": (s) => {
-    const head = s.claiming(standby(s), 3, 0, 2);
-    s.valid(head).votes(s.prevotes([0], 3, head), { contested: [0], ...NONE });
-    return s.votes(s.both(OTHERS, 3, head)).tick(30, 3 * T, { voting: [], ...NONE });
-  },
-
   "S15.1: a key takes back a withdrawn claim, and resumes": carrying(
     (s) => s.withdrawal(0, 0, SECOND),
     true,
@@ -345,13 +355,13 @@ function behindChange(slots: number, seals: boolean): Stories[string] {
 }
 
 const SEALING: Stories = {
-  "S16: a key that is backed waits until the slot TERM_LEASE above the head's ends": backedWith(
+  "S5: a key that is backed waits until the slot LEASE above the head's ends": backedWith(
     2,
     true,
   ),
-  "S16: and so not in that slot": backedWith(3, false),
+  "S5: and so not in that slot": backedWith(3, false),
 
-  "S16: the wait is set once, and a later head does not lengthen it": (s, genesis) => {
+  "S5: the wait is set once, and a later head does not lengthen it": (s, genesis) => {
     const own = s.author(9);
     const others = genesis.set.filter((it) => it !== own);
     const head = s.child(genesis, 6);
@@ -362,7 +372,7 @@ const SEALING: Stories = {
     return s.tick(9, 0, { signed });
   },
 
-  "S16: a key that becomes silent waits anew, even after a launch": (s, genesis) => {
+  "S5: a key that becomes silent waits anew, even after a launch": (s, genesis) => {
     const own = s.author(2);
     const others = genesis.set.filter((it) => it !== own);
     const head = s.child(genesis, 1, { echo: [s.claim(own, 0, SECOND)] });
@@ -383,17 +393,17 @@ const SEALING: Stories = {
     return s.tick(8, 0, { signed });
   },
 
-  "S16: later rounds back a member whose change block has waited for LEASE": behindChange(16, true),
-  "S16: but no sooner": behindChange(15, false),
+  "S5: later rounds back a member whose change block has waited for LEASE": behindChange(16, true),
+  "S5: but no sooner": behindChange(15, false),
 
-  "S17: a key seals nothing on a fenced parent": (s) => {
+  "S4: a key seals nothing on a fenced parent": (s) => {
     const { fence } = sealing(s);
     s.valid(fence).tick(2, 0, { head: fence });
     const better = s.child(s.genesis, 1);
     return s.give(better, "valid", authored(s.child(better, 2)));
   },
 
-  "S17: nor on any, while the ghost is fenced": (s, _, a) => {
+  "S4: nor on any, while the ghost is fenced": (s, _, a) => {
     const { fence, others } = sealing(s);
     s.valid(a, fence).votes(s.prevotes(others, 1, fence));
     return s.tick(2, 5 * T, { head: a });

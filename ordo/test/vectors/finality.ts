@@ -1,7 +1,6 @@
 /** Scripts about rounds, set changes, justifications and divergence (F1 to F9, D1, D3). */
 
 import {
-  FIRST,
   PROPOSAL,
   Story,
   T,
@@ -147,7 +146,7 @@ const ROUNDS: Stories = {
     prevotedChild(s, a, b).votes(s.prevotes([1, 2], 1, a), { signed: s.precommits([0], 1, a) }),
 
   "F6: after two rounds without finality, a prevote waits for 2T": (s, genesis, a) => {
-    s.start({ own: [0] }).slotZero();
+    s.start({ own: [0] }).tick(0);
     for (const round of [1, 2]) {
       const signed = s.both([0], round, genesis);
       s.votes(s.both(OTHERS, round, genesis), { round: round + 1, signed });
@@ -212,9 +211,8 @@ const ROUNDS: Stories = {
     s.votes(s.both([5, 6, 7], 1, next, 1), { finalized: genesis });
     s.finalize(next, 1, { finalized: genesis });
     s.votes(s.both(OTHERS, 1, next), { finalized: genesis, round: 1 });
-    s.votes(s.precommits(OTHERS, 1, change), { finalized: change, set: 1, round: 1 });
-    s.tick(2, 3 * T, { signed: s.beats([4], 2, { head: next, set: 1, challenge: FIRST }) });
-    s.tick(2, 5 * T, { signed: s.prevotes([4], 1, next, 1) });
+    const signed = s.prevotes([4], 1, next, 1);
+    s.votes(s.precommits(OTHERS, 1, change), { finalized: change, set: 1, round: 1, signed });
     s.votes(s.both(OTHERS, 1, next), { finalized: change });
     s.votes(s.prevotes([5, 6], 1, next, 1), { signed: s.precommits([4], 1, next, 1) });
     return s.votes(s.precommits([5, 6], 1, next, 1), { finalized: next, set: 1, round: 2 });

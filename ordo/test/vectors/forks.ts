@@ -108,8 +108,8 @@ const STORIES: Stories = {
   "B7: the first author signs as its slot starts, and only once": (s, genesis) =>
     s
       .start(authorOnly(s.author(1)))
-      .slotZero(6 * T - 1)
-      .tick(1, 0, authored(s.fresh(genesis, 1)))
+      .tick(0, 6 * T - 1)
+      .tick(1, 0, authored(s.child(genesis, 1)))
       .tick(1, 5 * T),
 
   "B7: a backup signs when its window opens": (s, genesis) => {

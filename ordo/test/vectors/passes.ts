@@ -1,24 +1,33 @@
 /** Scripts about passes: how they count (F2), and when a key that has resumed casts them (S8.1). */
 
 import { byKey, FIRST, PASSED_PREVOTE, PREVOTE, SECOND, T, timeOf, UNTRUSTED } from "./story.js";
-import { NO_TERM, Story, unknown, type Block, type Stories } from "./story.js";
+import { NO_TERM, Story, type Block, type Stories } from "./story.js";
 
 const OTHERS = [1, 2, 3];
 
-/** Member 0 starts in slot 1 with this fresh head, and resumes in round 1. It has yet to listen. */
+/** Member 0 starts in slot 3 with this fresh head, resumes in round 1, and passes its prevote. */
 function resumed(s: Story, head: Block, ...below: Block[]): Story {
-  s.start({ own: [0], now: timeOf(3, 2 * T) }, { signed: s.asks([0], 3) }).valid(...below, head);
-  return s.heartbeats(s.beats(OTHERS, 3, { head }), { voting: [0] });
+  const signed = s.passedPrevotes([0], 1, s.genesis);
+  s.start({ own: [0], now: timeOf(3) }, { signed: s.asks([0], 3) }).valid(...below, head);
+  return s.tick(3, 2 * T).heartbeats(s.beats(OTHERS, 3, { head }), { voting: [0], signed });
 }
+
+/** The others end round 1 with that estimate, and member 0 passes on. */
+function passingOn(s: Story, estimate: Block): Story {
+  const signed = [...s.passedPrecommits([0], 1, s.genesis), ...s.passedPrevotes([0], 2, estimate)];
+  return s.votes(s.passes(OTHERS, 1, estimate), { round: 2, signed });
+}
+
+const votingInNext = (s: Story, head: Block) => ({ set: 1, voting: [0], signed: s.prevotes([0], 1, head, 1) });
 
 /** The change block below the fresh head is finalized, after these votes of round 1. */
 function changedAfter(votesFor: "nothing" | "genesis" | "change", stays: boolean): Stories[string] {
   return (s, genesis) => {
     const change = s.child(genesis, 1, { announce: [0, 1, 2, 4] });
-    resumed(s, s.fresh(change, 2), change);
-    if (votesFor === "genesis") s.votes(s.passes(OTHERS, 1, genesis), { round: 2 });
-    if (votesFor === "change") s.votes(s.passes(OTHERS, 1, change), { round: 2 });
-    return s.finalize(change, 3, { set: 1, voting: stays ? [0] : [] });
+    const head = s.fresh(change, 2);
+    resumed(s, head, change);
+    if (votesFor !== "nothing") passingOn(s, votesFor === "genesis" ? genesis : change);
+    return s.finalize(change, 3, stays ? votingInNext(s, head) : { set: 1, voting: [] });
   };
 }
 
@@ -75,13 +84,12 @@ export const PASSES: Stories = {
 
   "S8.1: a resumed key passes twice, for the estimate, and then votes": (s, genesis, a) => {
     const head = s.fresh(a, 2);
-    resumed(s, head, a).tick(4, 3 * T, { signed: s.beats([0], 4, { head, challenge: FIRST }) });
-    s.tick(4, 5 * T, { signed: s.passedPrevotes([0], 1, genesis) });
+    resumed(s, head, a);
     s.votes(s.prevotes(OTHERS, 1, a), { signed: s.passedPrecommits([0], 1, genesis) });
     s.votes(s.precommits([1, 2], 1, a), { round: 2, signed: s.passedPrevotes([0], 2, a) });
     s.votes(s.passedPrevotes([1, 2], 2, a), { signed: s.passedPrecommits([0], 2, a) });
     s.votes(s.passedPrecommits([1, 2], 2, a), { round: 3, finalized: genesis });
-    return s.tick(5, T - 1).tick(5, T, { signed: s.prevotes([0], 3, head) });
+    return s.tick(3, 4 * T - 1).tick(3, 4 * T, { signed: s.prevotes([0], 3, head) });
   },
 
   "S8.1: a primary that passes proposes nothing": (s, genesis, a) => {
@@ -89,42 +97,33 @@ export const PASSES: Stories = {
     s.start({ own: [2], now: timeOf(2) }, { signed: s.asks([2], 2) }).valid(a, head);
     s.votes(s.passes([0, 1, 3], 1, a), { round: 2, finalized: genesis });
     s.tick(3, 3 * T, { signed: s.asks([2], 3, { head, round: 2 }) });
-    s.heartbeats(s.beats([0, 1], 3, { head, round: 2 }), { voting: [2] });
-    return s.tick(3, 5 * T, { signed: s.passedPrevotes([2], 2, a) });
+    return s.heartbeats(s.beats([0, 1], 3, { head, round: 2 }), { voting: [2], signed: s.passedPrevotes([2], 2, a) });
   },
 
   "S8.1: a machine that is restored with its mirror does not prevote again": (s, genesis, a) => {
     const head = s.child(a, 2, { echo: [SECOND] });
-    const beat = { head, challenge: SECOND };
     s.start({ own: [0] }).tick(1);
     s.give(a, "valid", { signed: s.prevotes([0], 1, a) });
     const signed = s.asks([0], 2, { challenge: SECOND });
     s.restart(timeOf(2, 2 * T), { chain: "empty", log: {} }, { signed }).valid(a, head);
-    s.heartbeats(s.beats(OTHERS, 2, { head }), { voting: [0] });
-    s.tick(3, 3 * T, { signed: s.beats([0], 3, beat) });
-    return s.tick(3, 5 * T, { signed: s.passedPrevotes([0], 1, genesis) });
+    s.heartbeats(s.beats(OTHERS, 2, { head }));
+    return s.tick(2, 4 * T, { voting: [0], signed: s.passedPrevotes([0], 1, genesis) });
   },
 
   "S8.1: a key that votes and one that passes sign in the order of their keys": () => {
     const s = new Story(7);
     const [own, others] = [byKey([0, 1]), [2, 3, 4, 5, 6]];
     const [voter, passer] = own;
-    const rankIn = (slot: number) => ({ rank: s.rankWithout(own, slot) });
-    const a = s.fresh(s.genesis, 1, rankIn(1));
-    const b = s.child(a, 2, rankIn(2));
-    const c = s.claiming(b, 3, passer, 2, rankIn(3));
-    const lost = { standing: UNTRUSTED };
-    s.start({ own, log: { floor: 3, term: NO_TERM } }).tick(1);
-    s.votes(s.prevotes([passer], 4, unknown("lost")), { signed: s.asks([passer], 1, lost) });
-    s.valid(a).votes(s.both(others, 1, a), { voting: [voter] });
-    s.tick(3, 5 * T, { signed: s.asks([passer], 3, { ...lost, head: a, round: 2 }) });
-    s.valid(b).votes(s.both(others, 2, b));
-    s.valid(c).votes(s.both(others, 3, c));
-    s.tick(5, 0, { voting: own });
-    const signed = [...s.both([voter], 4, c), ...s.passedPrecommits([passer], 4, c)];
-    return s.votes(s.both(others, 4, c), {
-      signed: [...signed, ...s.passedPrevotes([passer], 5, c)],
-    });
+    const head = s.child(s.genesis, 1, { echo: [FIRST, s.claim(passer, 0, SECOND)] });
+    const view = { head, round: 2 };
+    s.start({ own, log: { floor: 1, term: NO_TERM } }).tick(1).valid(head);
+    s.votes(s.passes(others, 1, head), { voting: [voter], signed: s.asks([passer], 1, { ...view, standing: UNTRUSTED }) });
+    s.heartbeats(s.beats(others, 1, { ...view, challenge: s.withdrawal(passer, 0, SECOND) }));
+    const claiming = s.asks([passer], 1, { ...view, challenge: s.claim(passer, 1) });
+    s.tick(1, 2 * T, { signed: [...claiming, ...s.prevotes([voter], 2, head)] });
+    s.tick(1, 4 * T, { voting: own, signed: s.passedPrevotes([passer], 2, head) });
+    const signed = [...s.precommits([voter], 2, head), ...s.passedPrecommits([passer], 2, head)];
+    return s.votes(s.prevotes(others, 2, head), { signed });
   },
 
   "S8.1: a change of set silences a resumed key": changedAfter("nothing", false),
@@ -133,15 +132,13 @@ export const PASSES: Stories = {
 
   "S8.1: an estimate that is no change block does": (s, _, a) => {
     const change = s.child(a, 2, { announce: [0, 1, 2, 4] });
-    resumed(s, s.fresh(change, 3), a, change).votes(s.passes(OTHERS, 1, a), { round: 2 });
-    return s.finalize(change, 3, { set: 1, voting: [0] });
+    const head = s.fresh(change, 3);
+    return passingOn(resumed(s, head, a, change), a).finalize(change, 3, votingInNext(s, head));
   },
 
   "S8.1: so does a fresh change block, and the key votes in the new set": (s, genesis) => {
     const change = s.fresh(genesis, 1, { announce: [0, 1, 2, 4] });
     const head = s.child(change, 2);
-    resumed(s, head, change).finalize(change, 1, { set: 1, voting: [0] });
-    s.tick(4, 3 * T, { signed: s.beats([0], 4, { head, set: 1, challenge: FIRST }) });
-    return s.tick(4, 5 * T, { signed: s.prevotes([0], 1, head, 1) });
+    return resumed(s, head, change).finalize(change, 1, votingInNext(s, head));
   },
 };

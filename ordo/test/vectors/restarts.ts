@@ -1,18 +1,16 @@
 /** Scripts about the signing log and coming back (S1 to S10). */
 
-import { authored, authorOnly, NO_TERM, SKEW, SLOT } from "./story.js";
+import { authored, authorOnly, NO_TERM, SKEW } from "./story.js";
 import { byKey, FIRST, PRECOMMIT, PREVOTE, SECOND, Story, T, tell, timeOf } from "./story.js";
 import { TRUSTED, unknown, UNTRUSTED, type Block, type Log, type Stories } from "./story.js";
 import { PASSES } from "./passes.js";
-import { GIVING_WAY } from "./giving-way.js";
-import { LEASES } from "./leases.js";
-import { STANDBYS } from "./standbys.js";
+import { SEALS } from "./seals.js";
+import { TWINS } from "./twins.js";
 import { H, type Vector } from "./vector.js";
 
 const OTHERS = [1, 2, 3];
-const SILENT = { voting: [], contested: [] };
-const VOTING = { voting: [0], contested: [] };
-const CONTESTED = { voting: [], contested: [0] };
+const SILENT = { voting: [] };
+const VOTING = { voting: [0] };
 const LOST = { standing: UNTRUSTED };
 
 /** Member 0 starts in slot 1, and beats at once. */
@@ -103,10 +101,9 @@ const STARTS: Stories = {
     const head = s.child(a, 2, { echo: [SECOND] });
     const signed = s.asks([0], 2, { head: a, challenge: SECOND });
     prevoted(s, a).restart(timeOf(2, 2 * T), {}, { ...SILENT, signed });
-    s.valid(head).heartbeats(s.beats(OTHERS, 2, { head }), VOTING);
+    s.valid(head).heartbeats(s.beats(OTHERS, 2, { head })).tick(2, 4 * T, VOTING);
     s.votes(s.prevotes([1, 2], 1, head));
-    s.tick(3, 3 * T, { signed: s.beats([0], 3, { head, challenge: SECOND }) });
-    return s.tick(3, 5 * T, { signed: s.passedPrecommits([0], 1, s.genesis) });
+    return s.tick(3, 0, { signed: s.passedPrecommits([0], 1, s.genesis) });
   },
 
   "C5: a restart keeps F, the round and the votes, and loses waiting headers": (s, _, a, b, c) => {
@@ -133,22 +130,19 @@ const STARTS: Stories = {
 
 /**
  * Member 0 has been silent and untrusted since slot 1, and F has moved twice, last to this fresh block
- * of slot 2. It claims, and is admitted `STANDBY` after that move. Returns F.
+ * of slot 2. It claims, and is admitted in slot 3. Returns F.
  */
 function stoodBy(s: Story, fresh: Block): Block {
   const claim = s.claim(0, 2);
   const head = s.claiming(fresh, 3, 0, 2);
-  const asks = (slot: number, round: number) =>
-    s.asks([0], slot, { ...LOST, head, round, challenge: claim });
-  s.tick(3, 0, { claims: [claim] }).give(head, "valid", { signed: asks(3, 3) });
-  s.votes(s.both(OTHERS, 3, head), { ...SILENT, round: 4 });
-  s.tick(6, -1, { ...SILENT, signed: asks(5, 4) });
-  s.tick(6, 0, { ...VOTING, signed: s.passedPrevotes([0], 4, head) });
+  const signed = s.asks([0], 3, { ...LOST, head: fresh, round: 3, challenge: claim });
+  s.tick(3, 0, { claims: [claim], signed }).give(head, "valid", SILENT);
+  s.votes(s.both(OTHERS, 3, head), { ...VOTING, round: 4 });
   return head;
 }
 
 const REJOINING: Stories = {
-  "S5: a key with no log votes again after its claim, STANDBY and two passes": (s, _, a) => {
+  "S14: a key with no log votes in the round after its claim is final": (s, _, a) => {
     const fresh = s.fresh(a, 2);
     silent(s, null).valid(a);
     s.votes(s.both(OTHERS, 1, a), { ...SILENT, finalized: a, round: 2, caught_up: false }).tick(2);
@@ -156,22 +150,7 @@ const REJOINING: Stories = {
     s.votes(s.both(OTHERS, 2, fresh), { ...SILENT, round: 3, caught_up: true });
     const head = stoodBy(s, fresh);
     const next = s.child(head, 4);
-    const signed = [...s.passedPrecommits([0], 4, head), ...s.passedPrevotes([0], 5, head)];
-    s.heartbeats(s.beats(OTHERS, 6)).votes(s.both(OTHERS, 4, head), { round: 5, signed });
-    s.votes(s.both(OTHERS, 5, head), { round: 6, signed: s.passedPrecommits([0], 5, head) });
-    return s.valid(next).tick(6, 2 * T, { signed: s.prevotes([0], 6, next) });
-  },
-
-  "S5: STANDBY counts from the first anchor, and grows with NEAR": () => {
-    const s = new Story(4, { slot_millis: 500 });
-    const a = s.fresh(s.genesis, 1);
-    const b = s.child(a, 2);
-    const c = s.claiming(b, 3, 4, 2);
-    s.start({ own: [4], now: timeOf(0, 1000), log: null }).valid(a, b);
-    s.votes(s.both(OTHERS, 1, a), { round: 2 }).tick(0, 2000);
-    s.votes(s.both(OTHERS, 2, b)).valid(c);
-    s.votes(s.both(OTHERS, 3, c));
-    return s.tick(0, 3999, SILENT).tick(0, 4000, { voting: [4] });
+    return s.tick(4).give(next, "valid", { signed: s.prevotes([0], 4, next) });
   },
 
   "S14: the node's position must pass the claim's first anchor": (s, genesis) => {
@@ -179,7 +158,7 @@ const REJOINING: Stories = {
     const b = s.child(a, 2);
     s.start({ own: [0], now: timeOf(2), log: { term: NO_TERM } }, { signed: s.asks([0], 2) });
     s.heartbeats(s.beats(OTHERS, 2))
-      .tick(2, 2 * T)
+      .tick(2, 2 * T, { signed: s.asks([0], 2, { challenge: s.claim(0, 0) }) })
       .valid(a, b);
     s.finalize(a, 7, { ...SILENT, caught_up: true, round: 1 }).finalize(b, 9, SILENT);
     s.votes(s.both(OTHERS, 6, a), { ...SILENT, round: 7 });
@@ -189,10 +168,9 @@ const REJOINING: Stories = {
   "S14: a change block that counts its claim admits a key that was no member": (s, genesis) => {
     const change = s.claiming(genesis, 1, 4, 0, { announce: [1, 2, 3, 4] });
     const next = s.child(change, 2, { rank: s.author(2, 0, change.set) === 4 ? 1 : 0 });
-    s.start({ own: [4], now: timeOf(2, 2 * T), log: { term: NO_TERM } }).valid(change, next);
-    s.finalize(change, 5, { set: 1, voting: [4] });
-    s.tick(2, 3 * T, { signed: s.beats([4], 2, { head: next, set: 1, challenge: FIRST }) });
-    return s.tick(2, 5 * T, { signed: s.prevotes([4], 1, next, 1) });
+    s.start({ own: [4], now: timeOf(2, 2 * T), log: { term: NO_TERM } });
+    s.give(change, "valid", { signed: s.asks([4], 2, { head: change, challenge: s.claim(4, 0) }) });
+    return s.valid(next).finalize(change, 5, { set: 1, voting: [4], signed: s.prevotes([4], 1, next, 1) });
   },
 
   "S6: its own unknown vote silences a key, until a new claim is final": (s, _, a) => {
@@ -217,57 +195,15 @@ const REJOINING: Stories = {
     return prevoted(s, a).restart(timeOf(2), { log: {} }, { ...SILENT, signed });
   },
 
-  "S6: its vote for a fresh block contests a key, until the next process": (s, genesis) => {
-    const head = s.fresh(genesis, 1);
-    silent(s)
-      .votes(s.prevotes([0], 1, head), SILENT)
-      .give(head, "header", CONTESTED)
-      .valid(head);
-    s.votes(s.both(OTHERS, 1, head), { ...CONTESTED, caught_up: true, round: 2 }).tick(9, 5 * T);
-    const signed = s.asks([0], 10, { ...LOST, head, round: 2, challenge: SECOND });
-    return s.restart(timeOf(10), {}, { ...SILENT, signed });
-  },
-
-  "S6: a vote that is no longer held contests nothing": (s, genesis) => {
-    const head = s.fresh(genesis, 1);
-    silent(s)
-      .votes(s.prevotes([0], 1, head))
-      .votes(s.both(OTHERS, 2, genesis), { round: 3 });
-    return s.give(head, "valid", SILENT);
-  },
-
-  "S6: its seal contests a key on a fresh live block, early or not": (s, genesis, a) => {
-    const own = s.author(3);
-    const parent = s.fresh(genesis, 2, { rank: s.author(2) === own ? 1 : 0 });
-    s.start({ own: [own], now: timeOf(1) }, { signed: s.asks([own], 1) }).valid(a, s.child(a, 3));
-    s.give(s.child(parent, 3), "header", SILENT);
-    return s.give(parent, "header", { contested: [own] });
-  },
-
-  "S6: another process's heartbeat contests a key, once its head is fresh": (s, genesis, a) => {
-    const head = s.fresh(genesis, 1);
-    silent(s)
-      .valid(a)
-      .heartbeats(s.beats([0], 1, { head: a }), SILENT);
-    return s.heartbeats(s.beats([0], 2, { head }), SILENT).give(head, "header", CONTESTED);
-  },
-
-  "S3: a contested key's logged votes are held on entering their set": (s, genesis) => {
+  "S3: a silent key's logged votes are held on entering their set": (s, genesis) => {
     const change = s.fresh(genesis, 1, { announce: [0, 1] });
     const log: Log = { votes: [PREVOTE, PRECOMMIT].map((kind) => [kind, 1, change, 1]) };
     s.start({ own: [0], now: timeOf(1), log }, { signed: s.asks([0], 1, LOST) });
-    s.heartbeats(s.beats([0], 2, { head: change })).give(change, "valid", CONTESTED);
+    s.give(change, "valid", SILENT);
     s.finalize(change, 1, { set: 1, round: 1 });
-    return s.votes(s.both([1], 1, change, 1), { ...CONTESTED, round: 2 });
+    return s.votes(s.both([1], 1, change, 1), { ...SILENT, round: 2 });
   },
 
-  "S6: a key that has voted does not give way to a heartbeat": (s) => {
-    const head = waiting(s);
-    s.heartbeats(s.beats(OTHERS, 1, { head }), VOTING);
-    s.tick(2, 3 * T, { signed: s.beats([0], 2, { head, challenge: FIRST }) });
-    s.tick(2, 5 * T, { signed: s.passedPrevotes([0], 1, s.genesis) });
-    return s.heartbeats(s.asks([0], 2, { head, challenge: SECOND }), VOTING);
-  },
 };
 
 const EMPTY = { chain: "empty" } as const;
@@ -432,130 +368,6 @@ const SAVED_ROUNDS: Stories = {
   },
 };
 
-/** Key 4 becomes voting as a candidate, joins the set as slot 2 starts, and shows itself. */
-function elected(s: Story) {
-  const a = s.claiming(s.genesis, 1, 4, 0);
-  const change = s.child(a, 2, { announce: [1, 2, 3, 4] });
-  const beat = { head: change, set: 1 };
-  s.start({ own: [4], now: timeOf(1), log: { term: NO_TERM } }).valid(a);
-  s.votes(s.both(OTHERS, 1, a), { voting: [4] })
-    .tick(2)
-    .valid(change);
-  s.votes(s.both(OTHERS, 2, change), { set: 1 }).tick(2, T - 1);
-  s.tick(2, T, { signed: s.beats([4], 2, { ...beat, challenge: FIRST }) });
-  return { change, twin: { ...beat, challenge: SECOND } };
-}
-
-/** Member 2 authors a fresh block in slot 1, since its heartbeat of slot 0 has its challenge. */
-function authoredFresh(s: Story): Block {
-  const block = s.fresh(s.genesis, 1);
-  s.start(authorOnly(s.author(1))).slotZero();
-  s.tick(1, 0, authored(block));
-  return block;
-}
-
-/** Member 0 shows itself so far into slot 2, and is given a twin's heartbeat. 2T then pass. */
-function shownBeforeTwin(millis: number, twinSlot: number, votes: boolean): Stories[string] {
-  return (s) => {
-    const head = s.child(waiting(s), 2);
-    const beat = (slot: number) => s.beats([0], slot, { head, challenge: FIRST });
-    s.heartbeats(s.beats(OTHERS, 1, { head: s.fresh(s.genesis, 1) }), VOTING).valid(head);
-    s.tick(2, millis, { signed: beat(2) });
-    const isAhead = twinSlot === 3 && millis + SKEW >= SLOT;
-    const atOnce = { ...VOTING, signed: isAhead ? beat(3) : [] };
-    s.heartbeats(s.beats([0], twinSlot, { challenge: SECOND }), atOnce);
-    const answer = twinSlot === 3 && !isAhead ? beat(3) : [];
-    const signed = [...answer, ...(votes ? s.passedPrevotes([0], 1, s.genesis) : [])];
-    return s.tick(2, millis + 2 * T, { signed });
-  };
-}
-
-/** Member 0 beats in a later slot, goes back to slot 1, and shows itself there. 2T then pass. */
-function shownAfterSetBack(slot: number, votes: boolean): Stories[string] {
-  return (s, genesis) => {
-    const head = s.fresh(genesis, 1);
-    s.start({ own: [0], now: timeOf(slot) }, { signed: s.asks([0], slot) }).jump(1, 2 * T);
-    s.give(head, "valid", { signed: s.asks([0], 1, { head }) });
-    s.heartbeats(s.beats(OTHERS, 1, { head }), VOTING);
-    return s.tick(1, 4 * T, { signed: votes ? s.passedPrevotes([0], 1, s.genesis) : [] });
-  };
-}
-
-const TWINS: Stories = {
-  "S6.2: a key that joins waits T, shows itself, and listens for 2T": (s) => {
-    const { change } = elected(s);
-    s.tick(2, 3 * T - 1)
-      .votes(s.both(OTHERS, 1, change, 1), { round: 2 })
-      .tick(2, 3 * T);
-    return s.votes(s.both(OTHERS, 2, change, 1), { signed: s.both([4], 2, change, 1) });
-  },
-
-  "S6.2: a voting key signs no vote until it has listened": (s) => {
-    const head = waiting(s);
-    s.heartbeats(s.beats(OTHERS, 1, { head }), VOTING).tick(2, 3 * T - 1);
-    s.tick(2, 3 * T, { signed: s.beats([0], 2, { head, challenge: FIRST }) }).tick(2, 5 * T - 1);
-    return s.tick(2, 5 * T, { signed: s.passedPrevotes([0], 1, s.genesis) });
-  },
-
-  "S6.2: twins that are elected hear each other before either votes": (s) => {
-    const { twin } = elected(s);
-    return s.heartbeats(s.beats([4], 2, twin), { voting: [], contested: [4] }).tick(3, 5 * T);
-  },
-
-  "S6.2: a foreign heartbeat of the slot in which it showed itself makes a key begin again": (
-    s,
-  ) => {
-    const { change, twin } = elected(s);
-    s.heartbeats(s.beats([4], 2, { ...twin, head: s.genesis }), { voting: [4], contested: [] });
-    s.tick(2, 5 * T).tick(3, 0, { signed: s.beats([4], 3, { ...twin, challenge: FIRST }) });
-    s.votes(s.both(OTHERS, 1, change, 1), { round: 2 }).tick(3, 2 * T);
-    return s.votes(s.both(OTHERS, 2, change, 1), { signed: s.both([4], 2, change, 1) });
-  },
-
-  "S6.2: so does one of the next slot, which is answered at once within SKEW": shownBeforeTwin(
-    SLOT - SKEW,
-    3,
-    false,
-  ),
-  "S6.2: also if that slot starts later": shownBeforeTwin(SLOT - SKEW - 1, 3, false),
-  "S6.2: and the key's own earlier heartbeat, after its clock went back": shownAfterSetBack(
-    3,
-    false,
-  ),
-  "S6.2: but not once that no longer agrees": shownAfterSetBack(4, true),
-  "S6.2: nor one of the slot before, which the key's own keeps from being held": shownBeforeTwin(
-    0,
-    1,
-    true,
-  ),
-
-  "S6.3: a heartbeat from before the key joined is not foreign": (s) => {
-    const { twin } = elected(s);
-    return s.heartbeats(s.beats([4], 2, { ...twin, set: 0 }), { voting: [4], contested: [] });
-  },
-
-  "S6.2: a key that has voted, left and come back begins again": (s, genesis) => {
-    const out = s.fresh(genesis, 1, { announce: [1, 2, 3, 4] });
-    const back = s.child(out, 2, { announce: [0, 1, 2, 3] });
-    s.start({ own: [0] }).tick(1);
-    s.give(out, "valid", { signed: s.prevotes([0], 1, out) }).finalize(out, 1, { set: 1 });
-    s.tick(2)
-      .valid(back)
-      .votes(s.both(OTHERS, 1, back, 1), { set: 2 });
-    s.tick(2, T, { signed: s.beats([0], 2, { head: back, set: 2, challenge: FIRST }) });
-    return s.heartbeats(s.beats([0], 2, { head: back, set: 2 }), CONTESTED);
-  },
-
-  "S6.3: the node's own block contests nothing when it comes back": (s) =>
-    s.give(authoredFresh(s), "valid", { contested: [] }),
-
-  "S6.3: the same block under another seal does": (s, genesis) => {
-    authoredFresh(s);
-    const resealed = s.fresh(genesis, 1, { isResealed: true });
-    return s.give(resealed, "header", { voting: [], contested: [s.author(1)] });
-  },
-};
-
 const BEATING: Stories = {
   "S7: later heartbeats wait for the slot's block, or for half of the slot": (s, genesis) => {
     const head = s.child(genesis, 3);
@@ -566,22 +378,13 @@ const BEATING: Stories = {
     return s.give(head, "valid", { signed: s.asks([0], 3, { head }) }).tick(3, 5 * T);
   },
 
-  "S7: a voting key beats when F and the head have both stood for 3 slots": (s, _, a) => {
+  "S7: a voting key beats from RENEW past F's slot": (s, _, a) => {
     s.start({ own: [0], log: { floor: 1 } })
       .tick(1, T)
       .valid(a)
       .finalize(a, 1)
-      .tick(4, T - 1);
-    return s.tick(4, T, { signed: s.beats([0], 4, { head: a }) });
-  },
-
-  "S7: while the head moves, a voting key beats only for one that is not": (s, _, a, b) => {
-    s.start({ own: [0], log: { floor: 1 } })
-      .tick(2)
-      .valid(a, b)
-      .heartbeats(s.beats([1], 2));
-    s.tick(3).heartbeats(s.beats([1], 3));
-    return s.heartbeats(s.beats([2], 3, LOST), { signed: s.beats([0], 3, { head: b }) });
+      .tick(5, -1);
+    return s.tick(5, 0, { signed: s.beats([0], 5, { head: a }) });
   },
 
   "S7: while F moves, a voting key does not beat for a silent one": (s, _, a) => {
@@ -630,8 +433,8 @@ const BEATING: Stories = {
 
   "S7: a heartbeat is near within 2 slots, either way": (s, genesis) => {
     const head = s.fresh(genesis, 1);
-    s.start({ own: [0], now: timeOf(5, 2 * T), log: { floor: 1 } }, { signed: s.asks([0], 5) });
-    s.valid(head).heartbeats([...s.beats([1], 3, { head }), ...s.beats([2], 7, { head })]);
+    s.start({ own: [0], now: timeOf(5), log: { floor: 1 } }, { signed: s.asks([0], 5) });
+    s.tick(5, 2 * T).valid(head).heartbeats([...s.beats([1], 3, { head }), ...s.beats([2], 7, { head })]);
     s.heartbeats(s.beats([3], 2, { head }), SILENT).heartbeats(s.beats([3], 8, { head }), SILENT);
     return s.heartbeats(s.beats([3], 5, { head }), VOTING);
   },
@@ -667,17 +470,17 @@ const BEATING: Stories = {
     return s.heartbeats(s.beats(OTHERS, 1, { head }), VOTING);
   },
 
-  "S8: t heartbeats that name a fresh head end the silence, 2T into the slot": (s, genesis) => {
+  "S8: t heartbeats that name a fresh head end the silence, its own among them": (s, genesis) => {
     const head = s.fresh(genesis, 2);
-    silent(s)
-      .tick(2)
-      .give(head, "valid", { signed: s.asks([0], 2, { head }) });
-    s.heartbeats(s.beats([1, 2], 2, { head, standing: TRUSTED })).tick(2, 2 * T - 1, SILENT);
-    return s.tick(2, 2 * T, {
-      ...VOTING,
-      caught_up: false,
-      signed: s.passedPrevotes([0], 1, s.genesis),
-    });
+    const outcome = { ...VOTING, caught_up: false, signed: s.passedPrevotes([0], 1, genesis) };
+    silent(s).tick(2).give(head, "valid", { signed: s.asks([0], 2, { head }) });
+    return s.heartbeats(s.beats([1, 2], 2, { head, standing: TRUSTED }), outcome);
+  },
+
+  "S8: but not while the key listens": (s, genesis) => {
+    const head = s.fresh(genesis, 1);
+    silent(s).valid(head).heartbeats(s.beats(OTHERS, 1, { head })).tick(1, 2 * T - 1, SILENT);
+    return s.tick(1, 2 * T, { ...VOTING, signed: s.passedPrevotes([0], 1, genesis) });
   },
 
   "S8: heartbeats that do not count": (s, genesis) => {
@@ -700,7 +503,7 @@ const BEATING: Stories = {
   "S8: a heartbeat from a later round counts once the node is there": (s, genesis) => {
     const head = waiting(s, { floor: 1 });
     s.heartbeats(s.beats(OTHERS, 1, { head, round: 2 }), SILENT);
-    return s.votes(s.both(OTHERS, 1, genesis), { ...VOTING, round: 2 });
+    return s.votes(s.both(OTHERS, 1, genesis), { ...VOTING, round: 2, signed: s.passedPrevotes([0], 2, genesis) });
   },
 
   "S8: an untrusted log does not resume": (s) =>
@@ -711,20 +514,20 @@ const BEATING: Stories = {
     const a = s.fresh(s.genesis, 8);
     s.start({ own: [0], now: timeOf(7), log: { lastSlot: 0 } }, { signed: s.asks([0], 7) });
     s.tick(7, 5 * T, SILENT);
-    s.tick(8, 0, { ...SILENT, signed: [{ header: a.bytes }, ...s.asks([0], 8, { head: a })] });
     const passes = [1, 2].flatMap((round) => s.passes([0], round, s.genesis));
-    s.tick(8, 2 * T, { ...VOTING, round: 3, caught_up: false, signed: passes }).tick(8, 4 * T - 1);
-    return s.tick(8, 4 * T, { finalized: a, caught_up: true, signed: s.both([0], 3, a) });
+    const signed = [{ header: a.bytes }, ...s.asks([0], 8, { head: a }), ...passes];
+    s.tick(8, 0, { ...VOTING, round: 3, caught_up: false, signed }).tick(8, 2 * T - 1);
+    return s.tick(8, 2 * T, { finalized: a, caught_up: true, signed: s.both([0], 3, a) });
   },
 
   "S8: three of four restart together, seal, resume and finalize": (s, genesis) => {
     const own = byKey(OTHERS);
     const a = s.fresh(genesis, 8);
     s.start({ own, now: timeOf(7), log: { lastSlot: 0 } }, { signed: s.asks(own, 7) });
-    s.tick(8, 0, { ...SILENT, signed: [{ header: a.bytes }, ...s.asks(own, 8, { head: a })] });
     const passes = [1, 2].flatMap((round) => s.passes(own, round, genesis));
-    s.tick(8, 2 * T - 1, SILENT).tick(8, 2 * T, { voting: own, round: 3, signed: passes });
-    return s.tick(8, 4 * T, { finalized: a, signed: s.both(own, 3, a) });
+    const signed = [{ header: a.bytes }, ...s.asks(own, 8, { head: a }), ...passes];
+    s.tick(8, -1, SILENT).tick(8, 0, { voting: own, round: 3, signed });
+    return s.tick(8, 2 * T, { finalized: a, signed: s.both(own, 3, a) });
   },
 
   "S10: with auto_resume off, only a claim that is final ends the silence": (s, genesis) => {
@@ -736,7 +539,8 @@ const BEATING: Stories = {
     s.restart(timeOf(1, 2 * T), {}, { signed });
     s.valid(head).heartbeats(s.beats(OTHERS, 1, { head }), SILENT);
     s.votes(s.both(OTHERS, 1, head), SILENT).tick(5, 2 * T, SILENT);
-    s.valid(b).votes(s.both(OTHERS, 2, b), SILENT);
+    const claiming = s.asks([0], 5, { ...LOST, head: b, round: 2, challenge: s.claim(0, 2, SECOND) });
+    s.valid(b).votes(s.both(OTHERS, 2, b), { ...SILENT, signed: claiming });
     return s.valid(c).votes(s.both(OTHERS, 3, c), VOTING);
   },
 };
@@ -748,9 +552,7 @@ export function restarts(): Iterable<Vector> {
     ...REJOINING,
     ...TWINS,
     ...BEATING,
-    ...STANDBYS,
-    ...LEASES,
-    ...GIVING_WAY,
+    ...SEALS,
     ...PASSES,
   });
 }

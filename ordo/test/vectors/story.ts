@@ -72,7 +72,6 @@ export interface Outcome {
   diverged?: boolean;
   voting?: number[];
   admitted?: number[];
-  contested?: number[];
   claims?: Buffer[];
   signed?: Signed[];
 }
@@ -115,9 +114,9 @@ interface Beat {
 
 /** A launch whose keys cannot vote in round 1, so that all they sign is blocks. */
 export const authorOnly = (...own: number[]) => ({ own, log: { floor: 1, lastSlot: 0 } });
-/** A log that allows only later slots. With a floor alone, its key would yield at a start (S4.1). */
+/** A log that allows only later slots. */
 export const sealedIn = (slot: number): Log => ({ lastSlot: slot - 1, slots: [slot] });
-/** A launch once slot 0 has started: its keys are silent, but they need not wait to seal (S16). */
+/** A launch once slot 0 has started: its keys are silent, but they need not wait to seal (S5). */
 export const lateLaunch = (own: number[], now: number, log: Log) => ({
   own,
   now,
@@ -305,12 +304,6 @@ export class Story {
     return this.step({ tick: this.timeOf(slot, millis) }, outcome);
   }
 
-  /** Moves into slot 0, in which launched members send their challenge (S7.1). */
-  slotZero(millis = 0, beat: Beat = {}): this {
-    const own = byKey(this.opening.own!);
-    return this.tick(0, millis, { signed: this.beats(own, 0, { challenge: FIRST, ...beat }) });
-  }
-
   jump(slot: number, millis = 0, outcome?: Outcome): this {
     return this.step({ jump: this.timeOf(slot, millis) }, outcome);
   }
@@ -355,14 +348,13 @@ export class Story {
   }
 
   private state({ head, finalized, set, signed = [], ...outcome }: Outcome) {
-    const { voting, admitted, contested, ...rest } = outcome;
+    const { voting, admitted, ...rest } = outcome;
     return {
       head: head?.hash,
       finalized: finalized?.hash,
       set: set === undefined ? undefined : this.firstSetId + set,
       voting: voting && byKey(voting).map(keyOf),
       admitted: admitted && byKey(admitted).map(keyOf),
-      contested: contested && byKey(contested).map(keyOf),
       ...rest,
       signed,
     };

@@ -313,6 +313,24 @@ function ledPast(slots: number, isSet: boolean) {
   };
 }
 
+/** B7: the second turn comes after a width of 50 ms, or after U / 3 if the head is over U above F. */
+function* lags(): Iterable<Vector> {
+  for (const [length, millis] of [
+    [2, 50],
+    [3, 166],
+  ]) {
+    const s = new Story(7, { ...FAST, gossip_millis: 250, width_millis: 50 });
+    const chain = s.chain(s.genesis, 1, length);
+    const own = s.author(5, 1);
+    s.start(sealing(5, own));
+    s.valid(...chain).tick(5, millis - 1);
+    s.tick(5, millis, authored(s.child(chain.at(-1)!, 5, { rank: 1 })));
+    yield s.told(
+      `B7: with U of two slots, a backup on a head ${length} above F waits ${millis} ms`,
+    );
+  }
+}
+
 export function* turns(): Iterable<Vector> {
   for (const [name, write] of Object.entries(STORIES)) {
     const s = new Story(MEMBERS.length, { ranks: 6 });
@@ -320,6 +338,7 @@ export function* turns(): Iterable<Vector> {
     yield write(s, s.genesis, ...ranked).told(name);
   }
   yield* widths();
+  yield* lags();
   for (const [name, write] of Object.entries(FAST_STORIES)) {
     const s = new Story(MEMBERS.length, { ranks: 6, ...FAST });
     yield write(s.tick(9), s.genesis).told(name);

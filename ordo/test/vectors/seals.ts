@@ -1,0 +1,226 @@
+/** Scripts about the lease, and who backs a key (S4). */
+
+import { authored, byKey, lateLaunch, NO_TERM, PREVOTE, sealedIn, SECOND, T } from "./story.js";
+import { timeOf, unknown, UNTRUSTED, type Block, type Log, type Stories, type Story } from "./story.js";
+
+const OTHERS = [1, 2, 3];
+const othersThan = (own: number) => byKey([0, 1, 2, 3]).filter((member) => member !== own);
+
+/** The first author of slot 1 has been in round 2, which its node has yet to enter. */
+function ahead(log: Log): Stories[string] {
+  return (s, genesis, a) => {
+    const own = s.author(1);
+    s.start({ own: [own], log: { ...log, lastSlot: 0 } }).tick(1);
+    return s.votes(s.both(othersThan(own), 1, genesis), { round: 2, ...authored(a) });
+  };
+}
+
+/** The first author of slot 2 is silent, and asks in it. Returns the other members. */
+function restarted(s: Story): number[] {
+  const own = s.author(2);
+  s.start(lateLaunch([own], timeOf(1), sealedIn(1)), { signed: s.asks([own], 1) });
+  s.tick(2, 3 * T, { signed: s.asks([own], 2) });
+  return othersThan(own);
+}
+
+/** Two of them agree on the time, at those positions, and the third is level with it. */
+function amid(first: object[], second: object[], seals: boolean): Stories[string] {
+  return (s, genesis) => {
+    const [x, y, z] = restarted(s);
+    s.heartbeats(s.beats([z], 2));
+    s.heartbeats(first.flatMap((beat) => s.beats([x], 2, beat)));
+    const last = second.flatMap((beat) => s.beats([y], 2, beat));
+    return s.heartbeats(last, seals ? authored(s.fresh(genesis, 2)) : {}).tick(2, 5 * T);
+  };
+}
+
+/**
+ * The one key of the next set restarts with that many blocks. `ABSENCE` later the members have skipped,
+ * but for those that are in the next set already.
+ */
+function waiting(length: number, inNextSet: number[], seals: boolean): Stories[string] {
+  return (s, genesis) => {
+    const change = s.child(genesis, 1, { announce: [4] });
+    const blocks = [change, ...s.chain(change, 2, length - 1)];
+    const [head, slot] = [blocks.at(-1)!, length + 16];
+    const skipped = genesis.set.filter((member) => !inNextSet.includes(member));
+    s.start({ own: [4], now: timeOf(length), log: sealedIn(length) });
+    const calling = (slot: number) => ({ signed: s.asks([4], slot, { head }) });
+    s.valid(...blocks.slice(1)).give(change, "valid", calling(length));
+    s.tick(slot - 1, 3 * T, calling(slot - 1)).tick(slot);
+    s.heartbeats([
+      ...s.beats(skipped, slot, { round: 9 }),
+      ...s.beats(inNextSet, slot, { set: 1 }),
+    ]);
+    const next = s.child(head, slot);
+    const signed = [{ header: next.bytes }, ...s.asks([4], slot, { head: next })];
+    // It is backed from the start of that slot, and S5's wait is at least 2T.
+    s.tick(slot, 2 * T - 1);
+    return s.tick(slot, 2 * T, seals ? { head: next, signed } : { head });
+  };
+}
+
+/** F is in slot 1 when the first author of a later slot comes to it, alone. */
+function cutOff(s: Story, a: Block, slot: number, seals: boolean): Story {
+  const own = s.author(slot);
+  s.start({ own: [own], log: { floor: 1, lastSlot: slot - 1 } });
+  s.tick(1).valid(a);
+  s.votes(s.precommits(othersThan(own), 1, a));
+  const header = seals ? [{ header: s.child(a, slot).bytes }] : [];
+  return s.tick(slot, 0, { signed: [...s.beats([own], slot, { head: a }), ...header] });
+}
+
+/** F is genesis when a voting member comes to slot 17 alone. Then it hears all others, and two again. */
+function hearing(beat: { round?: number; set?: number; standing?: number }): Stories[string] {
+  return (s, genesis) => {
+    const own = s.author(17);
+    const [x, y, z] = othersThan(own);
+    s.start({ own: [own], log: { floor: 1, lastSlot: 16 } });
+    s.tick(17, 0, { signed: s.beats([own], 17) }).heartbeats(s.beats([x, y, z], 17, beat));
+    return s.heartbeats(s.beats([x, y], 17), { signed: [{ header: s.child(genesis, 17).bytes }] });
+  };
+}
+
+/** The same for the one key of the next set, which is voting. */
+function incoming(beat: { round?: number; set?: number }, seals: boolean): Stories[string] {
+  return (s, genesis) => {
+    const head = s.child(genesis, 1, { announce: [4] });
+    const block = s.child(head, 17);
+    s.start({ own: [4], log: { lastSlot: 16 } }).tick(1).valid(head);
+    s.tick(16, 0, { signed: s.beats([4], 16, { head }) }).heartbeats(s.beats(OTHERS, 16, beat));
+    const signed = [{ header: block.bytes }, ...s.beats([4], 17, { head: block })];
+    return s.tick(17, 0, seals ? { signed } : {});
+  };
+}
+
+/** It is the author of slot 17 on a change block, which is the ghost or the last estimate. */
+function handingOver(round: 1 | 2): Stories[string] {
+  return (s, genesis) => {
+    const own = s.author(17);
+    const others = othersThan(own);
+    const head = s.child(genesis, 1, { announce: genesis.set });
+    s.start({ own: [own], log: { floor: round, lastSlot: 16 } }).tick(1);
+    s.valid(head).votes(s.prevotes(others, 1, head));
+    if (round === 2) {
+      const [x, y, z] = others;
+      s.votes([...s.precommits([x, y], 1, head), ...s.precommits([z], 1, genesis)], { round });
+    }
+    s.tick(17, 0, { signed: s.beats([own], 17, { head, round }) });
+    // So t agree on the time, and only the lease holds the key back.
+    s.heartbeats([...s.beats([others[0]], 17), ...s.beats([others[2]], 17, { round: 9 })]);
+    return s.heartbeats(s.beats([others[1]], 17), authored(s.child(head, 17)));
+  };
+}
+
+
+/**
+ * Member 0 is suspended with F in slot 1, so its timer stands still. It wakes with its wall clock in
+ * that slot, and learns that round 5 has ended on a block that counts its standby's claim.
+ */
+function suspended(wallSlot: number, status: string): Stories[string] {
+  return (s, _, a) => {
+    const b = s.child(a, 40, { echo: [s.claim(0, 1, SECOND)] });
+    const [head, slot] = status === "valid" ? [b, Math.max(wallSlot, 40)] : [a, 1];
+    const signed = s.asks([0], slot, { head, round: 6, standing: UNTRUSTED });
+    s.start({ own: [0], log: { floor: 1, term: NO_TERM } }).tick(1);
+    s.valid(a).votes(s.precommits(OTHERS, 1, a), { finalized: a, voting: [0] });
+    s.jump(wallSlot).give(b, status);
+    return s.votes(s.both(OTHERS, 5, b), { round: 6, voting: [], signed });
+  };
+}
+
+export const SEALS: Stories = {
+  "S4: a key whose floor is past the node's position seals nothing": ahead({ floor: 2 }),
+  "S4: nor one with a vote there": ahead({ votes: [[PREVOTE, 2, unknown("lost")]], floor: 1 }),
+
+  "S4: a node that is not caught up seals only once the last estimate is valid": (s, _, a) => {
+    const others = restarted(s);
+    s.give(a, "header").votes(s.both(others, 1, a), { round: 2, caught_up: false });
+    s.heartbeats(s.beats(others, 2, { round: 2 })).tick(2, 5 * T);
+    return s.give(a, "valid", { finalized: a, ...authored(s.fresh(a, 2)) });
+  },
+  "S4: and not while more than f members are past it": amid([{ round: 2 }], [{ round: 9 }], false),
+  "S4: nor while they are in a later set": amid([{ set: 1 }], [{ set: 1 }], false),
+  "S4: but f members do not stop it": amid([{ round: 2 }], [{}], true),
+  "S4: nor does one with a heartbeat that is not past it": amid(
+    [{ round: 2 }],
+    [{ round: 2 }, {}],
+    true,
+  ),
+  "S4: members that have skipped back an incoming key, whose head is a change block": waiting(1, [], true),
+  "S4: or is above one": waiting(2, [1], true),
+  "S4: unless more than f of them are in a later set": waiting(2, [1, 2], false),
+  "S4: a node that is caught up seals though it is behind": (s, genesis, a) => {
+    const others = othersThan(s.author(2));
+    s.start({ own: [s.author(2)], log: { floor: 2, lastSlot: 1 } }).tick(1);
+    s.give(a, "header").votes(s.both(others, 1, a), { round: 2, caught_up: true });
+    s.heartbeats(s.beats(others, 1, { round: 9 }));
+    return s.tick(2, 5 * T, authored(s.child(genesis, 2)));
+  },
+
+  "S4: a key seals alone up to 6 slots past F": (s, _, a) => cutOff(s, a, 7, true),
+  "S4: and then only with more than f members' heartbeats": (s, _, a) => {
+    const [other] = othersThan(s.author(8));
+    cutOff(s, a, 8, false).heartbeats(s.beats([other], 5));
+    return s.heartbeats(s.beats([other], 6), authored(s.child(a, 8)));
+  },
+
+  "S4: those are enough much later too, while the node is not led": (s, _, a) => {
+    const [other] = othersThan(s.author(17));
+    cutOff(s, a, 17, false).heartbeats(s.beats([other], 14));
+    return s.heartbeats(s.beats([other], 15), authored(s.child(a, 17)));
+  },
+  "S4: and while F itself is a change block": (s, genesis) => {
+    const head = s.child(genesis, 1, { announce: genesis.set });
+    const own = s.author(8, 0, head.set);
+    const [other] = othersThan(own);
+    s.start({ own: [own], log: { floor: 1, lastSlot: 7 } });
+    s.tick(1).valid(head);
+    s.votes(s.precommits(othersThan(own), 1, head), { set: 1 });
+    s.tick(8, 0, { signed: s.beats([own], 8, { head, set: 1 }) });
+    const block = s.child(head, 8);
+    const signed = [{ header: block.bytes }, ...s.prevotes([own], 1, block, 1)];
+    return s.heartbeats(s.beats([other], 8, { set: 1 }), { signed });
+  },
+
+  "S4: a silent key that has listened seals only once t members agree": (s, genesis) => {
+    const [own, head] = [s.author(2), s.fresh(genesis, 1)];
+    s.start(lateLaunch([own], timeOf(0), sealedIn(1)), { signed: s.asks([own], 0) });
+    s.valid(head).tick(1, 0, { signed: s.asks([own], 1, { head }) });
+    const block = s.fresh(head, 2);
+    const signed = [{ header: block.bytes }, ...s.asks([own], 2, { head: block })];
+    return s.tick(2).heartbeats(s.beats(othersThan(own), 2), { signed });
+  },
+
+  "S7.1: a key beats from 4 slots past F, though F has just moved": (s, _, a, b, c) => {
+    s.start({ own: [0], log: { floor: 1 } });
+    s.tick(1).valid(a).finalize(a, 1);
+    s.tick(3).valid(b).finalize(b, 2);
+    s.tick(5).valid(c).finalize(c, 3);
+    return s.tick(7, -1).tick(7, 0, { signed: s.beats([0], 7, { head: c }) });
+  },
+
+  "S4: members in a later round keep up no lease, even if t agree": hearing({ round: 2 }),
+  "S4: nor do those in a later set": hearing({ set: 1 }),
+  "S4: nor those that are untrusted": hearing({ standing: UNTRUSTED }),
+  "S4: members in a later round back a key that is no member": incoming({ round: 9 }, true),
+  "S4: but not those in a later set": incoming({ set: 1 }, false),
+
+  "S4: a silent key needs t backers, even if t agree": (s, genesis) => {
+    const own = s.author(17);
+    const [x, y] = othersThan(own);
+    const head = s.fresh(genesis, 17);
+    s.start({ own: [own], now: timeOf(16), log: sealedIn(16) }, { signed: s.asks([own], 16) });
+    s.heartbeats(s.beats([x, y], 14));
+    s.heartbeats(s.beats(othersThan(own), 16, { standing: UNTRUSTED })).tick(17);
+    const signed = [{ header: head.bytes }, ...s.asks([own], 17, { head })];
+    return s.heartbeats(s.beats([x], 17)).heartbeats(s.beats([y], 17), { signed });
+  },
+  "S4: fewer than t are too few while the ghost is a change block": handingOver(1),
+  "S4: or the last estimate is": handingOver(2),
+
+  "S15: a suspended machine gives way to its standby, by the new F": suspended(41, "valid"),
+  "S15: or by the estimate, as it jumps": suspended(41, "header"),
+  "S15: also if its wall clock stood still": suspended(1, "valid"),
+  "S15: and it then only jumps": suspended(1, "header"),
+};
