@@ -39,7 +39,6 @@ import kestrel.protocol.pair.SignerMessage.ShowBlock;
 import kestrel.protocol.pair.SignerMessage.ShowVotes;
 import kestrel.protocol.pair.SignerMessage.Sign;
 import kestrel.protocol.pair.SignerMessage.Signed;
-import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Tried;
 import kestrel.protocol.pair.SignerMessage.Voted;
@@ -75,7 +74,6 @@ public final class RemoteKeys implements KeyHolder {
   private final Screen screen;
   private final Drafting drafting;
   private final PartnerWishes answers;
-  private final SteadyKeys steady;
   private final RemoteClaims claims;
   private final Map<Key, SharedValidator> keys = new TreeMap<>();
   private final Map<Long, Consumer<Signature>> unanswered = new BoundedMap<>(MAX_UNANSWERED);
@@ -106,7 +104,6 @@ public final class RemoteKeys implements KeyHolder {
     this.drafting = new Drafting(parts, session, screen);
     this.claims = new RemoteClaims(parts, session, keys);
     this.answers = new PartnerWishes(parts, session, asks, drafting, claims);
-    this.steady = new SteadyKeys(parts, session, keys);
   }
 
   // Events.
@@ -136,7 +133,6 @@ public final class RemoteKeys implements KeyHolder {
         keys.values().forEach(key -> key.noteSignerLost(parts.clock().timerMillis()));
         answers.forgetAll();
         drafting.forgetPartner();
-        steady.forget();
         claims.noteSignerLost();
         unanswered.clear();
       }
@@ -175,7 +171,6 @@ public final class RemoteKeys implements KeyHolder {
         }
       }
       case Heard(Beat beat) -> strangers.add(beat);
-      case Steady word -> steady.receive(word);
       case ClaimMessage ofClaims -> claims.receive(ofClaims);
       case Ask ask -> asks.answer(ask);
       case ShowBlock(Block block) -> shown(block);
@@ -210,7 +205,6 @@ public final class RemoteKeys implements KeyHolder {
       keys.values().forEach(SharedValidator::listenAgain);
       drafting.draftAgain();
       heard.clear();
-      steady.forget();
       votes.save(Long.MAX_VALUE).votes().forEach(vote -> noteHeld(vote, false));
       askForProofs(held);
     }
@@ -303,7 +297,6 @@ public final class RemoteKeys implements KeyHolder {
       }
     }
     parts.keys().contest(List.of());
-    steady.endNeedlessWaits();
     if (wishSlot != parts.clock().slot()) {
       wishSlot = parts.clock().slot();
       claims.askAgain();
@@ -336,7 +329,6 @@ public final class RemoteKeys implements KeyHolder {
       drafting.concedeIfBeaten();
       asks.sendWhatIsDue();
       screen.advance();
-      steady.tellIfChanged();
     }
     session.tellProgress();
   }

@@ -36,8 +36,6 @@ public final class SharedValidator extends LocalValidator {
   /** Of the highest vote that the signer has told of, which the log here may not have yet. */
   private Position reached = Position.ZERO;
 
-  /** Since when, on the timer, it has been seen voting with no break. */
-  private long votingSinceMillis = Long.MAX_VALUE;
 
   /** Since when, on the timer, the node has had no signer. */
   private long unservedSinceMillis = Long.MAX_VALUE;
@@ -179,27 +177,12 @@ public final class SharedValidator extends LocalValidator {
     return voting && !log.trusted();
   }
 
-  public void noteTime(long timerMillis) {
-    if (voting) {
-      votingSinceMillis = Math.min(votingSinceMillis, timerMillis);
-    }
-  }
 
-  /** A key that was silent lately would not have been passed over, so its word is void (G8.2). */
-  public boolean isSteady(long timerMillis) {
-    long steadyMillis = LocalValidators.FAILBACK_SLOTS * slotMillis;
-    return votingSinceMillis <= timerMillis - steadyMillis && !standby.isYielding();
-  }
 
-  /** The partner has been at work with the key all along, so no standby has (G8.2). */
-  public void stopWaitingForStandby() {
-    standby.stopYielding();
-  }
 
   @Override
   void setVoting(boolean nowVoting) {
     super.setVoting(nowVoting);
-    votingSinceMillis = Long.MAX_VALUE;
     updateTerm();
   }
 

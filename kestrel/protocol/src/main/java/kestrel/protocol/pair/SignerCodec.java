@@ -27,7 +27,6 @@ import kestrel.protocol.pair.SignerMessage.ShowBlock;
 import kestrel.protocol.pair.SignerMessage.ShowVotes;
 import kestrel.protocol.pair.SignerMessage.Sign;
 import kestrel.protocol.pair.SignerMessage.Signed;
-import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Tried;
 import kestrel.protocol.pair.SignerMessage.Voted;
@@ -82,7 +81,7 @@ final class SignerCodec {
               in.list(_ -> new Trial.Rooted(Body.read(in), in.hash())));
       case 14 -> new Tried(in.u32(), in.list(ScaleReader::bool));
       case 15 -> new Heard(Beat.read(in));
-      case 16 -> new Steady(Position.read(in), readSlot(in), in.list(ScaleReader::key));
+      case 16 -> throw new DecodeException("the node is too old for this signer. Upgrade it");
       default -> ClaimCodec.read(tag, in);
     };
   }
@@ -161,8 +160,6 @@ final class SignerCodec {
       case Tried(long id, List<Boolean> agrees) ->
           out.u8(14).u32(id).list(agrees, ScaleWriter::bool);
       case Heard(Beat beat) -> out.u8(15).put(beat);
-      case Steady(Position position, long slot, List<Key> keys) ->
-          out.u8(16).put(position).u64(slot).list(keys, ScaleWriter::key);
       case ClaimMessage ofClaims -> ClaimCodec.write(ofClaims, out);
     }
   }

@@ -34,7 +34,6 @@ public sealed interface SignerMessage extends Encodable
         SignerMessage.Trial,
         SignerMessage.Tried,
         SignerMessage.Heard,
-        SignerMessage.Steady,
         ClaimMessage {
   /** The signer's keys. {@code run} is new whenever what a node knew of them may be wrong (G8). */
   record Keys(Hash genesisHash, Challenge run, List<Trust> keys) implements SignerMessage {
@@ -130,8 +129,6 @@ public sealed interface SignerMessage extends Encodable
   /** A node has heard one of its keys say this. The signer repeats it if a twin did (G8.1). */
   record Heard(Beat beat) implements SignerMessage {}
 
-  /** A node has come so far with these keys, and has not had to wait for a standby (G8.2). */
-  record Steady(Position position, long finalizedSlot, List<Key> keys) implements SignerMessage {}
 
   static SignerMessage decode(byte[] bytes) {
     return SignerCodec.decode(bytes);

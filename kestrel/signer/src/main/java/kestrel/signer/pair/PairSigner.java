@@ -27,7 +27,6 @@ import kestrel.protocol.pair.SignerMessage.Rejoined;
 import kestrel.protocol.pair.SignerMessage.Sealed;
 import kestrel.protocol.pair.SignerMessage.Sign;
 import kestrel.protocol.pair.SignerMessage.Signed;
-import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Voted;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.signing.SigningLog;
@@ -329,12 +328,9 @@ public final class PairSigner {
    * A wish is passed on, and looked at in every step, so its size must not be the wisher's choice.
    */
   private SignerMessage withHeldKeysOnly(SignerMessage message) {
-    return switch (message) {
-      case Wish.ToVote(Ballot ballot, List<Key> keys) -> new Wish.ToVote(ballot, held(keys));
-      case Steady(Position position, long slot, List<Key> keys) ->
-          new Steady(position, slot, held(keys));
-      default -> message;
-    };
+    return message instanceof Wish.ToVote(Ballot ballot, List<Key> keys)
+        ? new Wish.ToVote(ballot, held(keys))
+        : message;
   }
 
   private List<Key> held(List<Key> keys) {

@@ -23,7 +23,6 @@ import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Show;
 import kestrel.protocol.pair.SignerMessage.ShowBlock;
 import kestrel.protocol.pair.SignerMessage.ShowVotes;
-import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Tried;
 import kestrel.protocol.pair.Wish;
@@ -113,7 +112,6 @@ final class Scheduler {
     decisions.deliveries.removeIf(delivery -> delivery.node() == seat.index);
     Seat partner = attendance.partnerOf(seat);
     partner.trial = null;
-    partner.isSteadyNew = true;
     for (Seat.Open open : List.copyOf(partner.open.values())) {
       Seat.Open again = passOn(partner, open.wish);
       again.isApproved = open.isApproved;
@@ -151,10 +149,6 @@ final class Scheduler {
         case Show show -> shown(seat, show);
         case Trial trial -> passOnTrial(seat, trial);
         case Tried tried -> tried(seat, tried);
-        case Steady steady -> {
-          seat.steady = steady;
-          seat.isSteadyNew = true;
-        }
         default -> {}
       }
     }
@@ -169,7 +163,6 @@ final class Scheduler {
       seat.open.values().removeIf(open -> !open.isApproved && !isSignable.test(open.wish));
       stalls.dropOvertakenDraft(seat, nowMillis);
       takeArrivals(seat);
-      passOnSteady(seat);
       askForFrontiers(seat);
       if (stalls.askOfObjector(seat) instanceof Ask ask) {
         send(seat, ask);
@@ -269,12 +262,6 @@ final class Scheduler {
     return open;
   }
 
-  private void passOnSteady(Seat seat) {
-    if (seat.isSteadyNew && seat.steady instanceof Steady last && seat.steadies.take(nowMillis)) {
-      seat.isSteadyNew = false;
-      send(attendance.partnerOf(seat), last);
-    }
-  }
 
   private void answered(Seat seat, Answer answer) {
     // What the node wished before this is taken first, so that its last word stands.

@@ -13,7 +13,6 @@ import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Progress;
-import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.vote.Position;
@@ -70,7 +69,6 @@ final class Seat {
   final Allowance ballots;
   final Allowance drafts;
   final Allowance asks;
-  final Allowance steadies;
   final Allowance draws;
   final SignedBeats beats;
 
@@ -113,9 +111,7 @@ final class Seat {
   @Nullable Position endOfSet;
 
   /** Its last, on any connection, and whether its partner has yet to be sent that (G8.2). */
-  @Nullable Steady steady;
 
-  boolean isSteadyNew;
 
   /** The target of its last wish with no keys, on this connection (G2). */
   @Nullable Hash head;
@@ -173,7 +169,6 @@ final class Seat {
     this.messages = new Allowance(6 * MESSAGES_IN_T, MESSAGES_IN_T, params.gossipMillis());
     this.ballots = new Allowance(16, 8, params.gossipMillis());
     this.asks = new Allowance(16, 8, params.gossipMillis());
-    this.steadies = new Allowance(16, 8, params.gossipMillis());
     this.draws = new Allowance(1, 4, params.gossipMillis());
     this.drafts = new Allowance(8, 1, params.gossipMillis());
     this.beats = new SignedBeats(params, keys);

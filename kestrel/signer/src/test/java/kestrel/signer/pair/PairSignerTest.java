@@ -40,7 +40,6 @@ import kestrel.protocol.pair.SignerMessage.ShowBlock;
 import kestrel.protocol.pair.SignerMessage.ShowVotes;
 import kestrel.protocol.pair.SignerMessage.Sign;
 import kestrel.protocol.pair.SignerMessage.Signed;
-import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Voted;
 import kestrel.protocol.pair.Wish;
@@ -1880,19 +1879,6 @@ class PairSignerTest {
     assertThat(heard(A, Sealed.class)).isEmpty();
   }
 
-  @Test
-  void aNodesLastSteadyReachesItsPartnerEvenAfterItHasGone() throws SignerException {
-    Position here = new Position(7, 5);
-    say(A, new Steady(here, 9, List.of()));
-    assertThat(heard(B, Steady.class)).hasSize(1);
-
-    signer.disconnected(B);
-    say(A, new Steady(here, 10, List.of(KEY, SET.member(0))));
-    signer.disconnected(A);
-    connect(B);
-
-    assertThat(last(B, Steady.class)).isEqualTo(new Steady(here, 10, List.of(KEY)));
-  }
 
   private void showVoteOfRound(long round) throws SignerException {
     Ballot ballot = prevote(round, 1).ballot();
