@@ -59,17 +59,13 @@ public final class PairSigner {
   private final Attendance attendance;
   private final Scheduler scheduler;
   private final Rejoining rejoining;
-  private final Failback failback;
   private final ClaimDesk claims;
   private final List<SavedFrontier> savedFrontiers = new ArrayList<>();
   private final List<SigningRequest> distrusted = new ArrayList<>();
   private final Set<Seat> newcomers = new HashSet<>();
   private final List<Delivery> replies = new ArrayList<>();
 
-  /** Approved, but not yet signed. A doubt lasts two slots at most, so G11's shares bound it. */
-  private final List<Wish> heldBack = new ArrayList<>();
 
-  private List<Seat> lastPresent = List.of();
   private Challenge run;
   private boolean haveKeysChanged;
   private long lackedVotes;
@@ -109,7 +105,6 @@ public final class PairSigner {
             frontiers,
             wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
     this.rejoining = new Rejoining(params, failsOver, wallMillis, scheduler::maySetFloors);
-    this.failback = new Failback(params, failsOver, wallSlot);
     this.claims = new ClaimDesk(params, signer, attendance, failsOver, random);
     this.run = Keys.drawRun(random);
   }
@@ -143,8 +138,6 @@ public final class PairSigner {
     scheduler.receive(seat(node), withHeldKeysOnly(message));
     switch (message) {
       case Voted(Vote vote) -> compareWithLog(vote);
-      case Wish.ToSeal draft when isUnjudged(seat(node), draft.key()) ->
-          withhold(seat(node), draft);
       case Progress _ -> rejoining.progressed(seat(node));
       case Rejoined(Challenge itsRun, Key key) when itsRun.equals(run) && isUntrusted(key) ->
           rejoining.rejoined(seat(node), key);
@@ -184,7 +177,6 @@ public final class PairSigner {
     signer.carryOut(distrusted);
     distrusted.clear();
     rejoin();
-    signer.carryOut(failback.takeDue(heeded(), signer.logs(), scheduler.nowMillis()));
     savedFrontiers.forEach(each -> each.saveIfChanged(scheduler.nowMillis()));
     Scheduler.Decisions decisions = scheduler.finish();
 
@@ -195,13 +187,12 @@ public final class PairSigner {
       }
     }
     deliveries.addAll(claims.finish(scheduler.nowMillis()));
-    deliveries.addAll(failback.takeAsks(heeded(), scheduler.nowMillis()));
     deliveries.addAll(decisions.deliveries());
     for (Seat seat : attendance.seats()) {
       List<Wish> late = decisions.late().getOrDefault(seat, List.of());
       repeat(seat, late).forEach(vote -> deliveries.add(new Delivery(seat.index, new Voted(vote))));
     }
-    for (Wish wish : takeUnheld(decisions.approved())) {
+    for (Wish wish : decisions.approved()) {
       for (SignerMessage result : sign(wish)) {
         attendance.seats().forEach(seat -> deliveries.add(new Delivery(seat.index, result)));
       }
@@ -222,17 +213,6 @@ public final class PairSigner {
 
   // Signing.
 
-  private List<Wish> takeUnheld(List<Wish> approved) {
-    // A node that has come back had no say in what waits.
-    if (!present().allMatch(lastPresent::contains)) {
-      heldBack.clear();
-    }
-    lastPresent = present().toList();
-    heldBack.addAll(approved);
-    List<Wish> due = heldBack.stream().filter(wish -> !failback.holdsBack(wish)).toList();
-    heldBack.removeIf(wish -> !failback.holdsBack(wish));
-    return due;
-  }
 
   private List<SignerMessage> sign(Wish wish) throws SignerException {
     SigningResult signed = signer.carryOut(ordersFor(wish));
@@ -343,20 +323,7 @@ public final class PairSigner {
     replies.removeIf(delivery -> delivery.node() == node);
   }
 
-  /** Only a wish makes the partner catch up or fall absent (G2), so it gets one with no keys. */
-  private static void withhold(Seat seat, Wish.ToSeal draft) {
-    if (seat.arrived.remove(draft.kind()) != null && seat.progress instanceof Progress told) {
-      Wish head =
-          new Wish.ToVote(new Ballot(told.position(), VoteKind.PROPOSAL, draft.base()), List.of());
-      seat.arrived.putIfAbsent(head.kind(), head);
-    }
-  }
 
-  private boolean isUnjudged(Seat seat, Key key) {
-    return seat.progress instanceof Progress told
-        && signer.logOf(key) instanceof SigningLog log
-        && failback.isUnjudged(told.position(), log);
-  }
 
   private boolean isUntrusted(Key key) {
     return signer.logOf(key) instanceof SigningLog log && !log.trusted();
@@ -368,13 +335,6 @@ public final class PairSigner {
     return new Keys(signer.genesisHash(), run, keys);
   }
 
-  /** Whose claims G8.3 goes by. Failing over, even an absent node's wishes are signed. */
-  private List<Seat> heeded() {
-    return attendance.seats().stream()
-        .filter(seat ->
-            seat.isPresent() || (failsOver && seat.isRunning() && !attendance.isSetAside(seat)))
-        .toList();
-  }
 
   private Stream<Seat> present() {
     return attendance.seats().stream().filter(Seat::isPresent);

@@ -310,8 +310,7 @@ final class Scheduler {
     if (seat.progress instanceof Progress told) {
       frontierOf(seat).nodeShows(show, told);
     }
-    if (show instanceof ShowVotes(List<Vote> votes)) {
-      seat.noteEndOfSet(votes);
+    if (show instanceof ShowVotes) {
       seat.askedForVotesMillis = Long.MAX_VALUE;
     }
     boolean isForSigner =

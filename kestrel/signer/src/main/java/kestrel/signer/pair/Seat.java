@@ -108,7 +108,6 @@ final class Seat {
   @Nullable Progress progress;
 
   /** The round in which an earlier set ended, as it last showed on this connection (G8.3). */
-  @Nullable Position endOfSet;
 
   /** Its last, on any connection, and whether its partner has yet to be sent that (G8.2). */
 
@@ -177,7 +176,6 @@ final class Seat {
   void disconnect() {
     isConnected = false;
     progress = null;
-    endOfSet = null;
     head = null;
     told = null;
     trial = null;
@@ -190,13 +188,6 @@ final class Seat {
     open.clear();
   }
 
-  /** Of a set that it has left, a node shows only the precommits that ended it (G5). */
-  void noteEndOfSet(List<Vote> shown) {
-    if (progress != null && !shown.isEmpty()) {
-      Position position = shown.getFirst().ballot().position();
-      endOfSet = position.setId() < progress.position().setId() ? position : endOfSet;
-    }
-  }
 
   /** It can always show the votes of its own set, so only those are waited for. */
   void noteAskedForVotes(long setId, long nowMillis) {
