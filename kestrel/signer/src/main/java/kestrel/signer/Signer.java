@@ -263,7 +263,6 @@ public final class Signer implements StatementSigner, AutoCloseable {
         case SigningRequest.Trust _,
             SigningRequest.LogClaim _,
             SigningRequest.BeginTerm _,
-            SigningRequest.Yield _,
             SigningRequest.Distrust _ -> {}
       }
     }

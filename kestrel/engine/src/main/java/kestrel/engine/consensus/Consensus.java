@@ -359,16 +359,10 @@ public final class Consensus {
 
   /** The second half of F9's Finalize. */
   public void finalized() {
-    Header previous = checkpoint().header();
     Justification mark = finalizing.finish(placement);
     writes.finalized();
     Header block = checkpoint().header();
     Position marked = new Position(position().setId(), mark.round());
-    Position next =
-        block.announcement() == null
-            ? new Position(marked.setId(), marked.round() + 1)
-            : new Position(marked.setId() + 1, 1);
-    keys.noteQuorumAt(marked, next, previous, block);
     if ((block.announcement() != null && progress.hasMissedFinality()) || keys.renewsLease(block)) {
       keys.listenAgainUnlessVotedFor(block.id());
     }
@@ -377,9 +371,6 @@ public final class Consensus {
     }
     clock.follow(block);
     boolean hasFollowedRound = votes.hasFollowed(mark.round());
-    if (!progress.isCaughtUp() || hasFollowedRound) {
-      progress.noteInStep();
-    }
     progress.noteFinalized();
     keys.noteMark(marked);
     claims.noteMark(marked, hasFollowedRound);

@@ -130,7 +130,6 @@ public final class RemoteKeys implements KeyHolder {
           messages.forEach(message -> receive(message, connection));
       case Event.SignerLost _ -> {
         session.close();
-        keys.values().forEach(key -> key.noteSignerLost(parts.clock().timerMillis()));
         answers.forgetAll();
         drafting.forgetPartner();
         claims.noteSignerLost();

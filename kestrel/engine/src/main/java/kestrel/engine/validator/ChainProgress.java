@@ -22,7 +22,6 @@ public final class ChainProgress {
   private long headMillis;
   private long finalizedMillis;
   private long roundMillis;
-  private long leaseSlot;
   private boolean caughtUp;
   private HighSlot high = HighSlot.NONE;
 
@@ -36,7 +35,6 @@ public final class ChainProgress {
     this.headMillis = clock.timerMillis();
     this.finalizedMillis = clock.timerMillis();
     this.roundMillis = clock.timerMillis();
-    this.leaseSlot = clock.finalizedSlot();
     this.caughtUp = caughtUp;
     this.hasFinalizedEcho = caughtUp;
   }
@@ -120,18 +118,8 @@ public final class ChainProgress {
     return hasFinalityStalled() && clock.slot() >= clock.finalizedSlot() + STALL_SLOTS;
   }
 
-  /** S4: the node has followed the voting as far as F, and has not just been told its outcome. */
-  public void noteInStep() {
-    leaseSlot = clock.finalizedSlot();
-  }
 
-  long slotsIntoLease(long slot) {
-    return slot - leaseSlot;
-  }
 
-  boolean isOutOfStepIn(long slot) {
-    return slotsIntoLease(slot) >= STALL_SLOTS;
-  }
 
   boolean hasHeadStalled() {
     return clock.slotsSince(headMillis) >= STALL_SLOTS;

@@ -18,7 +18,6 @@ public sealed class LocalValidator permits SharedValidator {
 
   final TwinWatch twins;
   final IncomingWatch calls;
-  final StandbyWatch standby = new StandbyWatch();
 
   /** Null for a key that makes no claims (S18). */
   @Nullable Claimant claimant;
@@ -110,12 +109,11 @@ public sealed class LocalValidator permits SharedValidator {
     mayHaveLeftSet = true;
   }
 
-  /** S8.1: an earlier run or a standby may have voted here, and the log would not show it. */
+  /** S8.1: an earlier run may have voted here, and the log would not show it. */
   boolean passesAt(Position position) {
-    return standby.passesAt(position)
-        || (resumedAt != null
-            && position.setId() == resumedAt.setId()
-            && position.round() <= resumedAt.round() + 1);
+    return resumedAt != null
+        && position.setId() == resumedAt.setId()
+        && position.round() <= resumedAt.round() + 1;
   }
 
   /** S1. */
@@ -123,19 +121,8 @@ public sealed class LocalValidator permits SharedValidator {
     return log.isAheadOf(position);
   }
 
-  void noteVoted(Ballot ballot) {
-    standby.noteCast(ballot.position(), ballot.kind().isPass());
-  }
 
-  /** G8.2: whether its signer is away. */
-  boolean isUnserved() {
-    return false;
-  }
 
-  /** G8.2: whether its signer has been away for as long as a lease. */
-  boolean hasLongBeenUnserved(long timerMillis) {
-    return false;
-  }
 
   /** S3.1. */
   boolean mayCast(Ballot ballot) {

@@ -47,8 +47,6 @@ public final class LocalValidators {
   /** S4: how far past F a key seals with at most f members. A standby waits for longer (S5). */
   private static final int LEASE_SLOTS = 16;
 
-  /** S4: a standby's lease, and the time in which it could be cut off before it has answered. */
-  static final int FAILBACK_SLOTS = LEASE_SLOTS + 4;
 
   private final ChainParams params;
   private final SlotClock clock;
@@ -90,8 +88,6 @@ public final class LocalValidators {
     }
     if (start.launch()) {
       keys.values().forEach(this::launch);
-    } else {
-      keys.values().stream().filter(own -> own.log.isLeftYielding()).forEach(this::beginYielding);
     }
   }
 
@@ -142,7 +138,6 @@ public final class LocalValidators {
           && isMember(own)
           && isRoundOpen()) {
         order(own, new SigningRequest.Cast(own.key, ballot));
-        own.noteVoted(ballot);
         cast.add(ballot);
       }
     }
@@ -181,9 +176,6 @@ public final class LocalValidators {
     if (!isMember(own) && clock.timerMillis() < own.calls.heardMillis()) {
       return false;
     }
-    if (mayBeReplaced(own)) {
-      return false;
-    }
     if (heartbeats.agreeOnTheTime()) {
       return true;
     }
@@ -218,14 +210,6 @@ public final class LocalValidators {
         && progress.slotsSinceFinality() >= LEASE_SLOTS;
   }
 
-  /** S4: a standby may be sealing with the key. */
-  private boolean mayBeReplaced(LocalValidator own) {
-    boolean isYielding = own.standby.isYielding();
-    return clock.timerMillis() < own.standby.failbackMillis()
-        || (isYielding && !progress.hasHeadStalled())
-        || ((isYielding || hasOutrunLease(own))
-            && heartbeats.countBackers(isMember(own)) < backersNeeded());
-  }
 
   /**
    * S4: more than f keep the rest of this set from going on with a standby. But if they have
@@ -242,55 +226,9 @@ public final class LocalValidators {
     return block != null && !block.isFinalized() && block.header.announcement() != null;
   }
 
-  private boolean hasOutrunLease(LocalValidator own) {
-    return own.voting && progress.slotsIntoLease(clock.slot()) >= LEASE_SLOTS;
-  }
 
-  /**
-   * S4.1: a quorum has voted in this round, and so gone on to the next position. The node is about
-   * to act on that. If it has been away, a standby that is cut off at this moment would sign on.
-   */
-  public void noteQuorumAt(Position round, Position next, Header finalized, Header votedFor) {
-    // A suspended machine's timer stands still, so it wakes in an old slot (B1.1). So may its wall
-    // clock, but each block has taken a slot. A block's own slot alone may be a fast clock's.
-    long borneOut =
-        Math.max(clock.wallSlot(), finalized.slot() + votedFor.number() - finalized.number());
-    long slot = Math.max(clock.slot(), Math.min(votedFor.slot(), borneOut));
-    for (LocalValidator own : keys.values()) {
-      if (own.voting
-          && (progress.isOutOfStepIn(slot) || own.isUnserved())
-          && own.standby.hasMissed(round)
-          && !heartbeats.quorumIsNotPast(votes.position())) {
-        own.standby.standAsideUntil(clock.timerMillis() + standbyWaitMillis());
-        if (progress.slotsIntoLease(slot) >= LEASE_SLOTS
-            || own.hasLongBeenUnserved(clock.timerMillis())
-            || own.standby.isYielding()) {
-          beginYieldingDurably(own, votedFor);
-        }
-      }
-      if (own.standby.standsAside(clock.timerMillis())) {
-        own.standby.passFrom(next);
-      }
-    }
-  }
 
-  private void beginYielding(LocalValidator own) {
-    own.standby.beginYielding(clock.timerMillis() + FAILBACK_SLOTS * params.slotMillis());
-  }
 
-  /**
-   * S4.1: the log tells the next run too, unless it holds a slot that fast clocks had reached: such
-   * a floor would bar the key for long. A pair's signer keeps a floor of its own (G8.3).
-   */
-  private void beginYieldingDurably(LocalValidator own, Header cause) {
-    beginYielding(own);
-    if (!(own instanceof SharedValidator)
-        && own.log.trusted()
-        && !own.log.isLeftYielding()
-        && own.log.yieldingFloor() <= cause.slot() + LEASE_SLOTS) {
-      order(own, new SigningRequest.Yield(own.key));
-    }
-  }
 
   /** S4: by when a twin would have answered, since a quorum has been within earshot. */
   private long answeredMillis() {
@@ -356,10 +294,6 @@ public final class LocalValidators {
     }
   }
 
-  /** S4: the node holds the votes that ended a round. */
-  void noteInStep() {
-    progress.noteInStep();
-  }
 
   void noteRoundEntered() {
     progress.noteRoundEntered();
@@ -389,7 +323,6 @@ public final class LocalValidators {
       next = Math.min(next, Math.min(upcoming(due), upcoming(own.twins.quietMillis())));
       next = Math.min(next, upcoming(own.calls.mayCallMillis()));
       next = Math.min(next, upcoming(own.calls.heardMillis()));
-      next = Math.min(next, upcoming(own.standby.failbackMillis()));
       if (own.anchor != null) {
         next = Math.min(next, upcoming(standbyMillis(own)));
       }
@@ -404,9 +337,7 @@ public final class LocalValidators {
   /** S5: F has moved to a block that was marked at this position. */
   public void noteMark(Position mark) {
     ownSeals.removeIf(header -> header.number() <= tree.finalized().number());
-    long ageMillis = clock.nowMillis() - params.slotStartMillis(finalizedSlot());
     for (LocalValidator own : active()) {
-      own.standby.noteFinalized(clock.timerMillis() - ageMillis);
       own.mayHaveLeftSet &= !tree.finalized().isFresh;
       if (!own.voting && own.anchor == null && tree.finalized().isFresh) {
         own.anchor = mark;
@@ -437,10 +368,6 @@ public final class LocalValidators {
   /** S5's steps, which S14 shares. */
   void rejoin(LocalValidator own, Position floor) {
     long slotFloor = own.log.trusted() ? 0 : confirmedSlot() + SigningLog.LOST_LOG_SLOTS;
-    if (!own.log.trusted()) {
-      own.standby.passFrom(votes.position());
-      beginYielding(own);
-    }
     order(own, new SigningRequest.Trust(own.key, floor, slotFloor));
     own.hasRejoined |= !own.voting;
     own.setVoting(true);
@@ -485,12 +412,6 @@ public final class LocalValidators {
       boolean voted = own.twins.hasForeignFreshVote(votes, tree);
       List<HeaderAdmission.Seal> seals =
           newSeals.stream().filter(seal -> seal.author().equals(own.key)).toList();
-      for (HeaderAdmission.Seal seal : seals) {
-        if (own.log.maySeal(seal.header().slot())) {
-          // Its log is an old copy, and may lack later seals too (S4.1).
-          beginYieldingDurably(own, seal.header());
-        }
-      }
       boolean sealed =
           seals.stream().anyMatch(seal -> seal.isFresh() && !ownSeals.contains(seal.header()));
       boolean beat =

@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * signer says what it has signed, for this node or for its partner.
  */
 public final class SharedValidator extends LocalValidator {
-  /** A lease, less the time in which a silent signer goes unnoticed (G8.2). */
-  private static final int UNSERVED_SLOTS = 13;
 
   /** What this node has wished for since it last had a reason to wish again. */
   private final Set<Ballot> wished = new HashSet<>();
@@ -31,14 +29,11 @@ public final class SharedValidator extends LocalValidator {
   /** Only the signer can tell a twin's heartbeat from the partner's (G8.1). */
   private final Predicate<Beat> isStrangers;
 
-  private final long slotMillis;
 
   /** Of the highest vote that the signer has told of, which the log here may not have yet. */
   private Position reached = Position.ZERO;
 
 
-  /** Since when, on the timer, the node has had no signer. */
-  private long unservedSinceMillis = Long.MAX_VALUE;
 
   /** It is the key's claimant while the signer offers claims (G13). */
   private final Claimant claims;
@@ -56,7 +51,6 @@ public final class SharedValidator extends LocalValidator {
     super(SigningLog.empty(key, false), params, null);
     this.claims = new Claimant(signer, 0, params, 0);
     this.isStrangers = isStrangers;
-    this.slotMillis = params.slotMillis();
   }
 
   public boolean isVoting() {
@@ -71,7 +65,6 @@ public final class SharedValidator extends LocalValidator {
       reached = Position.ZERO;
     }
     log = log.withTrust(isTrusted);
-    unservedSinceMillis = Long.MAX_VALUE;
   }
 
   /** G13: the key becomes silent, and forgets what it has read. */
@@ -147,9 +140,6 @@ public final class SharedValidator extends LocalValidator {
     log = log.withTerm(term.raisedTo(ownTerm));
   }
 
-  public void noteSignerLost(long timerMillis) {
-    unservedSinceMillis = Math.min(unservedSinceMillis, timerMillis);
-  }
 
   /** G8.1: with no signer the key could not answer a twin, which may be at work by now. */
   public void listenAgain() {
@@ -186,23 +176,8 @@ public final class SharedValidator extends LocalValidator {
     updateTerm();
   }
 
-  /** A wish that no signer hears keeps no standby away (G8.2). */
-  @Override
-  void noteVoted(Ballot ballot) {
-    if (!isUnserved()) {
-      super.noteVoted(ballot);
-    }
-  }
 
-  @Override
-  boolean isUnserved() {
-    return unservedSinceMillis != Long.MAX_VALUE;
-  }
 
-  @Override
-  boolean hasLongBeenUnserved(long timerMillis) {
-    return voting && unservedSinceMillis <= timerMillis - UNSERVED_SLOTS * slotMillis;
-  }
 
   @Override
   boolean isAheadOf(Position position) {

@@ -66,14 +66,6 @@ public final class Voter {
   public boolean jump() {
     for (long later : votes.rounds().tailSet(round(), false).descendingSet()) {
       if (votes.view(later).completable()) {
-        long setId = votes.position().setId();
-        Header ghost = requireNonNull(votes.view(later).ghost()).header;
-        keys.noteQuorumAt(
-            new Position(setId, later),
-            new Position(setId, later + 1),
-            tree.finalized().header,
-            ghost);
-        keys.noteInStep();
         enter(later + 1);
         keys.listenAgain();
         return true;
@@ -160,7 +152,6 @@ public final class Voter {
       return false;
     }
     keys.noteRoundEnded(requireNonNull(thisRound().ghost()).header);
-    keys.noteInStep();
     enter(round() + 1);
     return true;
   }

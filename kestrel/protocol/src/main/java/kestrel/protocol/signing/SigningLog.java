@@ -63,15 +63,7 @@ public record SigningLog(
     return slot > slotFloor && !slots.contains(slot);
   }
 
-  /** S4.1: the key may have begun to yield since it last sealed. A seal leaves its slot here. */
-  public boolean isLeftYielding() {
-    return slotFloor > 0 && slots.isEmpty();
-  }
 
-  /** S4.1: the lowest slot floor that says so. It bars no slot after the last that was sealed. */
-  public long yieldingFloor() {
-    return slots.isEmpty() ? Math.max(slotFloor, 1) : slots.getLast();
-  }
 
   /** Whether that place is taken, by a vote or by its pass. */
   public boolean has(Position position, VoteKind kind) {
@@ -98,7 +90,6 @@ public record SigningLog(
           withFloor(least).withSlots(leastSlot, List.of()).withTrust(true);
       case SigningRequest.LogClaim(_, Claim claim) -> withTerm(term.logging(claim));
       case SigningRequest.BeginTerm(_, Claim claim) -> withTerm(term.raisedTo(claim));
-      case SigningRequest.Yield _ -> withSlots(yieldingFloor(), List.of());
       case SigningRequest.Distrust(_, Ballot seen) ->
           (seen == null ? this : recording(seen)).withTrust(false);
       case SigningRequest.Repeat _, SigningRequest.SignBeat _ -> this;
