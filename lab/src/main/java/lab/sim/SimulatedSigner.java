@@ -42,8 +42,6 @@ final class SimulatedSigner {
     long heardMillis = world.agenda.now();
     long heardBySignerMillis;
 
-    /** One end has not been upgraded yet, so the node makes no claims (G13). */
-    final boolean isOld = isUpgrading && !world.isHealed && world.dice.percent(50);
 
     /** When the last message on it that was slow arrived, or else when it was made. */
     long troubledMillis = world.agenda.now();
@@ -55,25 +53,6 @@ final class SimulatedSigner {
 
     int seat() {
       return nodes.indexOf(node.machine);
-    }
-
-    /**
-     * Hides the offer of claims in a run on its way to the node, and restores it on the way back.
-     */
-    SignerMessage translate(SignerMessage message) {
-      return switch (message) {
-        case SignerMessage.Keys keys when isOld -> {
-          world.count("runs that offered no claims");
-          yield new SignerMessage.Keys(keys.genesisHash(), flipped(keys.run()), keys.keys());
-        }
-        case SignerMessage.Rejoined(Challenge run, Key key) when isOld ->
-            new SignerMessage.Rejoined(flipped(run), key);
-        default -> message;
-      };
-    }
-
-    private static Challenge flipped(Challenge run) {
-      return new Challenge(~run.high(), run.low());
     }
   }
 
@@ -106,7 +85,6 @@ final class SimulatedSigner {
   private final String name;
   private final Map<Machine, WrongRules> wrongRules = new HashMap<>();
   private final Madness madness;
-  private final boolean isUpgrading;
 
   /** By seat, as the nodes see them. */
   private final @Nullable Link[] dialled = new Link[2];
@@ -125,7 +103,6 @@ final class SimulatedSigner {
     this.name = "signer" + index;
     this.shape = shape;
     this.seeds = seeds;
-    this.isUpgrading = shape != PairPlan.Shape.TWINNED && world.dice.percent(15);
 
     this.promises = new PairPromises(world, this);
     this.madness = new Madness(world, this);
@@ -275,7 +252,7 @@ final class SimulatedSigner {
   }
 
   private void say(Link link, SignerMessage message) {
-    SignerMessage carried = overTheWire(link.translate(message));
+    SignerMessage carried = overTheWire(message);
     toSigner(link, () -> hear(link, carried));
   }
 
@@ -422,7 +399,7 @@ final class SimulatedSigner {
         }
       }
       if (!messages.isEmpty() && running.links[seat] instanceof Link link) {
-        toNode(link, () -> deliver(link, messages.stream().map(link::translate).toList()));
+        toNode(link, () -> deliver(link, messages));
       }
     }
     running.isBusy = false;

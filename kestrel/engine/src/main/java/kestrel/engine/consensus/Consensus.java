@@ -455,7 +455,6 @@ public final class Consensus {
   /** Rules 6 to 13. */
   private boolean sign() {
     return claims.fire()
-        || keys.rejoin()
         || beating.beat()
         || keys.resume()
         || keys.clearResumed()

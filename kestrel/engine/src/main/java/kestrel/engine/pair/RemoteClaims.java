@@ -30,7 +30,7 @@ import kestrel.protocol.wire.BoundedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the signer whatever takes a claim secret, so that the node can follow S13 to S17 as if it
+ * Asks the signer whatever takes a claim secret, so that the node can follow S13 to S15 as if it
  * held the keys (G13). Most blocks echo nothing that could be a claim, and cost no question.
  */
 final class RemoteClaims {
@@ -38,8 +38,6 @@ final class RemoteClaims {
   private static final int VALUES_KEPT = 8192;
 
   private enum State {
-    /** The signer offers no claims, or none has been reached yet. */
-    UNOFFERED,
     DISCONNECTED,
     AWAITING_TERMS,
     STARTED
@@ -67,7 +65,7 @@ final class RemoteClaims {
   /** For each key, the Draw that is unanswered, or else the answer to the last. */
   private final Map<Key, ClaimMessage> draws = new TreeMap<>();
 
-  private State state = State.UNOFFERED;
+  private State state = State.DISCONNECTED;
   private ClaimMessage.Start start = new ClaimMessage.Start(Challenge.NONE);
   private long nextId;
 
@@ -82,12 +80,7 @@ final class RemoteClaims {
   }
 
   /** The node has a new connection, or its signer a new run. */
-  void start(boolean isOffered, Challenge run, boolean isNewConnection) {
-    if (!isOffered) {
-      state = State.UNOFFERED;
-      keys.values().forEach(SharedValidator::stopClaiming);
-      return;
-    }
+  void start(Challenge run, boolean isNewConnection) {
     startAnew(State.AWAITING_TERMS);
     start = new ClaimMessage.Start(run);
     session.send(start);
@@ -106,9 +99,7 @@ final class RemoteClaims {
   }
 
   void noteSignerLost() {
-    if (state != State.UNOFFERED) {
-      startAnew(State.DISCONNECTED);
-    }
+    startAnew(State.DISCONNECTED);
   }
 
   private void startAnew(State next) {
@@ -124,7 +115,7 @@ final class RemoteClaims {
 
   void receive(ClaimMessage message) {
     switch (message) {
-      case Terms terms when state != State.UNOFFERED -> adopt(terms);
+      case Terms terms -> adopt(terms);
       case Drawn drawn when draws.get(drawn.key()) instanceof Draw -> draws.put(drawn.key(), drawn);
       case Counted(long id, List<Counted.OfKey> claims)
           when asked.remove(id) instanceof Header block -> {
@@ -182,7 +173,7 @@ final class RemoteClaims {
   /** Whether a block that the rules go by is unread. The signer is asked for what is lacking. */
   boolean isReading() {
     if (state != State.STARTED) {
-      return state != State.UNOFFERED;
+      return true;
     }
     LiveBlock ghost = parts.votes().view(parts.votes().position().round()).ghost();
     return !(moves.isEmpty()
@@ -193,7 +184,7 @@ final class RemoteClaims {
 
   /** Why the node cannot yet consent to a wish of these keys on this block, or null if it can. */
   Reply.@Nullable Wait objectionTo(List<Key> named, LiveBlock block) {
-    if (state == State.UNOFFERED || named.isEmpty()) {
+    if (named.isEmpty()) {
       return null;
     }
     if (isReading() || !isRead(block)) {

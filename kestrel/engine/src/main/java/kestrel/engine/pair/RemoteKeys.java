@@ -208,7 +208,7 @@ public final class RemoteKeys implements KeyHolder {
       askForProofs(held);
     }
     if (isNewConnection || isNewRun) {
-      claims.start(told.offersClaims(), run, isNewConnection);
+      claims.start(run, isNewConnection);
     }
     wishAgain();
   }

@@ -1,5 +1,6 @@
 package kestrel.engine.validator;
 
+import kestrel.protocol.signing.SigningLog;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 
 /**
- * Lets the chain say which process holds a key (S13 to S17).
+ * Lets the chain say which process holds a key (S13 to S15).
  *
  * <p>A process has a claim finalized, and votes from the next round. Every honest estimate of that
  * round includes the claim, so the process before it has read the claim, and stopped.
@@ -65,11 +66,7 @@ public final class ClaimRules {
 
   /** C5: the keys that a launch has resumed are admitted instead. */
   public void admitLaunchedKeys() {
-    for (LocalValidator own : keys.active()) {
-      if (own.voting && own.claimant instanceof Claimant claimant) {
-        claimant.admit();
-      }
-    }
+    keys.active().stream().filter(own -> own.voting).forEach(own -> own.claimant.admit());
   }
 
   /** S15: F is about to move to this block. Says whether a log must first be written. */
@@ -77,14 +74,13 @@ public final class ClaimRules {
     boolean mustWrite = false;
     for (LocalValidator own : keys.active()) {
       if (!(own instanceof SharedValidator)
-          && own.claimant instanceof Claimant claimant
-          && claimant.isOvertakenBy(next, own.log.term())) {
+          && own.claimant.isOvertakenBy(next, own.log.term())) {
         if (own.log.trusted()) {
           keys.order(own, new SigningRequest.Distrust(own.key, null));
           own.isOvertaken = true;
           mustWrite = true;
         }
-        claimant.noteOvertaken();
+        own.claimant.noteOvertaken();
         keys.silence(own);
       }
     }
@@ -94,13 +90,12 @@ public final class ClaimRules {
   /** F has moved to a block that was marked at this position. */
   public void noteMark(Position mark, boolean hasFollowedRound) {
     for (LocalValidator own : keys.active()) {
-      if (own.claimant instanceof Claimant claimant) {
-        if (!(own instanceof SharedValidator)) {
-          claimant.noteFinalized(tree.finalized(), mark);
-        }
-        if (hasFollowedRound) {
-          claimant.quiet.noteMove();
-        }
+      own.mayHaveLeftSet &= !tree.finalized().isFresh;
+      if (!(own instanceof SharedValidator)) {
+        own.claimant.noteFinalized(tree.finalized(), mark);
+      }
+      if (hasFollowedRound) {
+        own.claimant.quiet.noteMove();
       }
     }
   }
@@ -147,7 +142,7 @@ public final class ClaimRules {
   /** S14. */
   private boolean admit(LocalValidator own, Claimant claimant) {
     Position floor = claimant.admissibleAt(votes.position(), tree.finalized());
-    if (floor == null || !(own.voting || keys.mayRejoin(own))) {
+    if (floor == null) {
       return false;
     }
     if (!own.voting) {
@@ -155,7 +150,10 @@ public final class ClaimRules {
     }
     keys.order(own, new SigningRequest.BeginTerm(own.key, requireNonNull(claimant.claim())));
     claimant.admit();
-    keys.rejoin(own, floor);
+    long lostSlot =
+        params.slotAt(clock.confirmedMillis()) + params.slotsIn(SigningLog.LOST_LOG_UNITS);
+    keys.order(own, new SigningRequest.Trust(own.key, floor, own.log.trusted() ? 0 : lostSlot));
+    own.setVoting(true);
     own.isOvertaken = false;
     return true;
   }
@@ -278,10 +276,8 @@ public final class ClaimRules {
   public long nextWaitMillis() {
     long next = Long.MAX_VALUE;
     for (LocalValidator own : keys.active()) {
-      if (own.claimant instanceof Claimant claimant) {
-        next = Math.min(next, keys.upcoming(drawMillis(own, claimant)));
-        next = Math.min(next, keys.upcoming(claimant.lease.waitUntilMillis()));
-      }
+      next = Math.min(next, keys.upcoming(drawMillis(own, own.claimant)));
+      next = Math.min(next, keys.upcoming(own.claimant.lease.waitUntilMillis()));
     }
     return next;
   }

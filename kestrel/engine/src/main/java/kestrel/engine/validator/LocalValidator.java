@@ -20,7 +20,7 @@ public sealed class LocalValidator permits SharedValidator {
   final IncomingWatch calls;
 
   /** Null for a key that makes no claims (S18). */
-  @Nullable Claimant claimant;
+  Claimant claimant;
 
   SigningLog log;
   boolean voting;
@@ -34,11 +34,7 @@ public sealed class LocalValidator permits SharedValidator {
   /** S5. */
   @Nullable Position anchor;
 
-  /** S5: the timer when it took that anchor. */
-  long anchoredMillis;
 
-  /** S4: S5 has made it voting, in this process. */
-  boolean hasRejoined;
 
   /** S8.1: where it resumed, if that is how it came to be voting. */
   @Nullable Position resumedAt;
@@ -49,7 +45,7 @@ public sealed class LocalValidator permits SharedValidator {
   /** Negative until its first heartbeat. */
   long lastBeatSlot = -1;
 
-  LocalValidator(SigningLog log, ChainParams params, @Nullable Claimant claimant) {
+  LocalValidator(SigningLog log, ChainParams params, Claimant claimant) {
     this.claimant = claimant;
     this.key = log.key();
     this.log = log;
@@ -70,16 +66,15 @@ public sealed class LocalValidator permits SharedValidator {
 
   void setVoting(boolean nowVoting) {
     voting = nowVoting;
-    anchor = null;
     resumedAt = null;
     mayHaveLeftSet = false;
-    if (nowVoting && claimant != null) {
+    if (nowVoting) {
       claimant.noteVoting();
     }
   }
 
   boolean isAdmitted() {
-    return voting && (claimant == null || claimant.isAdmitted());
+    return voting && claimant.isAdmitted();
   }
 
   /** S13.2: what a claim that it draws must be greater than. */
@@ -89,17 +84,17 @@ public sealed class LocalValidator permits SharedValidator {
 
   /** S13.1. */
   boolean isFenced(LiveBlock block) {
-    return claimant != null && claimant.isFenced(block, log.term());
+    return claimant.isFenced(block, log.term());
   }
 
   /** S7.1: whether it has a claim that this block's chain does not count. */
   boolean awaitsEchoAt(LiveBlock head) {
-    return claimant != null && claimant.claim() != null && !claimant.isCountedIn(head);
+    return claimant.claim() != null && !claimant.isCountedIn(head);
   }
 
   /** S7.1: its claim or its withdrawal, if it has one. */
   @Nullable Challenge claimMessage(LiveBlock finalized) {
-    return claimant == null ? null : claimant.message(finalized, log.term());
+    return claimant.message(finalized, log.term());
   }
 
   /** S8. */

@@ -158,7 +158,7 @@ public final class LocalValidators {
     if (own == null || failed || own.contested || !own.log.trusted() || !own.log.maySeal(slot)) {
       return false;
     }
-    if (mayHaveBegunBeforeStart(own, slot)) {
+    if (!isNew(slot, startedMillis)) {
       return false;
     }
     if (own.isAheadOf(votes.position()) || waitsToCatchUp()) {
@@ -235,17 +235,10 @@ public final class LocalValidators {
     return heartbeats.agreedMillis() + 2 * params.gossipMillis();
   }
 
-  /**
-   * An earlier run may have sealed such a slot, which a rolled-back log would not show (S4). A key
-   * that the chain has done without can afford to allow for a clock that was fast, too.
-   */
-  private boolean mayHaveBegunBeforeStart(LocalValidator own, long slot) {
+  /** S2: no earlier run can have signed for such a slot, if the clocks were right. */
+  private boolean isNew(long slot, long sinceMillis) {
     long slotAgeMillis = clock.nowMillis() - params.slotStartMillis(slot);
-    long marginMillis =
-        own.hasRejoined && !(own instanceof SharedValidator)
-            ? (AHEAD_SLOTS + clock.nearSlots() + 1) * params.slotMillis()
-            : SlotClock.CLOCK_ERROR_MILLIS;
-    return clock.timerMillis() - startedMillis < marginMillis + slotAgeMillis;
+    return clock.timerMillis() - sinceMillis >= SlotClock.CLOCK_ERROR_MILLIS + slotAgeMillis;
   }
 
   /** S4: whether the slot is near enough to the confirmed clock. */
@@ -270,7 +263,7 @@ public final class LocalValidators {
       if (own.mayHaveLeftSet) {
         silence(own);
       }
-      if (own.claimant != null && !before.contains(own.key) && isMember(own)) {
+      if (!before.contains(own.key) && isMember(own)) {
         own.claimant.quiet.noteJoinedSet(clock.timerMillis());
       }
       if (!before.contains(own.key) || !isMember(own)) {
@@ -323,9 +316,6 @@ public final class LocalValidators {
       next = Math.min(next, Math.min(upcoming(due), upcoming(own.twins.quietMillis())));
       next = Math.min(next, upcoming(own.calls.mayCallMillis()));
       next = Math.min(next, upcoming(own.calls.heardMillis()));
-      if (own.anchor != null) {
-        next = Math.min(next, upcoming(standbyMillis(own)));
-      }
     }
     return next;
   }
@@ -339,55 +329,18 @@ public final class LocalValidators {
     ownSeals.removeIf(header -> header.number() <= tree.finalized().number());
     for (LocalValidator own : active()) {
       own.mayHaveLeftSet &= !tree.finalized().isFresh;
-      if (!own.voting && own.anchor == null && tree.finalized().isFresh) {
-        own.anchor = mark;
-        own.anchoredMillis = clock.timerMillis();
-      }
     }
   }
 
-  /** S5, for the keys that make no claims. */
-  public boolean rejoin() {
-    boolean any = false;
-    for (LocalValidator own : active()) {
-      if (own.claimant == null && mayRejoin(own)) {
-        rejoin(own, requireNonNull(own.anchor));
-        any = true;
-      }
-    }
-    return any;
-  }
 
-  /** S5's conditions. */
-  boolean mayRejoin(LocalValidator own) {
-    return own.anchor != null
-        && votes.position().isAfter(own.anchor)
-        && (own.log.trusted() || clock.timerMillis() >= standbyMillis(own));
-  }
 
-  /** S5's steps, which S14 shares. */
-  void rejoin(LocalValidator own, Position floor) {
-    long slotFloor = own.log.trusted() ? 0 : confirmedSlot() + SigningLog.LOST_LOG_SLOTS;
-    order(own, new SigningRequest.Trust(own.key, floor, slotFloor));
-    own.hasRejoined |= !own.voting;
-    own.setVoting(true);
-  }
 
   void silence(LocalValidator own) {
     own.setVoting(false);
-    if (own.claimant != null) {
-      own.claimant.noteSilent(clock.timerMillis());
-    }
+    own.claimant.noteSilent(clock.timerMillis());
   }
 
-  /** S5: by then a process that it replaces has answered, or knows that it has been away. */
-  private long standbyMillis(LocalValidator own) {
-    return own.anchoredMillis + standbyWaitMillis();
-  }
 
-  private long standbyWaitMillis() {
-    return (clock.nearSlots() + 2) * params.slotMillis();
-  }
 
   /** S6: a vote has come to be held, which may be one that this node does not remember signing. */
   public void noteHeld(Vote vote) {
@@ -514,7 +467,7 @@ public final class LocalValidators {
                 own.voting,
                 own.contested,
                 tenureOf(own),
-                own.claimant == null ? null : own.claimant.claim()))
+                own.claimant.claim()))
         .toList();
   }
 
@@ -550,7 +503,7 @@ public final class LocalValidators {
       order(own, new SigningRequest.Trust(own.key, Position.ZERO, 0));
     }
     own.setVoting(progress.isCaughtUp());
-    requireNonNull(own.claimant).lease.skipWait();
+    own.claimant.lease.skipWait();
     if (own.voting && isMember(own)) {
       own.twins.skipListening();
     }
@@ -566,9 +519,6 @@ public final class LocalValidators {
         && !beat.position().isAfter(votes.position());
   }
 
-  private long confirmedSlot() {
-    return params.slotAt(clock.confirmedMillis());
-  }
 
   private long finalizedSlot() {
     return tree.finalized().header.slot();

@@ -35,8 +35,6 @@ public final class SharedValidator extends LocalValidator {
 
 
 
-  /** It is the key's claimant while the signer offers claims (G13). */
-  private final Claimant claims;
 
   /** The claim that last admitted the key on this node, since the node's start. */
   private Claim ownTerm = Claim.ZERO;
@@ -48,8 +46,7 @@ public final class SharedValidator extends LocalValidator {
 
   public SharedValidator(
       Key key, ChainParams params, Predicate<Beat> isStrangers, ClaimSource signer) {
-    super(SigningLog.empty(key, false), params, null);
-    this.claims = new Claimant(signer, 0, params, 0);
+    super(SigningLog.empty(key, false), params, new Claimant(signer, 0, params, 0));
     this.isStrangers = isStrangers;
   }
 
@@ -69,31 +66,26 @@ public final class SharedValidator extends LocalValidator {
 
   /** G13: the key becomes silent, and forgets what it has read. */
   public void start(long timerMillis) {
-    claimant = claims;
     ownTerm = Claim.ZERO;
     signersTerm = Term.NONE;
     setVoting(false);
-    claims.startAnew(timerMillis);
+    claimant.startAnew(timerMillis);
   }
 
-  /** S18. A signer that offers no claims is another process, whose new run makes the key silent. */
-  public void stopClaiming() {
-    claimant = null;
-  }
 
   /** G13. */
   public void adopt(long run, Term term, Claim covered) {
-    claims.setRun(run);
+    claimant.setRun(run);
     signersTerm = term;
     updateTerm();
     if (isAdmitted() && covered.equals(ownTerm)) {
-      claims.lease.skipWait();
+      claimant.lease.skipWait();
     }
   }
 
   /** The signer has found a claim of this key in some block. */
   public void readAgain() {
-    claims.counted.readAgain();
+    claimant.counted.readAgain();
   }
 
   /**
@@ -102,20 +94,20 @@ public final class SharedValidator extends LocalValidator {
    */
   public boolean noteFinalized(List<Header> blocks, Position mark, long timerMillis) {
     List<Claim> counted =
-        blocks.stream().flatMap(block -> claims.secret.countedBy(block).stream()).toList();
+        blocks.stream().flatMap(block -> claimant.secret.countedBy(block).stream()).toList();
     Claim greatest =
         counted.stream()
-            .filter(other -> claims.isOvertakenBy(other, signersTerm.raisedTo(ownTerm)))
+            .filter(other -> claimant.isOvertakenBy(other, signersTerm.raisedTo(ownTerm)))
             .max(Claim.ORDER)
             .orElse(null);
     if (greatest != null) {
       overtaker = greatest;
       isOvertaken = true;
-      claims.noteOvertaken();
+      claimant.noteOvertaken();
       setVoting(false);
-      claims.noteSilent(timerMillis);
+      claimant.noteSilent(timerMillis);
     }
-    claims.noteFinalized(claims.counted.settle(counted), mark);
+    claimant.noteFinalized(claimant.counted.settle(counted), mark);
     return greatest != null;
   }
 

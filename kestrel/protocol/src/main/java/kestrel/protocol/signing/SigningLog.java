@@ -25,8 +25,8 @@ public record SigningLog(
     Position floor,
     List<Ballot> votes,
     Term term) {
-  /** S5: how far past the confirmed time a key whose log was lost may have sealed, with slack. */
-  public static final int LOST_LOG_SLOTS = 32;
+  /** S14: how far past the confirmed time a key whose log was lost may have sealed, with slack. */
+  public static final int LOST_LOG_UNITS = 16;
 
   public SigningLog {
     slots = slots.stream().filter(slot -> slot > slotFloor).sorted().distinct().toList();

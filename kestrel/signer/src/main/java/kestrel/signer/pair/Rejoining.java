@@ -28,6 +28,7 @@ final class Rejoining {
   /** Such a node learns of each block from its partner, and so is a little behind it. */
   private static final int APART_SLOTS = 3;
 
+  private final ChainParams params;
   private final long unheardMillis;
   private final boolean failsOver;
   private final LongSupplier wallSlot;
@@ -47,6 +48,7 @@ final class Rejoining {
       boolean failsOver,
       LongSupplier wallMillis,
       BiPredicate<Seat, Position> maySetFloors) {
+    this.params = params;
     this.maySetFloors = maySetFloors;
     this.unheardMillis = UNHEARD_SLOTS * params.slotMillis();
     this.failsOver = failsOver;
@@ -97,7 +99,7 @@ final class Rejoining {
     Seat first = asked.getFirst();
     Seat last = asked.getLast();
     long slotFloor =
-        Math.max(first.finalizedSlot(), last.finalizedSlot()) + SigningLog.LOST_LOG_SLOTS;
+        Math.max(first.finalizedSlot(), last.finalizedSlot()) + params.slotsIn(SigningLog.LOST_LOG_UNITS);
     Set<Key> keys = new TreeSet<>();
     asked.forEach(seat -> keys.addAll(rejoined.get(seat.index).keySet()));
 

@@ -637,8 +637,8 @@ class PairSignerTest {
     say(A, new Rejoined(run, KEY));
     say(B, new Rejoined(run, KEY));
 
-    agree(draft(10 + SigningLog.LOST_LOG_SLOTS, 1));
-    agree(draft(11 + SigningLog.LOST_LOG_SLOTS, 2));
+    agree(draft(10 + SigningLog.LOST_LOG_UNITS, 1));
+    agree(draft(11 + SigningLog.LOST_LOG_UNITS, 2));
 
     assertThat(heard(A, Sealed.class)).hasSize(isLost ? 1 : 2);
   }
@@ -698,7 +698,7 @@ class PairSignerTest {
     say(A, at(5, 40));
     say(B, at(5, 40));
 
-    agree(draft(11 + SigningLog.LOST_LOG_SLOTS, 1));
+    agree(draft(11 + SigningLog.LOST_LOG_UNITS, 1));
     assertThat(heard(A, Sealed.class)).hasSize(1);
   }
 
