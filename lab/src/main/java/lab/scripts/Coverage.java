@@ -57,13 +57,12 @@ final class Coverage {
     count("silencings", keys < 0);
     int admitted = after.get("admitted").size() - before.get("admitted").size();
     count("admissions", admitted > 0);
-    count("ended_terms", admitted < 0 && !changed.test("contested"));
+    count("ended_terms", admitted < 0);
     count("claims_drawn", after.get("claims").size() > before.get("claims").size());
     count(
         "claims_dropped",
         admitted == 0 && after.get("claims").size() < before.get("claims").size());
     count("catch_ups", changed.test("caught_up"));
-    count("contests", changed.test("contested"));
     count("clock_jumps", step.has("jump"));
     count("divergences", changed.test("diverged"));
   }

@@ -21,7 +21,6 @@ final class Pair implements AutoCloseable {
           "caught_up",
           "diverged",
           "voting",
-          "contested",
           "signed");
 
   /** Both answers to one script. */

@@ -96,7 +96,7 @@ public final class Engine {
 
   public List<Effect> handle(Event event, long timerMillis) {
     boolean isDue = !hasStarted || timerMillis >= consensus.wakeMillis();
-    consensus.run(timerMillis);
+    consensus.tick(timerMillis);
     protocol.begin(timerMillis);
     if (isDue) {
       hasStarted = true;

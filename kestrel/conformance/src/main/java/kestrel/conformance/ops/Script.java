@@ -145,10 +145,6 @@ public final class Script {
     state.put("caught_up", status.caughtUp()).put("diverged", status.diverged());
     ArrayNode voting = state.putArray("voting");
     status.keys().stream().filter(key -> key.voting()).forEach(k -> voting.add(k.key().toString()));
-    ArrayNode contested = state.putArray("contested");
-    status.keys().stream()
-        .filter(key -> key.contested())
-        .forEach(k -> contested.add(k.key().toString()));
     ArrayNode admitted = state.putArray("admitted");
     ArrayNode claims = state.putArray("claims");
     for (KeyState key : status.keys()) {

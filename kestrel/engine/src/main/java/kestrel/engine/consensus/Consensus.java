@@ -117,7 +117,7 @@ public final class Consensus {
     freshness = new Freshness(start.challenge());
     turns = new AuthorTurns(genesis, clock, this::threshold);
     tree = new BlockTree(checkpoint, clock, turns, freshness);
-    progress = new ChainProgress(tree, clock, start.launch() && clock.slot() < 0);
+    progress = new ChainProgress(genesis.params(), tree, clock, start.launch() && clock.slot() < 0);
     placement = new HeaderAdmission(genesis, limits, tree, outbox);
     votes = new VotePool(start, limits, tree, placement, outbox);
     heartbeats = new HeartbeatPool(genesis.params(), clock, tree, votes, outbox);
@@ -125,9 +125,10 @@ public final class Consensus {
     writes = new WriteSequencer(votes, savedHeaders, outbox);
     keys = new LocalValidators(start, clock, tree, progress, votes, heartbeats, writes);
     beating = new HeartbeatSender(start, clock, freshness, tree, progress, votes, heartbeats, keys);
-    claims = new ClaimRules(genesis.params(), clock, tree, progress, votes, heartbeats, keys);
+    SealRules seals = new SealRules(clock, tree, progress, votes, heartbeats, keys);
+    claims = new ClaimRules(genesis.params(), clock, tree, progress, votes, heartbeats, keys, seals);
     shadow = new ShadowVoter(votes);
-    authoring = new BlockAuthor(genesis, tree, turns, keys, claims, heartbeats, outbox);
+    authoring = new BlockAuthor(genesis, tree, turns, keys, seals, heartbeats, outbox);
     expiry = new Expiry(tree, clock);
     finalizing = new Finalizer(checkpoint, tree, votes, expiry, outbox);
     budget = new LiveHeaderBudget(genesis, limits, tree, clock, this::isNeeded, outbox);
@@ -189,16 +190,6 @@ public final class Consensus {
     clock.tick(timerMillis);
   }
 
-  /**
-   * A running node's {@link #tick}. It runs at least once a slot, so a long gap means that it was
-   * frozen, and may have been replaced (S6.2).
-   */
-  public void run(long timerMillis) {
-    if (progress.wasFrozenUntil(timerMillis)) {
-      keys.listenAgain();
-    }
-    tick(timerMillis);
-  }
 
   /** The wall clock has been set, and is now this far ahead of the timer. */
   public void wallClockMoved(long offsetMillis) {
@@ -264,6 +255,7 @@ public final class Consensus {
     for (Heartbeat heartbeat : batch) {
       if (heartbeats.hold(heartbeat)) {
         claims.noteVoiceOf(heartbeat.member());
+        holder.noteHeld(heartbeat);
       }
     }
   }
@@ -341,7 +333,6 @@ public final class Consensus {
     hold(signatures.repeated(), true);
     hear(hold(signatures.cast(), true));
     heartbeats(signatures.heartbeats());
-    signatures.sealed().forEach(keys::noteOwn);
     signatures.sealed().forEach(this::takeWhole);
   }
 
@@ -363,16 +354,9 @@ public final class Consensus {
     writes.finalized();
     Header block = checkpoint().header();
     Position marked = new Position(position().setId(), mark.round());
-    if ((block.announcement() != null && progress.hasMissedFinality()) || keys.renewsLease(block)) {
-      keys.listenAgainUnlessVotedFor(block.id());
-    }
-    if (block.announcement() != null) {
-      keys.noteRoundEnded(block);
-    }
     clock.follow(block);
     boolean hasFollowedRound = votes.hasFollowed(mark.round());
     progress.noteFinalized();
-    keys.noteMark(marked);
     claims.noteMark(marked, hasFollowedRound);
     holder.noteFinalized(lastMove, marked);
     votes.noteFinalized(mark);
@@ -433,7 +417,7 @@ public final class Consensus {
     if (heartbeats.leadClock(progress.slotsSinceFinality())) {
       return true;
     }
-    holder.beforeRules(placement.takeNewSeals());
+    holder.beforeRules();
     heartbeats.confirmClock();
     return writes.isIdle() && (writes.flush(holder) || fireLaterRule());
   }
@@ -548,7 +532,7 @@ public final class Consensus {
     long dutiesMillis =
         Math.min(
             upcoming(authoring.nextWindowMillis(clock.nowMillis())),
-            Math.min(upcoming(keys.resumeMillis()), upcoming(beating.patienceMillis())));
+            upcoming(beating.patienceMillis()));
     long timersMillis =
         Math.min(
             Math.min(keys.nextWaitMillis(), claims.nextWaitMillis()),
@@ -576,12 +560,9 @@ public final class Consensus {
     return freshness;
   }
 
-  /**
-   * N12: whether the node still waits for a block to echo its challenge. A launch spares it that,
-   * but a key that joins a later set needs a fresh head at once (S6.2).
-   */
+  /** N12: whether the node still waits for a block to echo its challenge. */
   public boolean needsEcho() {
-    return progress.needsEcho() || (!tree.head().isFresh && !keys.isEmpty());
+    return progress.needsEcho();
   }
 
   /** N12.1: what this node's keys need a member to carry into a block. */
@@ -694,7 +675,7 @@ public final class Consensus {
     return heartbeats.all();
   }
 
-  /** S6.4: the held heartbeats of keys that are not members. */
+  /** S7: the held heartbeats of keys that are not members. */
   public List<Heartbeat> heldCalls() {
     return heartbeats.calls();
   }
@@ -753,7 +734,7 @@ public final class Consensus {
   public boolean isSufficient() {
     return holder instanceof OwnKeys
         && keyStates().stream()
-                .filter(key -> key.member() && key.voting() && !key.contested())
+                .filter(key -> key.member() && key.voting())
                 .count()
             >= checkpoint().set().threshold();
   }

@@ -33,7 +33,6 @@ public final class HeaderAdmission {
   /** Each costs a check of its seal, whenever a block arrives above it. */
   public static final int MAX_ANCESTORS_BROUGHT_IN = 16;
 
-  public record Seal(Key author, Header header, boolean isFresh) {}
 
   private final Header genesis;
   private final EngineLimits limits;
@@ -43,7 +42,6 @@ public final class HeaderAdmission {
   private final UncheckedHeaders dead;
   private final NeededHeaders needed;
   private final Map<Hash, BlockId> missingParents = new LinkedHashMap<>();
-  private final List<Seal> newSeals = new ArrayList<>();
 
   /** Waiting blocks that have been built on, but that a crowded tree would not take at once. */
   private final SequencedSet<Hash> leftOut = new LinkedHashSet<>();
@@ -116,12 +114,6 @@ public final class HeaderAdmission {
         .toList();
   }
 
-  /** The blocks that have become live since this was last asked (S6). */
-  public List<Seal> takeNewSeals() {
-    List<Seal> taken = List.copyOf(newSeals);
-    newSeals.clear();
-    return taken;
-  }
 
   /** D3: the needed headers that have failed B3 since this was last asked, by hash. */
   public Map<Hash, Header> takeFailed() {
@@ -362,7 +354,6 @@ public final class HeaderAdmission {
     LiveBlock block = tree.add(header, parent);
     block.isRival = !earlier.isEmpty();
     block.isSurplus = earlier.size() >= limits.blocksPerAuthor();
-    newSeals.add(new Seal(authorOf(header, parent), header, block.isFresh));
     waiting.lookAgain(waiting.childrenOf(header.hash()));
     if (whole) {
       receiveBody(header.hash());

@@ -169,7 +169,7 @@ public final class RemoteKeys implements KeyHolder {
           waiter.accept(signature);
         }
       }
-      case Heard(Beat beat) -> strangers.add(beat);
+      case Heard(Beat beat) -> disowned(beat);
       case ClaimMessage ofClaims -> claims.receive(ofClaims);
       case Ask ask -> asks.answer(ask);
       case ShowBlock(Block block) -> shown(block);
@@ -201,9 +201,10 @@ public final class RemoteKeys implements KeyHolder {
     notedPosition = Position.ZERO;
     boolean isNewConnection = session.open(connection);
     if (isNewConnection) {
-      keys.values().forEach(SharedValidator::listenAgain);
       drafting.draftAgain();
       heard.clear();
+      parts.heartbeats().all().forEach(this::noteHeld);
+      parts.heartbeats().calls().forEach(this::noteHeld);
       votes.save(Long.MAX_VALUE).votes().forEach(vote -> noteHeld(vote, false));
       askForProofs(held);
     }
@@ -287,15 +288,9 @@ public final class RemoteKeys implements KeyHolder {
 
   // The rules.
 
-  /** The rules that sign read the logs, and wish once a slot. Any seal may be the partner's. */
+  /** The rules that sign read the logs, and wish once a slot. */
   @Override
-  public void beforeRules(List<HeaderAdmission.Seal> newSeals) {
-    for (Beat beat : parts.keys().beatsFromElsewhere()) {
-      if (heard.add(beat)) {
-        session.send(new Heard(beat));
-      }
-    }
-    parts.keys().contest(List.of());
+  public void beforeRules() {
     if (wishSlot != parts.clock().slot()) {
       wishSlot = parts.clock().slot();
       claims.askAgain();
@@ -385,6 +380,22 @@ public final class RemoteKeys implements KeyHolder {
     if (!isOwn && keys.containsKey(vote.voter())) {
       session.send(new Voted(vote));
     }
+  }
+
+  /** G8.1: only the signer can tell a twin's heartbeat from the partner's. */
+  @Override
+  public void noteHeld(Heartbeat heartbeat) {
+    if (parts.keys().isFromElsewhere(heartbeat) && heard.add(heartbeat.beat())) {
+      session.send(new Heard(heartbeat.beat()));
+    }
+    parts.keys().noteHeld(heartbeat.member(), heartbeat.beat());
+  }
+
+  private void disowned(Beat beat) {
+    strangers.add(beat);
+    keys.keySet().stream()
+        .filter(key -> parts.heartbeats().of(key).contains(beat))
+        .forEach(key -> parts.keys().noteHeld(key, beat));
   }
 
   @Override

@@ -21,7 +21,7 @@ public final class BlockAuthor {
   private final BlockTree tree;
   private final AuthorTurns turns;
   private final LocalValidators keys;
-  private final ClaimRules claims;
+  private final SealRules seals;
   private final HeartbeatPool heartbeats;
   private final Outbox outbox;
   private Effect.@Nullable Build building;
@@ -36,7 +36,7 @@ public final class BlockAuthor {
       BlockTree tree,
       AuthorTurns turns,
       LocalValidators keys,
-      ClaimRules claims,
+      SealRules seals,
       HeartbeatPool heartbeats,
       Outbox outbox) {
     this.heartbeats = heartbeats;
@@ -44,7 +44,7 @@ public final class BlockAuthor {
     this.tree = tree;
     this.turns = turns;
     this.keys = keys;
-    this.claims = claims;
+    this.seals = seals;
     this.outbox = outbox;
     this.maxTransactions = genesis.params().maxTransactions();
   }
@@ -65,7 +65,7 @@ public final class BlockAuthor {
     }
     if (building.slot() == slot
         && tree.find(built.parentHash()) instanceof LiveBlock parent
-        && claims.mayAuthor(building.author(), slot, parent)
+        && seals.mayAuthor(building.author(), slot, parent)
         && isOpen(slot)) {
       keys.seal(building.author(), built.echoing(heartbeats.challengesAfter(building.parent())));
     }
@@ -121,7 +121,7 @@ public final class BlockAuthor {
     List<AuthorTurns.Turn> order = turns.after(head);
     for (int turn = 0; turn < order.size(); turn++) {
       AuthorTurns.Turn next = order.get(turn);
-      if (claims.mayAuthor(next.author(), slot, head) && dueMillis(slot, turn, head) <= nowMillis) {
+      if (seals.mayAuthor(next.author(), slot, head) && dueMillis(slot, turn, head) <= nowMillis) {
         Effect.Build build =
             new Effect.Build(
                 head.header,

@@ -1,5 +1,6 @@
 package kestrel.engine.validator;
 
+import kestrel.protocol.block.ChainParams;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
@@ -8,33 +9,28 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.HighSlot;
 import org.jspecify.annotations.Nullable;
 
-/**
- * How long the head, F and the round have stood still, on the timer, and whether F is fresh (S4,
- * S7, S9).
- */
+/** How long F has stood still, on the timer, and whether it is fresh (S7, S9). */
 public final class ChainProgress {
-  /** S7: after so many slots' time, standing still is a stall. */
-  private static final int STALL_SLOTS = 3;
+  /** S7: after so long, standing still is a stall. */
+  private static final int STALL_UNITS = 3;
 
+  private final ChainParams params;
   private final BlockTree tree;
   private final SlotClock clock;
   private LiveBlock head;
-  private long headMillis;
   private long finalizedMillis;
-  private long roundMillis;
   private boolean caughtUp;
   private HighSlot high = HighSlot.NONE;
 
   /** As {@link #caughtUp}, but for the present challenge. */
   private boolean hasFinalizedEcho;
 
-  public ChainProgress(BlockTree tree, SlotClock clock, boolean caughtUp) {
+  public ChainProgress(ChainParams params, BlockTree tree, SlotClock clock, boolean caughtUp) {
+    this.params = params;
     this.tree = tree;
     this.clock = clock;
     this.head = tree.head();
-    this.headMillis = clock.timerMillis();
     this.finalizedMillis = clock.timerMillis();
-    this.roundMillis = clock.timerMillis();
     this.caughtUp = caughtUp;
     this.hasFinalizedEcho = caughtUp;
   }
@@ -44,7 +40,6 @@ public final class ChainProgress {
     if (latest != head) {
       head = latest;
       clock.followHead(head.header);
-      headMillis = clock.timerMillis();
     }
   }
 
@@ -61,7 +56,8 @@ public final class ChainProgress {
     long number = tree.finalized().number();
     long slot = head.header.slot();
     boolean hasRisen = number != high.finalizedNumber() || slot > high.slot();
-    if (!hasRisen || slot <= clock.finalizedSlot() + 1 || slot < clock.slot() - 1) {
+    long unit = params.slotsIn(1);
+    if (!hasRisen || slot <= clock.finalizedSlot() + unit || slot < clock.slot() - unit) {
       return null;
     }
     high = new HighSlot(number, slot);
@@ -74,20 +70,8 @@ public final class ChainProgress {
     caughtUp |= hasFinalizedEcho;
   }
 
-  /** S6.4: whether finality has stalled, or will have within a slot. */
-  boolean isStallNear() {
-    return slotsSinceFinality() >= STALL_SLOTS - 1;
-  }
 
-  void noteRoundEntered() {
-    roundMillis = clock.timerMillis();
-  }
 
-  /** S6.2: whether the round has been long, and nothing shows that its votes are recent. */
-  boolean endsRoundLate(Header ghost) {
-    return clock.slotsSince(roundMillis) >= STALL_SLOTS
-        && clock.slot() >= ghost.slot() + STALL_SLOTS;
-  }
 
   /** G8. */
   public void renewChallenge(Challenge run) {
@@ -108,21 +92,18 @@ public final class ChainProgress {
     return !hasFinalizedEcho && !tree.head().isFresh;
   }
 
-  /** S6.2: whether so much passed since the last tick. Before genesis a node may sleep. */
-  public boolean wasFrozenUntil(long timerMillis) {
-    return clock.slot() >= 0 && clock.slotsSince(timerMillis) <= -STALL_SLOTS;
+
+
+
+
+
+  boolean hasLongStalled() {
+    return slotsSinceFinality() >= params.slotsIn(QuietWatch.ABSENCE_UNITS);
   }
 
-  /** S6.2: a stall, but not the wait for slot 0. */
-  public boolean hasMissedFinality() {
-    return hasFinalityStalled() && clock.slot() >= clock.finalizedSlot() + STALL_SLOTS;
-  }
-
-
-
-
-  boolean hasHeadStalled() {
-    return clock.slotsSince(headMillis) >= STALL_SLOTS;
+  /** S4: its head's children are a later set's, and the members may have skipped without it. */
+  boolean isLeftOut() {
+    return !caughtUp && !tree.head().areChildrenInCurrentSet() && hasLongStalled();
   }
 
   public long slotsSinceFinality() {
@@ -130,6 +111,6 @@ public final class ChainProgress {
   }
 
   public boolean hasFinalityStalled() {
-    return slotsSinceFinality() >= STALL_SLOTS;
+    return slotsSinceFinality() >= params.slotsIn(STALL_UNITS);
   }
 }

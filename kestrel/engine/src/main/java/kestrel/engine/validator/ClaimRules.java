@@ -33,6 +33,7 @@ public final class ClaimRules {
   private final VotePool votes;
   private final HeartbeatPool heartbeats;
   private final LocalValidators keys;
+  private final SealRules seals;
 
   /** The members that this process has heard, until they are a quorum. */
   private final Set<Key> voices = new HashSet<>();
@@ -47,7 +48,8 @@ public final class ClaimRules {
       ChainProgress progress,
       VotePool votes,
       HeartbeatPool heartbeats,
-      LocalValidators keys) {
+      LocalValidators keys,
+      SealRules seals) {
     this.params = params;
     this.clock = clock;
     this.tree = tree;
@@ -55,6 +57,7 @@ public final class ClaimRules {
     this.votes = votes;
     this.heartbeats = heartbeats;
     this.keys = keys;
+    this.seals = seals;
   }
 
   /** A heartbeat of this key has come to be held, or a vote that is not from the node's disk. */
@@ -104,10 +107,8 @@ public final class ClaimRules {
   public boolean fire() {
     noteQuorumHeard();
     boolean any = false;
-    for (LocalValidator own : keys.all()) {
-      if (own.claimant instanceof Claimant claimant) {
-        any |= own.contested ? withdraw(own, claimant) : fire(own, claimant);
-      }
+    for (LocalValidator own : keys.active()) {
+      any |= fire(own, own.claimant);
     }
     return any;
   }
@@ -116,10 +117,10 @@ public final class ClaimRules {
     return stopAtFence(own)
         || admit(own, claimant)
         || drop(claimant)
-        || (hasLongStalled() && withdraw(own, claimant))
+        || (progress.hasLongStalled() && withdraw(own, claimant))
         || takeBack(own, claimant)
         || draw(own, claimant)
-        || beginWait(own, claimant.lease);
+        || seals.beginWait(own);
   }
 
   private void noteQuorumHeard() {
@@ -154,6 +155,7 @@ public final class ClaimRules {
         params.slotAt(clock.confirmedMillis()) + params.slotsIn(SigningLog.LOST_LOG_UNITS);
     keys.order(own, new SigningRequest.Trust(own.key, floor, own.log.trusted() ? 0 : lostSlot));
     own.setVoting(true);
+    own.listening.stopYielding();
     own.isOvertaken = false;
     return true;
   }
@@ -173,9 +175,6 @@ public final class ClaimRules {
     return true;
   }
 
-  private boolean hasLongStalled() {
-    return progress.slotsSinceFinality() >= params.slotsIn(QuietWatch.ABSENCE_UNITS);
-  }
 
   /** S15.1. A key with a trusted log has no need to, since it can resume. */
   private boolean withdraw(LocalValidator own, Claimant claimant) {
@@ -213,59 +212,21 @@ public final class ClaimRules {
     if (claimant.isAdmitted() || !claimant.couldDrawOn(tree.head(), own.termToPass())) {
       return Long.MAX_VALUE;
     }
-    if (own.log.trusted() && !own.isFenced(tree.head())) {
+    if (own.log.trusted() && !own.isFenced(tree.head()) && !keys.isYielding(own)) {
       return own.voting || !keys.isMember(own) ? Long.MIN_VALUE : heardOutMillis;
     }
     return claimant.quiet.endMillis(keys.isMember(own));
   }
 
-  /** S16. */
-  private boolean beginWait(LocalValidator own, Lease lease) {
-    boolean begins =
-        !lease.hasBegunWait()
-            && own.log.trusted()
-            && (own.voting || backers(own) >= votes.set().threshold());
-    if (begins && own instanceof SharedValidator && tree.head().number() == 0) {
-      lease.skipWait(); // A pair's node is not told of a launch.
-    } else if (begins) {
-      lease.waitInStall(tree.head().header.slot(), clock.nowMillis(), clock.timerMillis());
-    }
-    return begins;
-  }
 
-  /** S17, for the current slot. */
-  boolean mayAuthor(Key key, long slot, LiveBlock parent) {
-    if (!keys.mayAuthor(key, slot)) {
-      return false;
-    }
-    LocalValidator own = keys.get(key);
-    if (!(own.claimant instanceof Claimant claimant)) {
-      return true;
-    }
-    LiveBlock ghost = votes.view(votes.position().round()).ghost();
-    if (!claimant.lease.isWaitedOut(slot, clock.timerMillis())
-        || own.isFenced(parent)
-        || (ghost != null && own.isFenced(ghost))) {
-      return false;
-    }
-    if (own.voting && slot <= claimant.lease.lastSlot(clock.finalizedSlot())) {
-      return true;
-    }
-    boolean needsQuorum = !own.voting || clock.isLed() || tree.finalized().number() == 0;
-    return backers(own) >= (needsQuorum ? votes.set().threshold() : keys.backersNeeded());
-  }
 
-  private long backers(LocalValidator own) {
-    return heartbeats.countBackers(keys.isMember(own) && !keys.mayHaveMissedSkip());
-  }
 
   /** N12.1: the claims that the head's chain has yet to count, and the withdrawals. */
   public List<Challenge> unechoed() {
     List<Challenge> values = new ArrayList<>();
-    for (LocalValidator own : keys.all()) {
-      if (own.claimant instanceof Claimant claimant
-          && claimant.message(tree.finalized(), own.log.term()) instanceof Challenge value
-          && !claimant.isCountedIn(tree.head())) {
+    for (LocalValidator own : keys.active()) {
+      if (own.claimant.message(tree.finalized(), own.log.term()) instanceof Challenge value
+          && !own.claimant.isCountedIn(tree.head())) {
         values.add(value);
       }
     }

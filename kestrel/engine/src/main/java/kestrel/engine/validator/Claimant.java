@@ -38,9 +38,8 @@ final class Claimant {
   }
 
   /** G13: it has read nothing above F, and has no claim. */
-  void startAnew(long timerMillis) {
+  void startAnew() {
     drop();
-    noteSilent(timerMillis);
     withdrawn = Claim.ZERO;
     counted.forgetAll();
   }

@@ -32,7 +32,6 @@ public final class HeartbeatPool {
   /** Longer than it takes a stall to make every led member beat. */
   private static final int STALL_SLOTS_TO_GO_BACK = 5;
 
-  private static final long NEVER = Long.MAX_VALUE / 2;
 
   private record Held(Heartbeat heartbeat, long sinceMillis) {
     Beat beat() {
@@ -50,10 +49,9 @@ public final class HeartbeatPool {
   /** No list is empty. */
   private final Map<Key, List<Held>> byMember = new LinkedHashMap<>();
 
-  /** S6.4: likewise, of keys that are not members. These count for nothing but to show a twin. */
+  /** S7: likewise, of keys that are not members. These count for nothing but to show a twin. */
   private final Map<Key, List<Held>> calls = new LinkedHashMap<>();
 
-  private long agreedMillis = NEVER;
 
   public HeartbeatPool(
       ChainParams params, SlotClock clock, BlockTree tree, VotePool votes, Outbox outbox) {
@@ -108,7 +106,7 @@ public final class HeartbeatPool {
     return isNew;
   }
 
-  /** S6.4: whether the key may author a child of the head, though it is no member yet. */
+  /** S7: whether the key may author a child of the head, though it is no member yet. */
   public boolean isIncoming(Key key) {
     return !votes.set().contains(key) && tree.head().nextAuthors.contains(key);
   }
@@ -155,25 +153,14 @@ public final class HeartbeatPool {
     return true;
   }
 
-  /** B1.3 and S4: takes note of whether t members bear out the current slot. */
+  /** B1.3: takes note of whether t members bear out the current slot. */
   public void confirmClock() {
-    if (agreeOnTheTime()) {
+    if (hasQuorum(this::agrees)) {
       clock.confirm();
-      agreedMillis = Math.min(agreedMillis, clock.timerMillis());
-    } else {
-      agreedMillis = NEVER;
     }
   }
 
-  /** Since when, on the timer, they have. Otherwise it is a time that never comes. */
-  long agreedMillis() {
-    return agreedMillis;
-  }
 
-  /** Whether t members bear out the current slot. A led node also holds heartbeats that do not. */
-  boolean agreeOnTheTime() {
-    return hasQuorum(this::agrees);
-  }
 
   /** S4: how many members have not gone on without a key of this node. */
   long countBackers(boolean isKeyMember) {
@@ -182,16 +169,7 @@ public final class HeartbeatPool {
     return countMembers(beat -> isLevel(beat, furthest));
   }
 
-  /** S4: whether more than f members give such positions, and no others. */
-  boolean anHonestMemberGivesOnly(Predicate<Position> such) {
-    long members = byMember.size() - countMembers(beat -> !such.test(beat.position()));
-    return members > votes.set().tolerated();
-  }
 
-  /** S6.2: whether t members have lately said that they are no further than this. */
-  boolean quorumIsNotPast(Position position) {
-    return hasQuorum(beat -> agrees(beat) && !beat.position().isAfter(position));
-  }
 
   /** G3: whether more than f members are level, so that the network has not left this node. */
   public boolean anHonestMemberIsLevel(Predicate<Key> isOwn) {
@@ -223,9 +201,6 @@ public final class HeartbeatPool {
         .count();
   }
 
-  boolean showsSilentMember() {
-    return beats().anyMatch(beat -> beat.standing() != Beat.Standing.VOTING);
-  }
 
   /** N12.1. */
   public boolean anyCarries(Challenge value) {
@@ -249,7 +224,7 @@ public final class HeartbeatPool {
         .toList();
   }
 
-  List<Beat> of(Key key) {
+  public List<Beat> of(Key key) {
     return placeOf(key).getOrDefault(key, List.of()).stream().map(Held::beat).toList();
   }
 

@@ -1,5 +1,6 @@
 package kestrel.engine.validator;
 
+import kestrel.protocol.signing.Claim;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** S7: when this node's keys sign heartbeats, and what those say. */
 public final class HeartbeatSender {
-  /** From so far past F every member beats, in time to keep up the others' leases (S17). */
+  /** From so far past F every member beats, in time to keep up the others' leases (S4). */
   private static final int RENEW_UNITS = 4;
 
   private final ChainParams params;
@@ -71,73 +72,123 @@ public final class HeartbeatSender {
       return false;
     }
     boolean any = false;
-    List<LocalValidator> members = keys.members();
-    for (LocalValidator own : keys.beating()) {
-      any |= own.calls.isCalling() ? call(own) : beat(own, members.getFirst());
+    LocalValidator lowest = null;
+    for (LocalValidator own : keys.active()) {
+      boolean isMember = keys.isMember(own);
+      if (isMember && lowest == null) {
+        lowest = own;
+      }
+      if (isMember || heartbeats.isIncoming(own.key)) {
+        any |= beat(own, own == lowest);
+      }
     }
     return any;
   }
 
-  private boolean beat(LocalValidator own, LocalValidator lowest) {
-    long slot = slotFor(own);
-    if (own.lastBeatSlot == slot || clock.timerMillis() < own.twins.mayBeatMillis()) {
+  private boolean beat(LocalValidator own, boolean isLowest) {
+    long answerSlot = answerSlotOf(own);
+    long slot = Math.max(answerSlot, clock.slot());
+    Challenge value = valueFor(own, isLowest, slot, answerSlot >= 0);
+    if (value == null) {
       return false;
     }
-    Challenge forPeers = takeForPeers(own, lowest);
-    Challenge carried = forPeers == null ? dueChallenge(own) : forPeers;
-    if (carried != null) {
-      own.twins.noteBeat(sign(own, slot, carried), tree.head().isFresh, clock.timerMillis());
+    if (own.claimant.claim() instanceof Claim claim && value.equals(claim.toChallenge())) {
+      own.sentClaim = claim;
     }
-    return carried != null;
-  }
-
-  /** S6.4. */
-  private boolean call(LocalValidator own) {
-    long slot = slotFor(own);
-    boolean isDue = own.calls.isDue(slot, clock.timerMillis());
-    if (isDue) {
-      own.twins.noteCall(sign(own, slot, freshness.challenge()));
-      own.calls.noteCall(slot, clock.timerMillis());
-    }
-    return isDue;
-  }
-
-  private Beat sign(LocalValidator own, long slot, Challenge carried) {
-    Position here = votes.position();
-    Beat beat = new Beat(here, slot, tree.head().header.hash(), carried, own.standingAt(here));
+    Beat beat = new Beat(votes.position(), slot, tree.head().header.hash(), value, standingOf(own));
+    own.listening.noteSigned(beat, clock.timerMillis());
     keys.order(own, new SigningRequest.SignBeat(own.key, beat));
-    return beat;
+    return true;
   }
 
-  /** When a heartbeat stops waiting for the current slot's block, which it would like to name. */
+  private Beat.Standing standingOf(LocalValidator own) {
+    if (keys.standsDown(own)) {
+      return Beat.Standing.UNTRUSTED;
+    }
+    return own.voting ? Beat.Standing.VOTING : Beat.Standing.SILENT;
+  }
+
+  /** When a heartbeat stops waiting for a block of this period, which it would like to name. */
   public long patienceMillis() {
-    return params.slotStartMillis(clock.slot()) + params.slotMillis() / 2;
+    return periodStartMillis() + params.unitMillis() / 2;
   }
 
-  /** The heartbeat of a twin whose clock is ahead would hide an answer of a lower slot (S7.2). */
-  private long slotFor(LocalValidator own) {
-    long latest = params.slotAt(clock.nowMillis() + SlotClock.CLOCK_ERROR_MILLIS);
-    long slot = clock.slot();
+  private long periodStartMillis() {
+    return params.genesisMillis() + periodOf(clock.slot()) * params.unitMillis();
+  }
+
+  private long periodOf(long slot) {
+    return params.unitAt(params.slotStartMillis(slot));
+  }
+
+  private boolean isInThisPeriod(long slot) {
+    return periodOf(slot) == periodOf(clock.slot());
+  }
+
+  /**
+   * Negative if it has no heartbeat to answer. That of a twin whose clock is ahead would hide an
+   * answer of a lower slot (S7.2).
+   */
+  private long answerSlotOf(LocalValidator own) {
+    long slot = -1;
     for (Beat held : heartbeats.of(own.key)) {
-      if (held.slot() > slot && held.slot() <= latest && own.mustAnswer(held)) {
-        slot = held.slot();
+      if (own.isTwins(held) && !keys.standsDown(own)) {
+        long latest = params.slotAt(clock.nowMillis() + SlotClock.CLOCK_ERROR_MILLIS);
+        slot = Math.max(slot, held.slot() <= latest ? held.slot() : clock.slot());
       }
     }
     return slot;
+  }
+
+  /** S7.1's table. Null if the key is not to beat now. */
+  private @Nullable Challenge valueFor(
+      LocalValidator own, boolean isLowest, long slot, boolean mustAnswer) {
+    if (own.claimant.claim() instanceof Claim claim
+        && !claim.equals(own.sentClaim)
+        && heartbeats.of(own.key).size() <= 1) {
+      return ownValueOf(own);
+    }
+    long lastSlot = own.listening.lastSlot();
+    if (lastSlot == slot || (isInThisPeriod(lastSlot) && !mustAnswer)) {
+      return null;
+    }
+    if (takeForPeers(own, isLowest) instanceof Challenge peers) {
+      return peers;
+    }
+    if (mustAnswer) {
+      return ownValueOf(own);
+    }
+    if (lastSlot >= 0
+        && !isInThisPeriod(tree.head().header.slot())
+        && clock.nowMillis() < patienceMillis()) {
+      return null;
+    }
+    if (!own.isAdmitted()) {
+      return ownValueOf(own);
+    }
+    return isNeededByOthers() ? Challenge.NONE : null;
+  }
+
+  /** Also while finality goes on, since a faulty member may be having only past slots finalized. */
+  private boolean isNeededByOthers() {
+    long renewSlots = params.slotsIn(RENEW_UNITS);
+    return !keys.isBorneOut(clock.slot())
+        || clock.slot() >= clock.finalizedSlot() + renewSlots
+        || progress.slotsSinceFinality() >= renewSlots;
   }
 
   /**
    * N12: a fold or a peer's claim, in turn. But a heartbeat takes the place of the key's last, so
    * it must not drop a claim that has yet to be echoed.
    */
-  private @Nullable Challenge takeForPeers(LocalValidator own, LocalValidator lowest) {
+  private @Nullable Challenge takeForPeers(LocalValidator own, boolean isLowest) {
     // A later one could miss the next block, and would be too old for the one after (B7).
     boolean isInTime =
-        clock.nowMillis() < params.slotStartMillis(clock.slot() + 1) - params.gossipMillis();
-    if (!isInTime || own.awaitsEchoAt(tree.head())) {
+        clock.nowMillis() < periodStartMillis() + params.unitMillis() - params.unitMillis() / 6;
+    if (!isInTime || !keys.isMember(own) || own.awaitsEchoAt(tree.head())) {
       return null;
     }
-    boolean hasFold = own == lowest && fold != null;
+    boolean hasFold = isLowest && fold != null;
     if (own.isAdmitted()
         && (!hasFold || hasCarriedFoldLast)
         && peersClaims.get() instanceof Challenge claim) {
@@ -153,38 +204,8 @@ public final class HeartbeatSender {
     return carried;
   }
 
-  private Challenge challengeOf(LocalValidator own) {
+  private Challenge ownValueOf(LocalValidator own) {
     return requireNonNullElse(own.claimMessage(tree.finalized()), freshness.challenge());
   }
 
-  /** Null if the key is not to beat now. */
-  private @Nullable Challenge dueChallenge(LocalValidator own) {
-    if (clock.slot() == 0 && own.twins.isLaunched()) {
-      return challengeOf(own);
-    }
-    if (heartbeats.of(own.key).stream().anyMatch(own::mustAnswer)) {
-      return challengeOf(own);
-    }
-    if (own.lastBeatSlot >= 0
-        && tree.head().header.slot() != clock.slot()
-        && clock.nowMillis() < patienceMillis()) {
-      return null;
-    }
-    if (!own.isAdmitted() || !own.twins.hasShownItself() || progress.needsEcho()) {
-      return challengeOf(own);
-    }
-    if (!keys.isBorneOut(clock.slot())) {
-      // Or a member that seals only past slots could keep finality going, and all others waiting.
-      return Challenge.NONE;
-    }
-    long renewSlots = params.slotsIn(RENEW_UNITS);
-    if (clock.slot() >= clock.finalizedSlot() + renewSlots
-        || progress.slotsSinceFinality() >= renewSlots) {
-      return Challenge.NONE;
-    }
-    boolean isWanted =
-        progress.hasFinalityStalled()
-            && (clock.isLed() || progress.hasHeadStalled() || heartbeats.showsSilentMember());
-    return isWanted ? Challenge.NONE : null;
-  }
 }

@@ -78,8 +78,11 @@ public interface KeyHolder {
   /** A vote has come to be held, which may be one of these keys' that the logs lack. */
   void noteHeld(Vote vote, boolean isOwn);
 
-  /** Comes before the rules that sign, with the blocks that have become live since. */
-  void beforeRules(List<HeaderAdmission.Seal> newSeals);
+  /** A heartbeat has come to be held, which may be a twin's. */
+  void noteHeld(Heartbeat heartbeat);
+
+  /** Comes before the rules that sign. */
+  void beforeRules();
 
   /** G13: whether the rules that sign must wait to hear which claims the chain counts. */
   boolean isReading();

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where one of the node's own keys stands (S2, S6, S13).
  *
+ * @param contested it is not admitted, and has just heard a twin (S6.2)
  * @param claim the one that it is making
  */
 public record KeyState(

@@ -4,7 +4,7 @@ import kestrel.protocol.block.ChainParams;
 
 /**
  * A key seals on its own word only a few slots past F. So a process that takes the key over waits
- * for as many, and the one before it has then stopped (S14, S16, S17). Times are on the timer.
+ * for as many, and the one before it has then stopped (S4, S5). Times are on the timer.
  */
 final class Lease {
   private static final int UNITS = 6;
@@ -43,9 +43,16 @@ final class Lease {
     barredToSlot = lastSlot(finalizedSlot);
   }
 
-  /** S16: the log may be a copy, and its original's F as high as this head. */
+  /** S5: the log may be a copy, and its original's F as high as this head. */
   void waitInStall(long headSlot, long nowMillis, long timerMillis) {
-    waitUntilMillis = timerMillis + params.slotStartMillis(lastSlot(headSlot) + 1) - nowMillis;
+    long leftMillis = params.slotStartMillis(lastSlot(headSlot) + 1) - nowMillis;
+    waitForAnswer(timerMillis);
+    waitUntilMillis = Math.max(waitUntilMillis, timerMillis + leftMillis);
+  }
+
+  /** S5: a quorum has just come within earshot, and a twin's heartbeat may be about to. */
+  void waitForAnswer(long timerMillis) {
+    waitUntilMillis = timerMillis + 2 * params.gossipMillis();
   }
 
   long waitUntilMillis() {

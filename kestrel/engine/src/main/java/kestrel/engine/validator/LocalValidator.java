@@ -16,9 +16,7 @@ import org.jspecify.annotations.Nullable;
 public sealed class LocalValidator permits SharedValidator {
   final Key key;
 
-  final TwinWatch twins;
-  final IncomingWatch calls;
-
+  final Listening listening;
   /** Null for a key that makes no claims (S18). */
   Claimant claimant;
 
@@ -28,8 +26,6 @@ public sealed class LocalValidator permits SharedValidator {
   /** S15: another process's claim has cost the log its trust, which it has yet to regain. */
   boolean isOvertaken;
 
-  /** S6: it is in use elsewhere. */
-  boolean contested;
 
   /** S5. */
   @Nullable Position anchor;
@@ -42,27 +38,17 @@ public sealed class LocalValidator permits SharedValidator {
   /** S8.1: it has resumed, and an earlier run may have voted in the next set. */
   boolean mayHaveLeftSet;
 
-  /** Negative until its first heartbeat. */
-  long lastBeatSlot = -1;
+
+  /** S7.1: the last of its claims that one of its heartbeats has carried. */
+  @Nullable Claim sentClaim;
 
   LocalValidator(SigningLog log, ChainParams params, Claimant claimant) {
     this.claimant = claimant;
     this.key = log.key();
     this.log = log;
-    this.twins = new TwinWatch(params);
-    this.calls = new IncomingWatch(params);
+    this.listening = new Listening(params);
   }
 
-  /** A key that is ahead of its node must not vouch that it has voted no further (S8.1). */
-  Beat.Standing standingAt(Position position) {
-    if (isAheadOf(position)) {
-      return Beat.Standing.UNTRUSTED;
-    }
-    if (voting) {
-      return Beat.Standing.VOTING;
-    }
-    return log.trusted() ? Beat.Standing.SILENT : Beat.Standing.UNTRUSTED;
-  }
 
   void setVoting(boolean nowVoting) {
     voting = nowVoting;
@@ -71,6 +57,12 @@ public sealed class LocalValidator permits SharedValidator {
     if (nowVoting) {
       claimant.noteVoting();
     }
+  }
+
+  void silence(long timerMillis) {
+    setVoting(false);
+    claimant.noteSilent(timerMillis);
+    listening.beginAgain();
   }
 
   boolean isAdmitted() {
@@ -124,33 +116,13 @@ public sealed class LocalValidator permits SharedValidator {
     return log.maySign(ballot.position(), ballot.kind());
   }
 
-  /** S6.2: a heartbeat of this key is held, and agrees with the current slot. */
-  void noteAgreeing(Beat held, long timerMillis) {
-    twins.noteAgreeing(held);
+
+
+  /** S6.2: whether another process signed this heartbeat of the key. */
+  boolean isTwins(Beat beat) {
+    return !listening.hasSigned(beat);
   }
 
-  /** S6.3. */
-  boolean isForeign(Beat beat) {
-    return twins.isForeign(beat);
-  }
-
-  /** S7.1: a twin that has just started may rejoin without ever holding a vote of this process. */
-  boolean mustAnswer(Beat beat) {
-    return !twins.hasSigned(beat);
-  }
-
-  /** Keeps the memory of what was signed here in step with an order. */
-  final void apply(SigningRequest order) {
-    record(order);
-    if (calls.isCalling()) {
-      return; // Neither of two twins is at work yet, so each goes on heeding the other (S6.4).
-    }
-    switch (order) {
-      case SigningRequest.Cast _, SigningRequest.Seal _ -> twins.noteActed();
-      case SigningRequest.SignBeat(_, Beat beat) -> lastBeatSlot = beat.slot();
-      default -> {}
-    }
-  }
 
   /** The copy of the log runs ahead by the orders in flight. */
   void record(SigningRequest order) {

@@ -1,5 +1,6 @@
 package kestrel.engine.validator;
 
+import kestrel.protocol.vote.Heartbeat;
 import java.util.List;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
@@ -33,9 +34,12 @@ public record OwnKeys(KeyHolder.Parts parts) implements KeyHolder {
   }
 
   @Override
-  public void beforeRules(List<HeaderAdmission.Seal> newSeals) {
-    parts.keys().contest(newSeals);
+  public void noteHeld(Heartbeat heartbeat) {
+    parts.keys().noteHeld(heartbeat.member(), heartbeat.beat());
   }
+
+  @Override
+  public void beforeRules() {}
 
   @Override
   public boolean isReading() {

@@ -39,6 +39,9 @@ public final class SharedValidator extends LocalValidator {
   /** The claim that last admitted the key on this node, since the node's start. */
   private Claim ownTerm = Claim.ZERO;
 
+  /** The timer at the node's last start (G13). */
+  long startedMillis;
+
   private Term signersTerm = Term.NONE;
 
   /** The greatest final claim that the signer's log did not know, until the key is admitted. */
@@ -54,11 +57,9 @@ public final class SharedValidator extends LocalValidator {
     return voting;
   }
 
-  /** G8: the signer's word on its log. A new run of the signer makes the key silent. */
+  /** G8: the signer's word on its log. */
   public void adopt(boolean isTrusted, boolean isNewRun) {
     if (isNewRun) {
-      setVoting(false);
-      listenAgain();
       reached = Position.ZERO;
     }
     log = log.withTrust(isTrusted);
@@ -68,8 +69,9 @@ public final class SharedValidator extends LocalValidator {
   public void start(long timerMillis) {
     ownTerm = Claim.ZERO;
     signersTerm = Term.NONE;
-    setVoting(false);
-    claimant.startAnew(timerMillis);
+    startedMillis = timerMillis;
+    silence(timerMillis);
+    claimant.startAnew();
   }
 
 
@@ -104,8 +106,7 @@ public final class SharedValidator extends LocalValidator {
       overtaker = greatest;
       isOvertaken = true;
       claimant.noteOvertaken();
-      setVoting(false);
-      claimant.noteSilent(timerMillis);
+      silence(timerMillis);
     }
     claimant.noteFinalized(claimant.counted.settle(counted), mark);
     return greatest != null;
@@ -133,10 +134,6 @@ public final class SharedValidator extends LocalValidator {
   }
 
 
-  /** G8.1: with no signer the key could not answer a twin, which may be at work by now. */
-  public void listenAgain() {
-    twins.listenAgain();
-  }
 
   public void noteSigned(Ballot ballot) {
     log = log.after(new SigningRequest.Cast(key, ballot));
@@ -182,24 +179,11 @@ public final class SharedValidator extends LocalValidator {
   }
 
   @Override
-  boolean mustAnswer(Beat beat) {
-    return isStrangers.test(beat) && super.mustAnswer(beat);
+  boolean isTwins(Beat beat) {
+    return isStrangers.test(beat) && super.isTwins(beat);
   }
 
-  /** G8.1: a partner's heartbeat is no sign of a twin. */
-  @Override
-  void noteAgreeing(Beat held, long timerMillis) {
-    if (isStrangers.test(held) || twins.hasSigned(held)) {
-      super.noteAgreeing(held, timerMillis);
-    } else {
-      twins.notePartners(held, timerMillis);
-    }
-  }
 
-  @Override
-  boolean isForeign(Beat beat) {
-    return isStrangers.test(beat) && super.isForeign(beat);
-  }
 
   @Override
   void record(SigningRequest order) {

@@ -67,7 +67,6 @@ public final class Voter {
     for (long later : votes.rounds().tailSet(round(), false).descendingSet()) {
       if (votes.view(later).completable()) {
         enter(later + 1);
-        keys.listenAgain();
         return true;
       }
     }
@@ -151,7 +150,6 @@ public final class Voter {
     if (!thisRound().completable()) {
       return false;
     }
-    keys.noteRoundEnded(requireNonNull(thisRound().ghost()).header);
     enter(round() + 1);
     return true;
   }
@@ -214,7 +212,6 @@ public final class Voter {
   /** F6. */
   private void enter(long round) {
     votes.enterRound(round);
-    keys.noteRoundEntered();
     h2 = h1;
     h1 = h0;
     h0 = tree.finalized().number();

@@ -132,9 +132,11 @@ public final class Warnings {
   }
 
   private void note(KeyState key) {
-    if (key.contested() && contested.add(key.key())) {
+    if (key.tenure() == Tenure.ADMITTED) {
+      contested.remove(key.key());
+    } else if (key.contested() && contested.add(key.key())) {
       log.error(
-          "KEY IN USE ELSEWHERE: another process signs with {}, so this one has stopped using it. Find that process and stop one of the two; restart this node only if it is the one to keep",
+          "KEY IN USE ELSEWHERE: another process signs with {}, so this one does not. Stop the one that you do not want. If this node is left, it takes the key by itself",
           key.key());
     }
     if (key.tenure() != Tenure.OVERTAKEN) {
