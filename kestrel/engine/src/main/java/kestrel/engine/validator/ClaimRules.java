@@ -81,6 +81,7 @@ public final class ClaimRules {
         if (own.log.trusted()) {
           keys.order(own, new SigningRequest.Distrust(own.key, null));
           own.isOvertaken = true;
+          own.mayRegainTrust = true;
           mustWrite = true;
         }
         own.claimant.noteOvertaken();
@@ -119,6 +120,7 @@ public final class ClaimRules {
         || drop(claimant)
         || (progress.hasLongStalled() && withdraw(own, claimant))
         || takeBack(own, claimant)
+        || regainTrust(own)
         || draw(own, claimant)
         || seals.beginWait(own);
   }
@@ -157,6 +159,7 @@ public final class ClaimRules {
     own.setVoting(true);
     own.listening.stopYielding();
     own.isOvertaken = false;
+    own.mayRegainTrust = false;
     return true;
   }
 
@@ -183,7 +186,9 @@ public final class ClaimRules {
 
   /** S15.1. */
   private boolean takeBack(LocalValidator own, Claimant claimant) {
-    if (!own.isFenced(tree.head()) && !own.isFenced(keys.estimate())) {
+    // A pair's node starts anew once it is overtaken, and so forgets the block that fenced it.
+    boolean isOvertaken = own instanceof SharedValidator shared && shared.overtaker() != null;
+    if (!isOvertaken && !own.isFenced(tree.head()) && !own.isFenced(keys.estimate())) {
       return false;
     }
     boolean any = false;
@@ -195,6 +200,17 @@ public final class ClaimRules {
       }
     }
     return any;
+  }
+
+  /** S15.1: every final claim that the log did not know has been withdrawn. */
+  private boolean regainTrust(LocalValidator own) {
+    if (!own.mayRegainTrust || own.isFenced(tree.finalized())) {
+      return false;
+    }
+    keys.order(own, new SigningRequest.Trust(own.key, Position.ZERO, 0));
+    own.isOvertaken = false;
+    own.mayRegainTrust = false;
+    return true;
   }
 
   /** S13.2. */

@@ -170,7 +170,7 @@ final class Claimant {
     }
     boolean isWithdrawing =
         withdrawn.equals(term.latestOf(run))
-            && withdrawn.mayCountIn(Math.max(finalized.number(), withdrawn.base()) + 1, params);
+            && finalized.number() < withdrawn.base() + 2 * Claim.window(params);
     return isWithdrawing ? secret.withdrawalOf(withdrawn) : null;
   }
 }

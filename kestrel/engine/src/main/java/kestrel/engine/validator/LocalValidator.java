@@ -17,8 +17,7 @@ public sealed class LocalValidator permits SharedValidator {
   final Key key;
 
   final Listening listening;
-  /** Null for a key that makes no claims (S18). */
-  Claimant claimant;
+  final Claimant claimant;
 
   SigningLog log;
   boolean voting;
@@ -26,9 +25,10 @@ public sealed class LocalValidator permits SharedValidator {
   /** S15: another process's claim has cost the log its trust, which it has yet to regain. */
   boolean isOvertaken;
 
+  /** S15.1: nothing but that claim speaks against the log. */
+  boolean mayRegainTrust;
 
-  /** S5. */
-  @Nullable Position anchor;
+
 
 
 

@@ -229,6 +229,7 @@ public final class LocalValidators {
     LocalValidator own = keys.get(vote.voter());
     if (own != null && !failed && own.log.misses(vote.ballot())) {
       order(own, new SigningRequest.Distrust(own.key, vote.ballot()));
+      own.mayRegainTrust = false;
       silence(own);
     }
   }

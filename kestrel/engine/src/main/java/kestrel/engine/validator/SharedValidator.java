@@ -79,6 +79,10 @@ public final class SharedValidator extends LocalValidator {
   public void adopt(long run, Term term, Claim covered) {
     claimant.setRun(run);
     signersTerm = term;
+    if (overtaker != null && term.knows(overtaker)) {
+      overtaker = null;
+      isOvertaken = false;
+    }
     updateTerm();
     if (isAdmitted() && covered.equals(ownTerm)) {
       claimant.lease.skipWait();

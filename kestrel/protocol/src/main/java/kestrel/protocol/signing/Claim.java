@@ -74,7 +74,12 @@ public record Claim(long base, long run, long tag) implements Encodable {
 
   /** Whether a block of this number that echoes it counts it. */
   public boolean mayCountIn(long number, ChainParams params) {
-    return number > base && number <= base + params.slotsIn(WINDOW_UNITS);
+    return number > base && number <= base + window(params);
+  }
+
+  /** How many blocks after its base may count a claim. */
+  public static long window(ChainParams params) {
+    return params.slotsIn(WINDOW_UNITS);
   }
 
   @Override

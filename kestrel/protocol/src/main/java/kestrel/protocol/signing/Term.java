@@ -29,8 +29,11 @@ public record Term(Claim claim, List<Claim> later) {
 
   /** Whether it shows that some process has asked for the key without this log. */
   public boolean isOvertakenBy(Claim other) {
-    return other.isGreaterThan(claim)
-        && !(latestOf(other.run()) instanceof Claim logged && logged.base() >= other.base());
+    return other.isGreaterThan(claim) && !knows(other);
+  }
+
+  public boolean knows(Claim other) {
+    return latestOf(other.run()) instanceof Claim logged && logged.base() >= other.base();
   }
 
   public Term logging(Claim drawn) {

@@ -1,5 +1,8 @@
 package kestrel.signer.pair;
 
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import kestrel.protocol.vote.Position;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -75,9 +78,13 @@ final class ClaimDesk {
   /** By seat, the greatest claim that has admitted each key there, in this process. */
   private final List<Map<Key, Claim>> terms = List.of(new HashMap<>(), new HashMap<>());
 
-  /** The greatest claims of other processes that a node has read, and that one has finalized. */
-  private final Map<Key, Claim> strangers = new HashMap<>();
+  /** The claims of other processes that a node has shown: the greatest of each run, ascending. */
+  private final Map<Key, List<Claim>> strangers = new HashMap<>();
 
+  /** The keys whose logs nothing but such a claim speaks against (S15.1). */
+  private final Set<Key> mayRegainTrust = new TreeSet<>();
+
+  /** The greatest of those claims that a node has finalized. */
   private final Map<Key, Claim> overtakers = new HashMap<>();
 
   /** Terms has every key, and is too dear to work out on the way to each vote. */
@@ -141,8 +148,42 @@ final class ClaimDesk {
             && claim.isGreaterThan(overtakers.getOrDefault(key, Claim.ZERO));
     if (isNews) {
       overtakers.put(key, claim);
+      noteStranger(key, claim);
+      if (requireNonNull(signer.logOf(key)).trusted()) {
+        mayRegainTrust.add(key);
+      }
     }
     return isNews;
+  }
+
+  /** A vote shows that another process has used the key, whatever is withdrawn. */
+  void noteLackedVote(Key key) {
+    mayRegainTrust.remove(key);
+  }
+
+  /** Gives, once, the trust that was lost to claims which have all been withdrawn. */
+  List<SigningRequest> takeRegainedTrust() {
+    List<SigningRequest> regained = new ArrayList<>();
+    for (Key key : List.copyOf(mayRegainTrust)) {
+      Term term = termOf(key);
+      if (requireNonNull(signer.logOf(key)).trusted()) {
+        mayRegainTrust.remove(key);
+      } else if (term.knows(requireNonNull(overtakers.get(key)))
+          && strangersOf(key).noneMatch(term::isOvertakenBy)) {
+        mayRegainTrust.remove(key);
+        regained.add(new SigningRequest.Trust(key, Position.ZERO, 0));
+      }
+    }
+    return regained;
+  }
+
+  private void noteStranger(Key key, Claim claim) {
+    strangers.put(
+        key, Claim.greatestOfEachRun(Stream.concat(strangersOf(key), Stream.of(claim)).toList()));
+  }
+
+  private Stream<Claim> strangersOf(Key key) {
+    return strangers.getOrDefault(key, List.of()).stream();
   }
 
   /** Logs what is due, and only then gives what rests on it. */
@@ -197,7 +238,9 @@ final class ClaimDesk {
         secrets.forEach((key, secret) -> {
           if (isClaim(key, claim)) {
             counted.add(new Counted.OfKey(key, claim));
-            strangers.merge(key, isStrangers ? claim : Claim.ZERO, GREATER);
+            if (isStrangers) {
+ noteStranger(key, claim);
+}
           } else if (secret.withdrawnBy(value) instanceof Claim withdrawn) {
             orders.add(new SigningRequest.LogClaim(key, withdrawn));
           }
@@ -256,7 +299,7 @@ final class ClaimDesk {
   private boolean isCovered(Admission own, Seat partner, Key key) {
     return sessions.get(partner) instanceof Session session
         && session.admissions.get(key) instanceof Admission earlier
-        && earlier.claim.isGreaterThan(strangers.getOrDefault(key, Claim.ZERO))
+        && strangersOf(key).allMatch(earlier.claim::isGreaterThan)
         && own.atMillis - earlier.atMillis >= LEASE_UNITS * params.unitMillis()
         && own.finalizedSlot - earlier.finalizedSlot >= params.slotsIn(LEASE_UNITS)
         && partner.finalizedSlot() >= own.finalizedSlot;

@@ -61,7 +61,7 @@ public final class PairSigner {
   private final Rejoining rejoining;
   private final ClaimDesk claims;
   private final List<SavedFrontier> savedFrontiers = new ArrayList<>();
-  private final List<SigningRequest> distrusted = new ArrayList<>();
+  private final List<SigningRequest.Distrust> distrusted = new ArrayList<>();
   private final Set<Seat> newcomers = new HashSet<>();
   private final List<Delivery> replies = new ArrayList<>();
 
@@ -174,7 +174,8 @@ public final class PairSigner {
   public List<Delivery> finish() throws SignerException {
     // First, so that a node which is back has its say in the floors too.
     attendance.admit();
-    signer.carryOut(distrusted);
+    signer.carryOut(List.copyOf(distrusted));
+    distrusted.stream().filter(order -> order.seen() != null).forEach(order -> claims.noteLackedVote(order.key()));
     distrusted.clear();
     rejoin();
     savedFrontiers.forEach(each -> each.saveIfChanged(scheduler.nowMillis()));
@@ -270,7 +271,7 @@ public final class PairSigner {
         && isOfThisChain(vote.ballot())
         && log.misses(vote.ballot())
         && vote.isValidlySigned()) {
-      SigningRequest order = new SigningRequest.Distrust(log.key(), vote.ballot());
+      var order = new SigningRequest.Distrust(log.key(), vote.ballot());
       if (!log.after(order).equals(log)) {
         lackedVotes++;
         distrust(order);
@@ -278,7 +279,7 @@ public final class PairSigner {
     }
   }
 
-  private void distrust(SigningRequest order) {
+  private void distrust(SigningRequest.Distrust order) {
     distrusted.add(order);
     run = Keys.drawRun(random);
     rejoining.beginRun(attendance.seats());
@@ -298,7 +299,8 @@ public final class PairSigner {
   }
 
   private void rejoin() throws SignerException {
-    List<SigningRequest> orders = rejoining.takeDue(present().toList());
+    List<SigningRequest> orders = new ArrayList<>(claims.takeRegainedTrust());
+    orders.addAll(rejoining.takeDue(present().toList()));
     signer.carryOut(orders);
     haveKeysChanged |= !orders.isEmpty();
     attendance.seats().forEach(seat -> seat.awaitsFloors = rejoining.isWaiting(seat));

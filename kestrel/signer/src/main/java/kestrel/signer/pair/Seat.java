@@ -107,9 +107,7 @@ final class Seat {
   /** Null until it has told one on this connection. */
   @Nullable Progress progress;
 
-  /** The round in which an earlier set ended, as it last showed on this connection (G8.3). */
 
-  /** Its last, on any connection, and whether its partner has yet to be sent that (G8.2). */
 
 
   /** The target of its last wish with no keys, on this connection (G2). */
