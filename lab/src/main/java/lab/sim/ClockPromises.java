@@ -21,10 +21,10 @@ final class ClockPromises {
   /** After this long a node may take its wall clock for the truth. */
   private static final int PATIENCE_SLOTS = 90;
 
-  /** S4's {@code AHEAD} and {@code LED_ALONE}. */
+  /** S4's {@code AHEAD} and {@code LEASE}. */
   private static final int AHEAD_SLOTS = 3;
 
-  private static final int ALONE_SLOTS = 16;
+  private static final int ALONE_SLOTS = 6;
 
   /** How far the time may go back before a key that has lost its log may seal a slot again. */
   private static final int MARGIN_SLOTS = 12;

@@ -57,7 +57,6 @@ final class SimulatedNode {
   final Engine engine;
   final Executor executor;
   final RoundsLog rounds;
-  final boolean wasLaunched;
   boolean hasOnlyKnownRightTime = true;
 
   private final World world;
@@ -100,7 +99,7 @@ final class SimulatedNode {
     List<SigningLog> logs = isTraitor ? List.of() : signer.logs();
     ChainDisk chain = machine.chain;
     this.rounds = RoundsLog.open(machine.log, chain::store);
-    this.wasLaunched = world.claimLaunch(machine);
+    boolean wasLaunched = world.claimLaunch(machine);
     StartState start =
         new StartState(
             world.genesis,
@@ -526,9 +525,7 @@ final class SimulatedNode {
           world.clockPromises.rejoined(this);
         }
       }
-      if (orders.stream()
-              .anyMatch(
-                  order -> order instanceof SigningRequest.Distrust(_, var vote) && vote == null)
+      if (!signatures.heartbeats().isEmpty()
           && engine.consensus().keyStates().stream().anyMatch(KeyState::contested)) {
         world.note(machine, "contested keys");
         world.promises.contested(machine);

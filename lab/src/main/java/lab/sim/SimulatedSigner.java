@@ -242,9 +242,7 @@ final class SimulatedSigner {
         && link.number == effect.connection()) {
       promises.saying(link.seat(), effect.message());
       world.twinPromises.said(node, effect.message());
-      if (!link.isOld) {
         world.termPromises.said(node, link.life, effect.message());
-      }
       world.passPromises.said(node, effect.message());
       SignerMessage said = wrongRulesOf(node.machine).twist(effect.message());
       madness.twist(node.machine, said).forEach(message -> say(link, message));

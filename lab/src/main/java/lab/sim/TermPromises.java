@@ -20,7 +20,7 @@ import kestrel.protocol.vote.Ballot;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Two admitted processes never vote in one round, nor seal on one parent (S17). That leaves twins
+ * Two admitted processes never vote in one round, nor seal on one parent. That leaves twins
  * only the ways to sign twice that no design can close, and those alone are excused here.
  *
  * <p>A pair's process is its signer, and its nodes are judged by their wishes, signed or not.
@@ -51,6 +51,10 @@ final class TermPromises {
 
   TermPromises(World world) {
     this.world = world;
+  }
+
+  boolean hasBeenAdmitted(SimulatedNode node, Key key) {
+    return admissions.containsKey(new KeyOn(node, key));
   }
 
   boolean hasAdmittedSince(long millis) {

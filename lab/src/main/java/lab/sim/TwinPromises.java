@@ -1,5 +1,7 @@
 package lab.sim;
 
+import kestrel.crypto.Hash;
+import kestrel.protocol.scale.ScaleReader;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -25,7 +27,7 @@ import kestrel.signer.Signer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Twins do not both sign, if the second to do so could hear the other while it listened (S6.2).
+ * A twin that is not admitted does not begin to sign beside one that it can hear (S6.2).
  * Whether it could is judged by the wires and the machines, and not by what it heard.
  */
 final class TwinPromises {
@@ -53,8 +55,14 @@ final class TwinPromises {
   /** The twins that have signed a vote or a seal, or wished for one, and by which node. */
   private final Map<Twin, SimulatedNode> signers = new LinkedHashMap<>();
 
-  /** Those that each node could hear, for 2T after a heartbeat that named a fresh head. */
-  private final Map<Listener, Set<Listener>> inEarshot = new HashMap<>();
+  /** Those that a node could hear, for 2T after a heartbeat by which it showed its key. */
+  private record Earshot(long sinceMillis, Set<Listener> reached) {}
+
+  /** The latest, since a key listens for as long as it hears a twin. */
+  private final Map<Listener, Earshot> inEarshot = new HashMap<>();
+
+  /** Those whose last heartbeat said that the key signs nothing. */
+  private final Set<SimulatedNode> stoodDown = new HashSet<>();
 
   private final Map<SimulatedNode, Challenge> runs = new HashMap<>();
 
@@ -67,14 +75,10 @@ final class TwinPromises {
       return;
     }
     for (SigningRequest order : orders) {
-      if (signers.containsKey(twinOf(process))) {
-        continue;
-      }
       if (order instanceof SigningRequest.Seal || order instanceof SigningRequest.Cast) {
-        signsFirst(process);
-      } else if (order instanceof SigningRequest.SignBeat(Key key, Beat beat)
-          && (!process.engine.consensus().needsEcho() || isAtLaunch(process, beat))) {
-        listen(process, key);
+        signs(process);
+      } else if (order instanceof SigningRequest.SignBeat(Key key, Beat beat)) {
+        noteBeat(process, key, beat.standing());
       }
     }
   }
@@ -85,19 +89,33 @@ final class TwinPromises {
 
   /** G8.1: for a pair's node, to wish is to sign. */
   void said(SimulatedNode process, SignerMessage message) {
-    if (keyOf(process) == null || signers.containsKey(twinOf(process))) {
+    if (keyOf(process) == null) {
       return;
     }
     if (message instanceof Wish wish && !wish.isKeyless()) {
-      signsFirst(process);
+      signs(process);
     } else if (message instanceof SignerMessage.Sign(_, Key key, byte[] statement)
-        && Arrays.equals(statement, 0, BEAT.length, BEAT, 0, BEAT.length)
-        && !process.engine.consensus().needsEcho()) {
+        && Arrays.equals(statement, 0, BEAT.length, BEAT, 0, BEAT.length)) {
+      byte[] beat = Arrays.copyOfRange(statement, BEAT.length + Hash.BYTES, statement.length);
+      noteBeat(process, key, ScaleReader.decode(beat, Beat::read).standing());
+    }
+  }
+
+  private void noteBeat(SimulatedNode process, Key key, Beat.Standing standing) {
+    if (standing == Beat.Standing.UNTRUSTED) {
+      stoodDown.add(process);
+      return;
+    }
+    stoodDown.remove(process);
+    if (!signers.containsKey(twinOf(process))) {
       listen(process, key);
     }
   }
 
-  private void signsFirst(SimulatedNode process) {
+  private void signs(SimulatedNode process) {
+    if (signers.containsKey(twinOf(process))) {
+      return;
+    }
     Key key = requireNonNull(keyOf(process));
     if (process.engine.consensus().isIncoming(key)) {
       world.count("twins that sealed before they were members");
@@ -107,14 +125,14 @@ final class TwinPromises {
       SimulatedNode other = requireNonNull(signers.get(twin));
       if (!twin.holder.equals(own.holder) && Objects.equals(key, keyOf(other))) {
         List<SimulatedNode> nodes = withPartner(other);
-        boolean hasGivenUp = nodes.stream().allMatch(TwinPromises::hasGivenUp);
+        boolean hasGivenUp = nodes.stream().allMatch(this::hasGivenUp);
         Set<Listener> earshot = earshotOf(process);
         boolean couldHear =
             nodes.stream()
                 .filter(node -> hasGivenUp || !hasGivenUp(node))
                 .anyMatch(node -> earshot.contains(new Listener(node, twin)));
         Promises.require(
-            !couldHear || hasGivenUp,
+            !couldHear || hasGivenUp || world.termPromises.hasBeenAdmitted(process, key),
             "twins that can hear each other never both sign",
             process.machine,
             "signed too");
@@ -141,14 +159,15 @@ final class TwinPromises {
         () -> {
           Set<Listener> reached =
               reach(process, sinceMillis, other -> ready.contains(other) && relays.test(other));
-          inEarshot.computeIfAbsent(listener, _ -> new HashSet<>()).addAll(reached);
+          inEarshot.put(listener, new Earshot(sinceMillis, reached));
         });
   }
 
   /** One that has not listened at all is judged by the time in which it should have (S6.2). */
   private Set<Listener> earshotOf(SimulatedNode process) {
-    if (inEarshot.get(listenerOf(process)) instanceof Set<Listener> heard) {
-      return heard;
+    if (inEarshot.get(listenerOf(process)) instanceof Earshot last) {
+      Set<Listener> still = reach(process, last.sinceMillis, SimulatedNode::followsVotes);
+      return last.reached.stream().filter(still::contains).collect(Collectors.toSet());
     }
     long sinceMillis = world.agenda.now() - 2 * world.params.gossipMillis();
     return reach(process, sinceMillis, SimulatedNode::followsVotes);
@@ -211,11 +230,9 @@ final class TwinPromises {
         && apartMillis <= CLOCK_ERROR_MILLIS;
   }
 
-  private static boolean hasGivenUp(SimulatedNode process) {
-    return process.engine.consensus().keyStates().stream().anyMatch(state -> state.contested());
+  private boolean hasGivenUp(SimulatedNode process) {
+    return stoodDown.contains(process)
+        || process.engine.consensus().keyStates().stream().anyMatch(state -> !state.trusted());
   }
 
-  private static boolean isAtLaunch(SimulatedNode process, Beat beat) {
-    return process.wasLaunched && beat.slot() == 0;
-  }
 }

@@ -36,7 +36,7 @@ public final class SignerChannel implements AutoCloseable {
   private static final int HANDSHAKE_MILLIS = 5000;
 
   /** Either end gives up a connection that has brought nothing for this long. */
-  private static final int SILENT_SLOTS = 3;
+  private static final int SILENT_UNITS = 3;
 
   private static final int FRAME_BYTES = 0xffff;
   private static final int BUFFER_BYTES = 1 << 16;
@@ -73,7 +73,7 @@ public final class SignerChannel implements AutoCloseable {
     if (!PROTOCOL.equals(tls.getApplicationProtocol())) {
       throw new IOException("it does not speak " + PROTOCOL + ": it is old, or called for a peer");
     }
-    tls.setSoTimeout(Math.clamp(SILENT_SLOTS * params.slotMillis(), 0, 1 << 30));
+    tls.setSoTimeout(Math.clamp(SILENT_UNITS * params.unitMillis(), 0, 1 << 30));
     in = new DataInputStream(new BufferedInputStream(tls.getInputStream(), BUFFER_BYTES));
     out = new BufferedOutputStream(tls.getOutputStream(), BUFFER_BYTES);
     writer = Thread.ofPlatform().name("signer-writer").daemon().start(this::writeAll);

@@ -1,5 +1,6 @@
 package kestrel.engine.consensus;
 
+import kestrel.engine.validator.SealRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

@@ -173,7 +173,7 @@ public final class SlotClock {
 
   /** S7: by how many slots two right clocks, and the time that a message takes, can differ. */
   public long nearSlots() {
-    return 2 + CLOCK_ERROR_MILLIS / params.slotMillis();
+    return params.slotsIn(2) + CLOCK_ERROR_MILLIS / params.slotMillis();
   }
 
   private boolean isNearFinality(long millis) {

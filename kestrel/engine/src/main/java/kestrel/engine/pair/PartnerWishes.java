@@ -141,7 +141,7 @@ final class PartnerWishes {
       return objection;
     }
     LiveBlock base = requireNonNull(tree.find(id.hash()));
-    if (base.header.slot() > parts.clock().slot() + 1
+    if (base.header.slot() > parts.clock().slot() + parts.genesis().params().slotsIn(1)
         && !base.isFinalized()
         && !(asked.wish instanceof Wish.ToVote && isPrevoted(base))) {
       return Reply.Wait.TIME;

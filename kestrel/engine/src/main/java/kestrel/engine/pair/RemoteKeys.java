@@ -252,7 +252,7 @@ public final class RemoteKeys implements KeyHolder {
   private void sealed(Header header) {
     LiveBlock parent = tree.find(header.parentHash());
     if (parent == null
-        || header.slot() > parts.clock().slot() + 1
+        || header.slot() > parts.clock().slot() + parts.genesis().params().slotsIn(1)
         || !AuthorSchedule.passes(parts.genesis(), parent.nextAuthors, parent.header, header)) {
       return;
     }

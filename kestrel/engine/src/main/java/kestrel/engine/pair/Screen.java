@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 /** While the pair is in dispute, tries pooled transactions on both nodes before any draft (G7). */
 final class Screen {
   /** A dispute may depend on the state, and a flaky client bars the innocent. */
-  private static final int BARRED_SLOTS = 256;
+  private static final int BARRED_UNITS = 256;
 
   /** For so long after a draft of this node's is refused, trials are believed whatever they say. */
-  private static final int BELIEVED_SLOTS = 16;
+  private static final int BELIEVED_UNITS = 16;
 
   /** Each round goes through these in turn. */
   private sealed interface Step {
@@ -77,7 +77,7 @@ final class Screen {
     boolean isOver = now.partner() == Partner.ABSENT && !now.isInDispute();
     if (isBack
         || isOver
-        || nowMillis() - suspectsSinceMillis > BARRED_SLOTS * params.slotMillis()) {
+        || nowMillis() - suspectsSinceMillis > BARRED_UNITS * params.unitMillis()) {
       suspects = new Suspects();
       suspectsSinceMillis = nowMillis();
       beginAnew();
@@ -126,7 +126,7 @@ final class Screen {
 
   /** Transactions that pass apart can still be disputed together. */
   void noteRefused(Body draft) {
-    believedUntilMillis = nowMillis() + BELIEVED_SLOTS * params.slotMillis();
+    believedUntilMillis = nowMillis() + BELIEVED_UNITS * params.unitMillis();
     if (wasDraftScreened) {
       suspects.doubt(draft);
       limit = draft.size() / 2;
@@ -194,7 +194,7 @@ final class Screen {
     lastId = Math.max(lastId + 1, parts.clock().nowMillis());
     Trial trial =
         new Trial(lastId % (1L << 32), asked.parent().hash(), asked.slot(), asked.author(), bodies);
-    step = new Step.Waiting(trial, nowMillis() + params.slotMillis());
+    step = new Step.Waiting(trial, nowMillis() + params.unitMillis());
     session.send(trial);
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's connection to its signer (G1). Without one nothing is said, and nothing queues. */
 final class SignerSession {
   private static final long NONE = -1;
-  private static final int BEHIND_SLOTS = 16;
+  private static final int BEHIND_UNITS = 16;
   private static final Pair UNKNOWN = new Pair(Partner.NONE, false, List.of(), "");
 
   private final KeyHolder.Parts parts;
@@ -60,7 +60,7 @@ final class SignerSession {
 
   /** Comes before the partner is answered, in every step. */
   void noteFinalized() {
-    isAway &= parts.clock().slot() - parts.tree().finalized().header.slot() > BEHIND_SLOTS;
+    isAway &= parts.clock().slot() - parts.tree().finalized().header.slot() > parts.genesis().params().slotsIn(BEHIND_UNITS);
   }
 
   /** G3: the partner may have pruned what this node lacks. No stall alone makes this true. */

@@ -1,5 +1,7 @@
 package kestrel.engine.validator;
 
+import java.util.Set;
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,10 +29,10 @@ public final class HeartbeatPool {
   private static final int PER_MEMBER = 3;
 
   /** Or one signed by a clock that was far ahead would go on leading others there. */
-  private static final int KEPT_SLOTS = 4;
+  private static final int KEPT_UNITS = 4;
 
   /** Longer than it takes a stall to make every led member beat. */
-  private static final int STALL_SLOTS_TO_GO_BACK = 5;
+  private static final int STALL_UNITS_TO_GO_BACK = 5;
 
 
   private record Held(Heartbeat heartbeat, long sinceMillis) {
@@ -39,6 +41,11 @@ public final class HeartbeatPool {
     }
   }
 
+  /** All that decides whether a heartbeat is near, and whether it agrees. */
+  private record Nearness(long slot, long satOutSlot, long ledFromSlot) {}
+
+  private final ChainParams params;
+  private final long keptMillis;
   private final long nearSlots;
   private final long echoedSlotsBehind;
   private final SlotClock clock;
@@ -53,8 +60,19 @@ public final class HeartbeatPool {
   private final Map<Key, List<Held>> calls = new LinkedHashMap<>();
 
 
+  /** The members that have a heartbeat which agrees. */
+  private final Set<Key> agreeing = new HashSet<>();
+
+  /** By which all that are held were last judged, or null if they must be judged again. */
+  private @Nullable Nearness judged;
+
+  /** None has been held for too long before then, on the timer. */
+  private long expiryMillis = Long.MAX_VALUE;
+
   public HeartbeatPool(
       ChainParams params, SlotClock clock, BlockTree tree, VotePool votes, Outbox outbox) {
+    this.params = params;
+    this.keptMillis = KEPT_UNITS * params.unitMillis();
     this.nearSlots = clock.nearSlots();
     this.echoedSlotsBehind = 2 * SlotClock.CLOCK_ERROR_MILLIS / params.slotMillis();
     this.clock = clock;
@@ -101,6 +119,12 @@ public final class HeartbeatPool {
       held.removeIf(
           older -> older.beat().slot() < beat.slot() && (agrees(beat) || !agrees(older.beat())));
       held.add(new Held(heartbeat, clock.timerMillis()));
+      expiryMillis = Math.min(expiryMillis, clock.timerMillis() + keptMillis);
+      if (!nearness().equals(judged)) {
+        judged = null;
+      } else if (agrees(beat) && byMember.containsKey(heartbeat.member())) {
+        agreeing.add(heartbeat.member());
+      }
       outbox.tell(new News.HeartbeatHeld(heartbeat));
     }
     return isNew;
@@ -115,15 +139,30 @@ public final class HeartbeatPool {
     return votes.set().contains(key) ? byMember : calls;
   }
 
+  /** It is asked before every rule, so it looks at the heartbeats only when one may be stale. */
   public void dropStale() {
+    Nearness now = nearness();
+    if (now.equals(judged) && clock.timerMillis() < expiryMillis) {
+      return;
+    }
+    judged = now;
+    expiryMillis = Long.MAX_VALUE;
     dropStale(byMember);
     dropStale(calls);
+    agreeing.clear();
+    byMember.keySet().stream().filter(key -> of(key).stream().anyMatch(this::agrees)).forEach(agreeing::add);
+  }
+
+  private Nearness nearness() {
+    long satOutSlot = clock.satOutMillis() == 0 ? clock.slot() : clock.wallSlot();
+    return new Nearness(clock.slot(), satOutSlot, clock.isLed() ? clock.finalizedSlot() : -1);
   }
 
   private void dropStale(Map<Key, List<Held>> byKey) {
     for (List<Held> held : byKey.values()) {
       held.removeIf(
-          each -> !isNear(each.beat()) || clock.slotsSince(each.sinceMillis) >= KEPT_SLOTS);
+          each -> !isNear(each.beat()) || clock.timerMillis() >= each.sinceMillis + keptMillis);
+      held.forEach(each -> expiryMillis = Math.min(expiryMillis, each.sinceMillis + keptMillis));
     }
     byKey.values().removeIf(List::isEmpty);
   }
@@ -143,9 +182,9 @@ public final class HeartbeatPool {
     long[] slots = byMember.values().stream().mapToLong(HeartbeatPool::slotOf).sorted().toArray();
     long reached = slots[slots.length - 1 - tolerated];
     boolean isAloneAhead =
-        reached < clock.slot() - 1
+        reached < clock.slot() - params.slotsIn(1)
             && slots.length >= votes.set().threshold()
-            && slotsSinceFinality >= STALL_SLOTS_TO_GO_BACK;
+            && slotsSinceFinality >= params.slotsIn(STALL_UNITS_TO_GO_BACK);
     if (reached <= clock.slot() && !isAloneAhead) {
       return false;
     }
@@ -153,9 +192,9 @@ public final class HeartbeatPool {
     return true;
   }
 
-  /** B1.3: takes note of whether t members bear out the current slot. */
+  /** B1.3: takes note of whether t members bear out the current slot, after {@link #dropStale}. */
   public void confirmClock() {
-    if (hasQuorum(this::agrees)) {
+    if (agreeing.size() >= votes.set().threshold()) {
       clock.confirm();
     }
   }
@@ -228,10 +267,10 @@ public final class HeartbeatPool {
     return placeOf(key).getOrDefault(key, List.of()).stream().map(Held::beat).toList();
   }
 
-  /** The members that were heard in this slot or the last. */
+  /** The members that were heard in this slot, or in the U before it. */
   public List<Key> beating() {
     return byMember.entrySet().stream()
-        .filter(entry -> slotOf(entry.getValue()) >= clock.slot() - 1)
+        .filter(entry -> slotOf(entry.getValue()) >= clock.slot() - params.slotsIn(1))
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -245,6 +284,7 @@ public final class HeartbeatPool {
   }
 
   public void noteSetChanged() {
+    judged = null;
     calls.clear();
     byMember.keySet().removeIf(key -> !votes.set().contains(key));
   }

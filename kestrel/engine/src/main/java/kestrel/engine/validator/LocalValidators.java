@@ -1,5 +1,6 @@
 package kestrel.engine.validator;
 
+import kestrel.protocol.vote.Heartbeat;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -100,10 +101,7 @@ public final class LocalValidators {
     keys.values().forEach(own -> own.voting = false);
   }
 
-  /**
-   * S3: on starting and on entering a set, the logs' votes for it are held. So are a contested
-   * key's, since repeating a signature makes no new one.
-   */
+  /** S3.2: on starting and on entering a set, the logs' votes for it are held. */
   public void repeatLoggedVotes() {
     if (failed) {
       return;
@@ -397,7 +395,7 @@ public final class LocalValidators {
   }
 
   void order(LocalValidator own, SigningRequest order) {
-    own.apply(order);
+    own.record(order);
     writes.queue(order);
   }
 }

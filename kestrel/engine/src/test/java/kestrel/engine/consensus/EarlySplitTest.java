@@ -42,7 +42,7 @@ class EarlySplitTest {
 
   private void freeze() {
     story.now += 3 * Story.SLOT;
-    story.node.run(story.now);
+    story.node.tick(story.now);
   }
 
   private long lastSlotSealedBesideOneMember() {

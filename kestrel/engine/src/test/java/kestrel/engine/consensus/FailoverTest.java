@@ -340,7 +340,7 @@ class FailoverTest {
     switch (absence) {
       case FROZEN -> {
         story.now += 3 * Story.SLOT;
-        story.node.run(story.now);
+        story.node.tick(story.now);
       }
       case LEFT_BEHIND_IN_ROUNDS -> {
         story.send(story.votes(PREVOTE, 9, story.finalized(), 1, 2, 3));

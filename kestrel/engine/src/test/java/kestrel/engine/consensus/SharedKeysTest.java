@@ -1,5 +1,6 @@
 package kestrel.engine.consensus;
 
+import kestrel.protocol.vote.Heartbeat;
 import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -53,7 +54,10 @@ class SharedKeysTest {
     public void noteHeld(Vote vote, boolean isOwn) {}
 
     @Override
-    public void beforeRules(List<HeaderAdmission.Seal> newSeals) {}
+    public void noteHeld(Heartbeat heartbeat) {}
+
+    @Override
+    public void beforeRules() {}
 
     @Override
     public boolean isReading() {

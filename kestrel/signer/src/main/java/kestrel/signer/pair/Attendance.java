@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** The signer's two seats, and which of them are waited for (G10). */
 final class Attendance {
   /** In a dispute a slow node is waited for, but not one whose work has stopped for this long. */
-  private static final int HANG_SLOTS = 2;
+  private static final int HANG_UNITS = 2;
 
   /** After this long a node's own record lets it back in, whatever its partner claims. */
-  private static final int RETURN_SLOTS = 4;
+  private static final int RETURN_UNITS = 4;
 
   private final long gossipMillis;
   private final long returnMillis;
@@ -24,8 +24,8 @@ final class Attendance {
 
   Attendance(ChainParams params, int nodes, int keys) {
     this.gossipMillis = params.gossipMillis();
-    this.returnMillis = RETURN_SLOTS * params.slotMillis();
-    this.hangMillis = HANG_SLOTS * params.slotMillis();
+    this.returnMillis = RETURN_UNITS * params.unitMillis();
+    this.hangMillis = HANG_UNITS * params.unitMillis();
     this.both = List.of(new Seat(0, params, keys), new Seat(1, params, keys));
     this.configured = both.subList(0, nodes);
   }

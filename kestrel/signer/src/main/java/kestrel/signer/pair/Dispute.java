@@ -13,16 +13,16 @@ import kestrel.protocol.vote.Ballot;
 
 /** What the two nodes have lately disagreed on, in words for an operator (G11). */
 final class Dispute {
-  private static final int LASTS_SLOTS = 16;
+  private static final int LASTS_UNITS = 16;
 
-  private final long slotMillis;
+  private final long unitMillis;
   private String text = "";
   private long wordedMillis;
   private long endsMillis;
   private long count;
 
   Dispute(ChainParams params) {
-    this.slotMillis = params.slotMillis();
+    this.unitMillis = params.unitMillis();
   }
 
   /** Empty if there is none. */
@@ -81,12 +81,12 @@ final class Dispute {
 
   /** The words change once a slot at most, since each change is logged three times over. */
   private void raise(long nowMillis, Supplier<String> words) {
-    if (!isOn(nowMillis) || nowMillis - wordedMillis >= slotMillis) {
+    if (!isOn(nowMillis) || nowMillis - wordedMillis >= unitMillis) {
       text = words.get();
       wordedMillis = nowMillis;
       count++;
     }
-    endsMillis = nowMillis + LASTS_SLOTS * slotMillis;
+    endsMillis = nowMillis + LASTS_UNITS * unitMillis;
   }
 
   private static String describe(Wish wish) {

@@ -1,5 +1,6 @@
 package kestrel.signer.pair;
 
+import kestrel.protocol.block.ChainParams;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -41,12 +42,13 @@ final class Frontier {
   /** A set's id, and the change block that is said to announce it. */
   private record Change(long setId, BlockId block) {}
 
-  private static final int BEHIND_SLOTS = 16;
+  private static final int BEHIND_UNITS = 16;
   private static final int SETS_ASKED = 3;
 
   private final long firstSetId;
   private final ValidatorSet firstSet;
   private final long retryMillis;
+  private final long behindSlots;
   private final LongSupplier wallSlot;
   private Position reached;
 
@@ -78,10 +80,11 @@ final class Frontier {
   /** One Show is checked for each Ask, so that the node cannot keep the signer busy. */
   private final Set<Long> awaitedSets = new HashSet<>();
 
-  Frontier(long firstSetId, ValidatorSet firstSet, long gossipMillis, LongSupplier wallSlot) {
+  Frontier(long firstSetId, ValidatorSet firstSet, ChainParams params, LongSupplier wallSlot) {
     this.firstSetId = firstSetId;
     this.firstSet = firstSet;
-    this.retryMillis = gossipMillis / 2;
+    this.retryMillis = params.gossipMillis() / 2;
+    this.behindSlots = params.slotsIn(BEHIND_UNITS);
     this.wallSlot = wallSlot;
     this.setId = firstSetId;
     this.members = firstSet;
@@ -109,7 +112,7 @@ final class Frontier {
   }
 
   boolean isUnprovedSlot(long finalizedSlot) {
-    return finalizedSlot > Math.max(wallSlot.getAsLong(), provedSlot) + BEHIND_SLOTS;
+    return finalizedSlot > Math.max(wallSlot.getAsLong(), provedSlot) + behindSlots;
   }
 
   // The partner's word.
@@ -119,7 +122,7 @@ final class Frontier {
     Position position = partner.position();
     reach(position);
     partnerReached = position.isAfter(partnerReached) ? position : partnerReached;
-    boolean isRecent = wallSlot.getAsLong() - partner.finalizedSlot() <= BEHIND_SLOTS;
+    boolean isRecent = wallSlot.getAsLong() - partner.finalizedSlot() <= behindSlots;
     boolean isInSameSet = node != null && node.position().setId() == position.setId();
     if (!hasPartnerShown && !isRecent && !isInSameSet) {
       return;

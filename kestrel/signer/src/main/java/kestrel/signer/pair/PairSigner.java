@@ -90,10 +90,10 @@ public final class PairSigner {
     this.attendance = new Attendance(params, nodes.size(), signer.logs().size());
     List<Frontier> frontiers = new ArrayList<>();
     for (int node = 0; node < 2; node++) {
-      Frontier frontier = new Frontier(firstSetId, firstSet, params.gossipMillis(), wallSlot);
+      Frontier frontier = new Frontier(firstSetId, firstSet, params, wallSlot);
       frontiers.add(frontier);
       if (nodes.size() == 2 && !failsOver) {
-        savedFrontiers.add(new SavedFrontier(frontier, nodes.get(node), params.slotMillis()));
+        savedFrontiers.add(new SavedFrontier(frontier, nodes.get(node), params.unitMillis()));
         frontier.begin(nodes.get(node).read(), lastVoted(signer));
       }
     }

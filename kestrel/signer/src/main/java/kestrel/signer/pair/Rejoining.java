@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rejoining {
   /** A node whose F rises for this long, and that has not rejoined, is heard by no author. */
-  private static final int UNHEARD_SLOTS = 16;
+  private static final int UNHEARD_UNITS = 16;
 
   /** Such a node learns of each block from its partner, and so is a little behind it. */
-  private static final int APART_SLOTS = 3;
+  private static final int APART_UNITS = 3;
 
   private final ChainParams params;
   private final long unheardMillis;
@@ -50,7 +50,7 @@ final class Rejoining {
       BiPredicate<Seat, Position> maySetFloors) {
     this.params = params;
     this.maySetFloors = maySetFloors;
-    this.unheardMillis = UNHEARD_SLOTS * params.slotMillis();
+    this.unheardMillis = UNHEARD_UNITS * params.unitMillis();
     this.failsOver = failsOver;
     this.wallSlot = () -> params.slotAt(wallMillis.getAsLong());
     this.runSlot = wallSlot.getAsLong();
@@ -127,7 +127,7 @@ final class Rejoining {
       return false;
     }
     if (followed.containsKey(first) || followed.containsKey(last)) {
-      return Math.abs(one.finalizedSlot() - other.finalizedSlot()) <= APART_SLOTS;
+      return Math.abs(one.finalizedSlot() - other.finalizedSlot()) <= params.slotsIn(APART_UNITS);
     }
     return one.position().equals(other.position())
         && one.finalized().equals(other.finalized())

@@ -11,11 +11,11 @@ final class SavedFrontier {
   private FollowedSet saved;
 
   /** The frontier has yet to begin, and genesis's set needs no file. */
-  SavedFrontier(Frontier frontier, FollowedSetFile file, long slotMillis) {
+  SavedFrontier(Frontier frontier, FollowedSetFile file, long unitMillis) {
     this.frontier = frontier;
     this.file = file;
     this.saved = frontier.followed();
-    this.writes = new Allowance(2, 1, slotMillis);
+    this.writes = new Allowance(2, 1, unitMillis);
   }
 
   void saveIfChanged(long nowMillis) {

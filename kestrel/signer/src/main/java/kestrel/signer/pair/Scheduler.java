@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scheduler {
   /** Failing over, a node so far behind its partner must not take the keys' places. */
-  private static final int BEHIND_SLOTS = 3;
+  private static final int BEHIND_UNITS = 3;
 
   private static final int MAX_TRIAL_BODIES = 1024;
 
@@ -132,7 +132,7 @@ final class Scheduler {
       if (progress.finalizedSlot() > seat.finalizedSlot()) {
         partner.unmetMillis.clear();
         seat.fetchingMillis = 0;
-        seat.followedMillis += Math.min(nowMillis - seat.finalizedMillis, params.slotMillis());
+        seat.followedMillis += Math.min(nowMillis - seat.finalizedMillis, params.unitMillis());
         seat.finalizedMillis = nowMillis;
       }
       seat.noteProgress(progress);
@@ -234,7 +234,7 @@ final class Scheduler {
     if (!isSignable.test(wish)) {
       decisions.late.computeIfAbsent(seat, _ -> new ArrayList<>()).add(wish);
     } else if (failsOver) {
-      if (!partner.isPresent() || partner.finalizedSlot() <= seat.finalizedSlot() + BEHIND_SLOTS) {
+      if (!partner.isPresent() || partner.finalizedSlot() <= seat.finalizedSlot() + params.slotsIn(BEHIND_UNITS)) {
         approvedAlone += approve(seat, wish);
       }
     } else if (partner.open.get(wish.kind()) instanceof Seat.Open same && isSame(same.wish, wish)) {
@@ -430,7 +430,7 @@ final class Scheduler {
       }
       Trial trial = new Trial(whole.id(), whole.parent(), whole.slot(), whole.author(), bodies);
       seat.trial = trial;
-      seat.trialEndsMillis = nowMillis + params.slotMillis() / 2;
+      seat.trialEndsMillis = nowMillis + params.unitMillis() / 2;
       send(attendance.partnerOf(seat), trial);
     }
   }
@@ -454,7 +454,7 @@ final class Scheduler {
     Pair standing =
         new Pair(partnerState(seat), drafts(seat), partner.lastBans(), dispute.text(nowMillis));
     boolean isDue =
-        !standing.equals(seat.told) || nowMillis - seat.toldMillis >= params.slotMillis();
+        !standing.equals(seat.told) || nowMillis - seat.toldMillis >= params.unitMillis();
     if (!seat.isConnected || !isDue) {
       return Stream.of();
     }

@@ -26,7 +26,7 @@ final class Seat {
   private static final int BANS_TOLD = 64;
 
   /** Several times what a sound node sends for 600 keys. */
-  private static final int MESSAGES_IN_T = 2048;
+  private static final int MESSAGES_IN_TICK = 2048;
 
   /** A wish that has been passed on, and has had neither consent nor a refusal. */
   static final class Open {
@@ -163,11 +163,12 @@ final class Seat {
     this.index = index;
     this.client = "node " + (index + 1);
     this.presence = new Presence(params);
-    this.messages = new Allowance(6 * MESSAGES_IN_T, MESSAGES_IN_T, params.gossipMillis());
-    this.ballots = new Allowance(16, 8, params.gossipMillis());
-    this.asks = new Allowance(16, 8, params.gossipMillis());
+    long tickMillis = params.slotMillis() / 6;
+    this.messages = new Allowance(6 * MESSAGES_IN_TICK, MESSAGES_IN_TICK, tickMillis);
+    this.ballots = new Allowance(16, 8, tickMillis);
+    this.asks = new Allowance(16, 8, tickMillis);
     this.draws = new Allowance(1, 4, params.gossipMillis());
-    this.drafts = new Allowance(8, 1, params.gossipMillis());
+    this.drafts = new Allowance(8, 1, tickMillis);
     this.beats = new SignedBeats(params, keys);
   }
 

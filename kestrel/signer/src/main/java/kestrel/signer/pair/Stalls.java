@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Notices disagreements in which neither node refuses anything, and raises the dispute (G11). */
 final class Stalls {
-  private static final int STALL_SLOTS = 3;
-  private static final int UNPROVED_SLOTS = 8;
-  private static final int CATCHING_UP_SLOTS = 16;
+  private static final int STALL_UNITS = 3;
+  private static final int UNPROVED_UNITS = 8;
+  private static final int CATCHING_UP_UNITS = 16;
 
   /** For one draft. Each of a slot's authors may give a sound node a new head. */
   private static final int MAX_HEADS_ASKED = 4;
@@ -63,7 +63,7 @@ final class Stalls {
           open.objectedMillis += isExcused ? 0 : millis;
         }
         if (!isExcused
-            && seat.unmetMillis.merge(kind, millis, Long::sum) >= params.slotMillis() * 5 / 4) {
+            && seat.unmetMillis.merge(kind, millis, Long::sum) >= longWaitMillis()) {
           dispute.stuck(partner, seat, open.wish, wait, nowMillis);
         }
       }
@@ -120,7 +120,7 @@ final class Stalls {
     long stalledMillis = nowMillis - attendance.partnerOf(seat).finalizedMillis;
     if (seat.hasNoRoomForBans()) {
       dispute.absent(seat, "has refused too many blocks to be signed without (G11)", nowMillis);
-    } else if (stalledMillis >= STALL_SLOTS * params.slotMillis()) {
+    } else if (stalledMillis >= STALL_UNITS * params.unitMillis()) {
       dispute.absent(seat, "nothing is finalized while its bans hold (G4)", nowMillis);
     }
   }
@@ -128,7 +128,7 @@ final class Stalls {
   /** A node that lacks the proof, or whose partner showed a false set, needs its operator (G12). */
   void noticeUnproved(Seat seat, @Nullable String unproved, long millis, long nowMillis) {
     seat.unprovedMillis = unproved != null ? seat.unprovedMillis + millis : 0;
-    if (seat.unprovedMillis >= UNPROVED_SLOTS * params.slotMillis()) {
+    if (seat.unprovedMillis >= UNPROVED_UNITS * params.unitMillis()) {
       String trouble = seat.client + " " + unproved + " (G12)";
       dispute.absent(attendance.partnerOf(seat), trouble, nowMillis);
     }
@@ -159,13 +159,13 @@ final class Stalls {
   private boolean countFetching(Seat seat, long millis, long nowMillis) {
     boolean isFetching = seat.fetchedMillis >= nowMillis - 2 * params.gossipMillis();
     seat.fetchingMillis += isFetching ? millis : 0;
-    return isFetching && seat.fetchingMillis < CATCHING_UP_SLOTS * params.slotMillis();
+    return isFetching && seat.fetchingMillis < CATCHING_UP_UNITS * params.unitMillis();
   }
 
   /** It shows the chain that it prefers only by its own wishes, and has none until then (G2). */
   private boolean isCatchingUp(Seat seat, long nowMillis) {
     return seat.isReturning
-        && nowMillis - seat.connectedMillis < CATCHING_UP_SLOTS * params.slotMillis();
+        && nowMillis - seat.connectedMillis < CATCHING_UP_UNITS * params.unitMillis();
   }
 
   /** Above F there are votes to wish for, and those show any disagreement. */
@@ -179,5 +179,10 @@ final class Stalls {
   private boolean isNeeded(Seat seat, Wish wish) {
     Seat partner = attendance.partnerOf(seat);
     return seat.stillNeeds(wish) || (partner.isPresent() && partner.stillNeeds(wish));
+  }
+
+  /** Longer than a round's timers. */
+  private long longWaitMillis() {
+    return Math.max(params.unitMillis() * 5 / 4, 7 * params.gossipMillis());
   }
 }
