@@ -34,6 +34,7 @@ class OutageStoriesTest {
         case "quickly undone failover" -> story.failOverAndBack(2);
         case "flapping failover" -> story.flap(false);
         case "stalled failover" -> story.flap(true);
+        case "mistaken failover" -> story.startABackupInAStall();
         case "old folders" -> story.restoreOldFoldersOnOverAThird();
         case "rolling outage" -> story.bringBackTheFirstToFail();
         default -> story.restartOverAThirdAfterALongStall();
@@ -139,6 +140,28 @@ class OutageStoriesTest {
       isolate(List.of(), List.of(), resets);
     }
 
+    /**
+     * Finality needs the key from the moment that its machine is cut off, frozen or down. A backup
+     * starts a little before or after, empty or from a copy, and then the machine comes back.
+     */
+    void startABackupInAStall() {
+      Machine first = world.machinesOf(Scenario.Role.TWIN).getFirst();
+      Machine backup = world.machines.getLast();
+      SimulatedNode process = requireNonNull(first.process);
+      stop(world.machinesOf(Scenario.Role.SOUND).subList(0, tolerated));
+      boolean isCopy = world.dice.percent(50);
+      MemoryDisk log = isCopy ? first.log.copy() : new MemoryDisk();
+      MemoryDisk mirror = isCopy ? first.mirror.copy() : new MemoryDisk();
+      pass(world.dice.oneOf(0, 2, 12));
+      world.agenda.after(world.dice.nextLong(world.slots(6)), () -> start(backup, log, mirror));
+      pass(world.dice.oneOf(0, 0, 3));
+      world.dice.<Runnable>oneOf(process::pause, process::cutPower, () -> cut(List.of(first), members)).run();
+      pass(world.dice.oneOf(6, 10, 24));
+      world.wires.mend();
+      process.resume();
+      world.start(first);
+    }
+
     private static boolean hasGivenUp(Machine machine) {
       return requireNonNull(machine.process).engine.consensus().keyStates().getFirst().contested();
     }
@@ -160,8 +183,12 @@ class OutageStoriesTest {
     }
 
     private void startEmpty(Machine standby) {
-      standby.log = new MemoryDisk();
-      standby.mirror = new MemoryDisk();
+      start(standby, new MemoryDisk(), new MemoryDisk());
+    }
+
+    private void start(Machine standby, MemoryDisk log, MemoryDisk mirror) {
+      standby.log = log;
+      standby.mirror = mirror;
       standby.isRetired = false;
       world.promises.hasStandby(Signer.keyOf(standby.seeds.getFirst()));
       world.start(standby);
@@ -285,6 +312,11 @@ class OutageStoriesTest {
   @Test
   void norIfTheKeyIsNeededOrFinalityStallsMeanwhile() {
     assertThat(tell("stalled failover", FLAPS)).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void aBackupThatIsStartedInAStallDoesNotHaltTheChain() {
+    assertThat(tell("mistaken failover", FLAPS)).allMatch(slots -> slots <= 10);
   }
 
   @Test

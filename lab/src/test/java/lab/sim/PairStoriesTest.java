@@ -30,9 +30,10 @@ class PairStoriesTest {
     @Override
     public Long apply(String name, Long number) {
       Story story =
-          new Story(number, name.equals("pair on standby"), name.equals("many keys") ? LODGERS : 0);
+          new Story(number, name.equals("pair on standby"), name.equals("many keys") ? LODGERS : 0, name.equals("cut pair") ? (int) (number % 3) * 4 : 0);
       return switch (name) {
         case "frozen signer" -> story.thawASignerAsItsStandbyIsCutOff();
+        case "cut pair" -> story.bringAPairBackAsItsStandbyIsCutOff();
         case "pair on standby" -> story.failOverToAPair();
         case "restarted signer" -> story.restartASigner();
         case "restored signer" -> story.restartAll(true);
@@ -47,7 +48,7 @@ class PairStoriesTest {
     private final SimulatedSigner signer;
     private final Machine single;
 
-    Story(long number, boolean isPairOnStandby, int lodgers) {
+    Story(long number, boolean isPairOnStandby, int lodgers, int changeEvery) {
       Dice dice = new Dice(1, number);
       List<Role> roles = new ArrayList<>(List.of(Role.SOUND, Role.SOUND, Role.SOUND, Role.TWIN));
       roles.addAll(Collections.nCopies(lodgers, Role.LODGER));
@@ -57,7 +58,7 @@ class PairStoriesTest {
               roles,
               roles.size(),
               roles.size(),
-              0,
+              changeEvery,
               1,
               List.of(Fault.TWINS),
               25,
@@ -85,12 +86,7 @@ class PairStoriesTest {
     /** Its nodes follow the chain meanwhile, and one restarts, so neither has read the claim. */
     long thawASignerAsItsStandbyIsCutOff() {
       signer.setPaused(true);
-      single.log = new MemoryDisk();
-      single.mirror = new MemoryDisk();
-      single.isRetired = false;
-      world.start(single);
-      slotsUntil(() -> tenureOf(single) == Tenure.ADMITTED);
-      pass(world.dice.oneOf(2, 20, 45));
+      letTheSingleNodeTakeOver();
       Machine node = world.dice.oneOf(signer.nodes);
       requireNonNull(node.process).kill();
       world.start(node);
@@ -102,6 +98,44 @@ class PairStoriesTest {
       pass(45);
       mendAndSeeItGiveWay();
       return slots;
+    }
+
+    /** A node or the signer may restart in the cut, or after it. One node may be back first. */
+    long bringAPairBackAsItsStandbyIsCutOff() {
+      world.wires.isolateOnly(signer.nodes);
+      letTheSingleNodeTakeOver();
+      perhapsRestartPartOfThePair();
+      world.wires.isolateOnly(List.of(single, world.dice.oneOf(signer.nodes)));
+      pass(world.dice.oneOf(0, 0, 2));
+      world.wires.isolateOnly(List.of(single));
+      pass(world.dice.oneOf(0, 1, 4));
+      perhapsRestartPartOfThePair();
+      pass(16);
+      long slots = slotsUntilTheSignerVotes();
+      pass(30);
+      mendAndSeeItGiveWay();
+      return slots;
+    }
+
+    private void letTheSingleNodeTakeOver() {
+      single.log = new MemoryDisk();
+      single.mirror = new MemoryDisk();
+      single.isRetired = false;
+      world.start(single);
+      slotsUntil(() -> tenureOf(single) == Tenure.ADMITTED);
+      pass(world.dice.oneOf(2, 20, 45));
+    }
+
+    private void perhapsRestartPartOfThePair() {
+      if (world.dice.percent(30)) {
+        signer.stop(true);
+        signer.start();
+      }
+      if (world.dice.percent(30)) {
+        Machine node = world.dice.oneOf(signer.nodes);
+        requireNonNull(node.process).kill();
+        world.start(node);
+      }
     }
 
     long failOverToAPair() {
@@ -181,6 +215,11 @@ class PairStoriesTest {
   @Test
   void aSignerThatThawsAsItsStandbyIsCutOffSignsNothingBesideIt() {
     assertThat(tell("frozen signer")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void norDoesAPairThatWasCutOffWhateverRestartsOrSetsComeBetween() {
+    assertThat(tell("cut pair", 2 * TELLINGS)).allMatch(slots -> slots <= 10);
   }
 
   @Test

@@ -15,6 +15,7 @@ import lab.scenario.Step;
 /**
  * Gives the target's nodes and their signers another build, one process at a time and in an order
  * that the seed decides. Each keeps its folders and its configuration, and is given no command.
+ * A pair goes over in the order that its guide gives: one node, the signer, and the other node.
  */
 final class Swap implements Action {
   private final Build build;
@@ -34,42 +35,65 @@ final class Swap implements Action {
 
   @Override
   public void begin(Turn turn) throws IOException, InterruptedException {
+    List<LiveSigner> signers = List.copyOf(turn.host().signersOf(turn.nodes()));
+    var random = turn.host().site().plan().random("order of " + turn.step().name());
     List<Activities.Activity> swaps = new ArrayList<>();
-    turn.nodes().forEach(node -> swaps.add(() -> swap(turn, node)));
-    turn.host().signersOf(turn.nodes()).forEach(signer -> swaps.add(() -> swap(turn, signer)));
-    Collections.shuffle(swaps, turn.host().site().plan().random("order of " + turn.step().name()));
+    for (LiveNode node : turn.nodes()) {
+      if (signers.stream().noneMatch(signer -> signer.nodes().contains(node))) {
+        swaps.add(() -> swap(turn, node, !node.member().secrets().isEmpty()));
+      }
+    }
+    for (LiveSigner signer : signers) {
+      List<LiveNode> nodes = new ArrayList<>(signer.nodes());
+      Collections.shuffle(nodes, random);
+      swaps.add(() -> swapPair(turn, signer, nodes));
+    }
+    Collections.shuffle(swaps, random);
     for (Activities.Activity swap : swaps) {
-      long sinceMillis = System.currentTimeMillis();
       swap.run();
-      turn.measure("back_s", (System.currentTimeMillis() - sinceMillis) / 1e3);
-      Thread.sleep(restMillis);
     }
   }
 
-  private void swap(Turn turn, LiveNode node) throws IOException, InterruptedException {
+  /** A node may refuse a signer of another build, so the first need vote only once it has its own. */
+  private void swapPair(Turn turn, LiveSigner signer, List<LiveNode> nodes)
+      throws IOException, InterruptedException {
+    swap(turn, nodes.getFirst(), false);
+    swap(turn, signer, nodes.getFirst());
+    for (LiveNode node : nodes.subList(1, nodes.size())) {
+      swap(turn, node, true);
+    }
+  }
+
+  private void swap(Turn turn, LiveNode node, boolean mustVote)
+      throws IOException, InterruptedException {
     turn.host().say("%s goes over to %s".formatted(node.name(), build));
+    long sinceMillis = System.currentTimeMillis();
     node.stop();
     node.home().install(build);
     node.start(List.of());
-    awaitReturn(turn, node);
+    awaitReturn(turn, node, mustVote);
+    rest(turn, sinceMillis);
   }
 
-  private void swap(Turn turn, LiveSigner signer) throws InterruptedException {
+  private void swap(Turn turn, LiveSigner signer, LiveNode swapped) throws InterruptedException {
     turn.host().say("%s goes over to %s".formatted(signer.folder().getFileName(), build));
     long sinceMillis = System.currentTimeMillis();
     signer.shutDown();
     signer.install(build);
     signer.start();
-    for (LiveNode node : signer.nodes()) {
-      awaitReturn(turn, node);
-    }
+    awaitReturn(turn, swapped, true);
     new Turn(turn.host(), turn.step(), turn.number(), turn.members(), signer.nodes())
         .recordSignerFault(sinceMillis, List.of());
+    rest(turn, sinceMillis);
   }
 
-  private void awaitReturn(Turn turn, LiveNode node) throws InterruptedException {
-    boolean hasKeys = !node.member().secrets().isEmpty();
+  private void rest(Turn turn, long sinceMillis) throws InterruptedException {
+    turn.measure("back_s", (System.currentTimeMillis() - sinceMillis) / 1e3);
+    Thread.sleep(restMillis);
+  }
+
+  private void awaitReturn(Turn turn, LiveNode node, boolean mustVote) throws InterruptedException {
     Await.await(
-        turn, node, hasKeys ? List.of("caught-up", "voting") : List.of("caught-up"), withinMillis);
+        turn, node, mustVote ? List.of("caught-up", "voting") : List.of("caught-up"), withinMillis);
   }
 }

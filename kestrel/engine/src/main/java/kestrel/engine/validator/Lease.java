@@ -9,6 +9,7 @@ import kestrel.protocol.block.ChainParams;
 final class Lease {
   private static final int UNITS = 6;
   private static final long NONE = Long.MAX_VALUE;
+  private static final long SKIPPED = Long.MIN_VALUE;
 
   private final ChainParams params;
   private long waitUntilMillis = NONE;
@@ -26,7 +27,7 @@ final class Lease {
   /** No process came before a launch, nor while a pair's other node held the key (G13). */
   void skipWait() {
     barredToSlot = 0;
-    waitUntilMillis = Long.MIN_VALUE;
+    waitUntilMillis = SKIPPED;
   }
 
   void forgetWait() {
@@ -37,10 +38,15 @@ final class Lease {
     return waitUntilMillis != NONE;
   }
 
-  /** S14: the last holder's F stays below the block that admitted this one. */
+  /**
+   * S14: the last holder's F stays below the block that admitted this one. A launched key that has
+   * never been overtaken has had no other holder.
+   */
   void waitAfterAdmission(long finalizedSlot, long timerMillis) {
-    waitUntilMillis = timerMillis + UNITS * params.unitMillis();
-    barredToSlot = lastSlot(finalizedSlot);
+    if (waitUntilMillis != SKIPPED) {
+      waitUntilMillis = timerMillis + UNITS * params.unitMillis();
+      barredToSlot = lastSlot(finalizedSlot);
+    }
   }
 
   /** S5: the log may be a copy, and its original's F as high as this head. */

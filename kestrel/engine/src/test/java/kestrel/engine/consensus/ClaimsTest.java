@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** S13 to S17, as one process sees them. */
+/** S4, S5 and S13 to S15, as one process sees them. */
 class ClaimsTest {
   private final Story story = new Story(4, 0);
 
@@ -76,6 +76,17 @@ class ClaimsTest {
 
     assertThat(story.sealed.getFirst().slot())
         .isEqualTo(story.slotWhere(0, 0, admittedSlot + Story.LEASE_SLOTS));
+  }
+
+  @Test
+  void aKeyThatWasLaunchedLateHasHadNoOtherHolderToWaitFor() {
+    Story late = Story.launched(1, 0);
+    late.beat(1, 2, 3);
+    late.workUntilVoting();
+
+    late.idle(2);
+
+    assertThat(late.sealed).isNotEmpty();
   }
 
   /** Its timer's wait ends as that slot begins, so only the slot's number bars it. */

@@ -24,7 +24,6 @@ import kestrel.protocol.vote.Position;
 import org.junit.jupiter.api.Test;
 
 class ComingBackTest {
-  private static final long STANDBY = 4 * Story.SLOT;
 
   @Test
   void aRestartedKeyIsSilentUntilAFreshBlockIsFinal() {
@@ -39,13 +38,8 @@ class ComingBackTest {
 
     story.finalizeBy(story.nextBlock(), 1, 2, 3);
     assertThat(story.node.isCaughtUp()).isTrue();
-    long freshMillis = story.now;
-    story.finalizeNextSlot();
-    story.finalizeNextSlot();
-    story.at(freshMillis + STANDBY - 1);
+    story.workUntilVoting();
     assertThat(story.cast).isEmpty();
-    story.at(story.now + 1);
-    story.endRoundsOfPasses();
 
     Header next = story.nextBlock();
     story.at(story.now + 2 * Story.T);
@@ -55,27 +49,14 @@ class ComingBackTest {
   @Test
   void aKeyWithoutItsLogLetsTheSlotsThatItMayHaveAuthoredGoBy() {
     Story story = new Story(4, 0);
-    long lastBarred = story.slotWhere(0, 0, 40);
     story.loseLogs();
     story.restart();
-    int rank = story.slotWhere(0, 0, lastBarred - 37) == lastBarred - 36 ? 1 : 0;
-    story.at(Story.PARAMS.windowMillis(lastBarred - 36, rank));
-    story.finalizeBy(story.valid(story.block(story.genesis, lastBarred - 36, rank, null)), 1, 2, 3);
-    long freshMillis = story.now;
-    story.finalizeNextSlot();
-    story.finalizeNextSlot();
-    story.at(freshMillis + STANDBY);
-    assertThat(story.isVoting()).isTrue();
-    story.at(story.now + Story.SLOT * 3 / 2); // It shows itself, and then has time to listen.
-    story.atSlot(lastBarred);
-    story.at(story.now + 3 * Story.T);
-    story.beat(1); // So that the slot floor alone decides, and not the lease.
-    assertThat(story.sealed).isEmpty();
+    story.workUntilVoting();
+    long lastBarred = story.node.clock().slot() + 16;
 
-    story.atSlot(story.slotWhere(0, 0, lastBarred));
-    story.at(story.now + 3 * Story.T);
-    story.beat(1);
-    assertThat(story.sealed).hasSize(1);
+    story.idle(20, 1); // So that the slot floor alone decides, and not the lease.
+
+    assertThat(story.sealed.getFirst().slot()).isEqualTo(lastBarred + 1);
   }
 
   @Test
@@ -89,10 +70,10 @@ class ComingBackTest {
     for (int block = 1; block <= 4; block++) {
       long slot = story.slotWhere(1, 0, story.finalized().slot());
       story.finalizeBy(story.valid(story.block(story.finalized(), slot)), 1, 2, 3);
-      story.at(story.now + STANDBY / 4);
+      story.at(story.now + Story.SLOT);
     }
 
-    assertThat(story.logOf(0).slotFloor()).isEqualTo(136);
+    assertThat(story.logOf(0).slotFloor()).isEqualTo(102 + 16);
   }
 
   @Test
@@ -229,6 +210,7 @@ class ComingBackTest {
     assertThat(sealsAmong(story, 1, 2, 2)).isEmpty();
 
     story.beat(2);
+    story.at(story.now + 2 * Story.T);
 
     assertThat(story.sealed).hasSize(1);
   }
@@ -353,9 +335,9 @@ class ComingBackTest {
     assertThat(story.isVoting()).isFalse();
 
     story.nextBlock();
-    story.beat(1, 2);
+    story.beat(1);
     assertThat(story.isVoting()).isFalse();
-    story.at(story.now + 2 * Story.T);
+    story.beat(2);
     assertThat(story.isVoting()).isTrue();
     assertThat(story.node.isCaughtUp()).isFalse();
   }
@@ -439,6 +421,7 @@ class ComingBackTest {
     assertThat(story.sealed).isEmpty();
 
     story.beat(1, 2, 3);
+    story.at(story.now + 2 * Story.T);
 
     assertThat(story.sealed).hasSize(1);
   }

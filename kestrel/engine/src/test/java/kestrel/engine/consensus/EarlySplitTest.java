@@ -10,7 +10,7 @@ class EarlySplitTest {
   private final Story story = new Story(4, 0);
 
   @Test
-  void aLaunchedKeyThatWasFrozenListensThoughNoBlockHasEchoedItsChallenge() {
+  void aLaunchedKeyThatWasFrozenSealsThoughNoBlockHasEchoedItsChallenge() {
     story.finalizeBy(story.nextBlock(), 1, 2, 3);
 
     freeze();
@@ -18,15 +18,6 @@ class EarlySplitTest {
     assertThat(lastSlotSealedBesideOneMember()).isGreaterThan(story.finalized().slot() + 50);
   }
 
-  @Test
-  void itHearsAStandbyWhateverHeadThatNames() {
-    story.finalizeBy(story.nextBlock(), 1, 2, 3);
-    freeze();
-
-    story.beat(0);
-
-    assertThat(story.node.status().keys().getFirst().contested()).isTrue();
-  }
 
   @Test
   void aFirstFinalityThatComesLateDoesNotUndoTheTimeThatAQuorumBoreOut() {

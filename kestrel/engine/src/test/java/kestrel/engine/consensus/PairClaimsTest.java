@@ -38,39 +38,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node makes and reads claims through a signer, which the test plays (G13). */
 class PairClaimsTest {
-  private static final long RUN = 0x5161;
 
   private final Story story = new Story(4);
   private final Key key = story.set.member(0);
   private final ClaimSecret secret = story.secretOf(0);
-  private final Challenge signersRun = Keys.drawRun(new SplittableRandom(1));
-  private Term term = Term.NONE;
-  private int served;
 
   PairClaimsTest() {
     story.atSlot(1);
     story.restartBehindSigner(0);
   }
 
-  @Test
-  void aSignerThatOffersNoClaimsIsSentNothingOfThem() {
-    work(4);
-
-    assertThat(story.isVoting()).isTrue();
-    assertThat(story.toSigner(ClaimMessage.class)).isEmpty();
-  }
 
   @Test
   void aKeyVotesOnceTheClaimThatItsSignerDrewIsFinal() {
-    offerClaims(true);
+    story.signer().isFrozen = true;
     story.finalizeNextSlot();
     story.finalizeNextSlot();
     assertThat(story.isVoting()).isFalse();
 
-    work(4);
+    story.signer().isFrozen = false;
+    story.work(4);
 
     assertThat(story.keyState().tenure()).isEqualTo(Tenure.ADMITTED);
-    assertThat(story.toSigner(Admitted.class)).map(Admitted::claim).isEqualTo(term.later());
+    assertThat(story.toSigner(Admitted.class)).map(Admitted::claim).isEqualTo(story.signer().term.later());
   }
 
   @Test
@@ -78,12 +68,13 @@ class PairClaimsTest {
     beAdmitted();
     Claim standbys = story.claimElsewhere();
     Position before = story.node.position();
+    story.signer().isFrozen = true;
 
     story.finalizeNextSlot();
     Header last = story.finalizeNextSlot();
     assertThat(story.finalized()).isEqualTo(last);
-    serve();
-    work(2);
+    story.signer().isFrozen = false;
+    story.work(2);
 
     assertThat(wishedPositions()).isNotEmpty().noneMatch(position -> position.isAfter(before));
     assertThat(story.toSigner(Overtaken.class)).containsExactly(new Overtaken(key, standbys));
@@ -107,29 +98,27 @@ class PairClaimsTest {
   void aWithdrawalThatAMemberCarriesLiftsTheFence() {
     beAdmitted();
     Claim standbys =
-        Claim.of(fenceTheEstimate().echo().stream().filter(this::isClaim).findAny().orElseThrow());
+        Claim.of(fenceTheEstimate().echo().stream().filter(story.signer()::isClaim).findAny().orElseThrow());
 
     Challenge withdrawal = secret.withdrawalOf(standbys);
     story.node.heartbeats(List.of(story.heartbeatOf(1, story.node.clock().slot(), withdrawal)));
     story.settle();
-    serve();
 
     assertThat(story.keyState().tenure()).isEqualTo(Tenure.UNADMITTED);
   }
 
   @Test
   void aStandbyWhoseClaimIsNeverFinalWithdrawsIt() {
-    offerClaims(false);
+    story.fromSigner(new Keys(story.genesis.hash(), new Challenge(4, 5), List.of(new Keys.Trust(key, false))));
     while (story.keyState().claim() == null) {
-      work(1);
+      story.work(1);
     }
 
     story.atSlot(story.node.clock().slot() + 17);
     story.at(story.now + 3 * Story.T);
-    serve();
 
     assertThat(story.node.unechoedClaims())
-        .containsExactly(secret.withdrawalOf(term.later().getLast()));
+        .containsExactly(secret.withdrawalOf(story.signer().term.later().getLast()));
   }
 
   @Test
@@ -146,7 +135,7 @@ class PairClaimsTest {
   void aKeyDraftsAtOnceOnlyIfItsPartnerHeldItAllAlong(boolean isCovered) {
     story.slowDown(Effect.Build.class::isInstance);
     beAdmitted();
-    tellTerms(isCovered ? term.later().getLast() : Claim.ZERO);
+    story.signer().tellTerms(isCovered ? story.signer().term.later().getLast() : Claim.ZERO);
     story.fromSigner(new Pair(Partner.ALONE, true, List.of(), ""));
 
     for (int step = 0; step < 6 * 4; step++) {
@@ -156,81 +145,27 @@ class PairClaimsTest {
     assertThat(story.effects(Effect.Build.class).isEmpty()).isNotEqualTo(isCovered);
   }
 
-  private boolean isClaim(Challenge value) {
-    return Claim.of(value).equals(secret.claim(Claim.of(value).base(), Claim.of(value).run()));
-  }
 
   /** Member 3 prevotes a standby's claim, and precommits below it. */
   private Header fenceTheEstimate() {
     story.claimElsewhere();
     Header claiming = story.nextBlock();
-    serve();
     story.precommit(story.finalized(), 3);
     story.prevote(claiming, 1, 2, 3);
     story.precommit(claiming, 1, 2);
-    serve();
     return claiming;
   }
 
   private void beAdmitted() {
-    offerClaims(true);
-    while (!story.isVoting()) {
-      work(1);
-    }
-    work(1);
+    story.workUntilVoting();
+    story.work(1);
   }
 
-  private void offerClaims(boolean isTrusted) {
-    story.fromSigner(
-        new Keys(story.genesis.hash(), signersRun, List.of(new Keys.Trust(key, isTrusted))));
-    story.echoOnce(story.node.freshness().challenge());
-    serve();
-  }
 
-  private void work(int slots) {
-    for (int slot = 0; slot < slots; slot++) {
-      story.finalizeNextSlot();
-      serve();
-    }
-  }
 
-  private void serve() {
-    while (served < story.toSigner(ClaimMessage.class).size()) {
-      switch (story.toSigner(ClaimMessage.class).get(served++)) {
-        case Start _ -> tellTerms(Claim.ZERO);
-        case Draw draw -> answer(draw);
-        case Read read -> answer(read);
-        default -> {}
-      }
-    }
-  }
 
-  private void answer(Draw draw) {
-    Claim claim = secret.claim(draw.base(), RUN);
-    term = term.logging(claim);
-    tellTerms(Claim.ZERO);
-    Challenge value = draw.withdraw() ? secret.withdrawalOf(claim) : claim.toChallenge();
-    story.fromSigner(new Drawn(key, value, draw.withdraw()));
-  }
 
-  private void answer(Read read) {
-    for (Challenge value : read.values()) {
-      if (secret.withdrawnBy(value) instanceof Claim withdrawn) {
-        term = term.logging(withdrawn);
-        tellTerms(Claim.ZERO);
-      }
-    }
-    List<Counted.OfKey> claims =
-        read.values().stream()
-            .filter(this::isClaim)
-            .map(value -> new Counted.OfKey(key, Claim.of(value)))
-            .toList();
-    story.fromSigner(new Counted(read.id(), claims));
-  }
 
-  private void tellTerms(Claim covered) {
-    story.fromSigner(new Terms(RUN, List.of(new Terms.OfKey(key, term, covered))));
-  }
 
   private List<Position> wishedPositions() {
     return story.toSigner(Wish.ToVote.class).stream()

@@ -25,7 +25,6 @@ import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Partner;
 import kestrel.protocol.pair.SignerMessage.Sealed;
 import kestrel.protocol.pair.SignerMessage.ShowVotes;
-import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
@@ -105,7 +104,9 @@ class PartnerTest {
   void aSignersQuorumDoesNotSpareANodeItsCopies() {
     Story alone = new Story(1);
     alone.restartBehindSigner(0);
-    alone.finalizeBy(alone.nextBlock(), 0);
+    for (int block = 0; block < 3; block++) {
+      alone.finalizeBy(alone.nextBlock(), 0);
+    }
     alone.fromSigner(new Pair(Partner.PRESENT, false, List.of(), ""));
     assertThat(alone.node.keyStates()).allMatch(key -> key.member() && key.voting()).hasSize(1);
     assertThat(alone.node.isSufficient()).isFalse();
@@ -177,79 +178,31 @@ class PartnerTest {
         .isEqualTo(agrees);
   }
 
-  @Test
-  void aNodeThatWasFrozenForAFewSlotsDraftsOnceItIsAlone() {
-    workBehindSigner(4);
-    freezeFor(6);
-
-    assertThat(draftsOnceAlone()).isNotEmpty();
-  }
-
-  @Test
-  void soDoesOneThatWasFrozenForLongWhileItsPartnerVotedOn() {
-    workBehindSigner(4);
-    freezeFor(20);
-    story.fromSigner(new Steady(story.node.position(), story.finalized().slot(), ownKeys()));
-
-    assertThat(draftsOnceAlone()).isNotEmpty();
-  }
-
-  @Test
-  void thePartnersWordMayComeBeforeTheNodeHasCaughtUp() {
-    workBehindSigner(4);
-    story.fromSigner(new Steady(new Position(story.node.position().setId(), 99), 99, ownKeys()));
-    freezeFor(20);
-
-    assertThat(draftsOnceAlone()).isNotEmpty();
-  }
-
-  enum Doubt {
-    NO_WORD,
-    AN_EARLIER_ROUND,
-    AN_EARLIER_FINAL_BLOCK,
-    ANOTHER_KEY
-  }
-
   @ParameterizedTest
-  @EnumSource
-  void itWaitsForAStandbyIfItsPartnerMayHaveBeenAwayToo(Doubt doubt) {
+  @ValueSource(ints = {6, 20})
+  void aNodeThatWasFrozenDraftsOnceItIsAlone(int slots) {
     workBehindSigner(4);
-    Position before = story.node.position();
+    freezeFor(slots);
+
+    assertThat(draftsOnceAlone()).isNotEmpty();
+  }
+
+
+
+
+  @Test
+  void butNotIfAStandbyHasClaimedTheKeyMeanwhile() {
+    workBehindSigner(4);
+    story.claimElsewhere();
     freezeFor(20);
-    Position here = story.node.position();
-    long slot = story.finalized().slot();
-    switch (doubt) {
-      case NO_WORD -> {}
-      case AN_EARLIER_ROUND -> story.fromSigner(new Steady(before, slot, ownKeys()));
-      case AN_EARLIER_FINAL_BLOCK -> story.fromSigner(new Steady(here, slot - 1, ownKeys()));
-      case ANOTHER_KEY -> story.fromSigner(new Steady(here, slot, List.of(story.set.member(1))));
-    }
 
     assertThat(draftsOnceAlone()).isEmpty();
   }
 
-  @Test
-  void aKeyIsSteadyOnlyOnceItHasLongBeenVotingAndUntilItIsPassedOver() {
-    workBehindSigner(4);
-    assertThat(story.toSigner(Steady.class).getLast().keys()).isEmpty();
-
-    for (int block = 0; block < 22; block++) {
-      story.finalizeBy(story.nextBlock(), 1, 2, 3);
-    }
-    assertThat(story.toSigner(Steady.class).getLast())
-        .isEqualTo(new Steady(story.node.position(), story.finalized().slot(), ownKeys()));
-
-    Position before = story.node.position();
-    freezeFor(20);
-    assertThat(story.toSigner(Steady.class))
-        .filteredOn(word -> word.position().isAfter(before))
-        .isNotEmpty()
-        .allMatch(word -> word.keys().isEmpty());
-  }
 
   @ParameterizedTest
   @ValueSource(ints = {8, 20})
-  void aKeyWhoseSignerWasLongAwayWaitsForAStandby(int slots) {
+  void aKeyWhoseSignerWasAwayWaitsOutAStandbysLease(int slots) {
     workBehindSigner(4);
     story.node.arrived(story.node.showHolder(new Event.SignerLost()));
     for (long last = story.node.clock().slot() + slots; story.node.clock().slot() < last; ) {
@@ -258,12 +211,13 @@ class PartnerTest {
     story.connectToSigner(0);
     story.finalizeBy(story.nextBlock(), 1, 2, 3);
 
-    assertThat(draftsOnceAlone().isEmpty()).isEqualTo(slots == 20);
+    long lastLeased = story.finalized().slot() + Story.LEASE_SLOTS;
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+
+    assertThat(draftsOnceAlone()).isNotEmpty().allMatch(draft -> draft.slot() > lastLeased);
   }
 
-  private List<Key> ownKeys() {
-    return List.of(story.set.member(0));
-  }
 
   private void workBehindSigner(int blocks) {
     story.restartBehindSigner(0);
@@ -284,8 +238,8 @@ class PartnerTest {
 
   private List<Effect.Build> draftsOnceAlone() {
     story.slowDown(Effect.Build.class::isInstance);
-    story.fromSigner(new Pair(Partner.ALONE, true, List.of(), ""));
     story.effects.clear();
+    story.fromSigner(new Pair(Partner.ALONE, true, List.of(), ""));
     for (int step = 0; step < 6 * 8; step++) {
       story.at(story.now + Story.T);
     }

@@ -133,9 +133,8 @@ class PassesTest {
     story.restartBehindSigner(0);
     assertThat(answerToAPass(story, story.genesis)).isEqualTo(Reply.CONSENT);
 
-    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    story.workUntilVoting();
 
-    assertThat(story.isVoting()).isTrue();
     assertThat(answerToAPass(story, story.finalized())).isEqualTo(Reply.Wait.BETTER);
     story.at(story.now + 3 * Story.T);
     assertThat(lastAnswer(story)).isEqualTo(Reply.CONSENT);

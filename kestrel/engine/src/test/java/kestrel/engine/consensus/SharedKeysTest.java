@@ -90,6 +90,7 @@ class SharedKeysTest {
             StartState.atGenesis(story.genesis, logs, story.claimSecrets(), story.now),
             EngineLimits.NODE,
             _ -> holder);
+    node.admitLaunchedKeys();
     long dueMillis = Story.PARAMS.slotStartMillis(story.slotWhere(0, 0, 0));
 
     assertThat(node.settle(dueMillis)).isEmpty();

@@ -1,5 +1,9 @@
 package kestrel.engine.consensus;
 
+import static java.util.Objects.requireNonNullElse;
+import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.ValidJustification;
+import kestrel.protocol.pair.ClaimMessage;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -95,6 +99,8 @@ final class Story {
   private @Nullable SavedRounds saved;
   private Function<KeyHolder.Parts, KeyHolder> holder = OwnKeys::new;
   private int blocksMade;
+  private final List<ClaimMessage> questions = new ArrayList<>();
+  private @Nullable PlayedSigner signer;
   private long signerConnection;
   private Challenge challenge = Challenge.NONE;
   private List<Challenge> echo = List.of();
@@ -122,6 +128,24 @@ final class Story {
     start(StartState.atGenesis(genesis, List.copyOf(logs.values()), claimSecrets(), now));
     node.admitLaunchedKeys();
     settle();
+  }
+
+  /** It starts in this slot. As on a real node, its key has yet to be admitted. */
+  static Story launched(long seed, long slot) {
+    Story story = new Story(4, 0);
+    story.now = PARAMS.slotStartMillis(slot);
+    story.start(
+        new StartState(
+            story.genesis,
+            Checkpoint.genesis(story.genesis),
+            FinalityProof.GENESIS,
+            null,
+            List.copyOf(story.logs.values()),
+            story.claimSecrets(),
+            story.now,
+            new Challenge(7, seed),
+            true));
+    return story;
   }
 
   /** Keeps F, the logs and what was persisted. The members are within earshot. */
@@ -182,7 +206,7 @@ final class Story {
   }
 
   /**
-   * S16: member 0's next slot in which it may seal, if it has just restarted and hears a quorum.
+   * S5: member 0's next slot in which it may seal, if it has just restarted and hears a quorum.
    */
   long ownSlotAfterWait() {
     return slotWhere(0, 0, Math.max(node.clock().slot(), node.head().slot() + LEASE_SLOTS));
@@ -191,9 +215,35 @@ final class Story {
   /** A signer holds this member's key from now on. */
   void restartBehindSigner(int member) {
     holder = given -> new RemoteKeys(given, strangers().member(0));
+    signer = new PlayedSigner(this, member);
     restart();
     connectToSigner(member);
     echo = List.of(node.freshness().challenge());
+  }
+
+  PlayedSigner signer() {
+    return requireNonNull(signer);
+  }
+
+  /** Members 1 to 3 finalize a block in each slot, until the node's key is voting. */
+  void workUntilVoting() {
+    for (int slot = 0; slot < 8 && !isVoting(); slot++) {
+      finalizeNextSlot();
+    }
+    assertThat(isVoting()).isTrue();
+  }
+
+  /** Members 1 to 3 finalize a block in each of so many slots. */
+  List<Header> work(int slots) {
+    return Stream.generate(this::finalizeNextSlot).limit(slots).toList();
+  }
+
+  /** Nothing comes for so many slots, but these members' heartbeats. */
+  void idle(int slots, int... beating) {
+    for (int step = 0; step < 6 * slots; step++) {
+      at(now + T);
+      beat(beating);
+    }
   }
 
   /** A new connection, to the same run of the signer. */
@@ -440,13 +490,42 @@ final class Story {
     precommit(target, members);
   }
 
-  /** S4.1: its key has just passed, and does so once more. Members 1 to 3 end both rounds on F. */
-  void endRoundsOfPasses() {
-    for (int round = 1; round <= 2; round++) {
-      assertThat(cast.getLast().ballot())
-          .isEqualTo(new Ballot(node.position(), VoteKind.PASSED_PREVOTE, finalized().id()));
-      beat(1, 2, 3);
-      finalizeBy(finalized(), 1, 2, 3);
+
+  /** Members 1 to 3 vote for this block in that round. */
+  void endRound(long round, Header target) {
+    send(votes(VoteKind.PREVOTE, round, target, 1, 2, 3));
+    send(votes(VoteKind.PRECOMMIT, round, target, 1, 2, 3));
+  }
+
+  /** The node is only told that they did. */
+  void justify(long round, Header block) {
+    List<Justification.Precommit> precommits =
+        votes(VoteKind.PRECOMMIT, round, block, 1, 2, 3).stream()
+            .map(Justification.Precommit::of)
+            .toList();
+    Justification proof = new Justification(round, block.id(), precommits, List.of());
+    node.justification(ValidJustification.check(proof, node.position().setId(), set).orElseThrow());
+    settle();
+  }
+
+  Header changeSet(ValidatorSet next) {
+    long slot = slotWhere(1, 0, Math.max(node.head().slot(), node.clock().slot()));
+    now = PARAMS.slotStartMillis(slot);
+    Header change = valid(block(node.head(), slot, 0, next));
+    finalizeBy(change, 1, 2, 3);
+    return change;
+  }
+
+  /** Two processes pass so many slots, and get these members' and each other's heartbeats. */
+  static void beside(Story one, Story other, int slots, int... beating) {
+    one.now = Math.max(one.now, other.now);
+    other.now = one.now;
+    for (int step = 0; step < 6 * slots; step++) {
+      for (Story each : List.of(one, other)) {
+        each.at(each.now + T);
+        each.node.heartbeats((each.equals(one) ? other : one).beats);
+        each.beat(beating);
+      }
     }
   }
 
@@ -522,10 +601,14 @@ final class Story {
         }
       }
     }
+    if (signer != null) {
+      signer.serve(questions);
+    }
   }
 
   private Header judged(Header header, boolean valid) {
-    authorsAfter.putIfAbsent(header.hash(), set);
+    ValidatorSet inherited = authorsAfter.getOrDefault(header.parentHash(), set);
+    authorsAfter.putIfAbsent(header.hash(), requireNonNullElse(header.announcement(), inherited));
     verdicts.put(header.hash(), valid);
     node.executed(header.hash(), valid);
     return whole(header);
@@ -549,6 +632,7 @@ final class Story {
         node.persisted();
       }
       case Effect.Sign(List<SigningRequest> orders) -> node.signed(sign(orders));
+      case Effect.TellSigner(_, ClaimMessage question) -> questions.add(question);
       case Effect.Finalize _ -> node.finalized();
       default -> {}
     }

@@ -1,5 +1,9 @@
 package kestrel.engine.consensus;
 
+import kestrel.protocol.signing.Claim;
+import static kestrel.engine.consensus.Original.positionsOf;
+import kestrel.engine.consensus.Original.Disk;
+import org.junit.jupiter.params.provider.ValueSource;
 import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,37 +20,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** S13 to S17 with two real processes of one key, which hear only what the test passes between. */
+/** S13 to S15 with two real processes of one key, which hear only what the test passes between. */
 class TakeoverTest {
-  enum Disk {
-    EMPTY,
-    COPY
-  }
-
-  private final Story old = new Story(4, 0);
-  private final List<Header> chain = new ArrayList<>();
-
-  TakeoverTest() {
-    old.restart();
-    while (old.sealed.isEmpty()) {
-      chain.add(old.finalizeNextSlot());
-    }
-    assertThat(old.keyState().tenure()).isEqualTo(Tenure.ADMITTED);
-    old.sealed.clear();
-  }
+  private final Original original = new Original();
+  private final Story old = original.story;
 
   /** A liar that is its only peer leaves out the standby's votes, so it never misses a round. */
   @ParameterizedTest
   @EnumSource
   void aKeyThatIsGivenOldRoundsOneByOneDoesNotVoteWhereItsStandbyHas(Disk disk) {
-    Story standby = start(disk);
-    List<Header> missed = work(standby, 12);
+    Story standby = original.startAnother(disk);
+    List<Header> missed = standby.work(12);
     old.slowDown(Effect.Build.class::isInstance);
-    idle(old, 40);
+    old.idle(40);
 
     for (Header block : missed) {
       old.valid(block);
-      idle(old, 1);
+      old.idle(1);
       old.finalizeBy(block, 1, 2, 3);
     }
 
@@ -59,9 +49,9 @@ class TakeoverTest {
   /** The liar also hides that the claim is final, by a precommit of its own for the block below. */
   @Test
   void itStopsOnceTheClaimIsInAnEstimateThoughItSeesNothingFinalized() {
-    Story standby = start(Disk.COPY);
-    Header claiming = work(standby, 1).getFirst();
-    work(standby, 3);
+    Story standby = original.startAnother(Disk.COPY);
+    Header claiming = standby.work(1).getFirst();
+    standby.work(3);
     old.slowDown(Effect.Build.class::isInstance);
     old.at(standby.now);
 
@@ -69,9 +59,9 @@ class TakeoverTest {
     old.precommit(old.finalized(), 3);
     old.prevote(claiming, 1, 2, 3);
     old.precommit(claiming, 1);
-    idle(old, 3);
+    old.idle(3);
 
-    assertThat(old.finalized()).isEqualTo(chain.getLast());
+    assertThat(old.finalized()).isEqualTo(original.chain.getLast());
     assertThat(old.keyState().tenure()).isEqualTo(Tenure.FENCED);
     assertThat(positionsOf(standby))
         .contains(old.node.position())
@@ -80,27 +70,27 @@ class TakeoverTest {
 
   @Test
   void aStandbyWithACopyOfLogAndMirrorSealsNothingWithinTheLease() {
-    Story standby = start(Disk.COPY);
+    Story standby = original.startAnother(Disk.COPY);
 
-    work(standby, 24);
-    idle(old, 24);
+    standby.work(24);
+    old.idle(24);
 
     assertSealApart(standby);
   }
 
   @Test
   void norDoesItInAStall() {
-    Story standby = start(Disk.COPY);
+    Story standby = original.startAnother(Disk.COPY);
 
-    idle(standby, 24, 1, 2, 3);
-    idle(old, 24);
+    standby.idle(24, 1, 2, 3);
+    old.idle(24);
 
     assertSealApart(standby);
   }
 
   @Test
   void aCopyThatHearsTheKeyAtWorkClaimsNothing() {
-    Story copy = start(Disk.COPY);
+    Story copy = original.startAnother(Disk.COPY);
 
     for (int slot = 0; slot < 10; slot++) {
       copy.prevote(copy.finalized(), 0);
@@ -113,16 +103,16 @@ class TakeoverTest {
 
   @Test
   void theOldProcessTakesTheKeyBackOnceTheStandbyHasLongBeenSilent() {
-    List<Header> missed = work(start(Disk.COPY), 3);
+    List<Header> missed = original.startAnother(Disk.COPY).work(3);
     old.slowDown(Effect.Build.class::isInstance);
     old.atSlot(missed.getLast().slot() + 1);
     missed.forEach(block -> old.finalizeBy(old.valid(block), 1, 2, 3));
 
-    work(old, 15);
+    old.work(15);
     assertThat(old.keyState().tenure()).isEqualTo(Tenure.OVERTAKEN);
     assertThat(old.keyState().claim()).isNull();
 
-    work(old, 3);
+    old.work(3);
     assertThat(old.keyState().tenure()).isEqualTo(Tenure.ADMITTED);
     assertThat(old.keyState().trusted()).isTrue();
   }
@@ -130,7 +120,7 @@ class TakeoverTest {
   /** Member 3 prevotes the claim, precommits below it, and falls silent. */
   @Test
   void aStandbyGivesTheKeyBackIfFinalityStopsBetweenTheTwo() {
-    Story standby = start(Disk.EMPTY);
+    Story standby = original.startAnother(Disk.EMPTY);
     old.slowDown(Effect.Build.class::isInstance);
     while (standby.keyState().claim() == null) {
       Header block = standby.finalizeNextSlot();
@@ -146,19 +136,85 @@ class TakeoverTest {
       process.prevote(claiming, 1, 2, 3);
       process.precommit(claiming, 1, 2);
     }
-    idle(old, 15, 1, 2);
-    idle(standby, 17, 1, 2);
+    old.idle(15, 1, 2);
+    standby.idle(17, 1, 2);
     assertThat(old.isVoting()).isFalse();
     assertThat(standby.isVoting()).isFalse();
 
     Challenge withdrawal = standby.node.unechoedClaims().getFirst();
     old.node.heartbeats(List.of(old.heartbeatOf(1, old.node.clock().slot() + 1, withdrawal)));
-    idle(old, 2, 1, 2);
+    old.idle(2, 1, 2);
     assertThat(old.isVoting()).isTrue();
 
     standby.finalizeBy(claiming, 1, 2, 3);
-    idle(standby, 5);
+    standby.idle(5);
     assertThat(standby.isVoting()).isFalse();
+  }
+
+  @Test
+  void anEmptyStandbyVotesWithinFiveSlotsAndMaySealWithinTwentyOne() {
+    Story standby = original.startAnother(Disk.EMPTY);
+    long first = standby.node.clock().slot();
+
+    standby.work(5);
+
+    assertThat(standby.own(PREVOTE)).isNotEmpty();
+    assertThat(standby.logOf(0).slotFloor()).isLessThan(first + 21);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStandbyThatIsStartedInAStallCostsTheOldMachineNothing(boolean restarts) {
+    Story standby = original.startAnother(Disk.EMPTY);
+    standby.idle(10, 1, 2);
+    old.now = standby.now;
+    if (restarts) {
+      original.restart();
+    }
+
+    Story.beside(old, standby, 4, 1, 2);
+
+    assertThat(old.keyState().trusted()).isTrue();
+    assertThat(old.cast.getLast().ballot().position()).isEqualTo(standby.node.position());
+    assertThat(standby.cast).isEmpty();
+  }
+
+  /** The old machine is back, and finalizes the claim before it hears of the withdrawal. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWithdrawalGivesBackTheTrustThatItsClaimAloneTook(boolean isThereAThird) {
+    Story standby = original.startAnother(Disk.EMPTY);
+    List<Header> missed = new ArrayList<>();
+    while (standby.keyState().claim() == null) {
+      missed.add(standby.finalizeNextSlot());
+    }
+    if (isThereAThird) {
+      standby.echoOnce(standby.secretOf(0).claim(old.finalized().number(), 3).toChallenge());
+    }
+    missed.add(standby.nextBlock());
+    standby.idle(17, 1, 2);
+    old.now = standby.now;
+    missed.forEach(block -> old.finalizeBy(old.valid(block), 1, 2, 3));
+    standby.finalizeBy(missed.getLast(), 1, 2, 3);
+    assertThat(old.keyState().trusted()).isFalse();
+
+    Story.beside(old, standby, 4, 1, 2);
+
+    assertThat(old.isVoting()).isNotEqualTo(isThereAThird);
+    assertThat(standby.isVoting()).isFalse();
+  }
+
+  @Test
+  void butNotOnceAVoteHasShownThatTheKeyWasUsed() {
+    Claim claim = old.claimElsewhere();
+    old.finalizeBy(old.nextBlock(), 1, 2, 3);
+    old.prevote(old.finalized(), 0);
+
+    Challenge withdrawal = old.secretOf(0).withdrawalOf(claim);
+    old.node.heartbeats(List.of(old.heartbeatOf(1, old.node.clock().slot(), withdrawal)));
+    old.idle(4, 1, 2);
+
+    assertThat(old.keyState().trusted()).isFalse();
   }
 
   private void assertSealApart(Story standby) {
@@ -166,35 +222,7 @@ class TakeoverTest {
     assertThat(standby.sealed.getFirst().slot()).isGreaterThan(old.sealed.getLast().slot());
   }
 
-  /** It has caught up with the chain and the rounds, and has heard no vote of its key. */
-  private Story start(Disk disk) {
-    SigningLog log = old.logOf(0);
-    Story second = old.secondMachine(disk == Disk.COPY ? log : SigningLog.empty(log.key(), false));
-    chain.forEach(second::valid);
-    long lastRound = old.node.position().round() - 1;
-    second.send(second.votes(PREVOTE, lastRound, chain.getLast(), 1, 2, 3));
-    second.send(second.votes(PRECOMMIT, lastRound, chain.getLast(), 1, 2, 3));
-    assertThat(second.node.position()).isEqualTo(old.node.position());
-    second.at(second.now + Story.T);
-    return second;
-  }
 
-  private static List<Position> positionsOf(Story process) {
-    return process.cast.stream().map(vote -> vote.ballot().position()).toList();
-  }
 
-  private static List<Header> work(Story process, int slots) {
-    List<Header> finalized = new ArrayList<>();
-    while (finalized.size() < slots) {
-      finalized.add(process.finalizeNextSlot());
-    }
-    return finalized;
-  }
 
-  private static void idle(Story process, int slots, int... beating) {
-    for (int step = 0; step < 6 * slots; step++) {
-      process.at(process.now + Story.T);
-      process.beat(beating);
-    }
-  }
 }

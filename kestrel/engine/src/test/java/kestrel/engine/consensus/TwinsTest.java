@@ -21,65 +21,73 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TwinsTest {
   @Test
-  void aKeyThatVotesForAFreshBlockElsewhereIsNeverUsedAgain() {
+  void aKeyThatVotesElsewhereIsNotUsedHere() {
     Story story = new Story(4, 0);
     story.restart();
-    Header fresh = story.nextBlock();
-    story.prevote(fresh, 0);
-    story.beats.clear();
 
-    story.finalizeBy(fresh, 1, 2, 3);
-    story.finalizeBy(story.nextBlock(), 1, 2, 3);
-    story.nextBlock();
-    assertThat(story.node.status().keys().getFirst().contested()).isTrue();
+    for (int slot = 0; slot < 30; slot++) {
+      story.prevote(story.finalized(), 0);
+      story.finalizeNextSlot();
+    }
+
     assertThat(story.cast).isEmpty();
-    assertThat(story.beats).isEmpty();
+    assertThat(story.sealed).isEmpty();
   }
 
   @Test
-  void aKeyVotesOnlyOnceATwinCouldHaveHeardIt() {
+  void aKeyResumesOnlyOnceATwinCouldHaveAnswered() {
     Story story = new Story(4, 0);
     story.restart();
-    long slot = story.slotWhere(1, 0, 1);
-    story.atSlot(slot); // Its one heartbeat of this slot names a head that is not fresh.
-    story.finalizeBy(story.valid(story.block(story.genesis, slot)), 1, 2, 3);
-    assertThat(story.isVoting()).isTrue();
+    story.nextBlock();
+    story.beat(1, 2, 3);
 
-    Header next = story.nextBlock();
     story.at(story.now + 2 * Story.T - 1);
     assertThat(story.cast).isEmpty();
     assertThat(story.node.wakeMillis()).isEqualTo(story.now + 1);
+
     story.at(story.now + 1);
-    assertThat(story.own(PREVOTE)).containsExactly(next.id());
+    assertThat(story.cast).isNotEmpty();
   }
 
   @Test
-  void aKeyThatJoinsTheSetListensAgain() {
-    Story story = seatedAgain();
-    assertThat(story.beats).isEmpty();
-    story.at(story.now + Story.T);
-    assertThat(story.beats).hasSize(1);
-    story.at(story.now + 2 * Story.T - 1);
-    assertThat(story.cast).isEmpty();
-    story.at(story.now + 1);
-    story.endRoundsOfPasses();
+  void ofTwoCopiesThatStartInAStallJustOneGoesOn() {
+    Original original = new Original();
+    Story copy = original.startAnother(Original.Disk.COPY);
+    original.restart();
+    original.story.cast.clear();
 
-    Header next = story.nextBlock();
-    story.at(story.now + 2 * Story.T);
-    assertThat(story.own(PREVOTE)).containsExactly(next.id());
+    Story.beside(original.story, copy, 14, 1, 2);
+
+    assertJustOneSigns(original.story, copy);
   }
 
   @Test
-  void aTwinThatWaitedForTheSameSeatIsHeardBeforeEitherVotes() {
-    Story story = seatedAgain();
-    story.at(story.now + Story.T);
-    story.beat(0);
-    story.nextBlock();
+  void aCopyThatStartsInAStallLeavesTheKeyToTheProcessThatItHears() {
+    Original original = new Original();
+    Story copy = original.startAnother(Original.Disk.COPY);
 
-    assertThat(story.effects(Effect.Sign.class).getLast().orders())
-        .containsExactly(new SigningRequest.Distrust(story.set.member(0), null));
-    assertThat(story.node.status().keys().getFirst().contested()).isTrue();
-    assertThat(story.cast).isEmpty();
+    Story.beside(original.story, copy, 30, 1, 2);
+
+    assertJustOneSigns(original.story, copy);
+  }
+
+
+  @Test
+  void ofTwinsThatWaitedForTheSameSeatJustOneTakesIt() {
+    Story first = new Story(4, 0);
+    Header out = first.changeSet(new ValidatorSet(first.set.members().subList(1, 4)));
+    Story second = first.secondMachine(first.logOf(0));
+    second.finalizeBy(second.valid(out), 1, 2, 3);
+    first.cast.clear();
+    first.sealed.clear();
+
+    for (int slot = 0; slot < 30; slot++) {
+      Header block = slot == 3 ? second.changeSet(second.set) : second.finalizeNextSlot();
+      first.at(second.now);
+      first.finalizeBy(first.valid(block), 1, 2, 3);
+    }
+
+    assertJustOneSigns(first, second);
   }
 
   @Test
@@ -127,25 +135,6 @@ class TwinsTest {
     assertThat(story.toSigner(Wish.class)).allMatch(Wish::isKeyless);
   }
 
-  /** The partner's heartbeat hides the twin's first answer (S7.2), and the second takes 2T. */
-  @Test
-  void aPairListensOnWhenThePartnerBeatsForALaterSlot() {
-    Story story = new Story(4);
-    story.restartBehindSigner(0);
-    for (int block = 0; block < 4; block++) {
-      story.finalizeBy(story.nextBlock(), 1, 2, 3);
-    }
-    story.nextBlock();
-    story.at(Story.PARAMS.slotStartMillis(story.node.clock().slot() + 1) - Story.T);
-    story.connectToSigner(0);
-    story.effects.clear();
-
-    story.at(story.now + Story.T);
-    story.beat(0);
-    story.at(story.now + Story.T);
-
-    assertThat(story.toSigner(Wish.class)).allMatch(Wish::isKeyless);
-  }
 
   @Test
   void aPairThatStartsGivesWayToATwinButNotToItself() {
@@ -172,28 +161,6 @@ class TwinsTest {
     assertThat(story.beats).extracting(each -> each.beat().slot()).containsExactly(next);
   }
 
-  @Test
-  void aHeartbeatThatALaterOneHidesDoesNotShowTheKey() {
-    Story story = new Story(4, 0);
-    story.restart();
-    long slot = story.slotWhere(1, 0, 1);
-    story.atSlot(slot);
-    story.finalizeBy(story.valid(story.block(story.genesis, slot)), 1, 2, 3);
-    story.nextBlock();
-
-    long later = story.node.clock().slot() + 2;
-    Beat ofEarlierRun =
-        new Beat(
-            story.node.position(),
-            later,
-            story.genesis.hash(),
-            Challenge.NONE,
-            Beat.Standing.VOTING);
-    story.node.heartbeats(List.of(story.heartbeat(story.set.member(0), ofEarlierRun)));
-    story.at(story.now + 5 * Story.T);
-    assertThat(story.isVoting()).isTrue();
-    assertThat(story.cast).isEmpty();
-  }
 
   @Test
   void aFoldFromASlotsLastMomentsWaitsForTheNextSlot() {
@@ -211,19 +178,13 @@ class TwinsTest {
     assertThat(story.beats).extracting(each -> each.beat().slot()).containsExactly(next);
   }
 
-  @Test
-  void aLaunchedKeyAsksForTheEchoThatItWillNeedToListen() {
-    Story story = new Story(4, 0);
-    assertThat(story.node.needsEcho()).isTrue();
-    assertThat(new Story(4).node.needsEcho()).isFalse();
-  }
 
   @Test
   void theHeartbeatsOfMembersThatStayOutlastAChangeOfSet() {
     Story story = new Story(4, 0);
-    story.atSlot(story.slotWhere(1, 0, 0));
+    story.atSlot(story.slotWhere(1, 0, 0) - 1);
     story.beat(0, 1);
-    changeSet(story, new ValidatorSet(story.set.members().subList(1, 4)));
+    story.changeSet(new ValidatorSet(story.set.members().subList(1, 4)));
     assertThat(story.node.heldHeartbeats())
         .extracting(Heartbeat::member)
         .containsExactly(story.set.member(1));
@@ -252,20 +213,6 @@ class TwinsTest {
         .containsExactly(lowest);
   }
 
-  @Test
-  void aKeyThatHasSealedIsAtWorkThoughItHasNotVoted() {
-    Story story = new Story(4, 0);
-    story.restart();
-    story.atSlot(story.ownSlotAfterWait());
-    story.beat(1, 2);
-    story.at(story.now + 2 * Story.T);
-    assertThat(story.sealed).hasSize(1);
-
-    story.beat(0);
-
-    assertThat(story.cast).isEmpty();
-    assertThat(story.node.status().keys().getFirst().contested()).isFalse();
-  }
 
   @Test
   void inAStallAKeySealsOnlyOnceATwinCouldHaveAnswered() {
@@ -289,7 +236,7 @@ class TwinsTest {
     story.atSlot(slot - 1);
     story.beat(0, 1, 2);
 
-    story.atSlot(slot);
+    story.at(Story.PARAMS.slotStartMillis(slot) + 5 * Story.T);
 
     assertThat(story.beats.getLast().beat().slot()).isEqualTo(slot);
     assertThat(story.sealed).isEmpty();
@@ -314,47 +261,43 @@ class TwinsTest {
     story.finalizeBy(story.valid(back), 1, 2, 3);
 
     story.atSlot(slot);
-    story.at(story.now + 2 * Story.T - 1);
+    story.idle(1, 1, 2, 3);
+
     assertThat(story.sealed.isEmpty()).isEqualTo(hasTwin);
-
-    story.at(story.now + 1);
-    assertThat(story.sealed).hasSize(1);
   }
 
   @Test
-  void twinsThatAreLaunchedTogetherHearEachOtherInSlotZero() {
-    Story story = new Story(4, 0);
+  void ofTwinsThatAreLaunchedTogetherJustOneSigns() {
+    Story one = Story.launched(1, -1);
+    Story other = Story.launched(2, -1);
+
+    Story.beside(one, other, 10, 1, 2);
+
+    assertJustOneSigns(one, other);
+  }
+
+  /** A pair's node can miss slot 0, and then first beats for slot 1. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaunchedKeyHeedsATwinThatIsFirstHeardInSlotOne(boolean hasTwin) {
+    Story story = Story.launched(1, -1);
     story.atSlot(0);
-    assertThat(story.beats).hasSize(1);
+    story.at(Story.PARAMS.slotStartMillis(1) - 750);
+    if (hasTwin) {
+      story.beatIn(1, 0);
+    }
 
-    story.beat(0);
-    story.nextBlock();
+    story.idle(1);
 
-    assertThat(story.cast).isEmpty();
-    assertThat(story.node.status().keys().getFirst().contested()).isTrue();
+    assertThat(story.sealed.isEmpty()).isEqualTo(hasTwin);
   }
 
-  @Test
-  void aKeyOfASetThatHasYetToTakeOverHearsItsTwinBeforeItSeals() {
-    Story story = new Story(4, 0);
-    changeSet(story, new ValidatorSet(story.set.members().subList(1, 4)));
-    long slot = story.slotWhere(0, 0, story.finalized().slot() + 4);
-    story.atSlot(slot - 1);
-    story.valid(story.block(story.finalized(), slot - 1, 0, story.set));
-    story.sealed.clear();
-
-    story.atSlot(slot);
-    story.beat(0, 1, 2, 3);
-    story.at(story.now + 2 * Story.T);
-
-    assertThat(story.sealed).isEmpty();
-  }
 
   @Test
-  void withNoTwinItCallsAndThenSeals() {
+  void aKeyOfASetThatHasYetToTakeOverCallsAndThenSeals() {
     Story story = incomingInAStall();
 
-    passSlotsBeside(story, 1, 2, 3);
+    story.idle(30, 1, 2, 3);
 
     assertThat(story.beats).hasSizeGreaterThan(20);
     assertThat(story.sealed).isNotEmpty();
@@ -362,30 +305,30 @@ class TwinsTest {
 
   @Test
   void itSealsNothingUntilItsFirstCallCouldHaveBeenAnswered() {
-    Story story = new Story(4, 0);
-    changeSet(story, new ValidatorSet(story.set.members().subList(1, 4)));
-    long slot = story.slotWhere(0, 0, story.finalized().slot() + 4);
-    story.atSlot(slot - 1);
-    story.beat(1, 2, 3);
-    story.atSlot(slot);
-    story.sealed.clear();
+    Story story = incomingInAStall();
+    long firstCall = story.node.clock().slot();
 
-    story.valid(story.block(story.finalized(), slot - 1, 0, story.set));
-    story.at(story.now + Story.T);
-    story.at(story.now + 2 * Story.T - 1);
+    story.idle(4, 1, 2, 3);
+
+    assertThat(story.sealed).isNotEmpty().allMatch(own -> own.slot() >= firstCall + 2);
+  }
+
+  @Test
+  void norWhileItHearsATwin() {
+    Story story = incomingInAStall();
+
+    story.idle(30, 0, 1, 2, 3);
+
     assertThat(story.sealed).isEmpty();
-
-    story.at(story.now + 1);
-    assertThat(story.sealed).hasSize(1);
   }
 
   @Test
   void itStillHeedsATwinOnceItHasSealed() {
     Story story = incomingInAStall();
-    passSlotsBeside(story, 1, 2, 3);
+    story.idle(30, 1, 2, 3);
     story.sealed.clear();
 
-    passSlotsBeside(story, 0, 1, 2, 3);
+    story.idle(30, 0, 1, 2, 3);
 
     assertThat(story.sealed).isEmpty();
   }
@@ -394,49 +337,34 @@ class TwinsTest {
   void aCallCountsInNoQuorum() {
     Story story = incomingInAStall();
 
-    passSlotsBeside(story, 1, 2);
+    story.idle(30, 1, 2);
 
     assertThat(story.node.heldCalls()).isNotEmpty();
     assertThat(story.sealed).isEmpty();
   }
 
-  /** Member 0 has left the set, and the head announces one with it. */
+  /** Member 0 has left the set, an old head announces one with it, and its node has restarted. */
   private static Story incomingInAStall() {
     Story story = new Story(4, 0);
-    changeSet(story, new ValidatorSet(story.set.members().subList(1, 4)));
-    long slot = story.finalized().slot() + 1;
-    story.atSlot(slot);
-    story.valid(story.block(story.finalized(), slot, 0, story.set));
+    story.changeSet(new ValidatorSet(story.set.members().subList(1, 4)));
+    Header back = story.block(story.finalized(), story.finalized().slot() + 1, 0, story.set);
+    story.now = Story.PARAMS.slotStartMillis(back.slot() + 10);
+    story.restart();
+    story.valid(back);
     story.sealed.clear();
     story.beats.clear();
     return story;
   }
 
-  private static void passSlotsBeside(Story story, int... beating) {
-    for (int step = 0; step < 6 * 30; step++) {
-      story.beat(beating);
-      story.at(story.now + Story.T);
-    }
+  private static void assertJustOneSigns(Story one, Story other) {
+    Story idle = one.sealed.isEmpty() ? one : other;
+    Story busy = one.sealed.isEmpty() ? other : one;
+    assertThat(idle.sealed).isEmpty();
+    assertThat(idle.cast).isEmpty();
+    assertThat(busy.sealed).isNotEmpty();
+    assertThat(busy.cast).isNotEmpty();
   }
 
-  private static void changeSet(Story story, ValidatorSet next) {
-    long slot = story.slotWhere(1, 0, story.node.head().slot());
-    story.now = Story.PARAMS.slotStartMillis(slot);
-    story.finalizeBy(story.valid(story.block(story.node.head(), slot, 0, next)), 1, 2, 3);
-  }
 
-  /** Member 0, which has voted before, has left the set and just come back. */
-  private static Story seatedAgain() {
-    Story story = new Story(4, 0);
-    story.restart();
-    story.finalizeBy(story.nextBlock(), 1, 2, 3);
-    story.finalizeBy(story.nextBlock(), 1, 2, 3);
-    story.finalizeBy(story.nextBlock(), 1, 2, 3);
-    assertThat(story.cast).isNotEmpty();
-    changeSet(story, new ValidatorSet(story.set.members().subList(1, 4)));
-    changeSet(story, story.set);
-    story.cast.clear();
-    story.beats.clear();
-    return story;
-  }
+
 }

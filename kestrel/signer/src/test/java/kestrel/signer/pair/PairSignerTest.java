@@ -1117,280 +1117,29 @@ class PairSignerTest {
     assertThat(votes()).containsExactly(BLOCK);
   }
 
-  enum Restart {
-    NONE,
-    IN_THE_CUT,
-    AFTER_THE_CUT,
-    IN_THE_WAIT
-  }
 
-  @ParameterizedTest
-  @EnumSource
-  void aKeyThatTheChainWentOnWithoutSealsNothingInAStandbysLease(Restart restart)
-      throws SignerException {
-    agree(prevote(5, 1));
-    timerMillis = PARAMS.slotStartMillis(100);
-    if (restart == Restart.IN_THE_CUT) {
-      restart();
-    }
-    if (restart == Restart.AFTER_THE_CUT) {
-      Arrays.fill(progress, at(90, 99));
-      restart();
-    }
-    bothReach(at(90, 99), 100);
-    agree(prevote(90, 2));
-    if (restart == Restart.IN_THE_WAIT) {
-      restart();
-    }
 
-    assertFirstSealIsIn(121);
-  }
 
-  @Test
-  void aShortAbsenceInThatWaitBeginsItAnew() throws SignerException {
-    agree(prevote(5, 1));
-    bothReach(at(90, 99), 100);
-    agree(prevote(90, 2));
 
-    bothReach(at(96, 105), 106);
 
-    assertFirstSealIsIn(127);
-  }
 
-  @Test
-  void aKeyThatHelpedToEndALongStallSealsAtOnce() throws SignerException {
-    bothReach(at(9, 10), 99);
-    agree(prevote(9, 1));
 
-    bothReach(at(10, 99), 100);
 
-    assertFirstSealIsIn(100);
-  }
 
-  @Test
-  void soDoesOneThatWasNoMemberInIt() throws SignerException {
-    bothReach(IN_NEXT_SET, 100);
-    showEndInRound(A, 6);
 
-    assertFirstSealIsIn(100);
-  }
 
-  @Test
-  void aNodeCannotMakeAKeyWaitBesideItsPartner() throws SignerException {
-    agree(prevote(5, 1));
-    timerMillis = PARAMS.slotStartMillis(100);
 
-    say(B, at(90, 99));
 
-    assertFirstSealIsIn(100);
-  }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aNodeThatIsBackGetsNoSealByTheConsentOfOneThatIsStillBehind(boolean hasSetEnded)
-      throws SignerException {
-    agree(prevote(5, 1));
-    timerMillis = PARAMS.slotStartMillis(100);
-    say(A, hasSetEnded ? IN_NEXT_SET : at(90, 99));
 
-    agree(draft(100, 1));
 
-    assertThat(heard(A, Sealed.class)).isEmpty();
-  }
 
-  @Test
-  void butTheOneThatIsBehindIsGivenWorkAndSoFallsAbsent() throws SignerException {
-    agree(prevote(5, 1));
-    timerMillis = PARAMS.slotStartMillis(100);
-    progress[A] = IN_NEXT_SET;
-    say(A, progress[A]);
-
-    say(A, draft(100, 1));
-    Wish passedOn = last(B, Wish.class);
-    assertThat(passedOn.isKeyless()).isTrue();
-    say(B, new Answer(passedOn.id(), Reply.Wait.WORK));
-    pass(6000, A, B);
-
-    assertThat(isPresent(B)).isFalse();
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void aKeyThatComesBackJustAsASetTakesOverWaitsToo(Restart restart) throws SignerException {
-    agree(prevote(5, 1));
-    timerMillis = PARAMS.slotStartMillis(100);
-    if (restart == Restart.AFTER_THE_CUT) {
-      Arrays.fill(progress, IN_NEXT_SET);
-    }
-    if (restart == Restart.IN_THE_CUT || restart == Restart.AFTER_THE_CUT) {
-      restart();
-    }
-    bothReach(IN_NEXT_SET, 100);
-    agree(draft(100, 3));
-    agree(firstPrevoteOfNextSet());
-    showEndInRound(A, 90);
-    showEndInRound(B, 90);
-    assertThat(votes()).contains(BLOCK);
-    if (restart == Restart.IN_THE_WAIT) {
-      restart();
-    }
-
-    assertFirstSealIsIn(121);
-  }
-
-  @Test
-  void aRestartBeforeTheSetsEndIsShownDoesNotSpareItThatWait() throws SignerException {
-    agree(prevote(5, 1));
-    bothReach(IN_NEXT_SET, 100);
-    agree(firstPrevoteOfNextSet());
-
-    restart();
-    showEndInRound(A, 90);
-    showEndInRound(B, 90);
-
-    assertFirstSealIsIn(121);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"6, 90", "90, 6"})
-  void aKeyThatHelpedToEndTheSetSealsOnceEitherNodeShowsThat(long first, long second)
-      throws SignerException {
-    failsOver = true;
-    restart();
-    agree(prevote(5, 1));
-    bothReach(IN_NEXT_SET, 100);
-    assertThat(heard(A, Ask.class)).contains(new AskVotes(7));
-    agree(draft(100, 1));
-
-    showEndInRound(A, first);
-    showEndInRound(B, second);
-
-    assertThat(heard(A, Sealed.class)).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void whatWaitsForThatIsNotSignedWithoutANodeThatHasComeBack(boolean refuses)
-      throws SignerException {
-    agree(prevote(5, 1));
-    bothReach(IN_NEXT_SET, 100);
-    Wish wish = firstPrevoteOfNextSet();
-    say(A, wish);
-    signer.disconnected(B);
-    step();
-
-    connect(B);
-    if (refuses) {
-      say(B, new Answer(wish.id(), new Reply.Refusal(wish.base().hash(), "B3")));
-    }
-    assertThat(isPresent(B)).isTrue();
-    showEndInRound(A, 6);
-
-    assertThat(votes()).doesNotContain(BLOCK);
-    if (!refuses) {
-      agree(wish);
-      assertThat(votes()).contains(BLOCK);
-    }
-  }
-
-  @Test
-  void ifNoNodeShowsItTheKeyVotesAfterTwoSlotsAndWaitsToSeal() throws SignerException {
-    agree(prevote(5, 1));
-    bothReach(IN_NEXT_SET, 100);
-    agree(firstPrevoteOfNextSet());
-
-    pass(2 * 6000, A, B);
-
-    assertThat(votes()).contains(BLOCK);
-    assertFirstSealIsIn(122);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void aKeyWaitsTooIfAJustificationMadeFRecentBeforeTheRoundMoved(
-      boolean restarts, boolean hasSetEnded) throws SignerException {
-    bothReach(at(6, 11), 12);
-    agree(prevote(6, 1));
-    bothReach(at(6, 97), 98);
-    if (restarts) {
-      restart();
-    }
-
-    bothReach(hasSetEnded ? IN_NEXT_SET : at(90, 99), 100);
-    if (hasSetEnded) {
-      showEndInRound(A, 90);
-      showEndInRound(B, 90);
-    }
-
-    assertFirstSealIsIn(121);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"22, 100", "23, 121"})
-  void aLeapOfOver16RoundsMakesItWaitThoughTheRoundHasJustMoved(long round, long firstSeal)
-      throws SignerException {
-    agree(prevote(5, 1));
-    bothReach(at(6, 97), 98);
-
-    bothReach(at(round, 99), 100);
-
-    assertFirstSealIsIn(firstSeal);
-  }
-
-  @Test
-  void anOrdinaryChangeOfSetHoldsNoVoteBack() throws SignerException {
-    bothReach(at(6, 98), 99);
-
-    bothReach(IN_NEXT_SET, 100);
-    agree(firstPrevoteOfNextSet());
-
-    assertThat(votes()).contains(BLOCK);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"10, false", "99, false", "10, true"})
-  void failingOverAKeyWaitsThoughOnlyOneNodeIsBack(long othersFinalizedSlot, boolean reconnects)
-      throws SignerException {
-    failsOver = true;
-    restart();
-    say(A, prevote(5, 1));
-    timerMillis = PARAMS.slotStartMillis(100);
-    say(A, at(5, othersFinalizedSlot));
-    if (reconnects) {
-      signer.disconnected(B);
-      signer.connected(B);
-    }
-
-    say(B, at(90, 99));
-    say(B, draft(120, 1));
-    say(B, draft(121, 2));
-
-    assertThat(heard(B, Sealed.class)).map(sealed -> sealed.header().slot()).containsExactly(121L);
-  }
-
-  @Test
-  void failingOverAKeyWaitsThoughTheNodeThatIsBackIsAbsent() throws SignerException {
-    failsOver = true;
-    restart();
-    say(A, prevote(5, 1));
-    timerMillis = PARAMS.slotStartMillis(100);
-    pass(4000, A);
-
-    say(B, at(90, 99));
-    say(B, draft(120, 1));
-    say(B, draft(121, 2));
-
-    assertThat(heard(B, Sealed.class)).map(sealed -> sealed.header().slot()).containsExactly(121L);
-  }
 
   private static Wish firstPrevoteOfNextSet() {
     Ballot ballot = new Ballot(IN_NEXT_SET.position(), VoteKind.PREVOTE, BLOCK);
     return new Wish.ToVote(ballot, List.of(KEY));
   }
 
-  private void showEndInRound(int node, long round) throws SignerException {
-    say(node, new ShowVotes(precommits(7, round, BLOCK, 0, 1, 2)));
-  }
 
   private void bothReach(Progress told, long wallSlot) throws SignerException {
     timerMillis = PARAMS.slotStartMillis(wallSlot);
@@ -1399,13 +1148,6 @@ class PairSignerTest {
     say(B, told);
   }
 
-  private void assertFirstSealIsIn(long slot) throws SignerException {
-    if (slot > 100) {
-      agree(draft(slot - 1, 1));
-    }
-    agree(draft(slot, 2));
-    assertThat(heard(A, Sealed.class)).map(sealed -> sealed.header().slot()).containsExactly(slot);
-  }
 
   private void goOnAloneTo(Position position) throws SignerException {
     showEndOfSet(B, 6, 0, 1, 2);
