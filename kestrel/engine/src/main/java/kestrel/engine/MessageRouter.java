@@ -30,6 +30,7 @@ import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerConnections;
 import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.Prices;
+import kestrel.engine.peers.Routes;
 import kestrel.engine.peers.StatusBeacon;
 import kestrel.engine.sync.RequestServer;
 import kestrel.engine.sync.Sync;
@@ -41,7 +42,6 @@ import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
-import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Answer;
 import kestrel.protocol.wire.AskEcho;
@@ -58,6 +58,7 @@ import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Peers;
 import kestrel.protocol.wire.Request;
+import kestrel.protocol.wire.Route;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.Votes;
@@ -71,8 +72,9 @@ public final class MessageRouter {
   private final PeerContext context;
   private final Consensus consensus;
   private final RecentTransactions recent = new RecentTransactions();
-  private final PeerConnections roster;
+  final PeerConnections roster;
   private final StatusBeacon beacon;
+  private final Routes routes;
   private final VoteSources voteSources;
   private final VoteGossip votes;
   private final VoteFetch voteFetch;
@@ -91,6 +93,7 @@ public final class MessageRouter {
     this.context = new PeerContext(consensus, settings, random);
     this.consensus = consensus;
     this.beacon = new StatusBeacon(context);
+    this.routes = new Routes(context);
     this.voteSources = new VoteSources(context);
     this.votes = new VoteGossip(context);
     this.voteFetch = new VoteFetch(context, voteSources);
@@ -125,6 +128,7 @@ public final class MessageRouter {
     folding.advance();
     claims.advance();
     consensus.takeNews().forEach(this::spread);
+    routes.advance();
     beacon.advance();
     context.load.advance();
     admission.advance();
@@ -172,12 +176,8 @@ public final class MessageRouter {
     roster.connected(connection, beacon.current());
   }
 
-  public void dialFailed(Address address) {
-    roster.dialFailed(address);
-  }
-
   public void disconnected(Event.Disconnected end) {
-    withPeer(end.peer(), end.garbled() ? roster::removeOffender : roster::remove);
+    withPeer(end.peer(), peer -> roster.disconnected(peer, end));
   }
 
   public void received(Event.Received received) {
@@ -261,9 +261,16 @@ public final class MessageRouter {
     heartbeats.sendSoon();
   }
 
+  /** A client has a use for the pool, here or at a peer whose copies this node keeps (N13.1). */
+  public void clientCame() {
+    if (context.clientCame()) {
+      routes.reconsider();
+    }
+  }
+
   public void pooled(List<RankedTransaction> transactions, boolean local) {
     if (local) {
-      context.clientSubmitted();
+      clientCame();
     }
     for (RankedTransaction transaction : transactions) {
       RecentTransactions.Entry entry = recent.pool(transaction, context.now());
@@ -299,6 +306,7 @@ public final class MessageRouter {
         sync.lookAgain();
       }
       case Wants theirs -> receive(peer, theirs);
+      case Route route -> receive(peer, route);
       case WantEntries want -> sync.announcer.receive(peer, want);
       case Votes batch -> {
         if (voteFetch.receive(peer, batch)) {
@@ -331,6 +339,13 @@ public final class MessageRouter {
     transactionGossip.wantsChanged(peer, before);
   }
 
+  private void receive(Peer peer, Route route) {
+    peer.route = route;
+    routes.reconsider();
+    wants.reconsider();
+    votes.routesChanged();
+  }
+
   private void receive(Peer peer, Status status) {
     boolean isFirst = !peer.hasStatus();
     Position before = peer.status().position();
@@ -346,6 +361,8 @@ public final class MessageRouter {
       votes.forget(peer);
       heartbeats.forget(peer);
       heartbeats.sendSoon();
+      wants.reconsider();
+    } else if (before.round() > 0 && !status.followsVotes()) {
       wants.reconsider();
     }
     if (!before.equals(status.position())) {
@@ -384,6 +401,7 @@ public final class MessageRouter {
   }
 
   private void welcome(Peer peer) {
+    routes.reconsider();
     wants.reconsider();
     votes.sendSoon();
     heartbeats.sendSoon();
@@ -394,6 +412,7 @@ public final class MessageRouter {
   }
 
   private void forget(Peer peer) {
+    routes.forget(peer);
     votes.forget(peer);
     heartbeats.forget(peer);
     voteFetch.forget(peer);
