@@ -130,7 +130,7 @@ function toyRecall(...names: string[]) {
   const node = {
     keepers: { isRecalling: true, atStart, note: async () => true },
     told: { finalized: { number: 0 } },
-    consensus: { slots: { millis: 300 } },
+    consensus: { slots: { U: 300 } },
   };
   const peer = { ...keeper, status: { finalizedNumber: 9 }, knows: () => true, send() {} };
   const peers = Object.assign(new EventEmitter(), {

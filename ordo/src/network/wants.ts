@@ -2,7 +2,7 @@
 
 import { isDeepStrictEqual } from "node:util";
 import { EMPTY } from "../codec/scale.js";
-import { STALL_AGE } from "../consensus/clock.js";
+import { STALL_UNITS } from "../consensus/clock.js";
 import type { Node } from "../node/node.js";
 import { higher, lower, REPORT_PRIORITY } from "../pool/priority.js";
 import { sample } from "./addresses.js";
@@ -10,7 +10,7 @@ import { EVERYONE, toBitmap } from "./members.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
-/** These have most credit, and have been first most often. The others are drawn each slot. */
+/** These have most credit, and have been first most often. The others are drawn anew in each U. */
 const KEPT_SOURCES = 3;
 const VOTE_SOURCES = 4;
 const OFFER_SOURCES = 8;
@@ -28,10 +28,10 @@ export class Wants {
   ) {
     peers.on("joined", this.tell.bind(this));
     peers.on("turn", this.tell.bind(this));
-    peers.on("slot", () => this.onSlot());
+    peers.on("unit", () => this.onUnit());
   }
 
-  onSlot(): void {
+  onUnit(): void {
     const { connected } = this.peers;
     const shuffled = sample(connected, connected.size);
     const best = shuffled.toSorted((a, b) => b.credit - a.credit || b.firsts - a.firsts);
@@ -62,9 +62,10 @@ export class Wants {
 
   /** Judged by signed blocks and votes, since a Status can lie. */
   private get isBehind(): boolean {
-    const { tree, rounds, set } = this.node.consensus;
+    const { tree, rounds, set, slots } = this.node.consensus;
     const lagsInBlocks = [...tree.unexecuted].some((block) => {
-      const isFar = block.header.number > tree.head.header.number + 1 && !tree.isEarly(block);
+      const isFar =
+        block.header.number > tree.head.header.number + slots.perUnit && !tree.isEarly(block);
       return isFar && block.firstNotValid?.status === "whole";
     });
     const lagsInVotes = [...rounds.polls].some(([round, polls]) => {
@@ -76,7 +77,7 @@ export class Wants {
   /** N8: while finality lags, each peer in turn is asked for the heartbeats that are not held. */
   private unheard(peer: Peer): Buffer {
     const { isStalled, heartbeats, set, clock, slots } = this.node.consensus;
-    if (!isStalled && (clock.finalityAge < STALL_AGE || heartbeats.byMember.size === 0))
+    if (!isStalled && (!clock.hasStoodFor(STALL_UNITS) || heartbeats.byMember.size === 0))
       return EMPTY;
     if (
       [...this.peers.connected][Math.floor(clock.timer / slots.T) % this.peers.connected.size] !==
