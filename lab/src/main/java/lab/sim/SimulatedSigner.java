@@ -17,7 +17,6 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
-import kestrel.protocol.block.Challenge;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.signer.FollowedSetFile;
 import kestrel.signer.MemoryDisk;
@@ -41,7 +40,6 @@ final class SimulatedSigner {
     final long[] lastArrivalMillis = new long[2];
     long heardMillis = world.agenda.now();
     long heardBySignerMillis;
-
 
     /** When the last message on it that was slow arrived, or else when it was made. */
     long troubledMillis = world.agenda.now();
@@ -242,7 +240,7 @@ final class SimulatedSigner {
         && link.number == effect.connection()) {
       promises.saying(link.seat(), effect.message());
       world.twinPromises.said(node, effect.message());
-        world.termPromises.said(node, link.life, effect.message());
+      world.termPromises.said(node, link.life, effect.message());
       world.passPromises.said(node, effect.message());
       SignerMessage said = wrongRulesOf(node.machine).twist(effect.message());
       madness.twist(node.machine, said).forEach(message -> say(link, message));

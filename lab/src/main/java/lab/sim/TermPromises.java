@@ -20,8 +20,8 @@ import kestrel.protocol.vote.Ballot;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Two admitted processes never vote in one round, nor seal on one parent. That leaves twins
- * only the ways to sign twice that no design can close, and those alone are excused here.
+ * Two admitted processes never vote in one round, nor seal on one parent. That leaves twins only
+ * the ways to sign twice that no design can close, and those alone are excused here.
  *
  * <p>A pair's process is its signer, and its nodes are judged by their wishes, signed or not.
  */

@@ -1,7 +1,5 @@
 package lab.sim;
 
-import kestrel.crypto.Hash;
-import kestrel.protocol.scale.ScaleReader;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -16,19 +14,21 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.consensus.Consensus;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.Wish;
+import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Beat;
 import kestrel.signer.Signer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A twin that is not admitted does not begin to sign beside one that it can hear (S6.2).
- * Whether it could is judged by the wires and the machines, and not by what it heard.
+ * A twin that is not admitted does not begin to sign beside one that it can hear (S6.2). Whether it
+ * could is judged by the wires and the machines, and not by what it heard.
  */
 final class TwinPromises {
   /** On quick wires, so many hops carry a heartbeat and its answer within 2T. */
@@ -234,5 +234,4 @@ final class TwinPromises {
     return stoodDown.contains(process)
         || process.engine.consensus().keyStates().stream().anyMatch(state -> !state.trusted());
   }
-
 }

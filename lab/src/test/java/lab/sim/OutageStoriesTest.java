@@ -149,13 +149,19 @@ class OutageStoriesTest {
       Machine backup = world.machines.getLast();
       SimulatedNode process = requireNonNull(first.process);
       stop(world.machinesOf(Scenario.Role.SOUND).subList(0, tolerated));
+      world.machinesOf(Scenario.Role.SOUND).forEach(peer -> backup.bootNodes.add(peer.address));
       boolean isCopy = world.dice.percent(50);
       MemoryDisk log = isCopy ? first.log.copy() : new MemoryDisk();
       MemoryDisk mirror = isCopy ? first.mirror.copy() : new MemoryDisk();
       pass(world.dice.oneOf(0, 2, 12));
       world.agenda.after(world.dice.nextLong(world.slots(6)), () -> start(backup, log, mirror));
       pass(world.dice.oneOf(0, 0, 3));
-      world.dice.<Runnable>oneOf(process::pause, process::cutPower, () -> cut(List.of(first), members)).run();
+      world
+          .dice
+          .oneOf(
+              List.<Runnable>of(
+                  process::pause, process::cutPower, () -> cut(List.of(first), members)))
+          .run();
       pass(world.dice.oneOf(6, 10, 24));
       world.wires.mend();
       process.resume();

@@ -30,7 +30,11 @@ class PairStoriesTest {
     @Override
     public Long apply(String name, Long number) {
       Story story =
-          new Story(number, name.equals("pair on standby"), name.equals("many keys") ? LODGERS : 0, name.equals("cut pair") ? (int) (number % 3) * 4 : 0);
+          new Story(
+              number,
+              name.equals("pair on standby"),
+              name.equals("many keys") ? LODGERS : 0,
+              name.equals("cut pair") ? (int) (number % 3) * 4 : 0);
       return switch (name) {
         case "frozen signer" -> story.thawASignerAsItsStandbyIsCutOff();
         case "cut pair" -> story.bringAPairBackAsItsStandbyIsCutOff();

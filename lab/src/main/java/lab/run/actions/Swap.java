@@ -14,8 +14,8 @@ import lab.scenario.Step;
 
 /**
  * Gives the target's nodes and their signers another build, one process at a time and in an order
- * that the seed decides. Each keeps its folders and its configuration, and is given no command.
- * A pair goes over in the order that its guide gives: one node, the signer, and the other node.
+ * that the seed decides. Each keeps its folders and its configuration, and is given no command. A
+ * pair goes over in the order that its guide gives: one node, the signer, and the other node.
  */
 final class Swap implements Action {
   private final Build build;
@@ -54,7 +54,9 @@ final class Swap implements Action {
     }
   }
 
-  /** A node may refuse a signer of another build, so the first need vote only once it has its own. */
+  /**
+   * A node may refuse a signer of another build, so the first need vote only once it has its own.
+   */
   private void swapPair(Turn turn, LiveSigner signer, List<LiveNode> nodes)
       throws IOException, InterruptedException {
     swap(turn, nodes.getFirst(), false);

@@ -1,6 +1,5 @@
 package kestrel.engine.consensus;
 
-import kestrel.engine.validator.SealRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -43,6 +42,7 @@ import kestrel.engine.validator.KeyState;
 import kestrel.engine.validator.LocalValidators;
 import kestrel.engine.validator.OwnKeys;
 import kestrel.engine.validator.SavedHeaders;
+import kestrel.engine.validator.SealRules;
 import kestrel.engine.validator.ShadowVoter;
 import kestrel.engine.validator.Voter;
 import kestrel.engine.validator.WriteSequencer;
@@ -127,7 +127,8 @@ public final class Consensus {
     keys = new LocalValidators(start, clock, tree, progress, votes, heartbeats, writes);
     beating = new HeartbeatSender(start, clock, freshness, tree, progress, votes, heartbeats, keys);
     SealRules seals = new SealRules(clock, tree, progress, votes, heartbeats, keys);
-    claims = new ClaimRules(genesis.params(), clock, tree, progress, votes, heartbeats, keys, seals);
+    claims =
+        new ClaimRules(genesis.params(), clock, tree, progress, votes, heartbeats, keys, seals);
     shadow = new ShadowVoter(votes);
     authoring = new BlockAuthor(genesis, tree, turns, keys, seals, heartbeats, outbox);
     expiry = new Expiry(tree, clock);
@@ -190,7 +191,6 @@ public final class Consensus {
   public void tick(long timerMillis) {
     clock.tick(timerMillis);
   }
-
 
   /** The wall clock has been set, and is now this far ahead of the timer. */
   public void wallClockMoved(long offsetMillis) {
@@ -734,9 +734,7 @@ public final class Consensus {
   /** R5.3: whether the node itself holds so many keys that nothing is finalized without it. */
   public boolean isSufficient() {
     return holder instanceof OwnKeys
-        && keyStates().stream()
-                .filter(key -> key.member() && key.voting())
-                .count()
+        && keyStates().stream().filter(key -> key.member() && key.voting()).count()
             >= checkpoint().set().threshold();
   }
 

@@ -33,7 +33,6 @@ public final class HeaderAdmission {
   /** Each costs a check of its seal, whenever a block arrives above it. */
   public static final int MAX_ANCESTORS_BROUGHT_IN = 16;
 
-
   private final Header genesis;
   private final EngineLimits limits;
   private final BlockTree tree;
@@ -113,7 +112,6 @@ public final class HeaderAdmission {
         .distinct()
         .toList();
   }
-
 
   /** D3: the needed headers that have failed B3 since this was last asked, by hash. */
   public Map<Hash, Header> takeFailed() {

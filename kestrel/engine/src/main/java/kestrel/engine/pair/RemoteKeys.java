@@ -13,7 +13,6 @@ import kestrel.crypto.Signature;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.forkchoice.BlockTree;
-import kestrel.engine.forkchoice.HeaderAdmission;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.grandpa.VotePool;
 import kestrel.engine.validator.KeyHolder;

@@ -60,7 +60,9 @@ final class SignerSession {
 
   /** Comes before the partner is answered, in every step. */
   void noteFinalized() {
-    isAway &= parts.clock().slot() - parts.tree().finalized().header.slot() > parts.genesis().params().slotsIn(BEHIND_UNITS);
+    isAway &=
+        parts.clock().slot() - parts.tree().finalized().header.slot()
+            > parts.genesis().params().slotsIn(BEHIND_UNITS);
   }
 
   /** G3: the partner may have pruned what this node lacks. No stall alone makes this true. */

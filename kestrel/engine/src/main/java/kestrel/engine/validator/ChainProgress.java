@@ -1,11 +1,10 @@
 package kestrel.engine.validator;
 
-import kestrel.protocol.block.ChainParams;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
+import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
-import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.HighSlot;
 import org.jspecify.annotations.Nullable;
 
@@ -70,9 +69,6 @@ public final class ChainProgress {
     caughtUp |= hasFinalizedEcho;
   }
 
-
-
-
   /** G8. */
   public void renewChallenge(Challenge run) {
     tree.renewChallenge(run);
@@ -91,11 +87,6 @@ public final class ChainProgress {
   public boolean needsEcho() {
     return !hasFinalizedEcho && !tree.head().isFresh;
   }
-
-
-
-
-
 
   boolean hasLongStalled() {
     return slotsSinceFinality() >= params.slotsIn(QuietWatch.ABSENCE_UNITS);

@@ -1,6 +1,5 @@
 package kestrel.engine.validator;
 
-import kestrel.protocol.signing.SigningLog;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import kestrel.engine.grandpa.VotePool;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.signing.Claim;
+import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
@@ -76,8 +76,7 @@ public final class ClaimRules {
   public boolean giveWayBefore(LiveBlock next) {
     boolean mustWrite = false;
     for (LocalValidator own : keys.active()) {
-      if (!(own instanceof SharedValidator)
-          && own.claimant.isOvertakenBy(next, own.log.term())) {
+      if (!(own instanceof SharedValidator) && own.claimant.isOvertakenBy(next, own.log.term())) {
         if (own.log.trusted()) {
           keys.order(own, new SigningRequest.Distrust(own.key, null));
           own.isOvertaken = true;
@@ -178,7 +177,6 @@ public final class ClaimRules {
     return true;
   }
 
-
   /** S15.1. A key with a trusted log has no need to, since it can resume. */
   private boolean withdraw(LocalValidator own, Claimant claimant) {
     return !own.log.trusted() && claimant.withdraw(own.log.term(), clock.timerMillis());
@@ -233,9 +231,6 @@ public final class ClaimRules {
     }
     return claimant.quiet.endMillis(keys.isMember(own));
   }
-
-
-
 
   /** N12.1: the claims that the head's chain has yet to count, and the withdrawals. */
   public List<Challenge> unechoed() {

@@ -1,11 +1,11 @@
 package kestrel.engine.validator;
 
-import java.util.Set;
-import java.util.HashSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
@@ -34,7 +34,6 @@ public final class HeartbeatPool {
   /** Longer than it takes a stall to make every led member beat. */
   private static final int STALL_UNITS_TO_GO_BACK = 5;
 
-
   private record Held(Heartbeat heartbeat, long sinceMillis) {
     Beat beat() {
       return heartbeat.beat();
@@ -58,7 +57,6 @@ public final class HeartbeatPool {
 
   /** S7: likewise, of keys that are not members. These count for nothing but to show a twin. */
   private final Map<Key, List<Held>> calls = new LinkedHashMap<>();
-
 
   /** The members that have a heartbeat which agrees. */
   private final Set<Key> agreeing = new HashSet<>();
@@ -150,7 +148,9 @@ public final class HeartbeatPool {
     dropStale(byMember);
     dropStale(calls);
     agreeing.clear();
-    byMember.keySet().stream().filter(key -> of(key).stream().anyMatch(this::agrees)).forEach(agreeing::add);
+    byMember.keySet().stream()
+        .filter(key -> of(key).stream().anyMatch(this::agrees))
+        .forEach(agreeing::add);
   }
 
   private Nearness nearness() {
@@ -199,16 +199,12 @@ public final class HeartbeatPool {
     }
   }
 
-
-
   /** S4: how many members have not gone on without a key of this node. */
   long countBackers(boolean isKeyMember) {
     Position here = votes.position();
     Position furthest = isKeyMember ? here : new Position(here.setId(), Long.MAX_VALUE);
     return countMembers(beat -> isLevel(beat, furthest));
   }
-
-
 
   /** G3: whether more than f members are level, so that the network has not left this node. */
   public boolean anHonestMemberIsLevel(Predicate<Key> isOwn) {
@@ -239,7 +235,6 @@ public final class HeartbeatPool {
         .filter(held -> held.stream().map(Held::beat).anyMatch(counts))
         .count();
   }
-
 
   /** N12.1. */
   public boolean anyCarries(Challenge value) {

@@ -1,9 +1,7 @@
 package kestrel.engine.validator;
 
-import kestrel.protocol.signing.Claim;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.List;
 import java.util.function.Supplier;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.BlockTree;
@@ -12,9 +10,9 @@ import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.VotePool;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Beat;
-import kestrel.protocol.vote.Position;
 import org.jspecify.annotations.Nullable;
 
 /** S7: when this node's keys sign heartbeats, and what those say. */
@@ -207,5 +205,4 @@ public final class HeartbeatSender {
   private Challenge ownValueOf(LocalValidator own) {
     return requireNonNullElse(own.claimMessage(tree.finalized()), freshness.challenge());
   }
-
 }

@@ -28,16 +28,11 @@ public sealed class LocalValidator permits SharedValidator {
   /** S15.1: nothing but that claim speaks against the log. */
   boolean mayRegainTrust;
 
-
-
-
-
   /** S8.1: where it resumed, if that is how it came to be voting. */
   @Nullable Position resumedAt;
 
   /** S8.1: it has resumed, and an earlier run may have voted in the next set. */
   boolean mayHaveLeftSet;
-
 
   /** S7.1: the last of its claims that one of its heartbeats has carried. */
   @Nullable Claim sentClaim;
@@ -48,7 +43,6 @@ public sealed class LocalValidator permits SharedValidator {
     this.log = log;
     this.listening = new Listening(params);
   }
-
 
   void setVoting(boolean nowVoting) {
     voting = nowVoting;
@@ -108,21 +102,15 @@ public sealed class LocalValidator permits SharedValidator {
     return log.isAheadOf(position);
   }
 
-
-
-
   /** S3.1. */
   boolean mayCast(Ballot ballot) {
     return log.maySign(ballot.position(), ballot.kind());
   }
 
-
-
   /** S6.2: whether another process signed this heartbeat of the key. */
   boolean isTwins(Beat beat) {
     return !listening.hasSigned(beat);
   }
-
 
   /** The copy of the log runs ahead by the orders in flight. */
   void record(SigningRequest order) {

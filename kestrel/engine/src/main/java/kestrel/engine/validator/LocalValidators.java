@@ -1,27 +1,21 @@
 package kestrel.engine.validator;
 
-import kestrel.protocol.vote.Heartbeat;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import kestrel.crypto.Key;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.BlockTree;
-import kestrel.engine.forkchoice.HeaderAdmission;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.RoundState;
 import kestrel.engine.grandpa.VotePool;
-import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ChainParams;
-import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.signing.Claim;
@@ -30,6 +24,7 @@ import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
+import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +34,6 @@ public final class LocalValidators {
   /** S4: how far past the confirmed clock a key seals on its own clock's word. */
   private static final int AHEAD_UNITS = 3;
 
-
-
-
   private final ChainParams params;
   private final SlotClock clock;
   private final BlockTree tree;
@@ -50,7 +42,6 @@ public final class LocalValidators {
   private final HeartbeatPool heartbeats;
   private final WriteSequencer writes;
   private final Map<Key, LocalValidator> keys = new TreeMap<>();
-
 
   private final long startedMillis;
   private boolean failed;
@@ -141,19 +132,9 @@ public final class LocalValidators {
         || heartbeats.hasQuorum(beat -> beat.position().equals(here));
   }
 
-
-
-
-
-
   static boolean endsSet(@Nullable LiveBlock block) {
     return block != null && !block.isFinalized() && block.header.announcement() != null;
   }
-
-
-
-
-
 
   /** S2: no earlier run can have signed for such a slot, if the clocks were right. */
   boolean isNew(long slot) {
@@ -167,13 +148,13 @@ public final class LocalValidators {
 
   /** S4: whether the slot is near enough to the confirmed clock. */
   boolean isBorneOut(long slot) {
-    return params.slotStartMillis(slot - params.slotsIn(AHEAD_UNITS)) <= clock.confirmedMillis();
+    return params.slotStartMillis(slot)
+        <= clock.confirmedMillis() + AHEAD_UNITS * params.unitMillis();
   }
 
   void seal(Key key, UnsealedHeader header) {
     order(requireNonNull(keys.get(key)), new SigningRequest.Seal(key, header, finalizedSlot()));
   }
-
 
   /** S6.2 and S8.1: the current set has replaced this one. */
   public void noteSetChanged(ValidatorSet before) {
@@ -189,12 +170,6 @@ public final class LocalValidators {
       }
     }
   }
-
-
-
-
-
-
 
   /** When, on the timer, a key may next stop listening or yielding. */
   public long nextWaitMillis() {
@@ -212,17 +187,13 @@ public final class LocalValidators {
     return timerMillis > clock.timerMillis() ? timerMillis : Long.MAX_VALUE;
   }
 
-
-
-
-
   void silence(LocalValidator own) {
     own.silence(clock.timerMillis());
   }
 
-
-
-  /** S6.1: a vote has come to be held, which may be one that this node does not remember signing. */
+  /**
+   * S6.1: a vote has come to be held, which may be one that this node does not remember signing.
+   */
   public void noteHeld(Vote vote) {
     LocalValidator own = keys.get(vote.voter());
     if (own != null && !failed && own.log.misses(vote.ballot())) {
@@ -238,7 +209,8 @@ public final class LocalValidators {
         && own.isTwins(beat)
         && heartbeats.agrees(beat)
         && beat.standing() != Beat.Standing.UNTRUSTED) {
-      long sinceMillis = own instanceof SharedValidator shared ? shared.startedMillis : startedMillis;
+      long sinceMillis =
+          own instanceof SharedValidator shared ? shared.startedMillis : startedMillis;
       own.listening.hear(tree.isFresh(beat.head()), clock.timerMillis());
       if (!own.isAdmitted() && isNew(beat.slot(), sinceMillis)) {
         own.listening.yieldUnlessItOutranks(beat, own.voting, clock.timerMillis());
@@ -264,7 +236,6 @@ public final class LocalValidators {
   boolean isYielding(LocalValidator own) {
     return clock.timerMillis() < own.listening.yieldsUntilMillis();
   }
-
 
   /** S8. */
   public boolean resume() {
@@ -306,8 +277,6 @@ public final class LocalValidators {
     return active().stream()
         .anyMatch(own -> own.voting && !own.passesAt(votes.position()) && named.contains(own.key));
   }
-
-
 
   /** The member keys that may sign, in ascending order. */
   public List<LocalValidator> members() {
@@ -378,7 +347,6 @@ public final class LocalValidators {
         && !beat.position().isAfter(votes.position());
   }
 
-
   private long finalizedSlot() {
     return tree.finalized().header.slot();
   }
@@ -386,8 +354,6 @@ public final class LocalValidators {
   boolean isMember(LocalValidator own) {
     return votes.set().contains(own.key);
   }
-
-
 
   /** In ascending order, as F9 signs. */
   Collection<LocalValidator> active() {

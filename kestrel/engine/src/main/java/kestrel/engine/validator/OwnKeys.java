@@ -1,12 +1,11 @@
 package kestrel.engine.validator;
 
-import kestrel.protocol.vote.Heartbeat;
 import java.util.List;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
-import kestrel.engine.forkchoice.HeaderAdmission;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 

@@ -29,12 +29,8 @@ public final class SharedValidator extends LocalValidator {
   /** Only the signer can tell a twin's heartbeat from the partner's (G8.1). */
   private final Predicate<Beat> isStrangers;
 
-
   /** Of the highest vote that the signer has told of, which the log here may not have yet. */
   private Position reached = Position.ZERO;
-
-
-
 
   /** The claim that last admitted the key on this node, since the node's start. */
   private Claim ownTerm = Claim.ZERO;
@@ -73,7 +69,6 @@ public final class SharedValidator extends LocalValidator {
     silence(timerMillis);
     claimant.startAnew();
   }
-
 
   /** G13. */
   public void adopt(long run, Term term, Claim covered) {
@@ -137,8 +132,6 @@ public final class SharedValidator extends LocalValidator {
     log = log.withTerm(term.raisedTo(ownTerm));
   }
 
-
-
   public void noteSigned(Ballot ballot) {
     log = log.after(new SigningRequest.Cast(key, ballot));
   }
@@ -160,17 +153,11 @@ public final class SharedValidator extends LocalValidator {
     return voting && !log.trusted();
   }
 
-
-
-
   @Override
   void setVoting(boolean nowVoting) {
     super.setVoting(nowVoting);
     updateTerm();
   }
-
-
-
 
   @Override
   boolean isAheadOf(Position position) {
@@ -186,8 +173,6 @@ public final class SharedValidator extends LocalValidator {
   boolean isTwins(Beat beat) {
     return isStrangers.test(beat) && super.isTwins(beat);
   }
-
-
 
   @Override
   void record(SigningRequest order) {

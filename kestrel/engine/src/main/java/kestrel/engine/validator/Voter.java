@@ -1,7 +1,5 @@
 package kestrel.engine.validator;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -13,10 +11,8 @@ import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.grandpa.RoundState;
 import kestrel.engine.grandpa.VotePool;
 import kestrel.protocol.block.ChainParams;
-import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.vote.Ballot;
-import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
 import org.jspecify.annotations.Nullable;

@@ -18,7 +18,6 @@ class EarlySplitTest {
     assertThat(lastSlotSealedBesideOneMember()).isGreaterThan(story.finalized().slot() + 50);
   }
 
-
   @Test
   void aFirstFinalityThatComesLateDoesNotUndoTheTimeThatAQuorumBoreOut() {
     story.atSlot(0);

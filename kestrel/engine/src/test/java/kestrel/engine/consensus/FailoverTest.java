@@ -6,16 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import kestrel.crypto.KnownBug;
-import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Beat;
-import kestrel.protocol.vote.Heartbeat;
-import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
-import kestrel.protocol.vote.ValidJustification;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -31,9 +25,10 @@ class FailoverTest {
 
     story.idle(60);
 
-    assertThat(story.sealed).isNotEmpty().allMatch(own -> own.slot() <= finalizedSlot + Story.LEASE_SLOTS);
+    assertThat(story.sealed)
+        .isNotEmpty()
+        .allMatch(own -> own.slot() <= finalizedSlot + Story.LEASE_SLOTS);
   }
-
 
   @Test
   void aSideWithMoreThanAThirdGoesOnSealing() {
@@ -66,7 +61,8 @@ class FailoverTest {
     assertThat(story.own(PRECOMMIT)).endsWith(change.id());
 
     story.idle(40, 1);
-    assertThat(story.sealed).allMatch(own -> own.slot() <= story.finalized().slot() + Story.LEASE_SLOTS);
+    assertThat(story.sealed)
+        .allMatch(own -> own.slot() <= story.finalized().slot() + Story.LEASE_SLOTS);
 
     story.idle(8, 1, 2);
     assertThat(story.sealed.getLast().slot()).isGreaterThan(slot + 40);
@@ -77,7 +73,6 @@ class FailoverTest {
     LEFT_BEHIND_IN_ROUNDS,
     LEFT_BEHIND_IN_SETS
   }
-
 
   @ParameterizedTest
   @EnumSource
@@ -92,13 +87,6 @@ class FailoverTest {
 
     assertThat(story.own(PREVOTE)).endsWith(next.id());
   }
-
-
-
-
-
-
-
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
@@ -121,8 +109,6 @@ class FailoverTest {
 
     assertThat(story.sealed).isEmpty();
   }
-
-
 
   @Test
   void aKeyThatVotedInTheRoundThatEndsAStallSealsAtOnce() {
@@ -168,7 +154,6 @@ class FailoverTest {
     assertThat(story.sealed).allMatch(own -> own.slot() < story.finalized().slot() + 16);
   }
 
-
   private Header recentBlock() {
     long slot = story.slotWhere(1, 0, story.node.clock().slot() - 1);
     story.atSlot(slot + 1);
@@ -189,8 +174,6 @@ class FailoverTest {
     }
   }
 
-
-
   private void comeBackFrom(Absence absence) {
     switch (absence) {
       case FROZEN -> {
@@ -210,7 +193,6 @@ class FailoverTest {
       }
     }
   }
-
 
   /** Its head is fresh, and its key has voted. */
   private static Story atWork() {

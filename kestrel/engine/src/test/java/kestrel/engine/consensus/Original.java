@@ -31,7 +31,8 @@ final class Original {
   /** It has caught up with the chain and the rounds, and has heard no vote of its key. */
   Story startAnother(Disk disk) {
     SigningLog log = story.logOf(0);
-    Story second = story.secondMachine(disk == Disk.COPY ? log : SigningLog.empty(log.key(), false));
+    Story second =
+        story.secondMachine(disk == Disk.COPY ? log : SigningLog.empty(log.key(), false));
     chain.forEach(second::valid);
     second.endRound(story.node.position().round() - 1, chain.getLast());
     assertThat(second.node.position()).isEqualTo(story.node.position());

@@ -5,22 +5,14 @@ import static kestrel.protocol.vote.VoteKind.PROPOSAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.SplittableRandom;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.validator.Tenure;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.pair.ClaimMessage;
 import kestrel.protocol.pair.ClaimMessage.Admitted;
-import kestrel.protocol.pair.ClaimMessage.Counted;
-import kestrel.protocol.pair.ClaimMessage.Draw;
-import kestrel.protocol.pair.ClaimMessage.Drawn;
 import kestrel.protocol.pair.ClaimMessage.Overtaken;
-import kestrel.protocol.pair.ClaimMessage.Read;
-import kestrel.protocol.pair.ClaimMessage.Start;
-import kestrel.protocol.pair.ClaimMessage.Terms;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage.Answer;
 import kestrel.protocol.pair.SignerMessage.Keys;
@@ -29,7 +21,6 @@ import kestrel.protocol.pair.SignerMessage.Partner;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.ClaimSecret;
-import kestrel.protocol.signing.Term;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
 import org.junit.jupiter.api.Test;
@@ -48,7 +39,6 @@ class PairClaimsTest {
     story.restartBehindSigner(0);
   }
 
-
   @Test
   void aKeyVotesOnceTheClaimThatItsSignerDrewIsFinal() {
     story.signer().isFrozen = true;
@@ -60,7 +50,9 @@ class PairClaimsTest {
     story.work(4);
 
     assertThat(story.keyState().tenure()).isEqualTo(Tenure.ADMITTED);
-    assertThat(story.toSigner(Admitted.class)).map(Admitted::claim).isEqualTo(story.signer().term.later());
+    assertThat(story.toSigner(Admitted.class))
+        .map(Admitted::claim)
+        .isEqualTo(story.signer().term.later());
   }
 
   @Test
@@ -98,7 +90,11 @@ class PairClaimsTest {
   void aWithdrawalThatAMemberCarriesLiftsTheFence() {
     beAdmitted();
     Claim standbys =
-        Claim.of(fenceTheEstimate().echo().stream().filter(story.signer()::isClaim).findAny().orElseThrow());
+        Claim.of(
+            fenceTheEstimate().echo().stream()
+                .filter(story.signer()::isClaim)
+                .findAny()
+                .orElseThrow());
 
     Challenge withdrawal = secret.withdrawalOf(standbys);
     story.node.heartbeats(List.of(story.heartbeatOf(1, story.node.clock().slot(), withdrawal)));
@@ -108,8 +104,24 @@ class PairClaimsTest {
   }
 
   @Test
+  void soDoesOneThatComesOnceTheClaimIsFinalAndTheNodeHasStartedAnew() {
+    beAdmitted();
+    Claim standbys = story.claimElsewhere();
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    distrust();
+    assertThat(story.keyState().tenure()).isEqualTo(Tenure.OVERTAKEN);
+
+    Challenge withdrawal = secret.withdrawalOf(standbys);
+    story.node.heartbeats(List.of(story.heartbeatOf(1, story.node.clock().slot(), withdrawal)));
+    story.settle();
+
+    assertThat(story.signer().term.knows(standbys)).isTrue();
+    assertThat(story.keyState().tenure()).isEqualTo(Tenure.UNADMITTED);
+  }
+
+  @Test
   void aStandbyWhoseClaimIsNeverFinalWithdrawsIt() {
-    story.fromSigner(new Keys(story.genesis.hash(), new Challenge(4, 5), List.of(new Keys.Trust(key, false))));
+    distrust();
     while (story.keyState().claim() == null) {
       story.work(1);
     }
@@ -145,7 +157,6 @@ class PairClaimsTest {
     assertThat(story.effects(Effect.Build.class).isEmpty()).isNotEqualTo(isCovered);
   }
 
-
   /** Member 3 prevotes a standby's claim, and precommits below it. */
   private Header fenceTheEstimate() {
     story.claimElsewhere();
@@ -161,16 +172,15 @@ class PairClaimsTest {
     story.work(1);
   }
 
-
-
-
-
-
-
   private List<Position> wishedPositions() {
     return story.toSigner(Wish.ToVote.class).stream()
         .filter(wish -> !wish.isKeyless() && wish.ballot().kind() == PREVOTE)
         .map(wish -> wish.ballot().position())
         .toList();
+  }
+
+  private void distrust() {
+    story.fromSigner(
+        new Keys(story.genesis.hash(), new Challenge(4, 5), List.of(new Keys.Trust(key, false))));
   }
 }

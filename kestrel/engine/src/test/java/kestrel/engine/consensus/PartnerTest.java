@@ -32,7 +32,6 @@ import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node behind a signer tells its partner, and takes from it (G3, G5). */
@@ -187,9 +186,6 @@ class PartnerTest {
     assertThat(draftsOnceAlone()).isNotEmpty();
   }
 
-
-
-
   @Test
   void butNotIfAStandbyHasClaimedTheKeyMeanwhile() {
     workBehindSigner(4);
@@ -198,7 +194,6 @@ class PartnerTest {
 
     assertThat(draftsOnceAlone()).isEmpty();
   }
-
 
   @ParameterizedTest
   @ValueSource(ints = {8, 20})
@@ -217,7 +212,6 @@ class PartnerTest {
 
     assertThat(draftsOnceAlone()).isNotEmpty().allMatch(draft -> draft.slot() > lastLeased);
   }
-
 
   private void workBehindSigner(int blocks) {
     story.restartBehindSigner(0);

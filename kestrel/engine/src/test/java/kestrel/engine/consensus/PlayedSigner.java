@@ -72,7 +72,6 @@ final class PlayedSigner {
     story.fromSigner(new Terms(RUN, List.of(new Terms.OfKey(key, term, covered))));
   }
 
-
   boolean isClaim(Challenge value) {
     return Claim.of(value).equals(secret.claim(Claim.of(value).base(), Claim.of(value).run()));
   }

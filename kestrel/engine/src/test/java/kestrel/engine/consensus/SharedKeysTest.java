@@ -1,6 +1,5 @@
 package kestrel.engine.consensus;
 
-import kestrel.protocol.vote.Heartbeat;
 import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +11,6 @@ import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.News;
 import kestrel.engine.api.StartState;
-import kestrel.engine.forkchoice.HeaderAdmission;
 import kestrel.engine.validator.HeartbeatPool;
 import kestrel.engine.validator.KeyHolder;
 import kestrel.engine.validator.KeyState;
@@ -24,6 +22,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;

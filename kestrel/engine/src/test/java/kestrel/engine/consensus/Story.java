@@ -1,10 +1,7 @@
 package kestrel.engine.consensus;
 
-import static java.util.Objects.requireNonNullElse;
-import kestrel.protocol.vote.Justification;
-import kestrel.protocol.vote.ValidJustification;
-import kestrel.protocol.pair.ClaimMessage;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -41,6 +38,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.pair.ClaimMessage;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.Claim;
@@ -54,7 +52,9 @@ import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.FinalityProof;
 import kestrel.protocol.vote.Heartbeat;
+import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
 import org.jspecify.annotations.Nullable;
@@ -205,9 +205,7 @@ final class Story {
     }
   }
 
-  /**
-   * S5: member 0's next slot in which it may seal, if it has just restarted and hears a quorum.
-   */
+  /** S5: member 0's next slot in which it may seal, if it has just restarted and hears a quorum. */
   long ownSlotAfterWait() {
     return slotWhere(0, 0, Math.max(node.clock().slot(), node.head().slot() + LEASE_SLOTS));
   }
@@ -489,7 +487,6 @@ final class Story {
     prevote(target, members);
     precommit(target, members);
   }
-
 
   /** Members 1 to 3 vote for this block in that round. */
   void endRound(long round, Header target) {

@@ -1,24 +1,21 @@
 package kestrel.engine.consensus;
 
-import kestrel.protocol.signing.Claim;
 import static kestrel.engine.consensus.Original.positionsOf;
-import kestrel.engine.consensus.Original.Disk;
-import org.junit.jupiter.params.provider.ValueSource;
-import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.engine.api.Effect;
+import kestrel.engine.consensus.Original.Disk;
 import kestrel.engine.validator.Tenure;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.signing.SigningLog;
-import kestrel.protocol.vote.Position;
+import kestrel.protocol.signing.Claim;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** S13 to S15 with two real processes of one key, which hear only what the test passes between. */
 class TakeoverTest {
@@ -221,8 +218,4 @@ class TakeoverTest {
     assertThat(old.sealed).isNotEmpty();
     assertThat(standby.sealed.getFirst().slot()).isGreaterThan(old.sealed.getLast().slot());
   }
-
-
-
-
 }

@@ -1,9 +1,7 @@
 package kestrel.engine.consensus;
 
-import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Challenge;
@@ -12,8 +10,6 @@ import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.pair.SignerMessage.Heard;
 import kestrel.protocol.pair.SignerMessage.Sign;
 import kestrel.protocol.pair.Wish;
-import kestrel.protocol.signing.SigningRequest;
-import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,7 +66,6 @@ class TwinsTest {
 
     assertJustOneSigns(original.story, copy);
   }
-
 
   @Test
   void ofTwinsThatWaitedForTheSameSeatJustOneTakesIt() {
@@ -135,7 +130,6 @@ class TwinsTest {
     assertThat(story.toSigner(Wish.class)).allMatch(Wish::isKeyless);
   }
 
-
   @Test
   void aPairThatStartsGivesWayToATwinButNotToItself() {
     Story story = new Story(4);
@@ -161,7 +155,6 @@ class TwinsTest {
     assertThat(story.beats).extracting(each -> each.beat().slot()).containsExactly(next);
   }
 
-
   @Test
   void aFoldFromASlotsLastMomentsWaitsForTheNextSlot() {
     Story story = new Story(4, 0);
@@ -177,7 +170,6 @@ class TwinsTest {
 
     assertThat(story.beats).extracting(each -> each.beat().slot()).containsExactly(next);
   }
-
 
   @Test
   void theHeartbeatsOfMembersThatStayOutlastAChangeOfSet() {
@@ -212,7 +204,6 @@ class TwinsTest {
         .map(Heartbeat::member)
         .containsExactly(lowest);
   }
-
 
   @Test
   void inAStallAKeySealsOnlyOnceATwinCouldHaveAnswered() {
@@ -292,7 +283,6 @@ class TwinsTest {
     assertThat(story.sealed.isEmpty()).isEqualTo(hasTwin);
   }
 
-
   @Test
   void aKeyOfASetThatHasYetToTakeOverCallsAndThenSeals() {
     Story story = incomingInAStall();
@@ -364,7 +354,4 @@ class TwinsTest {
     assertThat(busy.sealed).isNotEmpty();
     assertThat(busy.cast).isNotEmpty();
   }
-
-
-
 }

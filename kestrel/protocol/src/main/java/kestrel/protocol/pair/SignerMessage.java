@@ -129,7 +129,6 @@ public sealed interface SignerMessage extends Encodable
   /** A node has heard one of its keys say this. The signer repeats it if a twin did (G8.1). */
   record Heard(Beat beat) implements SignerMessage {}
 
-
   static SignerMessage decode(byte[] bytes) {
     return SignerCodec.decode(bytes);
   }

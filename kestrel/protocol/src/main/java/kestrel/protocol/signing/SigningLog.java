@@ -63,8 +63,6 @@ public record SigningLog(
     return slot > slotFloor && !slots.contains(slot);
   }
 
-
-
   /** Whether that place is taken, by a vote or by its pass. */
   public boolean has(Position position, VoteKind kind) {
     for (Ballot vote : votes) {

@@ -32,7 +32,6 @@ public sealed interface SigningRequest {
   /** Make this claim the term. It goes in one batch with a {@link Trust} (S14). */
   record BeginTerm(Key key, Claim claim) implements SigningRequest {}
 
-
   /** Record any vote that the key signed elsewhere, and mark the log untrusted (S6, S15). */
   record Distrust(Key key, @Nullable Ballot seen) implements SigningRequest {}
 }

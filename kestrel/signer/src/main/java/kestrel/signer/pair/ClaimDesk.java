@@ -1,8 +1,5 @@
 package kestrel.signer.pair;
 
-import java.util.TreeSet;
-import java.util.stream.Stream;
-import kestrel.protocol.vote.Position;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -11,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
@@ -29,6 +28,7 @@ import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.signing.Term;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
@@ -239,8 +239,8 @@ final class ClaimDesk {
           if (isClaim(key, claim)) {
             counted.add(new Counted.OfKey(key, claim));
             if (isStrangers) {
- noteStranger(key, claim);
-}
+              noteStranger(key, claim);
+            }
           } else if (secret.withdrawnBy(value) instanceof Claim withdrawn) {
             orders.add(new SigningRequest.LogClaim(key, withdrawn));
           }

@@ -1,6 +1,5 @@
 package kestrel.signer.pair;
 
-import kestrel.protocol.block.ChainParams;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -17,6 +16,7 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.pair.SignerMessage.Ask;

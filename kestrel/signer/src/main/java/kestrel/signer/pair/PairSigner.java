@@ -36,7 +36,6 @@ import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
-import kestrel.protocol.vote.VoteKind;
 import kestrel.signer.FollowedSetFile;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
@@ -64,7 +63,6 @@ public final class PairSigner {
   private final List<SigningRequest.Distrust> distrusted = new ArrayList<>();
   private final Set<Seat> newcomers = new HashSet<>();
   private final List<Delivery> replies = new ArrayList<>();
-
 
   private Challenge run;
   private boolean haveKeysChanged;
@@ -175,7 +173,9 @@ public final class PairSigner {
     // First, so that a node which is back has its say in the floors too.
     attendance.admit();
     signer.carryOut(List.copyOf(distrusted));
-    distrusted.stream().filter(order -> order.seen() != null).forEach(order -> claims.noteLackedVote(order.key()));
+    distrusted.stream()
+        .filter(order -> order.seen() != null)
+        .forEach(order -> claims.noteLackedVote(order.key()));
     distrusted.clear();
     rejoin();
     savedFrontiers.forEach(each -> each.saveIfChanged(scheduler.nowMillis()));
@@ -213,7 +213,6 @@ public final class PairSigner {
   }
 
   // Signing.
-
 
   private List<SignerMessage> sign(Wish wish) throws SignerException {
     SigningResult signed = signer.carryOut(ordersFor(wish));
@@ -325,8 +324,6 @@ public final class PairSigner {
     replies.removeIf(delivery -> delivery.node() == node);
   }
 
-
-
   private boolean isUntrusted(Key key) {
     return signer.logOf(key) instanceof SigningLog log && !log.trusted();
   }
@@ -336,7 +333,6 @@ public final class PairSigner {
         signer.logs().stream().map(log -> new Keys.Trust(log.key(), log.trusted())).toList();
     return new Keys(signer.genesisHash(), run, keys);
   }
-
 
   private Stream<Seat> present() {
     return attendance.seats().stream().filter(Seat::isPresent);

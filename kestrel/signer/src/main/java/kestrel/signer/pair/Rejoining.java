@@ -99,7 +99,8 @@ final class Rejoining {
     Seat first = asked.getFirst();
     Seat last = asked.getLast();
     long slotFloor =
-        Math.max(first.finalizedSlot(), last.finalizedSlot()) + params.slotsIn(SigningLog.LOST_LOG_UNITS);
+        Math.max(first.finalizedSlot(), last.finalizedSlot())
+            + params.slotsIn(SigningLog.LOST_LOG_UNITS);
     Set<Key> keys = new TreeSet<>();
     asked.forEach(seat -> keys.addAll(rejoined.get(seat.index).keySet()));
 

@@ -27,7 +27,6 @@ import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Tried;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.vote.Position;
-import kestrel.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -234,7 +233,8 @@ final class Scheduler {
     if (!isSignable.test(wish)) {
       decisions.late.computeIfAbsent(seat, _ -> new ArrayList<>()).add(wish);
     } else if (failsOver) {
-      if (!partner.isPresent() || partner.finalizedSlot() <= seat.finalizedSlot() + params.slotsIn(BEHIND_UNITS)) {
+      if (!partner.isPresent()
+          || partner.finalizedSlot() <= seat.finalizedSlot() + params.slotsIn(BEHIND_UNITS)) {
         approvedAlone += approve(seat, wish);
       }
     } else if (partner.open.get(wish.kind()) instanceof Seat.Open same && isSame(same.wish, wish)) {
@@ -261,7 +261,6 @@ final class Scheduler {
     send(attendance.partnerOf(seat), wish);
     return open;
   }
-
 
   private void answered(Seat seat, Answer answer) {
     // What the node wished before this is taken first, so that its last word stands.

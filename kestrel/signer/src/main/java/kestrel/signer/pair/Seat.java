@@ -15,8 +15,6 @@ import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.Wish;
-import kestrel.protocol.vote.Position;
-import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.BoundedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -107,9 +105,6 @@ final class Seat {
   /** Null until it has told one on this connection. */
   @Nullable Progress progress;
 
-
-
-
   /** The target of its last wish with no keys, on this connection (G2). */
   @Nullable Hash head;
 
@@ -186,7 +181,6 @@ final class Seat {
     arrived.clear();
     open.clear();
   }
-
 
   /** It can always show the votes of its own set, so only those are waited for. */
   void noteAskedForVotes(long setId, long nowMillis) {

@@ -62,8 +62,7 @@ final class Stalls {
           open.objection = wait;
           open.objectedMillis += isExcused ? 0 : millis;
         }
-        if (!isExcused
-            && seat.unmetMillis.merge(kind, millis, Long::sum) >= longWaitMillis()) {
+        if (!isExcused && seat.unmetMillis.merge(kind, millis, Long::sum) >= longWaitMillis()) {
           dispute.stuck(partner, seat, open.wish, wait, nowMillis);
         }
       }

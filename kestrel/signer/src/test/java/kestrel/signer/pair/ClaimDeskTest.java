@@ -2,6 +2,7 @@ package kestrel.signer.pair;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,10 @@ import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.Term;
+import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
 import kestrel.signer.FollowedSetFile;
 import kestrel.signer.MemoryDisk;
 import kestrel.signer.Signer;
@@ -151,6 +155,45 @@ class ClaimDeskTest {
     say(A, new Overtaken(KEY, claim));
 
     assertThat(signer.status().untrustedKeys()).isZero();
+  }
+
+  enum Besides {
+    NOTHING,
+    ANOTHER_CLAIM,
+    A_VOTE,
+    A_RESTART
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWithdrawalGivesBackTheTrustThatItsClaimAloneTook(Besides besides) throws SignerException {
+    say(A, new Overtaken(KEY, STANDBYS));
+    connect(A);
+    switch (besides) {
+      case NOTHING -> {}
+      case ANOTHER_CLAIM -> read(A, SECRET.claim(49, 3).toChallenge());
+      case A_VOTE -> {
+        Ballot ballot = new Ballot(Position.first(GENESIS.hash()), VoteKind.PREVOTE, GENESIS.id());
+        say(
+            A,
+            new SignerMessage.Voted(
+                new Vote(ballot, KEY, SigningKey.fromSeed(SEED).sign(ballot.encode()))));
+        connect(A);
+      }
+      case A_RESTART -> restart();
+    }
+    assertThat(signer.status().untrustedKeys()).isOne();
+
+    read(A, SECRET.withdrawalOf(STANDBYS));
+    pass(100);
+
+    assertThat(last(A, Keys.class).keys().getFirst().trusted())
+        .isEqualTo(besides == Besides.NOTHING);
+  }
+
+  @Test
+  void aNodeThatMakesNoClaimsIsToldToUpgrade() {
+    assertThatThrownBy(() -> SignerMessage.decode(new byte[] {16})).hasMessageContaining("Upgrade");
   }
 
   @Test

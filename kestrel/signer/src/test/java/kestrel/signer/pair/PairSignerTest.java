@@ -1117,29 +1117,10 @@ class PairSignerTest {
     assertThat(votes()).containsExactly(BLOCK);
   }
 
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
   private static Wish firstPrevoteOfNextSet() {
     Ballot ballot = new Ballot(IN_NEXT_SET.position(), VoteKind.PREVOTE, BLOCK);
     return new Wish.ToVote(ballot, List.of(KEY));
   }
-
 
   private void bothReach(Progress told, long wallSlot) throws SignerException {
     timerMillis = PARAMS.slotStartMillis(wallSlot);
@@ -1147,7 +1128,6 @@ class PairSignerTest {
     say(A, told);
     say(B, told);
   }
-
 
   private void goOnAloneTo(Position position) throws SignerException {
     showEndOfSet(B, 6, 0, 1, 2);
@@ -1620,7 +1600,6 @@ class PairSignerTest {
     assertThat(isPresent(A)).isTrue();
     assertThat(heard(A, Sealed.class)).isEmpty();
   }
-
 
   private void showVoteOfRound(long round) throws SignerException {
     Ballot ballot = prevote(round, 1).ballot();
