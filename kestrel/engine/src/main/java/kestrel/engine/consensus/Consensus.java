@@ -42,6 +42,7 @@ import kestrel.engine.validator.KeyState;
 import kestrel.engine.validator.LocalValidators;
 import kestrel.engine.validator.OwnKeys;
 import kestrel.engine.validator.SavedHeaders;
+import kestrel.engine.validator.SealRules;
 import kestrel.engine.validator.ShadowVoter;
 import kestrel.engine.validator.Voter;
 import kestrel.engine.validator.WriteSequencer;
@@ -117,7 +118,7 @@ public final class Consensus {
     freshness = new Freshness(start.challenge());
     turns = new AuthorTurns(genesis, clock, this::threshold);
     tree = new BlockTree(checkpoint, clock, turns, freshness);
-    progress = new ChainProgress(tree, clock, start.launch() && clock.slot() < 0);
+    progress = new ChainProgress(genesis.params(), tree, clock, start.launch() && clock.slot() < 0);
     placement = new HeaderAdmission(genesis, limits, tree, outbox);
     votes = new VotePool(start, limits, tree, placement, outbox);
     heartbeats = new HeartbeatPool(genesis.params(), clock, tree, votes, outbox);
@@ -125,9 +126,11 @@ public final class Consensus {
     writes = new WriteSequencer(votes, savedHeaders, outbox);
     keys = new LocalValidators(start, clock, tree, progress, votes, heartbeats, writes);
     beating = new HeartbeatSender(start, clock, freshness, tree, progress, votes, heartbeats, keys);
-    claims = new ClaimRules(genesis.params(), clock, tree, progress, votes, heartbeats, keys);
+    SealRules seals = new SealRules(clock, tree, progress, votes, heartbeats, keys);
+    claims =
+        new ClaimRules(genesis.params(), clock, tree, progress, votes, heartbeats, keys, seals);
     shadow = new ShadowVoter(votes);
-    authoring = new BlockAuthor(genesis, tree, turns, keys, claims, heartbeats, outbox);
+    authoring = new BlockAuthor(genesis, tree, turns, keys, seals, heartbeats, outbox);
     expiry = new Expiry(tree, clock);
     finalizing = new Finalizer(checkpoint, tree, votes, expiry, outbox);
     budget = new LiveHeaderBudget(genesis, limits, tree, clock, this::isNeeded, outbox);
@@ -187,17 +190,6 @@ public final class Consensus {
   /** Give the timer before other inputs. It never goes back. */
   public void tick(long timerMillis) {
     clock.tick(timerMillis);
-  }
-
-  /**
-   * A running node's {@link #tick}. It runs at least once a slot, so a long gap means that it was
-   * frozen, and may have been replaced (S6.2).
-   */
-  public void run(long timerMillis) {
-    if (progress.wasFrozenUntil(timerMillis)) {
-      keys.listenAgain();
-    }
-    tick(timerMillis);
   }
 
   /** The wall clock has been set, and is now this far ahead of the timer. */
@@ -264,6 +256,7 @@ public final class Consensus {
     for (Heartbeat heartbeat : batch) {
       if (heartbeats.hold(heartbeat)) {
         claims.noteVoiceOf(heartbeat.member());
+        holder.noteHeld(heartbeat);
       }
     }
   }
@@ -341,7 +334,6 @@ public final class Consensus {
     hold(signatures.repeated(), true);
     hear(hold(signatures.cast(), true));
     heartbeats(signatures.heartbeats());
-    signatures.sealed().forEach(keys::noteOwn);
     signatures.sealed().forEach(this::takeWhole);
   }
 
@@ -359,29 +351,13 @@ public final class Consensus {
 
   /** The second half of F9's Finalize. */
   public void finalized() {
-    Header previous = checkpoint().header();
     Justification mark = finalizing.finish(placement);
     writes.finalized();
     Header block = checkpoint().header();
     Position marked = new Position(position().setId(), mark.round());
-    Position next =
-        block.announcement() == null
-            ? new Position(marked.setId(), marked.round() + 1)
-            : new Position(marked.setId() + 1, 1);
-    keys.noteQuorumAt(marked, next, previous, block);
-    if ((block.announcement() != null && progress.hasMissedFinality()) || keys.renewsLease(block)) {
-      keys.listenAgainUnlessVotedFor(block.id());
-    }
-    if (block.announcement() != null) {
-      keys.noteRoundEnded(block);
-    }
     clock.follow(block);
     boolean hasFollowedRound = votes.hasFollowed(mark.round());
-    if (!progress.isCaughtUp() || hasFollowedRound) {
-      progress.noteInStep();
-    }
     progress.noteFinalized();
-    keys.noteMark(marked);
     claims.noteMark(marked, hasFollowedRound);
     holder.noteFinalized(lastMove, marked);
     votes.noteFinalized(mark);
@@ -442,7 +418,7 @@ public final class Consensus {
     if (heartbeats.leadClock(progress.slotsSinceFinality())) {
       return true;
     }
-    holder.beforeRules(placement.takeNewSeals());
+    holder.beforeRules();
     heartbeats.confirmClock();
     return writes.isIdle() && (writes.flush(holder) || fireLaterRule());
   }
@@ -464,7 +440,6 @@ public final class Consensus {
   /** Rules 6 to 13. */
   private boolean sign() {
     return claims.fire()
-        || keys.rejoin()
         || beating.beat()
         || keys.resume()
         || keys.clearResumed()
@@ -558,7 +533,7 @@ public final class Consensus {
     long dutiesMillis =
         Math.min(
             upcoming(authoring.nextWindowMillis(clock.nowMillis())),
-            Math.min(upcoming(keys.resumeMillis()), upcoming(beating.patienceMillis())));
+            upcoming(beating.patienceMillis()));
     long timersMillis =
         Math.min(
             Math.min(keys.nextWaitMillis(), claims.nextWaitMillis()),
@@ -586,12 +561,9 @@ public final class Consensus {
     return freshness;
   }
 
-  /**
-   * N12: whether the node still waits for a block to echo its challenge. A launch spares it that,
-   * but a key that joins a later set needs a fresh head at once (S6.2).
-   */
+  /** N12: whether the node still waits for a block to echo its challenge. */
   public boolean needsEcho() {
-    return progress.needsEcho() || (!tree.head().isFresh && !keys.isEmpty());
+    return progress.needsEcho();
   }
 
   /** N12.1: what this node's keys need a member to carry into a block. */
@@ -704,7 +676,7 @@ public final class Consensus {
     return heartbeats.all();
   }
 
-  /** S6.4: the held heartbeats of keys that are not members. */
+  /** S7: the held heartbeats of keys that are not members. */
   public List<Heartbeat> heldCalls() {
     return heartbeats.calls();
   }
@@ -762,9 +734,7 @@ public final class Consensus {
   /** R5.3: whether the node itself holds so many keys that nothing is finalized without it. */
   public boolean isSufficient() {
     return holder instanceof OwnKeys
-        && keyStates().stream()
-                .filter(key -> key.member() && key.voting() && !key.contested())
-                .count()
+        && keyStates().stream().filter(key -> key.member() && key.voting()).count()
             >= checkpoint().set().threshold();
   }
 

@@ -38,9 +38,8 @@ final class Claimant {
   }
 
   /** G13: it has read nothing above F, and has no claim. */
-  void startAnew(long timerMillis) {
+  void startAnew() {
     drop();
-    noteSilent(timerMillis);
     withdrawn = Claim.ZERO;
     counted.forgetAll();
   }
@@ -171,7 +170,7 @@ final class Claimant {
     }
     boolean isWithdrawing =
         withdrawn.equals(term.latestOf(run))
-            && withdrawn.mayCountIn(Math.max(finalized.number(), withdrawn.base()) + 1, params);
+            && finalized.number() < withdrawn.base() + 2 * Claim.window(params);
     return isWithdrawing ? secret.withdrawalOf(withdrawn) : null;
   }
 }

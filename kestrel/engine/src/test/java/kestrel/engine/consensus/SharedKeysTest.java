@@ -11,7 +11,6 @@ import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.News;
 import kestrel.engine.api.StartState;
-import kestrel.engine.forkchoice.HeaderAdmission;
 import kestrel.engine.validator.HeartbeatPool;
 import kestrel.engine.validator.KeyHolder;
 import kestrel.engine.validator.KeyState;
@@ -23,6 +22,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,10 @@ class SharedKeysTest {
     public void noteHeld(Vote vote, boolean isOwn) {}
 
     @Override
-    public void beforeRules(List<HeaderAdmission.Seal> newSeals) {}
+    public void noteHeld(Heartbeat heartbeat) {}
+
+    @Override
+    public void beforeRules() {}
 
     @Override
     public boolean isReading() {
@@ -86,6 +89,7 @@ class SharedKeysTest {
             StartState.atGenesis(story.genesis, logs, story.claimSecrets(), story.now),
             EngineLimits.NODE,
             _ -> holder);
+    node.admitLaunchedKeys();
     long dueMillis = Story.PARAMS.slotStartMillis(story.slotWhere(0, 0, 0));
 
     assertThat(node.settle(dueMillis)).isEmpty();

@@ -13,11 +13,8 @@ import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Progress;
-import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.Wish;
-import kestrel.protocol.vote.Position;
-import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.BoundedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +24,7 @@ final class Seat {
   private static final int BANS_TOLD = 64;
 
   /** Several times what a sound node sends for 600 keys. */
-  private static final int MESSAGES_IN_T = 2048;
+  private static final int MESSAGES_IN_TICK = 2048;
 
   /** A wish that has been passed on, and has had neither consent nor a refusal. */
   static final class Open {
@@ -70,7 +67,6 @@ final class Seat {
   final Allowance ballots;
   final Allowance drafts;
   final Allowance asks;
-  final Allowance steadies;
   final Allowance draws;
   final SignedBeats beats;
 
@@ -108,14 +104,6 @@ final class Seat {
 
   /** Null until it has told one on this connection. */
   @Nullable Progress progress;
-
-  /** The round in which an earlier set ended, as it last showed on this connection (G8.3). */
-  @Nullable Position endOfSet;
-
-  /** Its last, on any connection, and whether its partner has yet to be sent that (G8.2). */
-  @Nullable Steady steady;
-
-  boolean isSteadyNew;
 
   /** The target of its last wish with no keys, on this connection (G2). */
   @Nullable Hash head;
@@ -170,19 +158,18 @@ final class Seat {
     this.index = index;
     this.client = "node " + (index + 1);
     this.presence = new Presence(params);
-    this.messages = new Allowance(6 * MESSAGES_IN_T, MESSAGES_IN_T, params.gossipMillis());
-    this.ballots = new Allowance(16, 8, params.gossipMillis());
-    this.asks = new Allowance(16, 8, params.gossipMillis());
-    this.steadies = new Allowance(16, 8, params.gossipMillis());
+    long tickMillis = params.slotMillis() / 6;
+    this.messages = new Allowance(6 * MESSAGES_IN_TICK, MESSAGES_IN_TICK, tickMillis);
+    this.ballots = new Allowance(16, 8, tickMillis);
+    this.asks = new Allowance(16, 8, tickMillis);
     this.draws = new Allowance(1, 4, params.gossipMillis());
-    this.drafts = new Allowance(8, 1, params.gossipMillis());
+    this.drafts = new Allowance(8, 1, tickMillis);
     this.beats = new SignedBeats(params, keys);
   }
 
   void disconnect() {
     isConnected = false;
     progress = null;
-    endOfSet = null;
     head = null;
     told = null;
     trial = null;
@@ -193,14 +180,6 @@ final class Seat {
     presence.leave();
     arrived.clear();
     open.clear();
-  }
-
-  /** Of a set that it has left, a node shows only the precommits that ended it (G5). */
-  void noteEndOfSet(List<Vote> shown) {
-    if (progress != null && !shown.isEmpty()) {
-      Position position = shown.getFirst().ballot().position();
-      endOfSet = position.setId() < progress.position().setId() ? position : endOfSet;
-    }
   }
 
   /** It can always show the votes of its own set, so only those are waited for. */
