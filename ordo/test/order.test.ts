@@ -38,12 +38,19 @@ class Disk {
   observe(name: string, effect: Parameters<Observer>[1]): void {
     const { signers, tree } = this.node;
     if (effect?.type === "saveRounds") {
-      [this.ballot, this.anchors] = [effect.ballot, signers.map(({ claimant }) => claimant!["anchor"])];
+      [this.ballot, this.anchors] = [
+        effect.ballot,
+        signers.map(({ claimant }) => claimant!["anchor"]),
+      ];
     } else if (effect?.type === "saveLogs") {
       for (const [index, { log }] of signers.entries()) {
-        if (this.logs[index].trusted || !log.trusted || name.includes("regains its trust")) continue;
+        if (this.logs[index].trusted || !log.trusted || name.includes("regains its trust"))
+          continue;
         const anchor = this.anchors?.[index];
-        assert.ok(anchor && !log.isAboveFloor(anchor), `${name}: it is admitted without S14's steps`);
+        assert.ok(
+          anchor && !log.isAboveFloor(anchor),
+          `${name}: it is admitted without S14's steps`,
+        );
       }
       this.saveLogs();
     } else if (effect?.type === "voted") {

@@ -89,24 +89,24 @@ test("a full node passes values on with a hop fewer, taking its peers in turn", 
 });
 
 for (const how of ["frozen", "suspended"])
-test(`a ${how} node whose key was started on an empty machine gives way when it wakes`, async (context) => {
-  const net = testnet(context, 4, { hasStake: true });
-  const [others, old] = [net.addTrusted([0, 1, 2]).start(), net.addTrusted([3])];
-  const preload = new URL("./still-timer.js", import.meta.url);
-  if (how === "suspended") old.environment = { NODE_OPTIONS: `--import ${preload}` };
-  const oldTerm = await newTerm(old.start());
-  process.kill(old.pid, "SIGSTOP");
-  const standby = net.add([3]).start();
-  const term = await newTerm(standby);
-  assert.ok(baseOf(term) > baseOf(oldTerm));
-  process.kill(old.pid, "SIGCONT");
-  await until("it says so", () => old.output.includes("KEY IN USE ELSEWHERE"));
-  const [key] = (await old.finalizesMore(20)).keys;
-  assert.deepEqual([key.voting, key.trusted], [false, false]);
-  assert.deepEqual([(await logOf(old)).term, (await logOf(standby)).term], [oldTerm, term]);
-  await standby.votes();
-  assert.doesNotMatch(others.output, /has signed twice/);
-});
+  test(`a ${how} node whose key was started on an empty machine gives way when it wakes`, async (context) => {
+    const net = testnet(context, 4, { hasStake: true });
+    const [others, old] = [net.addTrusted([0, 1, 2]).start(), net.addTrusted([3])];
+    const preload = new URL("./still-timer.js", import.meta.url);
+    if (how === "suspended") old.environment = { NODE_OPTIONS: `--import ${preload}` };
+    const oldTerm = await newTerm(old.start());
+    process.kill(old.pid, "SIGSTOP");
+    const standby = net.add([3]).start();
+    const term = await newTerm(standby);
+    assert.ok(baseOf(term) > baseOf(oldTerm));
+    process.kill(old.pid, "SIGCONT");
+    await until("it says so", () => old.output.includes("KEY IN USE ELSEWHERE"));
+    const [key] = (await old.finalizesMore(20)).keys;
+    assert.deepEqual([key.voting, key.trusted], [false, false]);
+    assert.deepEqual([(await logOf(old)).term, (await logOf(standby)).term], [oldTerm, term]);
+    await standby.votes();
+    assert.doesNotMatch(others.output, /has signed twice/);
+  });
 
 test("history trust raises the term above the stored blocks, and the key is admitted again", async (context) => {
   const net = testnet(context, 1);

@@ -43,7 +43,9 @@ function drawing(s: Story, slot: number, challenge: Buffer, view = {}) {
 function resuming(s: Story, head: Block): Story {
   const { claims, signed: beats } = drawing(s, 1, s.claim(0, 1), { head, standing: VOTING });
   const signed = [...beats, ...s.passedPrevotes([0], 1, s.genesis)];
-  member(s).valid(head).tick(1, 2 * T);
+  member(s)
+    .valid(head)
+    .tick(1, 2 * T);
   return s.heartbeats(s.beats(OTHERS, 1, { head }), { voting: [0], claims, signed });
 }
 
@@ -156,7 +158,9 @@ const DRAWING: Stories = {
       .votes(s.both(OTHERS, 2, b));
     s.tick(4, T).votes(s.prevotes([0], 3, unknown("elsewhere")));
     s.votes(s.both(OTHERS, 3, c)).votes(s.both(OTHERS, 4, d));
-    return s.tick(6, T - 1, NONE).tick(6, T, drawing(s, 6, s.claim(0, 4), { ...lost, head: d, round: 5 }));
+    return s
+      .tick(6, T - 1, NONE)
+      .tick(6, T, drawing(s, 6, s.claim(0, 4), { ...lost, head: d, round: 5 }));
   },
 
   "S13.2: a greater claim in the head's chain drops the key's, and it waits as if untrusted": (
@@ -302,7 +306,11 @@ const ADMISSION: Stories = {
     const next = s.child(head, 3);
     resuming(s, fresh).tick(2);
     s.give(head, "valid", { signed: s.beats([0], 2, { head, challenge: s.claim(0, 1) }) });
-    s.votes(s.both(OTHERS, 1, head), { round: 2, admitted: [0], signed: s.passedPrecommits([0], 1, head) }).tick(3);
+    s.votes(s.both(OTHERS, 1, head), {
+      round: 2,
+      admitted: [0],
+      signed: s.passedPrecommits([0], 1, head),
+    }).tick(3);
     return s.give(next, "valid", { signed: s.prevotes([0], 2, next) });
   },
 
@@ -311,10 +319,14 @@ const ADMISSION: Stories = {
     const others = genesis.set.filter((it) => it !== own);
     const head = s.claiming(genesis, 1, own, 0, { rank: s.rankWithout([own], 1) });
     const block = s.child(head, 2, { echo: [s.claim(own, 0)] });
-    s.start(lateLaunch([own], timeOf(1), { term: NO_TERM, lastSlot: 1 }), { signed: s.asks([own], 1) });
-    s.votes(s.prevotes(others, 1, head)).tick(1, 2 * T, { signed: s.asks([own], 1, { challenge: s.claim(own, 0) }) });
+    s.start(lateLaunch([own], timeOf(1), { term: NO_TERM, lastSlot: 1 }), {
+      signed: s.asks([own], 1),
+    });
+    s.votes(s.prevotes(others, 1, head)).tick(1, 2 * T, {
+      signed: s.asks([own], 1, { challenge: s.claim(own, 0) }),
+    });
     s.valid(head).votes(s.precommits(others, 1, head), { admitted: [own] });
-    return s.tick(2, 0, { signed: [{ header: block.bytes }, ...s.prevotes([own], 2, block)] });
+    return s.tick(2, 4 * T, { signed: [{ header: block.bytes }, ...s.prevotes([own], 2, block)] });
   },
 
   "S14: a silent key that is admitted seals after LEASE": admittedFor(5, true),

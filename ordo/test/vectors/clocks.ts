@@ -78,7 +78,9 @@ function rejoinedAuthor(trusted: boolean, isConfirmed: boolean, slot: number): S
     s.tick(slot - 1, 3 * T, { signed: s.beats([1], slot - 1, { head, set: 1 }) });
     const block = s.child(head, slot);
     const beat = s.beats([1], slot, { head: block, set: 1 });
-    return s.tick(slot, 0, { signed: [{ header: block.bytes }, ...beat, ...s.both([1], 1, block, 1)] });
+    return s.tick(slot, 0, {
+      signed: [{ header: block.bytes }, ...beat, ...s.both([1], 1, block, 1)],
+    });
   };
 }
 
@@ -403,7 +405,9 @@ const EARLY: Stories = {
       .give(head, "header")
       .heartbeats(beats);
     s.tick(0, 2 * T, { voting: [], signed: s.asks([0], 0) });
-    return s.tick(0, 4 * T, { voting: [] }).heartbeats(beats, { voting: [0], signed: s.passedPrevotes([0], 1, genesis) });
+    return s
+      .tick(0, 4 * T, { voting: [] })
+      .heartbeats(beats, { voting: [0], signed: s.passedPrevotes([0], 1, genesis) });
   },
 };
 

@@ -146,7 +146,10 @@ const GIVING_WAY: Stories = {
   "S13.2: a member that was replaced draws only after ABSENCE": (s) => {
     const head = replaced(s, 0);
     s.tick(19, -1, { ...NONE, signed: s.asks([0], 18, { ...LOST, head }) });
-    return s.tick(19, 0, { claims: [s.claim(0, 2)], signed: s.asks([0], 19, { ...LOST, head, challenge: s.claim(0, 2) }) });
+    return s.tick(19, 0, {
+      claims: [s.claim(0, 2)],
+      signed: s.asks([0], 19, { ...LOST, head, challenge: s.claim(0, 2) }),
+    });
   },
   "S13.2: one that is no member draws none": (s) => {
     replaced(s, 4);
@@ -155,11 +158,14 @@ const GIVING_WAY: Stories = {
   "S13.2: and its quiet begins again when it joins": (s) => {
     const change = s.child(replaced(s, 4), 3, { announce: [1, 2, 3, 4] });
     const [a, b] = s.chain(change, 4, 2);
-    const asks = (slot: number, challenge = FIRST) => s.asks([4], slot, { ...LOST, head: b, set: 1, challenge });
+    const asks = (slot: number, challenge = FIRST) =>
+      s.asks([4], slot, { ...LOST, head: b, set: 1, challenge });
     s.tick(30).give(change, "valid", { signed: s.asks([4], 30, { ...LOST, head: change }) });
     s.finalize(change, 3, { set: 1 }).valid(a, b);
     s.votes(s.precommits(OTHERS, 1, a, 1)).votes(s.precommits(OTHERS, 2, b, 1));
-    return s.tick(46, -1, { ...NONE, signed: asks(45) }).tick(46, 0, { claims: [s.claim(4, 5)], signed: asks(46, s.claim(4, 5)) });
+    return s
+      .tick(46, -1, { ...NONE, signed: asks(45) })
+      .tick(46, 0, { claims: [s.claim(4, 5)], signed: asks(46, s.claim(4, 5)) });
   },
   "S13.2: a key that was never admitted is not replaced": (s) => {
     const block = claimed(s, 4);
@@ -198,7 +204,9 @@ function carrying(value: (s: Story) => Buffer, resumes: boolean): Stories[string
     const head = s.fresh(fenced(s), 2);
     s.tick(2).give(head, "valid", { signed: s.asks([0], 2, { ...LOST, head, round: 2 }) });
     const claiming = s.asks([0], 2, { head, round: 2, challenge: s.claim(0, 2) });
-    s.heartbeats(s.beats([1], 2, { ...LOST, challenge: value(s) }), { signed: resumes ? claiming : [] });
+    s.heartbeats(s.beats([1], 2, { ...LOST, challenge: value(s) }), {
+      signed: resumes ? claiming : [],
+    });
     s.heartbeats(s.beats([2, 3], 2, { head }));
     const signed = resumes ? s.passedPrevotes([0], 2, claimed(s, 0)) : [];
     return s.tick(2, 2 * T, { voting: resumes ? [0] : [], signed });
@@ -212,7 +220,10 @@ function withdrawnLate(hasUnknownVote: boolean): Stories[string] {
     s.finalize(head, 2).votes(hasUnknownVote ? s.prevotes([0], 2, head) : []);
     s.tick(2, 3 * T, { signed: s.asks([0], 2, { ...LOST, head, round: 2 }) });
     const signed = s.asks([0], 2, { head, round: 2, challenge: s.claim(0, 1) });
-    return s.heartbeats(s.beats([1], 2, { challenge: s.withdrawal(0, 0, SECOND) }), hasUnknownVote ? NONE : { signed });
+    return s.heartbeats(
+      s.beats([1], 2, { challenge: s.withdrawal(0, 0, SECOND) }),
+      hasUnknownVote ? NONE : { signed },
+    );
   };
 }
 
@@ -355,10 +366,7 @@ function behindChange(slots: number, seals: boolean): Stories[string] {
 }
 
 const SEALING: Stories = {
-  "S5: a key that is backed waits until the slot LEASE above the head's ends": backedWith(
-    2,
-    true,
-  ),
+  "S5: a key that is backed waits until the slot LEASE above the head's ends": backedWith(2, true),
   "S5: and so not in that slot": backedWith(3, false),
 
   "S5: the wait is set once, and a later head does not lengthen it": (s, genesis) => {

@@ -1,15 +1,6 @@
 /** Scripts about rounds, set changes, justifications and divergence (F1 to F9, D1, D3). */
 
-import {
-  PROPOSAL,
-  Story,
-  T,
-  tell,
-  timeOf,
-  unknown,
-  type Block,
-  type Stories,
-} from "./story.js";
+import { PROPOSAL, Story, T, tell, timeOf, unknown, type Block, type Stories } from "./story.js";
 import { H, join, range, uint, type Vector } from "./vector.js";
 
 const OTHERS = [1, 2, 3];

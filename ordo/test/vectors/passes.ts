@@ -18,7 +18,11 @@ function passingOn(s: Story, estimate: Block): Story {
   return s.votes(s.passes(OTHERS, 1, estimate), { round: 2, signed });
 }
 
-const votingInNext = (s: Story, head: Block) => ({ set: 1, voting: [0], signed: s.prevotes([0], 1, head, 1) });
+const votingInNext = (s: Story, head: Block) => ({
+  set: 1,
+  voting: [0],
+  signed: s.prevotes([0], 1, head, 1),
+});
 
 /** The change block below the fresh head is finalized, after these votes of round 1. */
 function changedAfter(votesFor: "nothing" | "genesis" | "change", stays: boolean): Stories[string] {
@@ -97,7 +101,10 @@ export const PASSES: Stories = {
     s.start({ own: [2], now: timeOf(2) }, { signed: s.asks([2], 2) }).valid(a, head);
     s.votes(s.passes([0, 1, 3], 1, a), { round: 2, finalized: genesis });
     s.tick(3, 3 * T, { signed: s.asks([2], 3, { head, round: 2 }) });
-    return s.heartbeats(s.beats([0, 1], 3, { head, round: 2 }), { voting: [2], signed: s.passedPrevotes([2], 2, a) });
+    return s.heartbeats(s.beats([0, 1], 3, { head, round: 2 }), {
+      voting: [2],
+      signed: s.passedPrevotes([2], 2, a),
+    });
   },
 
   "S8.1: a machine that is restored with its mirror does not prevote again": (s, genesis, a) => {
@@ -116,8 +123,13 @@ export const PASSES: Stories = {
     const [voter, passer] = own;
     const head = s.child(s.genesis, 1, { echo: [FIRST, s.claim(passer, 0, SECOND)] });
     const view = { head, round: 2 };
-    s.start({ own, log: { floor: 1, term: NO_TERM } }).tick(1).valid(head);
-    s.votes(s.passes(others, 1, head), { voting: [voter], signed: s.asks([passer], 1, { ...view, standing: UNTRUSTED }) });
+    s.start({ own, log: { floor: 1, term: NO_TERM } })
+      .tick(1)
+      .valid(head);
+    s.votes(s.passes(others, 1, head), {
+      voting: [voter],
+      signed: s.asks([passer], 1, { ...view, standing: UNTRUSTED }),
+    });
     s.heartbeats(s.beats(others, 1, { ...view, challenge: s.withdrawal(passer, 0, SECOND) }));
     const claiming = s.asks([passer], 1, { ...view, challenge: s.claim(passer, 1) });
     s.tick(1, 2 * T, { signed: [...claiming, ...s.prevotes([voter], 2, head)] });

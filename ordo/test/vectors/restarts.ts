@@ -101,7 +101,9 @@ const STARTS: Stories = {
     const head = s.child(a, 2, { echo: [SECOND] });
     const signed = s.asks([0], 2, { head: a, challenge: SECOND });
     prevoted(s, a).restart(timeOf(2, 2 * T), {}, { ...SILENT, signed });
-    s.valid(head).heartbeats(s.beats(OTHERS, 2, { head })).tick(2, 4 * T, VOTING);
+    s.valid(head)
+      .heartbeats(s.beats(OTHERS, 2, { head }))
+      .tick(2, 4 * T, VOTING);
     s.votes(s.prevotes([1, 2], 1, head));
     return s.tick(3, 0, { signed: s.passedPrecommits([0], 1, s.genesis) });
   },
@@ -170,7 +172,9 @@ const REJOINING: Stories = {
     const next = s.child(change, 2, { rank: s.author(2, 0, change.set) === 4 ? 1 : 0 });
     s.start({ own: [4], now: timeOf(2, 2 * T), log: { term: NO_TERM } });
     s.give(change, "valid", { signed: s.asks([4], 2, { head: change, challenge: s.claim(4, 0) }) });
-    return s.valid(next).finalize(change, 5, { set: 1, voting: [4], signed: s.prevotes([4], 1, next, 1) });
+    return s
+      .valid(next)
+      .finalize(change, 5, { set: 1, voting: [4], signed: s.prevotes([4], 1, next, 1) });
   },
 
   "S6: its own unknown vote silences a key, until a new claim is final": (s, _, a) => {
@@ -203,7 +207,6 @@ const REJOINING: Stories = {
     s.finalize(change, 1, { set: 1, round: 1 });
     return s.votes(s.both([1], 1, change, 1), { ...SILENT, round: 2 });
   },
-
 };
 
 const EMPTY = { chain: "empty" } as const;
@@ -434,7 +437,9 @@ const BEATING: Stories = {
   "S7: a heartbeat is near within 2 slots, either way": (s, genesis) => {
     const head = s.fresh(genesis, 1);
     s.start({ own: [0], now: timeOf(5), log: { floor: 1 } }, { signed: s.asks([0], 5) });
-    s.tick(5, 2 * T).valid(head).heartbeats([...s.beats([1], 3, { head }), ...s.beats([2], 7, { head })]);
+    s.tick(5, 2 * T)
+      .valid(head)
+      .heartbeats([...s.beats([1], 3, { head }), ...s.beats([2], 7, { head })]);
     s.heartbeats(s.beats([3], 2, { head }), SILENT).heartbeats(s.beats([3], 8, { head }), SILENT);
     return s.heartbeats(s.beats([3], 5, { head }), VOTING);
   },
@@ -473,13 +478,18 @@ const BEATING: Stories = {
   "S8: t heartbeats that name a fresh head end the silence, its own among them": (s, genesis) => {
     const head = s.fresh(genesis, 2);
     const outcome = { ...VOTING, caught_up: false, signed: s.passedPrevotes([0], 1, genesis) };
-    silent(s).tick(2).give(head, "valid", { signed: s.asks([0], 2, { head }) });
+    silent(s)
+      .tick(2)
+      .give(head, "valid", { signed: s.asks([0], 2, { head }) });
     return s.heartbeats(s.beats([1, 2], 2, { head, standing: TRUSTED }), outcome);
   },
 
   "S8: but not while the key listens": (s, genesis) => {
     const head = s.fresh(genesis, 1);
-    silent(s).valid(head).heartbeats(s.beats(OTHERS, 1, { head })).tick(1, 2 * T - 1, SILENT);
+    silent(s)
+      .valid(head)
+      .heartbeats(s.beats(OTHERS, 1, { head }))
+      .tick(1, 2 * T - 1, SILENT);
     return s.tick(1, 2 * T, { ...VOTING, signed: s.passedPrevotes([0], 1, genesis) });
   },
 
@@ -503,7 +513,11 @@ const BEATING: Stories = {
   "S8: a heartbeat from a later round counts once the node is there": (s, genesis) => {
     const head = waiting(s, { floor: 1 });
     s.heartbeats(s.beats(OTHERS, 1, { head, round: 2 }), SILENT);
-    return s.votes(s.both(OTHERS, 1, genesis), { ...VOTING, round: 2, signed: s.passedPrevotes([0], 2, genesis) });
+    return s.votes(s.both(OTHERS, 1, genesis), {
+      ...VOTING,
+      round: 2,
+      signed: s.passedPrevotes([0], 2, genesis),
+    });
   },
 
   "S8: an untrusted log does not resume": (s) =>
@@ -539,7 +553,12 @@ const BEATING: Stories = {
     s.restart(timeOf(1, 2 * T), {}, { signed });
     s.valid(head).heartbeats(s.beats(OTHERS, 1, { head }), SILENT);
     s.votes(s.both(OTHERS, 1, head), SILENT).tick(5, 2 * T, SILENT);
-    const claiming = s.asks([0], 5, { ...LOST, head: b, round: 2, challenge: s.claim(0, 2, SECOND) });
+    const claiming = s.asks([0], 5, {
+      ...LOST,
+      head: b,
+      round: 2,
+      challenge: s.claim(0, 2, SECOND),
+    });
     s.valid(b).votes(s.both(OTHERS, 2, b), { ...SILENT, signed: claiming });
     return s.valid(c).votes(s.both(OTHERS, 3, c), VOTING);
   },

@@ -1,7 +1,15 @@
 /** Scripts about the lease, and who backs a key (S4). */
 
 import { authored, byKey, lateLaunch, NO_TERM, PREVOTE, sealedIn, SECOND, T } from "./story.js";
-import { timeOf, unknown, UNTRUSTED, type Block, type Log, type Stories, type Story } from "./story.js";
+import {
+  timeOf,
+  unknown,
+  UNTRUSTED,
+  type Block,
+  type Log,
+  type Stories,
+  type Story,
+} from "./story.js";
 
 const OTHERS = [1, 2, 3];
 const othersThan = (own: number) => byKey([0, 1, 2, 3]).filter((member) => member !== own);
@@ -86,7 +94,9 @@ function incoming(beat: { round?: number; set?: number }, seals: boolean): Stori
   return (s, genesis) => {
     const head = s.child(genesis, 1, { announce: [4] });
     const block = s.child(head, 17);
-    s.start({ own: [4], log: { lastSlot: 16 } }).tick(1).valid(head);
+    s.start({ own: [4], log: { lastSlot: 16 } })
+      .tick(1)
+      .valid(head);
     s.tick(16, 0, { signed: s.beats([4], 16, { head }) }).heartbeats(s.beats(OTHERS, 16, beat));
     const signed = [{ header: block.bytes }, ...s.beats([4], 17, { head: block })];
     return s.tick(17, 0, seals ? { signed } : {});
@@ -111,7 +121,6 @@ function handingOver(round: 1 | 2): Stories[string] {
     return s.heartbeats(s.beats([others[1]], 17), authored(s.child(head, 17)));
   };
 }
-
 
 /**
  * Member 0 is suspended with F in slot 1, so its timer stands still. It wakes with its wall clock in
@@ -147,7 +156,11 @@ export const SEALS: Stories = {
     [{ round: 2 }, {}],
     true,
   ),
-  "S4: members that have skipped back an incoming key, whose head is a change block": waiting(1, [], true),
+  "S4: members that have skipped back an incoming key, whose head is a change block": waiting(
+    1,
+    [],
+    true,
+  ),
   "S4: or is above one": waiting(2, [1], true),
   "S4: unless more than f of them are in a later set": waiting(2, [1, 2], false),
   "S4: a node that is caught up seals though it is behind": (s, genesis, a) => {

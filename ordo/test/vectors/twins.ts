@@ -18,10 +18,17 @@ function launched(s: Story, millis = 0): Story {
  * Member 0 starts so long before slot 2, and is silent. Half way through that slot it has beaten, and
  * gets a twin's heartbeat. Its next shows whether it yields.
  */
-function silentBeside(standing: number, challenge: Buffer, yields: boolean, beforeMillis = SKEW): Stories[string] {
+function silentBeside(
+  standing: number,
+  challenge: Buffer,
+  yields: boolean,
+  beforeMillis = SKEW,
+): Stories[string] {
   return (s) => {
     s.start({ own: [0], now: timeOf(2, -beforeMillis) }, { signed: s.asks([0], 1) });
-    s.tick(2, 3 * T, { signed: s.asks([0], 2) }).heartbeats(s.beats([0], 2, { standing, challenge }));
+    s.tick(2, 3 * T, { signed: s.asks([0], 2) }).heartbeats(
+      s.beats([0], 2, { standing, challenge }),
+    );
     if (!yields) return s.tick(3, 0, { signed: s.asks([0], 3) });
     s.tick(3, 3 * T - 1).tick(3, 3 * T, { signed: s.asks([0], 3, { standing: UNTRUSTED }) });
     return s.tick(4, 3 * T, { signed: s.asks([0], 4) });
@@ -32,7 +39,9 @@ function silentBeside(standing: number, challenge: Buffer, yields: boolean, befo
 function votingBeside(standing: number, challenge: Buffer, yields: boolean): Stories[string] {
   return (s) => {
     const answer = s.beats([0], 1, { challenge: FIRST, standing: yields ? UNTRUSTED : VOTING });
-    launched(s).tick(1).heartbeats(s.beats([0], 1, { standing, challenge }), { signed: yields ? [] : answer });
+    launched(s)
+      .tick(1)
+      .heartbeats(s.beats([0], 1, { standing, challenge }), { signed: yields ? [] : answer });
     return s.tick(1, 3 * T, { voting: [0], signed: yields ? answer : [] });
   };
 }
@@ -41,7 +50,10 @@ function votingBeside(standing: number, challenge: Buffer, yields: boolean): Sto
 function heardAtLaunch(standing: number, listens: boolean): Stories[string] {
   return (s, _, head) => {
     const [beat, prevote] = [s.beats([0], 1, { head, challenge: FIRST }), s.prevotes([0], 1, head)];
-    launched(s).tick(0, T).valid(head).heartbeats(s.beats([0], 0, { standing, challenge: MORE }));
+    launched(s)
+      .tick(0, T)
+      .valid(head)
+      .heartbeats(s.beats([0], 0, { standing, challenge: MORE }));
     s.tick(1, 0, { signed: listens ? beat : [...beat, ...prevote] });
     return s.tick(2, T - 1).tick(2, T, { signed: listens ? prevote : [] });
   };
@@ -59,7 +71,9 @@ function incoming(s: Story) {
 
 export const TWINS: Stories = {
   "S6.2: a member that is not admitted listens for 2T after it has shown itself": (s, _, head) => {
-    launched(s, 5 * T).valid(head).tick(1, 0, { signed: s.beats([0], 1, { head, challenge: FIRST }) });
+    launched(s, 5 * T)
+      .valid(head)
+      .tick(1, 0, { signed: s.beats([0], 1, { head, challenge: FIRST }) });
     return s.tick(1, T - 1).tick(1, T, { signed: s.prevotes([0], 1, head) });
   },
   "S6.2: and for 2U after it has heard a twin": heardAtLaunch(VOTING, true),
@@ -75,7 +89,9 @@ export const TWINS: Stories = {
 
   "S6.2: an admitted key answers a twin, and votes on": (s, _, a) => {
     const signed = s.beats([0], 1, { challenge: FIRST });
-    s.start({ own: [0] }).tick(1).heartbeats(s.beats([0], 1, { challenge: MORE }), { signed });
+    s.start({ own: [0] })
+      .tick(1)
+      .heartbeats(s.beats([0], 1, { challenge: MORE }), { signed });
     return s.give(a, "valid", { signed: s.prevotes([0], 1, a) });
   },
 
@@ -91,7 +107,9 @@ export const TWINS: Stories = {
   "S6.2: a key that has yielded shows itself anew before it resumes": (s, genesis, ...chain) => {
     const head = s.fresh(genesis, 1);
     silentBeside(VOTING, LESS, true)(s, genesis, ...chain);
-    s.valid(head).heartbeats(s.beats(OTHERS, 4, { head })).tick(4, 5 * T - 1, { voting: [] });
+    s.valid(head)
+      .heartbeats(s.beats(OTHERS, 4, { head }))
+      .tick(4, 5 * T - 1, { voting: [] });
     return s.tick(4, 5 * T, { voting: [0], signed: s.passedPrevotes([0], 1, genesis) });
   },
 
@@ -136,23 +154,34 @@ export const TWINS: Stories = {
     const announce = s.author(2, 0, [0, 4]) === 0 ? [0, 4] : [4, 0];
     const head = s.child(genesis, 1, { announce });
     s.start({ own: [0], log: { floor: 1, lastSlot: 1 } });
-    s.tick(1).valid(head).heartbeats(s.asks([4], 2, { head }));
+    s.tick(1)
+      .valid(head)
+      .heartbeats(s.asks([4], 2, { head }));
     return s.tick(2, 0, authored(s.child(head, 2)));
   },
 
   "S7.1: with timings, a key beats once in each period of U": () => {
     const s = new Story(4, FAST);
     const head = s.child(s.genesis, 12);
-    s.start({ own: [0], now: s.timeOf(5) }, { signed: s.asks([0], 5) }).tick(7).tick(10, -1);
-    s.tick(10, 0, { signed: s.asks([0], 10) }).tick(11).tick(13);
+    s.start({ own: [0], now: s.timeOf(5) }, { signed: s.asks([0], 5) })
+      .tick(7)
+      .tick(10, -1);
+    s.tick(10, 0, { signed: s.asks([0], 10) })
+      .tick(11)
+      .tick(13);
     return s.give(head, "valid", { signed: s.asks([0], 13, { head }) }).tick(15);
   },
   "S7.2: with timings, NEAR is 12 slots": () => {
     const s = new Story(4, FAST);
     const head = s.fresh(s.genesis, 1);
     s.start({ own: [0], now: s.timeOf(16), log: { floor: 1 } }, { signed: s.asks([0], 16) });
-    s.valid(head).tick(20).heartbeats([...s.beats([1], 8, { head }), ...s.beats([2], 32, { head })]);
-    s.heartbeats([7, 33].flatMap((slot) => s.beats([3], slot, { head })), { voting: [] });
+    s.valid(head)
+      .tick(20)
+      .heartbeats([...s.beats([1], 8, { head }), ...s.beats([2], 32, { head })]);
+    s.heartbeats(
+      [7, 33].flatMap((slot) => s.beats([3], slot, { head })),
+      { voting: [] },
+    );
     return s.heartbeats(s.beats([3], 20, { head }), { voting: [0] });
   },
 };
