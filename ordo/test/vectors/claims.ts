@@ -4,6 +4,7 @@ import { FENCES } from "./fences.js";
 import {
   authored,
   byKey,
+  FIRST,
   lateLaunch,
   NO_TERM,
   SECOND,
@@ -318,7 +319,7 @@ const ADMISSION: Stories = {
     const own = s.author(2);
     const others = genesis.set.filter((it) => it !== own);
     const head = s.claiming(genesis, 1, own, 0, { rank: s.rankWithout([own], 1) });
-    const block = s.child(head, 2, { echo: [s.claim(own, 0)] });
+    const block = s.child(head, 2, { echo: [FIRST, s.claim(own, 0)] });
     s.start(lateLaunch([own], timeOf(1), { term: NO_TERM, lastSlot: 1 }), {
       signed: s.asks([own], 1),
     });
