@@ -89,3 +89,20 @@ coming back have both at 25bae47e and now was forced to a constant, and the old 
 Three of the ten can still be seen, and have a script again: more than f backers are enough past `LEASE`, and while F itself is a change block; and a member of a later round is not level with a key (S4.1).
 By reading, a stricter line now decides first for the other seven: S17 for five of S4's, and admission and `RENEW` for two of S7.1's. Those lines still bind a pair's key that has no claims (S18), which no script has.
 One script of B7 had been moved by 1 ms, to before a heartbeat that `RENEW` now asks for. It has its old time again, and expects that heartbeat.
+
+## Deleting the older rules
+
+*2027-01-08*
+
+With claims in place, the rules that guessed at a standby from silence went, one in each commit: the standby's wait and the fresh anchor, passing over and failback, listening again, and contested keys.
+The rule for a seal is now `consensus/seals.ts`, and heartbeats are `consensus/beating.ts`.
+
+The scripts that asserted a deleted wait went with it. The harm that each group guarded against is now shown with a second process's claim or heartbeat.
+
+| Was | Harm | Now |
+|---|---|---|
+| A key that was passed over passes and yields | It signs beside its standby after a cut, a freeze or a suspension | The scripts on fences and on a suspended machine; a frozen and a suspended real node against a real standby |
+| A pair's key is not steady after its signer was away | The same, for a pair | A real standby takes the key while the signer is away |
+| A contested key signs nothing | Twins that start together both sign | `test/vectors/twins.ts` |
+
+The new scripts on twins were written from the spec before they were run, and passed as written. Of the older ones about 60 differed. Each difference was traced to a changed rule, and the outcome was then restated, so those are less independent of Ordo than they were.

@@ -171,15 +171,6 @@ test("a led node that restarts in a stall goes on from its highest head", async 
   assert.ok(again.head.number >= head.number - 1);
 });
 
-test("a candidate's node sends its challenge, even after a launch", async (context) => {
-  const net = new Testnet(1, { ageMillis: -HOUR });
-  context.after(() => net.close());
-  const node = net.add([1]);
-  mkdirSync(join(node.folder, "../genesis.bin.launch"));
-  await isCaughtUp(node.start());
-  await (await dialler(net.genesis)(node)).hears("challenge");
-});
-
 test("a challenge is folded through two nodes with no keys", async (context) => {
   const net = testnet(context, 1);
   net.addTrusted([0]).start();

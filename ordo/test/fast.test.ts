@@ -5,15 +5,10 @@ import { once } from "node:events";
 import { test } from "node:test";
 import WebSocket from "ws";
 import type { Json } from "./process.js";
-import { Testnet, until } from "./testnet.js";
-
-const FAST = {
-  slotMillis: 250,
-  timings: { gossipMillis: 500, widthMillis: 400, heardMillis: 1000 },
-};
+import { FAST_PRESET, Testnet, until } from "./testnet.js";
 
 test("a payment through a late full node is finalized, also after a restart of all", async (context) => {
-  const net = new Testnet(4, FAST);
+  const net = new Testnet(4, FAST_PRESET);
   context.after(() => net.close());
   const members = [
     [0, 1],
@@ -33,7 +28,7 @@ test("a payment through a late full node is finalized, also after a restart of a
 });
 
 test("what a library asks as it connects waits until the node has caught up (R3.2)", async (context) => {
-  const net = new Testnet(1, FAST);
+  const net = new Testnet(1, FAST_PRESET);
   context.after(() => net.close());
   const [author, node] = [net.addTrusted([0]), net.add([]).start()];
   await node.reaches("it answers", () => true);

@@ -44,6 +44,7 @@ test("keys sign through a signer, and a new run silences them", async (context) 
 
   Object.assign(signer, { run: newRun(), trusted: false, heard: [] });
   signer.link.close("to restart");
+  await signer.hears("start");
   const { keys, caughtUp } = await node.reaches("it is silent", ({ keys }) => !keys[0].voting);
   assert.deepEqual([keys[0].trusted, caughtUp], [false, true]);
 });
@@ -155,7 +156,7 @@ test("a ballot for a block of a far slot waits for the clock, unless that is the
 
 test("a draft is conceded once, when the head ties with it", async (context) => {
   const { signer, empty, ballotFor } = await inOneSlot(context);
-  const rival = { ...empty, echo: [toHex(randomBytes(16))] };
+  const rival = { ...empty, echo: empty.echo!.map(() => toHex(randomBytes(16))).sort() };
   await signer.answers(signer.wishSeal(rival), CONSENT);
   const concessions = () =>
     signer.heard.filter((it) => it.type === "answer" && it.id === empty.hash);

@@ -48,7 +48,7 @@ function started(signer: Signer) {
     }
     return settle();
   }
-  settle();
+  if (signer.pair) settle();
   return { node, signer, settle, add, finalize };
 }
 

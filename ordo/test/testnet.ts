@@ -23,6 +23,12 @@ const HOST = [127, 128 + (process.pid >> 16), (process.pid >> 8) & 255, process.
 let lastPort = 10_400;
 const DEADLINE_MILLIS = 90_000;
 
+/** X9 */
+export const FAST_PRESET = {
+  slotMillis: 250,
+  timings: { gossipMillis: 500, widthMillis: 400, heardMillis: 1000 },
+};
+
 const seed = (label: string) => blake2b(Buffer.from(label));
 export const member = (index: number) => new KeyPair(seed(`member ${index}`));
 const memberKey = (index: number) => member(index).key;
