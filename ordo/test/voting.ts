@@ -9,7 +9,10 @@ import { FAST_PRESET, Testnet } from "./testnet.js";
 
 const SECONDS = 15;
 const counts = process.argv.length > 2 ? process.argv.slice(2).map(Number) : [30, 190, 190, 190];
-const net = new Testnet(counts.reduce((sum, count) => sum + count), FAST_PRESET);
+const net = new Testnet(
+  counts.reduce((sum, count) => sum + count),
+  FAST_PRESET,
+);
 
 function cpuSeconds(pid: number): number {
   const fields = readFileSync(`/proc/${pid}/stat`, "utf8").split(" ");
