@@ -3,6 +3,7 @@
 import { randomBytes } from "node:crypto";
 import {
   closeSync,
+  fdatasync,
   fsync,
   linkSync,
   lstatSync,
@@ -54,7 +55,7 @@ async function sync(path: string, flags: string, contents?: Contents) {
     try {
       const isWhole = typeof contents === "string" || Buffer.isBuffer(contents);
       for (const part of isWhole ? [contents] : (contents ?? [])) writeFileSync(file, part);
-      await promisify(fsync)(file);
+      await promisify(flags === "r+" ? fdatasync : fsync)(file);
     } finally {
       closeSync(file);
     }
@@ -78,6 +79,11 @@ export async function makeFolder(path: string): Promise<void> {
 export async function replaceFile(path: string, contents: Contents, suffix = ".new") {
   await sync(path + suffix, "w", contents);
   await renameFile(path + suffix, path);
+}
+
+/** Writes over the start of a file. That takes one sync, and not two, but a crash may tear it. */
+export function overwriteFile(path: string, contents: Buffer): Promise<void> {
+  return sync(path, "r+", contents);
 }
 
 /** For a path that an operator names, since `replaceFile` would replace a pipe or a link itself. */

@@ -6,6 +6,7 @@ import {
   mkdtempSync,
   readdirSync,
   readFileSync,
+  renameSync,
   rmSync,
   symlinkSync,
   writeFileSync,
@@ -52,10 +53,19 @@ async function machine(context: TestContext) {
       await logs.save();
     });
   const copy = (from: string, to: string) => cpSync(join(from, "logs"), join(to, "logs"));
+  /** A process that prevotes in each of those rounds, and is killed. */
+  const crash = (...rounds: number[]) =>
+    run(async (logs) => {
+      logs.close = () => logs["lock"].close();
+      for (const round of rounds) {
+        logs.log(key).record(ballot(PREVOTE, round));
+        await logs.save();
+      }
+    });
   await run((logs) => logs.setTrust(true));
   await change((log) => log.record(ballot(PREVOTE, 7)));
   copy(folder, backup);
-  return { run, change, folder, mirror, file, restore: () => copy(backup, folder) };
+  return { run, change, crash, folder, mirror, file, restore: () => copy(backup, folder) };
 }
 
 test("a log stays trusted, unless its mirror is gone or auto_resume is off", async (context) => {
@@ -64,6 +74,57 @@ test("a log stays trusted, unless its mirror is gone or auto_resume is off", asy
   await first.run(undefined, { autoResume: false });
   rmSync(second.mirror, { recursive: true });
   assert.deepEqual([(await first.run()).trusted, (await second.run()).trusted], [false, false]);
+});
+
+const bundleIn = (mirror: string) =>
+  readdirSync(mirror)
+    .filter((name) => name.includes("running"))
+    .map((name) => join(mirror, name));
+
+test("after a kill, a backup takes its last vote from the mirror, whatever other keys it now has", async (context) => {
+  for (const rounds of [[8], [8, 9], [8, 9, 10]]) {
+    for (const keys of [[key], [key, member(1).key]]) {
+      const { run, crash, restore } = await machine(context);
+      const latest = await crash(...rounds);
+      restore();
+      assert.deepEqual((await run(undefined, { keys })).toJSON(), latest.toJSON());
+    }
+  }
+});
+
+test("a torn last write of the mirror costs only an old log its trust", async (context) => {
+  for (const isOld of [false, true]) {
+    const { run, crash, restore, mirror } = await machine(context);
+    await crash(8, 9, 10);
+    writeFileSync(bundleIn(mirror)[0], "torn", { flag: "r+" });
+    if (isOld) restore();
+    assert.equal((await run()).trusted, !isOld);
+  }
+});
+
+test("a mirror whose bundle is lost vouches for nothing, even at the next start", async (context) => {
+  const { run, crash, restore, mirror } = await machine(context);
+  await crash(8, 9);
+  for (const file of bundleIn(mirror)) rmSync(file);
+  for (const _ of [1, 2]) {
+    restore();
+    assert.equal((await run()).trusted, false);
+  }
+});
+
+test("a mirror that is put back under a running node has that node's next vote", async (context) => {
+  const { run, restore, mirror, file } = await machine(context);
+  cpSync(mirror, file, { recursive: true });
+  const latest = await run(async (logs) => {
+    logs.close = () => logs["lock"].close();
+    await logs.save();
+    renameSync(mirror, `${file}-replaced`);
+    renameSync(file, mirror);
+    logs.log(key).record(ballot(PREVOTE, 8));
+    await logs.save();
+  });
+  restore();
+  assert.deepEqual((await run()).toJSON(), latest.toJSON());
 });
 
 /** As eb5758e0 wrote them after a prevote of round 7, and after one more signature. */

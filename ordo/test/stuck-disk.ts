@@ -8,7 +8,7 @@ import fs from "node:fs";
 import { syncBuiltinESMExports } from "node:module";
 import { setTimeout as sleep } from "node:timers/promises";
 
-const { fsync, openSync } = fs;
+const { fdatasync, fsync, openSync } = fs;
 const paths = new Map<number, string>();
 
 function isStuck(path: string): boolean {
@@ -29,6 +29,8 @@ Object.assign(fs, {
     paths.set(file, String(args[0]));
     return file;
   },
+  fdatasync: (file: number, done: fs.NoParamCallback) =>
+    turnOf(paths.get(file)!).then(() => fdatasync(file, done)),
   fsync: (file: number, done: fs.NoParamCallback) =>
     turnOf(paths.get(file)!).then(() => fsync(file, done)),
 });

@@ -10,7 +10,7 @@ import { replaceFile, withChecksum } from "../disk.js";
 import { migrateMirror } from "../migrate.js";
 import { report } from "../report.js";
 import { SigningLog, type LogJson } from "./log.js";
-import { Mirrors } from "./mirrors.js";
+import { Mirrors, type Mirror } from "./mirrors.js";
 
 const FORMAT = "tessera-history-1";
 
@@ -36,10 +36,11 @@ function parseHistory(text: string, genesis: Hash, path: string): SigningLog[] {
 }
 
 /** What a mirror says against trusting its log, if anything (S10). */
-function doubtOf(log: SigningLog, mirror: SigningLog | undefined): string | undefined {
+function doubtOf(log: SigningLog, mirror: Mirror | undefined): string | undefined {
   if (!mirror) return "is missing or unreadable";
-  if (!mirror.trusted) return "is untrusted";
-  if (log.conflictWith(mirror)) return "has another vote in the place of one of its own";
+  if (!mirror.log.trusted) return "is untrusted, or lacks a part";
+  if (log.conflictWith(mirror.log)) return "has another vote in the place of one of its own";
+  if (mirror.isTorn && !log.accountsFor(mirror.log)) return "is damaged, and the log is old";
 }
 
 export interface FolderOptions {
@@ -94,10 +95,10 @@ export class SigningFolder {
         report(`the log of ${key} is now untrusted: ${this.mirrors.file(key)} ${doubt}`);
       }
       if (doubt || !autoResume) log.trusted = false;
-      if (mirror) log.absorb(mirror);
-      if (mirror?.retired && !wasMissing) log.retired = true;
+      if (mirror) log.absorb(mirror.log);
+      if (mirror?.log.retired && !wasMissing) log.retired = true;
     }
-    await this.save();
+    await this.mirrors.unbundle(await this.saveLogs());
   }
 
   private async readLogs(): Promise<SigningLog[]> {
@@ -117,13 +118,18 @@ export class SigningFolder {
     return this.options.keys.map((key) => this.log(key));
   }
 
-  /** Steps 2 and 3 of S3. All keys share one file, so twenty keys cost one write. */
+  /** S1 */
   async save({ isExport = false } = {}): Promise<void> {
+    await this.mirrors.save(await this.saveLogs(), isExport);
+  }
+
+  /** All keys share one file, so twenty keys cost one write. Gives the node's own, as saved. */
+  private async saveLogs(): Promise<LogJson[]> {
     const text = JSON.stringify(history(this.options.genesis, this.logs.values()));
     // A log may change during the wait, and no mirror may be ahead of what was saved.
     const copies = this.own.map((log) => log.toJSON());
     await replaceFile(this.file, withChecksum(FORMAT, Buffer.from(text)));
-    await Promise.all(copies.map((copy) => this.mirrors.write(copy, isExport)));
+    return copies;
   }
 
   async exportTo(path: string): Promise<void> {
@@ -153,7 +159,8 @@ export class SigningFolder {
     await this.save();
   }
 
-  close(): Promise<void> {
-    return this.lock.close();
+  async close(): Promise<void> {
+    await this.mirrors.unbundle();
+    await this.lock.close();
   }
 }
