@@ -350,6 +350,38 @@ test("the justifications outlast a save from a lower F, and a skip saves them", 
   assert.deepEqual(await run(skip), [5]);
 });
 
+test("the saved votes are those of the last save's two rounds, each once", async (context) => {
+  const folder = mkdtempSync(join(tmpdir(), "ordo-rounds-"));
+  context.after(() => rmSync(folder, { recursive: true }));
+  const open = () => RoundsStore.open(folder, { finalized: { number: 0 } } as ChainStore);
+  const votes = [1, 1, 2, 2, 3, 3].map((round, index) => {
+    return { ...ballot(index % 2, round), key, signature: Buffer.alloc(64, index) };
+  });
+  /** One process saves with so many of them held, for each count. Gives what the next one finds. */
+  async function saving(...counts: number[]) {
+    const store = await open();
+    for (const count of counts) {
+      const tree = { finalized: { header: { number: 0 } }, standsFor() {} };
+      const rounds = {
+        votes: (round: number) => votes.slice(0, count).filter((it) => it.round === round),
+      };
+      await store.save({
+        tree,
+        rounds,
+        position: votes[count - 1],
+        justifications: [],
+      } as unknown as Consensus);
+    }
+    await store.close();
+    const next = await open();
+    await next.close();
+    return next.loaded!.votes;
+  }
+  assert.deepEqual(await saving(1, 2, 3), votes.slice(0, 3));
+  assert.deepEqual(await saving(4), votes.slice(0, 4));
+  assert.deepEqual(await saving(4, 5, 6), votes.slice(2));
+});
+
 test("a damaged lock is not taken for a running node, and deleting it loses nothing", async (context) => {
   const { run, folder } = await machine(context);
   writeFileSync(join(folder, "lock", "CURRENT"), "damaged");

@@ -89,6 +89,7 @@ test("a key whose signer was long away signs nothing beside the standby that has
     await standby.reaches("it has given way", ({ keys }) => !keys[0].voting);
   }
   await others.finalizesMore();
+  assert.doesNotMatch(others.output, /has signed twice/);
 });
 
 test("it wishes nothing while a block is unread, and gives way to the claim in it", async (context) => {

@@ -13,12 +13,15 @@ import { comparePositions, type Position } from "../consensus/set.js";
 import type { BlockTree } from "../consensus/tree.js";
 import { makeFolder } from "../disk.js";
 
-/** Blocks have records of their own, which last longer. */
+/** Blocks have records of their own, which last longer. So do votes, of which it holds the rest. */
 const LastSave = struct({
   number: u32,
   position: struct({ setId: u64, round: u64 }),
   votes: vec(Vote),
 });
+
+/** Of one round. Each save adds those that are new, since 600 members' votes of two rounds are 360 kB. */
+const Votes = vec(Vote);
 
 /** They change only with F, so they have a record of their own too. */
 const Justifications = vec(Justification);
@@ -31,7 +34,13 @@ const ADVICE =
 
 /** The headers that these votes need, if they stand for a block. No other vote has been counted. */
 function needed(tree: BlockTree, ballots: Ballot[]): Set<Header> {
-  const targets = new Map(ballots.map((it) => [it.targetHash + it.targetNumber, it]));
+  const firsts = ballots.filter(({ targetHash, targetNumber }, index) => {
+    return (
+      targetHash !== ballots[index - 1]?.targetHash ||
+      targetNumber !== ballots[index - 1].targetNumber
+    );
+  });
+  const targets = new Map(firsts.map((it) => [it.targetHash + it.targetNumber, it]));
   const chains = [...targets.values()].map(({ targetHash: hash, targetNumber: number }) => {
     return tree.standsFor(hash, number) ? [...tree.needs(hash, number)] : [];
   });
@@ -43,6 +52,10 @@ type Saved = { header: Header; isWhole: boolean; isDead?: boolean };
 
 export class RoundsStore {
   private readonly blocks = new Map<Hash, Saved>();
+  /** The round of each record of votes, by its key. An earlier process's have none. */
+  private readonly voteRecords = new Map<string, Position | undefined>();
+  private readonly savedVotes = new WeakSet<Vote>();
+  private nextRecord = 0;
   private number = 0;
   private lastJustification?: Justification;
   /** What it held when it was opened. */
@@ -77,6 +90,10 @@ export class RoundsStore {
     this.number = last.number;
     const justifications = database.read(Justifications, "justifications") ?? [];
     this.lastJustification = justifications.at(-1);
+    for (const key of await database.keys("votes/")) {
+      this.voteRecords.set(key, undefined);
+      last.votes.push(...database.read(Votes, key)!);
+    }
     return { ...last, justifications, blocks: [...this.blocks.values()] };
   }
 
@@ -117,14 +134,32 @@ export class RoundsStore {
     await this.database.flush();
   }
 
-  /** Both records go to disk in one batch. */
-  private writeLast({ justifications, ...last }: Omit<SavedRounds, "blocks">): void {
-    this.database.write(LastSave, "last", last);
+  /** All these records go to disk in one batch. */
+  private writeLast({ justifications, votes, ...last }: Omit<SavedRounds, "blocks">): void {
+    this.database.write(LastSave, "last", { ...last, votes: [] });
+    this.writeVotes(last.position, votes);
     if (justifications.at(-1) !== this.lastJustification) {
       this.database.write(Justifications, "justifications", justifications);
     }
     this.number = last.number;
     this.lastJustification = justifications.at(-1);
+  }
+
+  private writeVotes({ setId, round: current }: Position, votes: Vote[]): void {
+    const { database, savedVotes, voteRecords } = this;
+    for (const [key, position] of voteRecords) {
+      if (position?.setId === setId && position.round >= current - 1) continue;
+      voteRecords.delete(key);
+      database.delete(key);
+    }
+    for (const round of [current - 1, current]) {
+      const added = votes.filter((vote) => vote.round === round && !savedVotes.has(vote));
+      if (added.length === 0) continue;
+      const key = `votes/${String(this.nextRecord++).padStart(15, "0")}`;
+      database.write(Votes, key, added);
+      voteRecords.set(key, { setId, round });
+      for (const vote of added) savedVotes.add(vote);
+    }
   }
 
   /** Returns false if there is nothing new to write. */
