@@ -32,6 +32,8 @@ export abstract class Claimant {
   private isReplaced = false;
   private waitUntilTimer?: number;
   private barredToSlot = 0;
+  /** Every firing asks, and a chain counts a claim of each of the node's keys. */
+  private readonly ownByChain = new WeakMap<Counted[], Challenge[]>();
 
   constructor(
     protected readonly node: Consensus,
@@ -76,7 +78,9 @@ export abstract class Claimant {
   }
 
   private countedBy(block: TreeBlock): Challenge[] {
-    return this.ownAmong(this.node.counting!.ofChain(block)!);
+    const counted = this.node.counting!.ofChain(block)!;
+    if (!this.ownByChain.has(counted)) this.ownByChain.set(counted, this.ownAmong(counted));
+    return this.ownByChain.get(counted)!;
   }
 
   private ownAmong(counted: Counted[]): Challenge[] {
@@ -85,6 +89,7 @@ export abstract class Claimant {
 
   private isForeign(claim: Challenge): boolean {
     const { log, admitted } = this.signer;
+    if (claim === this.term) return false;
     const isOthers = runOf(claim) !== this.node.tree.run && compareClaims(claim, this.term) > 0;
     return isOthers && (admitted || !log.knows(claim));
   }

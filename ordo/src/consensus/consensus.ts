@@ -83,7 +83,8 @@ export class Consensus {
   readonly tree: BlockTree;
   readonly expiry: Expiry;
   /** In ascending key order. */
-  signers: Signer[];
+  signers: Signer[] = [];
+  private signersByKey = new Map<Key, Signer>();
   readonly heartbeats: Heartbeats;
   rounds: Rounds;
   /** As in `SavedChain`. */
@@ -126,7 +127,7 @@ export class Consensus {
     this.slots = new Slots(genesis.params!);
     this.clock = new Clock(this.slots, start.wallMillis);
     this.challenge = start.challenge;
-    this.signers = signers.toSorted(byKey);
+    this.takeSigners(signers);
     this.turns = new Turns(this.clock, () => this.set.t);
     this.tree = new BlockTree(genesis, this.clock, this.turns, chain.finalized, chain.set.keys);
     this.expiry = new Expiry(this.clock, this.tree, start.trust);
@@ -175,15 +176,20 @@ export class Consensus {
 
   /** G8: a signer has started, and nothing made before is fresh. */
   beginRun(signers: Signer[], challenge: Challenge): void {
-    this.signers = signers.toSorted(byKey);
+    this.takeSigners(signers);
     this.challenge = challenge;
     this.isLaunched = false;
     this.duty = undefined;
     this.tree.beginRun(challenge);
   }
 
+  private takeSigners(signers: Signer[]): void {
+    this.signers = signers.toSorted(byKey);
+    this.signersByKey = new Map(signers.map((signer) => [signer.key, signer]));
+  }
+
   signer(key: Key): Signer | undefined {
-    return this.signers.find((signer) => signer.key === key);
+    return this.signersByKey.get(key);
   }
 
   get claimants(): Claimant[] {
