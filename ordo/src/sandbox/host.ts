@@ -1,7 +1,8 @@
-/** The host functions (H1 to H6). Each checks its arguments, charges, acts, and then allocates. */
+/** The host functions (H1 to H8). Each checks its arguments, charges, acts, and then allocates. */
 
+import { Check } from "../checks.js";
 import { bytes, encode, option } from "../codec/scale.js";
-import { blake2b, SCHEMES } from "../crypto.js";
+import { blake2b, SCHEMES, SIGNATURE_BYTES } from "../crypto.js";
 import { Recent } from "../recent.js";
 import { digest, type Nibbles } from "../trie/node.js";
 import type { Machine } from "./machine.js";
@@ -21,14 +22,18 @@ function hash(machine: Machine, span: bigint, length: number): number {
 
 function verifying(scheme: keyof typeof SCHEMES, fuel: number, fuelPerByte: number) {
   /** A transaction's signature is checked by the pool, again after each block, and in its block. */
-  const verdicts = new Recent<boolean>(40_000);
+  const verdicts = new Recent<Pick<Check, "isOpen" | "isValid">>(40_000);
   return (machine: Machine, signatureAt: number, span: bigint, keyAt: number) => {
-    const signature = machine.range(signatureAt, 64);
+    const signature = machine.range(signatureAt, SIGNATURE_BYTES[scheme]);
     const message = machine.span(span);
     const key = machine.range(keyAt, 32);
     machine.charge(fuel + fuelPerByte * message.length);
     const question = digest(Buffer.concat([signature, key, message]));
-    return Number(verdicts.obtain(question, () => SCHEMES[scheme](key, message, signature)));
+    const check = verdicts.obtain(question, () => {
+      if (scheme === "ed25519") return new Check(key, message, signature);
+      return { isOpen: false, isValid: SCHEMES[scheme](key, message, signature) };
+    });
+    return Number((check.isOpen && machine.assume(check)) || check.isValid);
   };
 }
 
@@ -51,6 +56,7 @@ export const HOST_FUNCTIONS: Record<HostName, (machine: Machine, ...args: never[
 
   ext_crypto_ed25519_verify_version_1: verifying("ed25519", 250_000, 10),
   ext_crypto_sr25519_verify_version_2: verifying("sr25519", 300_000, 20),
+  ext_tessera_ecdsa_verify_version_1: verifying("ecdsa", 600_000, 10),
 
   ext_storage_get_version_1(machine, keySpan: bigint) {
     const key = takeKey(machine, keySpan, 25_000, 10);

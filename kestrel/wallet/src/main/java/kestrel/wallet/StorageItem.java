@@ -17,6 +17,7 @@ public enum StorageItem {
   EVENTS("26aa394eea5630e07c48ae0c9558cef780d41e5e16056765bc8461851072c9d7"),
   MORE_EVENTS("26aa394eea5630e07c48ae0c9558cef7c874b96bc7ecce46de790548f9f07438"),
   EVENT_PAGES("26aa394eea5630e07c48ae0c9558cef7aaa7fcb6c02c3d37ee5ab9865a10f118"),
+  PACE("26aa394eea5630e07c48ae0c9558cef771a225b5e25477759736728ec08e65e8"),
   PARAMS("26aa394eea5630e07c48ae0c9558cef79a6912ecfeb5c6102fecac8201de0a8f"),
   MULTIPLIER("3f1467a096bcd71a5b6a0c8155e20810c301f7fd14cfae58594ab1d1b631fe93"),
   FEE_TOTAL("3f1467a096bcd71a5b6a0c8155e20810f43d6436dec51f09c3b71287a8fc9d48"),
@@ -37,6 +38,9 @@ public enum StorageItem {
   UPGRADE_AT("82ee77b80d303881dd76a679995fd15d8fd67ef5ae5bdb5ba4cc9d6b38da65dc"),
   CODE(HexFormat.of().formatHex(":code".getBytes(US_ASCII))),
   NEXT_CODE(HexFormat.of().formatHex(":code:next".getBytes(US_ASCII)));
+
+  /** How many of its ancestors' hashes a block's state holds. */
+  public static final int KEPT_BLOCK_HASHES = 4096;
 
   private final byte[] prefix;
 
