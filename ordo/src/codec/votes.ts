@@ -6,11 +6,11 @@ import {
   prefixed,
   ranged,
   struct,
-  toHex,
   u32,
   u64,
   u8,
   vec,
+  writtenOnce,
   type Decoded,
 } from "./scale.js";
 
@@ -42,7 +42,7 @@ export type Ballot = Decoded<typeof Ballot>;
 export const Ballot = struct(ballot);
 
 export type Vote = Decoded<typeof Vote>;
-export const Vote = struct({ ...ballot, key: Key, signature: Signature });
+export const Vote = writtenOnce(struct({ ...ballot, key: Key, signature: Signature }));
 
 const beat = {
   setId: SetId,
@@ -57,10 +57,11 @@ export type Beat = Decoded<typeof Beat>;
 export const Beat = struct(beat);
 
 /** What a heartbeat says, as a key for tables. */
-export const hexOf = (said: Beat) => toHex(encode(Beat, said));
+export const hexOf = ({ setId, round, slot, head, challenge, standing }: Beat) =>
+  `${setId}/${round}/${slot}/${standing}/${head}${challenge}`;
 
 export type Heartbeat = Decoded<typeof Heartbeat>;
-export const Heartbeat = struct({ ...beat, key: Key, signature: Signature });
+export const Heartbeat = writtenOnce(struct({ ...beat, key: Key, signature: Signature }));
 
 export const justificationWith = (header: typeof Header) =>
   struct({
@@ -77,8 +78,15 @@ export const Justification = justificationWith(Header);
 const BeatMessage = prefixed("tessera/beat", struct({ genesisHash: Hash, ...beat }));
 const PeerMessage = prefixed("tessera/peer", struct({ genesisHash: Hash, identity: Key }));
 
+/** Hundreds of votes in a row are for one ballot. */
+let last: { vote: Ballot; message: Buffer } | undefined;
+const BALLOT_FIELDS = Object.keys(ballot) as (keyof Ballot)[];
+
 export function voteMessage(vote: Ballot): Buffer {
-  return encode(Ballot, vote);
+  if (!last || BALLOT_FIELDS.some((field) => last!.vote[field] !== vote[field])) {
+    last = { vote: { ...vote }, message: encode(Ballot, vote) };
+  }
+  return last.message;
 }
 
 export function heartbeatMessage(genesisHash: Hash, beat: Beat) {

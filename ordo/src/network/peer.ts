@@ -14,6 +14,7 @@ import {
   answerType,
   decodeAnswer,
   decodeMessage,
+  NO_WAY,
   type Answers,
   type Message,
 } from "./messages.js";
@@ -70,6 +71,8 @@ export class Peer extends Link {
   greeting?: { address: string; features: Feature[]; keys: Key[]; unchecked: Map<Key, Buffer> };
   /** It has proved a key of the current set. */
   isMember = false;
+  /** N5.1: its place is on top of all others. */
+  isPinned = false;
   /** Its last Status, which every peer past the handshake has. */
   status!: Message<"status">;
   /** How far its wall clock was ahead of this node's, by that Status. */
@@ -85,6 +88,8 @@ export class Peer extends Link {
   /** Its last Wants, and this node's last to it. */
   wants = { entries: false, offers: false, leastPriority: null as bigint | null, members: 0n };
   toldWants?: object;
+  /** Its last Route. */
+  route = { distance: NO_WAY, asks: false };
   /** How many votes of the rounds in hand it was the first to bring, halved each U. */
   firsts = 0;
   /** Those it sent whose targets are not yet live. Kept by peer, so a forgery hides no other. */
