@@ -50,6 +50,8 @@ export class Seeking {
   private readonly searches = new Map<Hash, Search>();
   /** Those that a client waits for, oldest first. */
   private readonly awaited = new Set<Search>();
+  /** Those of them that have yet to be asked for. Only a tick looks at the others. */
+  private readonly unasked = new Set<Search>();
   private readonly standings = new Map<Peer, Standing>();
   private readonly named: Contact[];
   private isAskingSoon = false;
@@ -108,6 +110,7 @@ export class Seeking {
     if (clients.size >= MAX_CLIENTS) return Promise.resolve(false);
     if (clients.size === 0) Object.assign(search, { origin, askedMillis: -Infinity, asks: 0 });
     this.awaited.add(search);
+    this.unasked.add(search);
     this.askSoon();
     return new Promise((resolve) => {
       const settle = (isSafe: boolean) => {
@@ -136,6 +139,7 @@ export class Seeking {
     search.clients.clear();
     search.origin = NO_CLIENT;
     this.awaited.delete(search);
+    this.unasked.delete(search);
   }
 
   private close(kept: Kept): void {
@@ -209,14 +213,14 @@ export class Seeking {
     this.isAskingSoon = true;
     setImmediate(() => {
       this.isAskingSoon = false;
-      this.askOthers();
+      this.askOthers(this.unasked);
     });
   }
 
   /** At each tick, and when a client begins to wait or a keeper has made room. */
-  askOthers(): void {
+  askOthers(searches = this.awaited): void {
     const now = performance.now();
-    const due = [...this.awaited].filter((search) => this.isDue(search, now));
+    const due = [...searches].filter((search) => this.isDue(search, now));
     for (const { asks, asked } of due) {
       const standing = asks > 0 && this.standings.get(asked.at(-1)!);
       if (standing) standing.hasFailed = true;
@@ -257,6 +261,7 @@ export class Seeking {
       search.asked.push(peer);
       search.askedMillis = now;
       search.asks++;
+      this.unasked.delete(search);
     }
     for (const transactions of batches(admitted.map(({ kept }) => accepted.table.read(kept)))) {
       if (peer.isClogged) return;
