@@ -7,6 +7,7 @@ import { ClassicLevel } from "classic-level";
 import { randomInt } from "node:crypto";
 import * as fs from "node:fs";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 import { decode, encode, type Codec } from "../codec/scale.js";
 import { DiskFault, makeFolder, renameFile } from "../disk.js";
@@ -30,6 +31,8 @@ const FILES = [
 /** The files are written anew once each has this much more than twice what is kept. */
 const SLACK_BYTES = 2 ** 24;
 const FLUSH_DELAY_MILLIS = 50;
+/** Under load, syncs that follow one another at once would each serve only a few clients. */
+const SAVE_EVERY_MILLIS = 20;
 
 /** The key of what vouches that nothing is missing (R5.4). It goes once something may be. */
 export const STAMPS = "stamps";
@@ -62,6 +65,7 @@ export class Journal {
   /** Once a save has failed this stays rejected. */
   private flushed = Promise.resolve();
   /** A save waits for the one before it, and so will cover what is written now. */
+  private savedMillis = -Infinity;
   private isSaveWaiting = false;
 
   private constructor(
@@ -220,6 +224,9 @@ export class Journal {
 
   /** What replaces a record is on disk before its deletion can be. */
   private async save(): Promise<void> {
+    const restMillis = this.savedMillis + SAVE_EVERY_MILLIS - performance.now();
+    if (restMillis > 0) await sleep(restMillis);
+    this.savedMillis = performance.now();
     this.isSaveWaiting = false;
     const deleted = [...this.deleted];
     this.deleted.clear();
