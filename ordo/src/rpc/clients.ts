@@ -3,6 +3,7 @@
 import type { Socket } from "node:net";
 import type { Duplex } from "node:stream";
 import { largestCrowd, overBudget, Room } from "../budget.js";
+import { CHECKS_AHEAD } from "../checks.js";
 import { DiskFault } from "../disk.js";
 import { Intake } from "../intake.js";
 import { originOf } from "../network/addresses.js";
@@ -65,6 +66,8 @@ export class Client {
   /** These go first, so that none tells of an earlier state than an answer has. */
   private readonly notifications = new Set<Job>();
   private readonly requests = new Set<Job>();
+  /** What can be begun for the last of those, ahead of their turns. */
+  private readonly preparations = new Map<Job, () => void>();
 
   constructor(
     readonly socket: Socket,
@@ -96,10 +99,10 @@ export class Client {
     return this.intake.writableLength + this.queuedBytes;
   }
 
-  takeRequest(bytes: number, work: Job["work"]): void {
+  takeRequest(bytes: number, work: Job["work"], prepare?: () => void): void {
     this.wholeBytes = this.intake.givenBytes;
     this.pieces = 0;
-    this.enqueue(this.requests, bytes, work);
+    this.enqueue(this.requests, bytes, work, prepare);
   }
 
   /** For a call that was postponed. It waits its turn again. */
@@ -116,10 +119,11 @@ export class Client {
     this.enqueue(this.notifications, 0, work);
   }
 
-  private enqueue(queue: Set<Job>, bytes: number, work: Job["work"]): void {
+  private enqueue(queue: Set<Job>, bytes: number, work: Job["work"], prepare?: () => void): void {
     if (this.socket.destroyed) return;
     const job = { bytes: 0, work };
     queue.add(job);
+    if (prepare) this.preparations.set(job, prepare);
     this.charge(job, JOB_BYTES + bytes);
     this.clients.schedule(this);
   }
@@ -143,6 +147,8 @@ export class Client {
     if (this.socket.destroyed || this.readByMillis) return false;
     const job = (this.current ??= shift(this.notifications) ?? shift(this.requests));
     if (!job) return false;
+    this.preparations.delete(job);
+    this.prepareOne();
     const { done, value } = job.work.next();
     if (done) this.finish(job, value);
     else this.charge(job, value);
@@ -150,6 +156,13 @@ export class Client {
       this.readByMillis = performance.now() + READ_MILLIS + this.unreadBytes / 500;
     }
     return true;
+  }
+
+  private prepareOne(): void {
+    const [next] = this.preparations;
+    if (!next || this.requests.size - this.preparations.size >= CHECKS_AHEAD) return;
+    this.preparations.delete(next[0]);
+    next[1]();
   }
 
   private finish(job: Job, sent: void | Promise<void>): void {

@@ -1,5 +1,6 @@
 /** Submitting (R5.3), and what a client asks about its nonces (R1.1, R1.2). */
 
+import { hasThreads } from "../checks.js";
 import { Transaction, type Hash, type Header } from "../codec/block.js";
 import { tryDecode } from "../codec/scale.js";
 import type { Node } from "../node/node.js";
@@ -44,6 +45,22 @@ export interface Attempt {
   readonly waits: Waits;
   /** Set if it has waited already. */
   readonly postponed?: Postponed;
+  /** A parameter whose signature other threads have been given to check. */
+  foreseen?: { param: string; transaction: Transaction };
+}
+
+const SUBMISSION = /"author_submit.*"(0x(?:[0-9a-f]{2})+)"/;
+const MAX_FORESEEN_BYTES = 2048;
+
+/** For a request that waits its turn. A wrong guess at what it asks costs only time. */
+export function foresee(node: Node, attempt: Attempt, request: Buffer): void {
+  if (!hasThreads() || request.length > MAX_FORESEEN_BYTES || !node.consensus.answersClients)
+    return;
+  const param = SUBMISSION.exec(request.toString())?.[1];
+  const transaction = param && tryDecode(Transaction, asBytes(param));
+  if (!transaction) return;
+  attempt.foreseen = { param, transaction };
+  node.pool.foresee(transaction);
 }
 
 /** The client is answered once `confirmed` settles, which may be with an error. */
@@ -51,7 +68,11 @@ export function submit(node: Node, attempt: Attempt, param: unknown) {
   const { origin, submitted } = attempt.connection;
   if (node.divergence) throw new RpcError("diverged");
   requireRecalled(node);
-  const transaction = tryDecode(Transaction, asBytes(param));
+  const { foreseen } = attempt;
+  const transaction =
+    foreseen && foreseen.param === param
+      ? foreseen.transaction
+      : tryDecode(Transaction, asBytes(param));
   if (!transaction) throw invalid(node, "malformed");
   const { accepted, seeking } = node;
   const isAlone = !seeking.isSufficient && seeking.candidates.length === 0;

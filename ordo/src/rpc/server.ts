@@ -16,7 +16,7 @@ import { Clients, type Client, type Work } from "./clients.js";
 import { answerTo, isId, parseKeepingIds } from "./ids.js";
 import { MAX_ANSWER_BYTES, methods, operatorMethods, type Methods } from "./methods.js";
 import { RpcError } from "./params.js";
-import { submit, type Attempt } from "./payments.js";
+import { foresee, submit, type Attempt } from "./payments.js";
 import { Reply } from "./reply.js";
 import { resultOf, Session } from "./session.js";
 import { topics } from "./subscriptions.js";
@@ -97,8 +97,9 @@ export class RpcServer {
     const waits = new Waits(node);
     const common = handlersOf(node);
     const reserved = Object.entries(operatorMethods(node)).map(asHandler);
-    this.open = new Listener(this.clients, waits, common, (it) => isAllowed(it, node.config));
+    this.open = new Listener(node, this.clients, waits, common, (it) => isAllowed(it, node.config));
     this.operators = new Listener(
+      node,
       this.clients,
       waits,
       [...common, ...reserved],
@@ -173,6 +174,7 @@ class Listener {
   private readonly handlers: Map<string, Handler>;
 
   constructor(
+    node: Node,
     private readonly clients: Clients,
     private readonly waits: Waits,
     handlers: Iterable<[string, Handler]>,
@@ -202,9 +204,9 @@ class Listener {
         socket.on("close", () => clearInterval(pinger));
         const send = (answer?: string) => answer && socket.send(answer);
         socket.on("message", (data: Buffer) => {
-          client.takeRequest(
-            data.length,
-            this.answering([data], send, { client, waits: this.waits, connection, session }),
+          const caller = { client, waits: this.waits, connection, session };
+          client.takeRequest(data.length, this.answering([data], send, caller), () =>
+            foresee(node, caller, data),
           );
         });
       });
