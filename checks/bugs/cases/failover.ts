@@ -14,7 +14,7 @@ const SECONDS_TO_TAKE_OVER = 90;
 const SECONDS_TO_GIVE_WAY = 15;
 const SECONDS_TO_TAKE_BACK = 60;
 
-type Key = { voting: boolean; trusted: boolean; contested?: boolean };
+type Key = { voting: boolean; trusted: boolean };
 
 async function keyOf(node: Node): Promise<Key | undefined> {
   return (await node.status())?.keys[0];
@@ -52,6 +52,11 @@ async function failOver(client: Client, { isDropped }: { isDropped: boolean }): 
   return old;
 }
 
+async function takesTheKeyBack(old: Node): Promise<void> {
+  const votesAgain = async () => (await keyOf(old))?.voting;
+  assert.ok(await within(SECONDS_TO_TAKE_BACK, votesAgain), "it never took the key back");
+}
+
 export const failover: Case = {
   bug: "failover",
   isMended: true,
@@ -64,8 +69,7 @@ export const failover: Case = {
       const isTakenOver = () => old.log().includes("Now taken_over");
       assert.ok(await within(SECONDS_TO_GIVE_WAY, isTakenOver), "its condition did not say so");
     }
-    const votesAgain = async () => (await keyOf(old))?.voting;
-    assert.ok(await within(SECONDS_TO_TAKE_BACK, votesAgain), "it never took the key back");
+    await takesTheKeyBack(old);
   },
 };
 
@@ -76,12 +80,6 @@ export const overheardFailover: Case = {
   clients: CLIENTS,
   async play(client) {
     const old = await failOver(client, { isDropped: false });
-    if (client !== "kestrel") return;
-    // Only Kestrel's status says that a key is contested, and so signs nothing more (spec S6.3).
-    const isSettled = async () => {
-      const state = await keyOf(old);
-      return state && (state.contested || state.voting);
-    };
-    assert.ok(await within(SECONDS_TO_TAKE_BACK, isSettled), "it neither gave up nor went on");
+    await takesTheKeyBack(old);
   },
 };

@@ -49,7 +49,7 @@ final class Outages {
     reach(moment);
   }
 
-  /** A long wait, which ends at or beside one of the limits of B1.1, S4, S5 and S13 to S17. */
+  /** A long wait, which ends at or beside one of the limits of B1.1, S4, S5 and S13 to S15. */
   void idle() {
     reach(
         dice.recent(stage.times, 3)

@@ -110,7 +110,7 @@ final class Promises {
     rolledBack.add(key);
   }
 
-  /** One of its two processes may pass where the other has voted, which is no offence (S4.1). */
+  /** One of its two processes may pass where the other has voted, which is no offence (S8.1). */
   void hasStandby(Key key) {
     withStandby.add(key);
   }

@@ -17,10 +17,10 @@ public enum Condition {
   NO_SIGNER(false, "The signer cannot be reached, so nothing is signed. The log says why."),
   CONTESTED(
       false,
-      "Another process signs with one of this node's keys. Find it, and stop one of the two."),
+      "Another process signs with one of this node's keys. Stop the one that you do not want. If this node is left, it takes the key by itself."),
   TAKEN_OVER(
       false,
-      "Another process has claimed one of this node's keys, so this one has stopped signing with it. Stop the one that you do not want. If this node is left, it takes the key back by itself."),
+      "Another process has claimed one of this node's keys, so this one has stopped signing with it. Stop the one that you do not want. If this node is left, it takes the key back by itself while finality goes on. If finality has stopped for want of the key, start the other process again, or see kestrel history trust in docs/operating.md."),
   HANDOVER_STALLED(
       false,
       "Finality stopped while another process was claiming one of this node's keys. Keep both running and connected, and it gives the key back within 16 slots. If it is gone for good and never signed, stop this node and run kestrel history trust. See docs/operating.md."),
@@ -41,7 +41,7 @@ public enum Condition {
       "Its peers have pruned the blocks that this node needs. Add an archive node to network.boot_nodes. Or, unless this node is itself an archive, stop it and run kestrel join."),
   CATCHING_UP(
       false,
-      "No block made since this node started is final yet. If this lasts, check its peers and its clock."),
+      "No block made since this node started is final yet. If this lasts, check its peers and its clock. If finality has stopped for want of its keys, and their logs are untrusted, see kestrel history trust in docs/operating.md."),
   CONFLICT(
       true,
       "A quorum finalized a block that is not on this node's chain. Keep the proof, and tell other operators."),

@@ -52,7 +52,6 @@ public final class PairSigner {
   private static final long MAX_SETS = 1L << 32;
 
   private final Signer signer;
-  private final boolean failsOver;
   private final RandomGenerator random;
   private final LongSupplier wallSlot;
   private final Attendance attendance;
@@ -82,7 +81,6 @@ public final class PairSigner {
     long firstSetId = Position.first(signer.genesisHash()).setId();
     ValidatorSet firstSet = requireNonNull(genesis.announcement());
     this.signer = signer;
-    this.failsOver = failsOver;
     this.wallSlot = () -> params.slotAt(wallMillis.getAsLong());
     this.random = random;
     this.attendance = new Attendance(params, nodes.size(), signer.logs().size());
