@@ -76,8 +76,6 @@ class PairSignerTest {
       IntStream.range(0, 4).mapToObj(i -> SigningKey.fromSeed(hash(200 + i).toBytes())).toList();
   private static final ValidatorSet SET =
       new ValidatorSet(MEMBERS.stream().map(SigningKey::key).toList());
-  private static final Progress IN_NEXT_SET =
-      new Progress("test", false, new Position(8, 1), GENESIS, 99);
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<List<SignerMessage>> heard = List.of(new ArrayList<>(), new ArrayList<>());
@@ -1117,17 +1115,7 @@ class PairSignerTest {
     assertThat(votes()).containsExactly(BLOCK);
   }
 
-  private static Wish firstPrevoteOfNextSet() {
-    Ballot ballot = new Ballot(IN_NEXT_SET.position(), VoteKind.PREVOTE, BLOCK);
-    return new Wish.ToVote(ballot, List.of(KEY));
-  }
 
-  private void bothReach(Progress told, long wallSlot) throws SignerException {
-    timerMillis = PARAMS.slotStartMillis(wallSlot);
-    Arrays.fill(progress, told);
-    say(A, told);
-    say(B, told);
-  }
 
   private void goOnAloneTo(Position position) throws SignerException {
     showEndOfSet(B, 6, 0, 1, 2);
