@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
@@ -1114,8 +1113,6 @@ class PairSignerTest {
 
     assertThat(votes()).containsExactly(BLOCK);
   }
-
-
 
   private void goOnAloneTo(Position position) throws SignerException {
     showEndOfSet(B, 6, 0, 1, 2);
