@@ -58,9 +58,7 @@ If the new process is gone, nobody can give that word. The node then reports `ha
 
 ## What no design can close
 
-1. **A copied log in a stall.** After a restart of all, some key must sign on its disk's word. A copy of that disk gets the same inputs, and signs too. S16's wait narrows this: the copy seals only after its original's lease, if its head is as high as the original's F.
-2. **A lost log in a stall that needs it.** A forgotten precommit may be in a justification that only a liar holds.
-3. **Liars that keep a replaced process company.** To it they look like the smaller side of an honest split, which must make blocks, while they also vote with its standby, which must too. `FailoverTest` keeps this as an expected failure.
+[The page of limits](../docs/security.md#what-no-design-can-close) has the three cases, each with its proof. `FailoverTest` keeps the third as an expected failure.
 
 ## What each part gains
 
@@ -79,12 +77,9 @@ If the new process is gone, nobody can give that word. The node then reports `ha
 - A process that was replaced stays away for 16 slots after its standby has stopped.
 - Machines of over a third of the keys that are restored to before their last admission now lose their trust when they see that block, and need their operators.
 
-## What is left
+## What came next
 
-The older rules still apply beside these (S18), so a key on an empty machine still waits 32 slots to seal, and two processes that hear each other still give the key up until a restart.
-One of those rules can hold up a chain: a non-member counts as passed over by a round in which it could not vote, and yields for 20 slots. If it is the next set's only author, finality waits as long. The simulator met that once in 4,000 runs. It goes with S4.1.
-
-A node behind an older signer has only the older rules, so they can be deleted once no such pair need be served. The new rule for listening, and a `LOST_LOG` of 16 slots, come with that.
+The older rules at first stood beside these, and were then [deleted](deleting-the-waits.md). The rules that this entry cites are numbered as they were then.
 
 ## Tried by someone who wrote none of it
 
@@ -111,7 +106,7 @@ The stalls beside a standby have two causes. In both, a process that never votes
 2. **A claim that is final, and dropped.** A copy that catches up by two rounds may draw, though finality has stopped (S13.2). When the cut heals it is contested, and drops and withdraws its claim (S18).
    The original's estimate is not yet fenced, so 0.4 s later it finalizes that claim itself, and loses its trust (S15). Its log held the claim afterwards, so we infer that it took it back too late. Ordo showed this in 2 runs of 2, and Kestrel not in its one.
 
-Neither cure has been tried: that a heartbeat of an untrusted process costs no trust, and that a withdrawal gives back the trust which its claim took.
+Both cures [came later](deleting-the-waits.md): that a heartbeat of an untrusted process costs no trust, and that a withdrawal gives back the trust which its claim took.
 
 `pairs-signer`, `led-restart` and `short/twin-before-seat` passed with seed 91447. `short/crash-loop` failed, with finality back after 23.1 s where 21 are allowed. Three other networks shared its cores, and its Kestrels took 13 and 16 s to start. It was not run again.
 
