@@ -36,4 +36,7 @@ public interface Disk extends Closeable {
   void delete(String name) throws IOException;
 
   void syncFolder() throws IOException;
+
+  /** Starts work on this folder's files, and may return before it is done. */
+  void begin(Runnable work);
 }

@@ -1,5 +1,7 @@
 package kestrel.signer;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -31,6 +33,9 @@ public final class FileDisk implements Disk {
    * POSIX lock on it, so a second attempt must not get as far as opening one.
    */
   private static final Set<Path> LOCKED = ConcurrentHashMap.newKeySet();
+
+  private static final Executor WRITERS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-writer").daemon().factory());
 
   private final Path folder;
 
@@ -133,6 +138,11 @@ public final class FileDisk implements Disk {
   @Override
   public void syncFolder() throws IOException {
     syncEntries(folder);
+  }
+
+  @Override
+  public void begin(Runnable work) {
+    WRITERS.execute(work);
   }
 
   @Override

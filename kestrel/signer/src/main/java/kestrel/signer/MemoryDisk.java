@@ -120,6 +120,11 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
+  public void begin(Runnable work) {
+    work.run();
+  }
+
+  @Override
   public void close() {
     locked = false;
   }

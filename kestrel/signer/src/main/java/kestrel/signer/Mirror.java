@@ -50,6 +50,8 @@ final class Mirror {
   private long generation;
   private boolean isTorn;
 
+
+
   /** Whether its own file is unreadable. Another file's word on its keys may be out of date. */
   private boolean isDamaged;
 
@@ -64,7 +66,7 @@ final class Mirror {
     for (String other : disk.names()) {
       if (other.startsWith(chain) && other.endsWith(SUFFIX)) {
         RecordFile source = new RecordFile(disk, other);
-        if (!load(source, changes)) {
+        if (!load(source, keys, changes)) {
           unreadableFiles.add(source);
           isDamaged |= other.equals(name);
         }
@@ -97,7 +99,7 @@ final class Mirror {
     return isDamaged;
   }
 
-  /** Whether opening had to drop a last change. */
+  /** Whether opening had to drop the last change of a file that has one of these keys. */
   boolean isTorn() {
     return isTorn;
   }
@@ -112,14 +114,19 @@ final class Mirror {
     file.append(encode(changed), () -> encode(all));
   }
 
-  private boolean load(RecordFile source, List<Change> changes) {
+  private boolean load(RecordFile source, Collection<Key> keys, List<Change> changes) {
     try {
       RecordFile.Contents contents = source.read();
       if (contents == null) {
         return false;
       }
-      contents.records().forEach(record -> changes.add(ScaleReader.decode(record, Change::read)));
-      isTorn |= contents.ending() == RecordFile.Ending.TORN;
+      for (byte[] record : contents.records()) {
+        Change change = ScaleReader.decode(record, Change::read);
+        changes.add(change);
+        isTorn |=
+            contents.ending() == RecordFile.Ending.TORN
+                && change.history().logs().stream().anyMatch(each -> keys.contains(each.log().key()));
+      }
       return contents.ending() != RecordFile.Ending.DAMAGED;
     } catch (IOException | DecodeException unreadable) {
       return false;

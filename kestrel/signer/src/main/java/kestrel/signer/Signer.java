@@ -116,7 +116,7 @@ public final class Signer implements StatementSigner, AutoCloseable {
   }
 
   /**
-   * Checks every order, makes all their changes durable together, and only then signs.
+   * Checks every order, makes all their changes durable together, and only then gives the signatures.
    *
    * @throws SignerException if any order is refused, which changes nothing; or if a write fails,
    *     after which every call throws
@@ -135,10 +135,7 @@ public final class Signer implements StatementSigner, AutoCloseable {
         changed.put(order.key(), after);
       }
     }
-    if (!changed.isEmpty()) {
-      record(changed.values());
-    }
-    return sign(orders);
+    return changed.isEmpty() ? sign(orders) : recordAndSign(changed.values(), orders);
   }
 
   /** N3: each key's word that it runs on the node with this identity, in key order. */
@@ -236,15 +233,17 @@ public final class Signer implements StatementSigner, AutoCloseable {
   }
 
   /** After a failed sync nobody knows what the disk holds, so there is no second try. */
-  private void record(Collection<SigningLog> changed) throws SignerException {
+  private SigningResult recordAndSign(Collection<SigningLog> changed, List<SigningRequest> orders)
+      throws SignerException {
     failure = new SignerException("a write was interrupted");
     try {
-      logs.record(changed);
+      SigningResult signatures = logs.record(changed, () -> sign(orders));
+      failure = null;
+      return signatures;
     } catch (SignerException e) {
       failure = e;
       throw e;
     }
-    failure = null;
   }
 
   private SigningResult sign(List<SigningRequest> orders) {

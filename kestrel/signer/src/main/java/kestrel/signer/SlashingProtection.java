@@ -1,5 +1,8 @@
 package kestrel.signer;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -35,6 +38,7 @@ public final class SlashingProtection implements AutoCloseable {
   private final Hash genesisHash;
   private final Set<Key> keys;
   private final Disk disk;
+  private final Disk mirrorDisk;
   private final RecordFile file;
   private final Mirror mirror;
   private final Map<Key, SigningHistory.Entry> entries = new TreeMap<>();
@@ -48,6 +52,7 @@ public final class SlashingProtection implements AutoCloseable {
     this.genesisHash = genesisHash;
     this.keys = keys;
     this.disk = disk;
+    this.mirrorDisk = mirrorDisk;
     this.file = new RecordFile(disk, FILE);
     RecordFile.Contents contents = file.read();
     if (contents != null) {
@@ -183,21 +188,50 @@ public final class SlashingProtection implements AutoCloseable {
     return requireNonNull(entries.get(key), "no log for this key");
   }
 
-  /** S3, steps 2 and 3: one sync of the log, then one of the mirror. */
-  void record(Collection<SigningLog> logs) throws SignerException {
+  /**
+   * S1: makes the change durable in the log and the mirror, side by side. A crash may leave either
+   * of them ahead, and the next start takes up both (S10).
+   *
+   * @param meanwhile its result is given only once both are durable
+   */
+  <T> T record(Collection<SigningLog> logs, Supplier<T> meanwhile) throws SignerException {
     List<SigningHistory.Entry> changed =
         logs.stream().map(log -> new SigningHistory.Entry(log, false)).toList();
     if (logs.stream().anyMatch(log -> !log.trusted() && entry(log.key()).log().trusted())) {
       replace(changed);
-      return;
+      return meanwhile.get();
     }
     put(changed);
+    CompletableFuture<Void> both =
+        CompletableFuture.allOf(
+            begin(disk, () -> file.append(new SigningHistory(genesisHash, changed).encode(), this::snapshot)),
+            begin(mirrorDisk, () -> mirror.append(changed, mirrored())));
+    T result = meanwhile.get();
     try {
-      file.append(new SigningHistory(genesisHash, changed).encode(), this::snapshot);
-      mirror.append(changed, mirrored());
-    } catch (IOException e) {
-      throw writeFailure(e);
+      both.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof IOException cause) {
+        throw writeFailure(cause);
+      }
+      throw e;
     }
+    return result;
+  }
+
+  private interface Write {
+    void run() throws IOException;
+  }
+
+  private static CompletableFuture<Void> begin(Disk on, Write write) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            write.run();
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+        },
+        on::begin);
   }
 
   private void load(RecordFile.Contents contents) throws SignerException {
@@ -241,7 +275,7 @@ public final class SlashingProtection implements AutoCloseable {
     }
     if (entry != null && copy != null && isBehind(log, copy)) {
       warnings.add(
-          "the signing log of key " + key.brief() + " was an old copy, and takes up its mirror");
+          "the signing log of key " + key.brief() + " was an old copy, or lost its last write, and takes up its mirror");
     }
     SigningLog whole = copy == null ? log : log.joining(copy.log());
     entries.put(key, new SigningHistory.Entry(whole, isRetired));

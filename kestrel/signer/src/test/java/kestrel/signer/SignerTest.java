@@ -147,6 +147,23 @@ class SignerTest {
   }
 
   @Test
+  void aPowerCutCostsNoTrustIfTheMirrorIsAheadAndAnotherNodesIsTorn() throws Exception {
+    Machine machine = Machine.trusted();
+    byte[] otherSeed = new Hash(0, 0, 0, 99).toBytes();
+    Signer other = Signer.open(GENESIS, List.of(otherSeed), new MemoryDisk(), machine.mirrorDisk, true);
+    Signer signer = machine.start();
+    machine.logDisk.failAfter(0);
+    assertThatThrownBy(() -> signer.carryOut(prevote(1, 1))).hasMessageContaining("cannot write");
+    machine.mirrorDisk.failAfter(1);
+    SigningRequest trust = new SigningRequest.Trust(Signer.keyOf(otherSeed), Position.ZERO, 0);
+    assertThatThrownBy(() -> other.carryOut(List.of(trust))).hasMessageContaining("cannot write");
+
+    machine.cutPower(5);
+
+    assertThat(machine.logAtStart().trusted()).isTrue();
+  }
+
+  @Test
   void afterAFailedWriteItRefusesEverythingAndSaysWhy() throws Exception {
     Machine machine = Machine.trusted();
     Signer signer = machine.start();

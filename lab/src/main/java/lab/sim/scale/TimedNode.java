@@ -203,7 +203,7 @@ final class TimedNode {
       case Effect.Build build -> build(build);
       case Effect.KeepHighSlot _, Effect.Forget _ -> {}
       case Effect.Persist _ -> after(Costs.SYNC, () -> handle(new Event.Persisted()));
-      case Effect.Sign(List<SigningRequest> orders) -> after(2 * Costs.SYNC, () -> sign(orders));
+      case Effect.Sign(List<SigningRequest> orders) -> after(Costs.SYNC, () -> sign(orders));
       case Effect.Finalize finalize -> after(Costs.FINALIZE, () -> finalizeBy(finalize));
       case Effect.Diverged _,
           Effect.DivergedOnHeader _,
