@@ -107,8 +107,12 @@ public final class ClaimRules {
   public boolean fire() {
     noteQuorumHeard();
     boolean any = false;
+    LiveBlock head = tree.head();
+    LiveBlock estimate = keys.estimate();
     for (LocalValidator own : keys.active()) {
-      any |= fire(own, own.claimant);
+      // Nearly always so, and this is asked of every key after every input.
+      boolean isAtWork = own.isAdmitted() && !own.isFenced(head) && !own.isFenced(estimate);
+      any |= !isAtWork && fire(own, own.claimant);
     }
     return any;
   }
@@ -236,7 +240,7 @@ public final class ClaimRules {
   public List<Challenge> unechoed() {
     List<Challenge> values = new ArrayList<>();
     for (LocalValidator own : keys.active()) {
-      if (own.claimant.message(tree.finalized(), own.log.term()) instanceof Challenge value
+      if (!own.isAdmitted() && own.claimant.message(tree.finalized(), own.log.term()) instanceof Challenge value
           && !own.claimant.isCountedIn(tree.head())) {
         values.add(value);
       }

@@ -58,10 +58,13 @@ final class Claimant {
 
   /** S13.1. */
   boolean isFenced(LiveBlock block, Term term) {
-    return counted.inChainOf(block).stream()
-        .anyMatch(other ->
-            other.run() != run
-                && (isAdmitted ? other.isGreaterThan(term.claim()) : term.isOvertakenBy(other)));
+    for (Claim other : counted.inChainOf(block)) {
+      if (other.run() != run
+          && (isAdmitted ? other.isGreaterThan(term.claim()) : term.isOvertakenBy(other))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** S15: whether F's move to this block shows that the log may lack what the key has signed. */

@@ -78,6 +78,9 @@ final class CountedClaims {
   }
 
   private Reading read(LiveBlock block) {
+    if (readings.get(block) instanceof Reading done) {
+      return done;
+    }
     Deque<LiveBlock> unread = new ArrayDeque<>(1);
     LiveBlock known = block;
     while (!known.isFinalized() && !readings.containsKey(known)) {

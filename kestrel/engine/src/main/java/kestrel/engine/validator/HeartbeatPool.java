@@ -259,7 +259,8 @@ public final class HeartbeatPool {
   }
 
   public List<Beat> of(Key key) {
-    return placeOf(key).getOrDefault(key, List.of()).stream().map(Held::beat).toList();
+    List<Held> held = placeOf(key).get(key);
+    return held == null ? List.of() : held.stream().map(Held::beat).toList();
   }
 
   /** The members that were heard in this slot, or in the U before it. */

@@ -1,5 +1,6 @@
 package kestrel.engine.validator;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -41,7 +42,10 @@ public final class LocalValidators {
   private final VotePool votes;
   private final HeartbeatPool heartbeats;
   private final WriteSequencer writes;
-  private final Map<Key, LocalValidator> keys = new TreeMap<>();
+  private final Map<Key, LocalValidator> keys = new HashMap<>();
+
+  /** The same, in ascending order. Every input walks them several times. */
+  private List<LocalValidator> ascending = List.of();
 
   private final long startedMillis;
   private boolean failed;
@@ -62,15 +66,17 @@ public final class LocalValidators {
     this.heartbeats = heartbeats;
     this.writes = writes;
     this.startedMillis = clock.timerMillis();
+    List<LocalValidator> held = new ArrayList<>();
     long run = Claim.runOf(start.challenge());
     for (SigningLog log : start.logs()) {
       ClaimSecret secret = requireNonNull(start.claimSecrets().get(log.key()));
       Claimant claimant =
           new Claimant(new ClaimSource.Own(secret, params), run, params, startedMillis);
-      keys.put(log.key(), new LocalValidator(log, params, claimant));
+      held.add(new LocalValidator(log, params, claimant));
     }
+    replace(held);
     if (start.launch()) {
-      keys.values().forEach(this::launch);
+      ascending.forEach(this::launch);
     }
   }
 
@@ -89,7 +95,7 @@ public final class LocalValidators {
   /** S3: after a failed write, no key signs again. */
   public void fail() {
     failed = true;
-    keys.values().forEach(own -> own.voting = false);
+    ascending.forEach(own -> own.voting = false);
   }
 
   /** S3.2: on starting and on entering a set, the logs' votes for it are held. */
@@ -97,7 +103,7 @@ public final class LocalValidators {
     if (failed) {
       return;
     }
-    for (LocalValidator own : keys.values()) {
+    for (LocalValidator own : ascending) {
       for (Ballot ballot : own.log.votes()) {
         if (ballot.position().setId() == votes.position().setId()) {
           order(own, new SigningRequest.Repeat(own.key, ballot));
@@ -158,7 +164,7 @@ public final class LocalValidators {
 
   /** S6.2 and S8.1: the current set has replaced this one. */
   public void noteSetChanged(ValidatorSet before) {
-    for (LocalValidator own : keys.values()) {
+    for (LocalValidator own : ascending) {
       if (own.mayHaveLeftSet) {
         silence(own);
       }
@@ -256,7 +262,7 @@ public final class LocalValidators {
    */
   public boolean clearResumed() {
     boolean any = false;
-    for (LocalValidator own : keys.values()) {
+    for (LocalValidator own : ascending) {
       if (own.mayHaveLeftSet
           && votes.position().isAfter(requireNonNull(own.resumedAt))
           && hasLastRoundKeptTheSet()) {
@@ -284,7 +290,7 @@ public final class LocalValidators {
   }
 
   public List<KeyState> states() {
-    return keys.values().stream()
+    return ascending.stream()
         .map(own ->
             new KeyState(
                 own.key,
@@ -321,6 +327,7 @@ public final class LocalValidators {
   public void replace(Collection<? extends LocalValidator> held) {
     keys.clear();
     held.forEach(own -> keys.put(own.key, own));
+    ascending = List.copyOf(new TreeMap<>(keys).values());
   }
 
   /** S2. */
@@ -357,7 +364,7 @@ public final class LocalValidators {
 
   /** In ascending order, as F9 signs. */
   Collection<LocalValidator> active() {
-    return failed ? List.of() : keys.values();
+    return failed ? List.of() : ascending;
   }
 
   void order(LocalValidator own, SigningRequest order) {
