@@ -20,6 +20,9 @@ public final class RecordFile {
   /** Beyond this many bytes of changes, the file is rewritten as one snapshot. */
   static final int MAX_CHANGE_BYTES = 1 << 18;
 
+  /** But a rewrite takes two syncs, and a few votes of many keys are that long. */
+  private static final int SNAPSHOTS_OF_CHANGES = 64;
+
   private static final String UNFINISHED = ".new";
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
@@ -37,6 +40,7 @@ public final class RecordFile {
   private final Disk disk;
   private final String name;
   private long changeBytes;
+  private long snapshotBytes;
 
   public RecordFile(Disk disk, String name) {
     this.disk = disk;
@@ -74,12 +78,13 @@ public final class RecordFile {
     disk.rename(name + UNFINISHED, name);
     disk.syncFolder();
     changeBytes = 0;
+    snapshotBytes = records.stream().mapToLong(record -> record.length).sum();
   }
 
   /** Makes the change durable. The snapshot, if it is used, must include it. */
   public void append(byte[] change, Supplier<byte[]> snapshot) throws IOException {
     changeBytes += change.length;
-    if (changeBytes > MAX_CHANGE_BYTES) {
+    if (changeBytes > Math.max(MAX_CHANGE_BYTES, SNAPSHOTS_OF_CHANGES * snapshotBytes)) {
       rewrite(snapshot.get());
     } else {
       append(change);
