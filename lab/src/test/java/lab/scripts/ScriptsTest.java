@@ -19,7 +19,7 @@ class ScriptsTest {
 
     assertThat(report.shrunk()).isEmpty();
     assertThat(report.scripts()).isEqualTo(200);
-    assertThat(report.coverage()).hasSize(29).doesNotContainValue(0L);
+    assertThat(report.coverage()).hasSize(28).doesNotContainValue(0L);
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package lab.sim;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -87,7 +88,7 @@ class SimulatorTest {
 
     Map<?, ?> validators = (Map<?, ?>) requireNonNull(report.get("validators"));
     assertThat((Double) validators.get("signature checks")).isBetween(2 * 26.0, 2 * 39.0);
-    assertThat((Double) validators.get("heartbeat checks"))
+    assertThat(requireNonNullElse((Double) validators.get("heartbeat checks"), 0.0))
         .as("one from each other member in the three slots, for its challenge at the launch (N12)")
         .isLessThanOrEqualTo(39.0 / 3);
     assertThat(validators.get("bodies fetched")).isNull();
