@@ -97,7 +97,7 @@ public final class ClaimRules {
       if (!(own instanceof SharedValidator)) {
         own.claimant.noteFinalized(tree.finalized(), mark);
       }
-      if (hasFollowedRound) {
+      if (hasFollowedRound && progress.isCaughtUp()) {
         own.claimant.quiet.noteMove();
       }
     }

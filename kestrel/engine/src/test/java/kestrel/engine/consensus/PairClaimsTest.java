@@ -122,7 +122,8 @@ class PairClaimsTest {
   @Test
   void aStandbyWhoseClaimIsNeverFinalWithdrawsIt() {
     distrust();
-    while (story.keyState().claim() == null) {
+    story.echoOnce(story.node.freshness().challenge());
+    for (int slot = 0; slot < 8 && story.keyState().claim() == null; slot++) {
       story.work(1);
     }
 

@@ -176,6 +176,20 @@ class TakeoverTest {
     assertThat(standby.cast).isEmpty();
   }
 
+  @Test
+  void aBackupThatCatchesUpByOldRoundsInAStallClaimsNothing() {
+    Story backup = original.startAnother(Disk.EMPTY);
+    List<Header> missed = old.work(2);
+    backup.now = old.now;
+    backup.restart();
+    backup.endRound(old.node.position().round() - 2, backup.valid(missed.getFirst()));
+    backup.finalizeBy(backup.valid(missed.getLast()), 1, 2, 3);
+
+    backup.idle(10, 1, 2);
+
+    assertThat(backup.keyState().claim()).isNull();
+  }
+
   /** The old machine is back, and finalizes the claim before it hears of the withdrawal. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
