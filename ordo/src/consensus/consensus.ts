@@ -353,8 +353,10 @@ export class Consensus {
       mark.round < this.rounds.current ||
       this.rounds.poll(mark.round, PRECOMMIT).byMember.size >= this.set.t;
     this.tree.finalize(block);
-    for (const claimant of hasFollowed ? this.claimants : []) claimant.noteFollowed();
     this.caughtUp ||= block.isFresh;
+    // Old rounds that it catches up by do not show whether the key is at work now.
+    for (const claimant of hasFollowed && this.caughtUp ? this.claimants : [])
+      claimant.noteFollowed();
     for (const { resumed } of block.isFresh ? this.signers : [])
       if (resumed) resumed.isCleared = true;
     this.justifications = [announcement ? justification : this.justifications[0], justification];

@@ -7,6 +7,7 @@ import {
   FIRST,
   lateLaunch,
   NO_TERM,
+  onFreshChain,
   SECOND,
   T,
   tell,
@@ -131,26 +132,33 @@ const DRAWING: Stories = {
 
   "S13.2: a key that resumes draws at once": (s, genesis) => resuming(s, s.fresh(genesis, 1)),
 
-  "S13.2: an untrusted log waits for 2U and two moves of F": afterMoves(
-    (s, block) => s.votes(s.precommits(OTHERS, block.number, block)),
-    true,
+  "S13.2: an untrusted log waits for 2U and two moves of F": onFreshChain(
+    afterMoves((s, block) => s.votes(s.precommits(OTHERS, block.number, block)), true),
   ),
-  "S13.2: a justification alone is no round that it followed": afterMoves(
-    (s, block) => s.finalize(block, block.number),
+
+  "S13.2: old rounds, which leave it not caught up, do not count": afterMoves(
+    (s, block) => s.votes(s.precommits(OTHERS, block.number, block)),
     false,
   ),
-  "S13.2: unless the node has left that round": afterMoves((s, block) => {
-    s.votes(s.both(OTHERS, block.number, s.genesis)).finalize(block, block.number);
-  }, true),
-  "S13.2: one move is too few, however many blocks it has": (s, _, a, b, c) => {
+  "S13.2: a justification alone is no round that it followed": onFreshChain(
+    afterMoves((s, block) => s.finalize(block, block.number), false),
+  ),
+
+  "S13.2: unless the node has left that round": onFreshChain(
+    afterMoves((s, block) => {
+      s.votes(s.both(OTHERS, block.number, s.genesis)).finalize(block, block.number);
+    }, true),
+  ),
+
+  "S13.2: one move is too few, however many blocks it has": onFreshChain((s, _, a, b, c) => {
     candidate(s, 3, null)
       .valid(a, b, c)
       .votes(s.both(OTHERS, 1, b))
       .tick(9, 0, NONE);
     return s.votes(s.both(OTHERS, 2, c), { claims: [s.claim(4, 3)] });
-  },
+  }),
 
-  "S13.2: the quiet begins again at each vote that the log lacks": (s, _, a, b, c) => {
+  "S13.2: the quiet begins again at each vote that the log lacks": onFreshChain((s, _, a, b, c) => {
     const d = s.child(c, 4);
     const lost = { standing: UNTRUSTED };
     s.start({ own: [0], now: timeOf(4), log: null }, { signed: s.asks([0], 4, lost) });
@@ -162,30 +170,26 @@ const DRAWING: Stories = {
     return s
       .tick(6, T - 1, NONE)
       .tick(6, T, drawing(s, 6, s.claim(0, 4), { ...lost, head: d, round: 5 }));
-  },
+  }),
 
-  "S13.2: a greater claim in the head's chain drops the key's, and it waits as if untrusted": (
-    s,
-    _,
-    a,
-    b,
-  ) => {
-    const outbid = s.child(b, 3, { echo: [s.claim(4, 2, SECOND)] });
-    candidate(s, 3)
-      .valid(a, b)
-      .votes(s.both(OTHERS, 1, a))
-      .tick(6);
-    s.give(outbid, "whole", { claims: [s.claim(4, 0)] }).give(outbid, "valid", NONE);
-    s.votes(s.both(OTHERS, 2, b)).tick(9, 0, NONE);
-    return s.votes(s.both(OTHERS, 3, outbid), NONE);
-  },
+  "S13.2: a greater claim in the head's chain drops the key's, and it waits as if untrusted":
+    onFreshChain((s, _, a, b) => {
+      const outbid = s.child(b, 3, { echo: [s.claim(4, 2, SECOND)] });
+      candidate(s, 3)
+        .valid(a, b)
+        .votes(s.both(OTHERS, 1, a))
+        .tick(6);
+      s.give(outbid, "whole", { claims: [s.claim(4, 0)] }).give(outbid, "valid", NONE);
+      s.votes(s.both(OTHERS, 2, b)).tick(9, 0, NONE);
+      return s.votes(s.both(OTHERS, 3, outbid), NONE);
+    }),
 
-  "S13.2: it draws again over the greater claim, after its quiet": (s, _, a, b) => {
+  "S13.2: it draws again over the greater claim, after its quiet": onFreshChain((s, _, a, b) => {
     const outbid = s.child(b, 3, { echo: [s.claim(4, 2, SECOND)] });
     candidate(s, 3).tick(6).valid(a, b, outbid);
     s.votes(s.both(OTHERS, 1, a)).votes(s.both(OTHERS, 2, b));
     return s.tick(8, -1, NONE).tick(8, 0, { claims: [s.claim(4, 3)] });
-  },
+  }),
 
   "S13.2: a lesser claim drops nothing, and admission lifts its fence": (s, _, a, b) => {
     const echo = [s.claim(4, 0), s.claim(4, 2, SECOND)];

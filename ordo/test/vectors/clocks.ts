@@ -62,7 +62,7 @@ function silentAuthor(log: Log, isAllowed: boolean, beforeMillis = SKEW): Storie
 function rejoinedAuthor(trusted: boolean, isConfirmed: boolean, slot: number): Stories[string] {
   return () => {
     const s = new Story(1);
-    const first = s.child(s.genesis, 1);
+    const first = s.fresh(s.genesis, 1);
     const second = s.fresh(first, 2);
     const claimed = s.claiming(second, 3, 1, trusted ? 0 : 2);
     const head = s.child(claimed, 4, { announce: [1] });

@@ -1,6 +1,16 @@
 /** Scripts about a key that another process claims, and about the waits before a seal (S4, S5, S15). */
 
-import { authored, FIRST, NO_TERM, sealedIn, SECOND, T, timeOf, UNTRUSTED } from "./story.js";
+import {
+  authored,
+  FIRST,
+  NO_TERM,
+  onFreshChain,
+  sealedIn,
+  SECOND,
+  T,
+  timeOf,
+  UNTRUSTED,
+} from "./story.js";
 import type { Block, Log, Outcome, Stories, Story } from "./story.js";
 import { filled, H, join, range, uint } from "./vector.js";
 
@@ -185,7 +195,7 @@ const GIVING_WAY: Stories = {
 
 /** Member 0 has no log. It draws in slot 4, with base 2. F last moved in slot 2, and is returned. */
 function standby(s: Story): Block {
-  const [a, b] = s.chain(s.genesis, 1, 2);
+  const [a, b] = s.chain(s.genesis, 1, 2, { echo: [FIRST] });
   s.start({ own: [0], now: timeOf(2), log: null }, { signed: s.asks([0], 2, LOST) });
   s.valid(a, b)
     .votes(s.both(OTHERS, 1, a))
@@ -248,7 +258,7 @@ const WITHDRAWING: Stories = {
     return s.tick(20, 3 * T, { voting: [], claims: [s.claim(0, 4)], signed });
   },
 
-  "S15.1: it never draws a claim that it has withdrawn": (s, _, a, b, c) => {
+  "S15.1: it never draws a claim that it has withdrawn": onFreshChain((s, _, a, b, c) => {
     const d = s.child(c, 4);
     s.start({ own: [4], now: timeOf(4), log: null }).valid(a, b, c, d);
     s.votes(s.both(OTHERS, 1, a)).votes(s.both(OTHERS, 2, b));
@@ -257,7 +267,7 @@ const WITHDRAWING: Stories = {
       .votes(s.both(OTHERS, 4, d))
       .tick(30, 0, NONE);
     return s.give(s.child(d, 5), "valid", { claims: [s.claim(4, 5)] });
-  },
+  }),
 
   "S15.1: it has the withdrawal only for twice WINDOW": (s) => {
     const blocks = s.chain(standby(s), 3, 128);

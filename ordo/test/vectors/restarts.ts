@@ -1,6 +1,6 @@
 /** Scripts about the signing log and coming back (S1 to S10). */
 
-import { authored, authorOnly, NO_TERM, SKEW } from "./story.js";
+import { authored, authorOnly, NO_TERM, onFreshChain, SKEW } from "./story.js";
 import { byKey, FIRST, PRECOMMIT, PREVOTE, SECOND, Story, T, tell, timeOf } from "./story.js";
 import { TRUSTED, unknown, UNTRUSTED, type Block, type Log, type Stories } from "./story.js";
 import { PASSES } from "./passes.js";
@@ -144,16 +144,16 @@ function stoodBy(s: Story, fresh: Block): Block {
 }
 
 const REJOINING: Stories = {
-  "S14: a key with no log votes in the round after its claim is final": (s, _, a) => {
+  "S14: a key with no log votes in the round after its claim is final": onFreshChain((s, _, a) => {
     const fresh = s.fresh(a, 2);
     silent(s, null).valid(a);
-    s.votes(s.both(OTHERS, 1, a), { ...SILENT, finalized: a, round: 2, caught_up: false }).tick(2);
+    s.votes(s.both(OTHERS, 1, a), { ...SILENT, finalized: a, round: 2, caught_up: true }).tick(2);
     s.give(fresh, "valid", { signed: s.asks([0], 2, { ...LOST, head: fresh, round: 2 }) });
     s.votes(s.both(OTHERS, 2, fresh), { ...SILENT, round: 3, caught_up: true });
     const head = stoodBy(s, fresh);
     const next = s.child(head, 4);
     return s.tick(4).give(next, "valid", { signed: s.prevotes([0], 4, next) });
-  },
+  }),
 
   "S14: the node's position must pass the claim's first anchor": (s, genesis) => {
     const a = s.claiming(genesis, 1, 0, 0);

@@ -401,6 +401,11 @@ export class Story {
 /** Each story gets a fresh set of four, its genesis, and blocks in slots 1 to 3 on top of that. */
 export type Stories = Record<string, (s: Story, genesis: Block, ...chain: Block[]) => Story>;
 
+/** The story gets fresh blocks in slots 1 to 3, so that a move of F to one can be followed (S13.2). */
+export function onFreshChain(write: Stories[string]): Stories[string] {
+  return (s, genesis) => write(s, genesis, ...s.chain(genesis, 1, 3, { echo: [FIRST] }));
+}
+
 export function* tell(stories: Stories): Iterable<Vector> {
   for (const [name, write] of Object.entries(stories)) {
     const s = new Story();
