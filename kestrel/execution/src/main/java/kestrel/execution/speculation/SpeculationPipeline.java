@@ -18,8 +18,8 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
   /** For fewer, waking a thread costs more than it saves. */
   private static final int MIN_GROUP = 4;
 
-  /** A group's reads go to the disk together, but the real run must wait for a whole group. */
-  private static final int MAX_GROUP = 48;
+  /** A group's reads and signatures go together, but the real run must wait for a whole group. */
+  static final int MAX_GROUP = 64;
 
   private static final int GROUPS_WANTED = 32;
 
@@ -32,6 +32,9 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
 
   private final AtomicInteger unclaimed = new AtomicInteger();
   private int handedOut;
+
+  @SuppressWarnings("UnusedVariable") // Storing it is what keeps the reads.
+  private long warmed;
 
   public SpeculationPipeline(
       List<Transaction> transactions,
@@ -70,6 +73,9 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
       tryIfUnclaimed(group);
     }
     List<SpeculatedTransaction> tried = groups.get(group).join();
+    if (index % groupSize == 0) {
+      warmed += CacheWarming.read(tried);
+    }
     return tried.isEmpty()
         ? SpeculatedTransaction.untried(transactions.get(index))
         : tried.get(index % groupSize);
