@@ -12,7 +12,7 @@ const CHECKS_PER_WAKING = 4;
 /** A place's state has the count of its uses above these, so that a late verdict is not taken. */
 const [REFUSED, WAITING, TAKEN, ACCEPTED] = [0, 1, 2, 3];
 
-type Question = [key: Buffer, message: Buffer, signature: Buffer];
+export type Question = [key: Buffer, message: Buffer, signature: Buffer];
 
 export class CheckRing {
   /** The last is the next place to be posted in. */
@@ -30,10 +30,12 @@ export class CheckRing {
 
   post(key: Buffer, message: Buffer, signature: Buffer): void {
     const { bytes, states, nextPlace: place } = this;
+    const unused = (Atomics.load(states, place) | 3) + 1;
+    Atomics.store(states, place, unused);
     bytes.set(key, place * PLACE_BYTES);
     bytes.set(signature, place * PLACE_BYTES + 32);
     bytes.set(message, bytes.writeUInt16LE(message.length, place * PLACE_BYTES + 96));
-    Atomics.store(states, place, (Atomics.load(states, place) | 3) + 1 + WAITING);
+    Atomics.store(states, place, unused + WAITING);
     Atomics.store(states, PLACES, (place + 1) % PLACES);
     const earlier = Atomics.load(states, (place + PLACES - CHECKS_PER_WAKING) % PLACES);
     if (place % CHECKS_PER_WAKING === 0 && (earlier & 3) === WAITING)

@@ -5,7 +5,7 @@
 
 import { availableParallelism } from "node:os";
 import { Worker } from "node:worker_threads";
-import { CheckRing, MAX_MESSAGE_BYTES, PLACES } from "./check-ring.js";
+import { CheckRing, MAX_MESSAGE_BYTES, PLACES, type Question } from "./check-ring.js";
 import { SCHEMES } from "./crypto.js";
 
 const THREADS = Math.min(availableParallelism() - 1, 3);
@@ -36,6 +36,8 @@ function noteCheck(): void {
 
 export class Check {
   private verdict?: boolean;
+  /** Kept here once its place is used again. Nobody may ever ask for the verdict. */
+  private question?: Question;
   private readonly place: number = 0;
 
   constructor(key: Buffer, message: Buffer, signature: Buffer) {
@@ -45,7 +47,7 @@ export class Check {
       return;
     }
     this.place = ring.nextPlace;
-    posted[this.place]?.settle();
+    posted[this.place]?.leave();
     posted[this.place] = this;
     ring.post(key, message, signature);
   }
@@ -55,6 +57,7 @@ export class Check {
   }
 
   get isValid(): boolean {
+    if (this.question) this.verdict ??= SCHEMES.ed25519(...this.question);
     // While another thread is at this one, there may be a later one to do.
     for (
       let ahead = 1;
@@ -65,6 +68,11 @@ export class Check {
       if (ring!.take(place)) posted[place]!.settle();
     }
     return this.settle();
+  }
+
+  private leave(): void {
+    if (ring!.isAccepted(this.place)) this.verdict = true;
+    else if (this.isOpen) this.question = ring!.read(this.place);
   }
 
   private settle(): boolean {

@@ -42,6 +42,12 @@ test("E7's vectors have their verdicts, also when more are open than there are p
   );
 });
 
+test("a bad signature that nobody asks about costs the node's thread nothing", (context) => {
+  const { mock } = context.mock.method(SCHEMES, "ed25519");
+  for (let count = 0; count < 2 * PLACES; count++) new Check(good[0], Buffer.of(1), good[2]);
+  assert.equal(mock.callCount(), 0);
+});
+
 test("a verdict that comes after its place was used again is not taken", () => {
   const ring = new CheckRing();
   ring.post(...good);
