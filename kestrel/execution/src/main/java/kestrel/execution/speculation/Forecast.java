@@ -23,6 +23,7 @@ final class Forecast {
   private final int maxTrials;
   private final AtomicLong bytesLeft;
   private final Map<StorageKey, KnownKey> keys = new ConcurrentHashMap<>();
+  private final Map<StorageKey, byte[]> afterLastTrial = new ConcurrentHashMap<>();
   private final Map<Hash, SpeculatedTransaction> trials = new ConcurrentHashMap<>();
 
   Forecast(BlockContext context, long maxBytes) {
@@ -42,7 +43,7 @@ final class Forecast {
 
   /** For a context that it {@link #isFor}. */
   ReadCache cacheOf(BlockContext context) {
-    return new ReadCache(context.state(), maxTrials, keys);
+    return new ReadCache(context.state(), maxTrials, keys, afterLastTrial);
   }
 
   boolean hasRoom() {
@@ -54,7 +55,8 @@ final class Forecast {
   }
 
   void keep(SpeculatedTransaction trial) {
-    trials.put(trial.transaction().hash(), trial);
-    bytesLeft.addAndGet(-trial.heapBytes());
+    if (!Objects.equals(trial, trials.put(trial.transaction().hash(), trial))) {
+      bytesLeft.addAndGet(-trial.heapBytes());
+    }
   }
 }

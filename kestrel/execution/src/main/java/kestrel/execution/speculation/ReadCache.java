@@ -31,16 +31,32 @@ final class ReadCache implements State {
   private final int maxKeys;
   private final Map<StorageKey, KnownKey> keys;
 
+  /**
+   * What the latest trial left at each key that its admit wrote, as at its sender's account. The
+   * next trial's admit reads that, or a sender's later nonces would all be refused. No method of
+   * {@link State} shows it.
+   */
+  private final Map<StorageKey, byte[]> afterLastTrial;
+
   ReadCache(State state, int transactions) {
-    this(state, transactions, new ConcurrentHashMap<>(KEYS_PER_TRANSACTION * transactions));
+    this(
+        state,
+        transactions,
+        new ConcurrentHashMap<>(KEYS_PER_TRANSACTION * transactions),
+        new ConcurrentHashMap<>(transactions));
   }
 
-  /** The keys may be shared with other caches of the same state. */
-  ReadCache(State state, int transactions, Map<StorageKey, KnownKey> keys) {
+  /** The maps may be shared with other caches of the same state. */
+  ReadCache(
+      State state,
+      int transactions,
+      Map<StorageKey, KnownKey> keys,
+      Map<StorageKey, byte[]> afterLastTrial) {
     this.state = state;
     this.root = state.root();
     this.maxKeys = Math.max(LEAST_ROOM, KEYS_PER_TRANSACTION * transactions);
     this.keys = keys;
+    this.afterLastTrial = afterLastTrial;
   }
 
   @Override
@@ -82,6 +98,16 @@ final class ReadCache implements State {
     }
     unfinished.add(walk);
     return null;
+  }
+
+  byte @Nullable [] likelyValueOf(KnownKey known) {
+    return afterLastTrial.get(known.key()) instanceof byte[] left ? left : known.value();
+  }
+
+  void trialLeft(StorageKey key, byte[] value) {
+    if (value.length <= MAX_VALUE_BYTES && afterLastTrial.size() < maxKeys) {
+      afterLastTrial.put(key, value);
+    }
   }
 
   /** Asks the disk for all of these together. */

@@ -98,6 +98,11 @@ public final class SpeculationPool {
         held -> held != null && held.isFor(context) ? held : new Forecast(context, forecastBytes));
   }
 
+  /** Nothing is pooled, as in catching up, so a forecast would only give the collector work. */
+  public void forgetBefore(BlockContext head) {
+    latest.updateAndGet(held -> held != null && held.isFor(head) ? held : null);
+  }
+
   /** Tries each that has no trial yet, until there is no more room or the head moves. */
   public void tryPooled(Speculator scout, List<Transaction> transactions) {
     for (int from = 0; from < transactions.size(); from += SpeculationPipeline.MAX_GROUP) {
@@ -123,8 +128,7 @@ public final class SpeculationPool {
   }
 
   public SpeculationPipeline aheadOfImporting(Speculator scout, List<Transaction> transactions) {
-    var earlier = trialsFor(scout.context());
-    return ahead(scout, transactions, group -> scout.explore(recall(group, earlier)));
+    return ahead(scout, transactions, group -> explore(scout, group));
   }
 
   /** Spends nothing on candidates that the builder will pass over. */
@@ -136,9 +140,7 @@ public final class SpeculationPool {
       return List.of();
     }
     Map<Hash, SpeculatedTransaction> tried = new HashMap<>();
-    scout
-        .explore(recall(wanted, trialsFor(scout.context())))
-        .forEach(each -> tried.put(each.transaction().hash(), each));
+    explore(scout, wanted).forEach(each -> tried.put(each.transaction().hash(), each));
     return recall(group, tried::get);
   }
 
@@ -166,9 +168,17 @@ public final class SpeculationPool {
         : forecast.cacheOf(context);
   }
 
-  private Function<Hash, @Nullable SpeculatedTransaction> trialsFor(BlockContext context) {
-    Forecast forecast = forecastFor(context);
-    return hash -> forecast == null ? null : forecast.trialOf(hash);
+  /** New trials are kept too. Tried a second time, they would find their nonces used. */
+  private List<SpeculatedTransaction> explore(Speculator scout, List<Transaction> group) {
+    Forecast forecast = forecastFor(scout.context());
+    if (forecast == null) {
+      return scout.explore(recall(group, _ -> null));
+    }
+    List<SpeculatedTransaction> trials = scout.explore(recall(group, forecast::trialOf));
+    if (forecast.hasRoom()) {
+      trials.forEach(forecast::keep);
+    }
+    return trials;
   }
 
   private static List<SpeculatedTransaction> recall(

@@ -20,12 +20,17 @@ final class SpeculativeStorage implements Storage {
   /** They are searched one by one. A call that makes more is left to the real run. */
   private static final int MAX_ACCESSES = 512;
 
+  private static final int STILL_ADMITTING = -1;
+
   private final ReadCache state;
   private final @Nullable StorageOverlay soFar;
   private final List<ReadCache.Unfinished> unfinished;
   private final List<Access> accesses = new ArrayList<>();
   private int callStart;
   private boolean guessed;
+
+  /** How many of the accesses are admit's, once it has ended. */
+  private int admitted;
 
   /**
    * @param soFar the block's writes, for a trial on the block's own thread. They are only read.
@@ -34,12 +39,29 @@ final class SpeculativeStorage implements Storage {
       ReadCache state, @Nullable StorageOverlay soFar, List<ReadCache.Unfinished> unfinished) {
     this.state = state;
     this.soFar = soFar;
+    this.admitted = soFar == null ? STILL_ADMITTING : 0;
     this.unfinished = unfinished;
   }
 
   /** Whether any of its answers was only a guess. */
   boolean hasGuessed() {
     return guessed;
+  }
+
+  void endAdmit() {
+    admitted = accesses.size();
+  }
+
+  /** Leaves what is now at the keys that admit wrote for the sender's next trial. */
+  void passOn() {
+    for (Access access : accesses.subList(0, admitted)) {
+      if (access.kind() == Kind.WRITE
+          && lastAccess(access.key()) instanceof Access last
+          && last.known() != null
+          && last.value() != null) {
+        state.trialLeft(last.known().key(), last.value());
+      }
+    }
   }
 
   List<Access> since(int mark) {
@@ -55,7 +77,11 @@ final class SpeculativeStorage implements Storage {
       return note(Kind.GET, key, soFar.get(key, Meter.FREE), null);
     }
     KnownKey known = state.approach(key, true, unfinished);
-    return note(Kind.GET, key, known == null ? guess(key) : known.value(), known);
+    if (known == null) {
+      return note(Kind.GET, key, guess(key), null);
+    }
+    byte[] likely = admitted == STILL_ADMITTING ? state.likelyValueOf(known) : known.value();
+    return note(Kind.GET, key, likely, known);
   }
 
   /**
