@@ -1,5 +1,7 @@
 package kestrel.execution.speculation;
 
+import java.util.stream.LongStream;
+import kestrel.sandbox.NonceProgram;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +41,18 @@ class SpeculationPoolTest {
     assertThat(trialIn(head)).isNotSameAs(trial);
   }
 
+  @Test
+  void aSendersLaterNoncesAreAdmittedInTheirTrials() {
+    byte[] sender = new byte[Key.BYTES];
+    BlockContext head = contextOf(NonceProgram.program(), new KeyValue(sender, new byte[Long.BYTES]));
+    List<Transaction> run = LongStream.range(0, 3).mapToObj(nonce -> Transaction.ofContent(NonceProgram.content(sender, nonce, 0))).toList();
+    Speculator scout = scouts.forBlock(head, 3);
+    try (var ahead = scouts.aheadOfImporting(scout, run)) {
+      assertThat(ahead).toIterable().hasSize(3).allMatch(trial -> requireNonNull(trial.admit()).result().output()[0] == 0);
+    }
+    assertThat(scout.state().get(sender)).containsOnly(0);
+  }
+
   private SpeculatedTransaction trialIn(BlockContext context) {
     try (var ahead = scouts.aheadOfImporting(scouts.forBlock(context, 1), POOLED)) {
       return ahead.next();
@@ -46,11 +60,11 @@ class SpeculationPoolTest {
   }
 
   private static BlockContext contextWith(byte[] source) {
-    State state =
-        State.of(
-            List.of(
-                new KeyValue(Scribe.SOURCE, source),
-                new KeyValue(ProgramCache.CODE, Scribe.program())));
+    return contextOf(Scribe.program(), new KeyValue(Scribe.SOURCE, source));
+  }
+
+  private static BlockContext contextOf(byte[] program, KeyValue pair) {
+    State state = State.of(List.of(pair, new KeyValue(ProgramCache.CODE, program)));
     ValidatorSet set = new ValidatorSet(List.of(Key.fromBytes(new byte[Key.BYTES])));
     Header genesis = Header.genesis(ChainParams.preset(0, 6000), set, state.root());
     return new BlockContext(genesis, genesis, state);
