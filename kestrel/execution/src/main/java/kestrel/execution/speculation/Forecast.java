@@ -1,7 +1,7 @@
 package kestrel.execution.speculation;
 
-import java.util.Objects;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import kestrel.crypto.Hash;

@@ -1,11 +1,10 @@
 package kestrel.execution.speculation;
 
-import java.util.stream.LongStream;
-import kestrel.sandbox.NonceProgram;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import kestrel.crypto.Key;
 import kestrel.execution.Scribe;
 import kestrel.execution.host.BlockContext;
@@ -15,6 +14,7 @@ import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.sandbox.NonceProgram;
 import kestrel.trie.KeyValue;
 import kestrel.trie.State;
 import org.junit.jupiter.api.Test;
@@ -44,11 +44,18 @@ class SpeculationPoolTest {
   @Test
   void aSendersLaterNoncesAreAdmittedInTheirTrials() {
     byte[] sender = new byte[Key.BYTES];
-    BlockContext head = contextOf(NonceProgram.program(), new KeyValue(sender, new byte[Long.BYTES]));
-    List<Transaction> run = LongStream.range(0, 3).mapToObj(nonce -> Transaction.ofContent(NonceProgram.content(sender, nonce, 0))).toList();
+    BlockContext head =
+        contextOf(NonceProgram.program(), new KeyValue(sender, new byte[Long.BYTES]));
+    List<Transaction> run =
+        LongStream.range(0, 3)
+            .mapToObj(nonce -> Transaction.ofContent(NonceProgram.content(sender, nonce, 0)))
+            .toList();
     Speculator scout = scouts.forBlock(head, 3);
     try (var ahead = scouts.aheadOfImporting(scout, run)) {
-      assertThat(ahead).toIterable().hasSize(3).allMatch(trial -> requireNonNull(trial.admit()).result().output()[0] == 0);
+      assertThat(ahead)
+          .toIterable()
+          .hasSize(3)
+          .allMatch(trial -> requireNonNull(trial.admit()).result().output()[0] == 0);
     }
     assertThat(scout.state().get(sender)).containsOnly(0);
   }
