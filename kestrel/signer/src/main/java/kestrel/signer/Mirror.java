@@ -50,8 +50,6 @@ final class Mirror {
   private long generation;
   private boolean isTorn;
 
-
-
   /** Whether its own file is unreadable. Another file's word on its keys may be out of date. */
   private boolean isDamaged;
 
@@ -125,7 +123,8 @@ final class Mirror {
         changes.add(change);
         isTorn |=
             contents.ending() == RecordFile.Ending.TORN
-                && change.history().logs().stream().anyMatch(each -> keys.contains(each.log().key()));
+                && change.history().logs().stream()
+                    .anyMatch(each -> keys.contains(each.log().key()));
       }
       return contents.ending() != RecordFile.Ending.DAMAGED;
     } catch (IOException | DecodeException unreadable) {

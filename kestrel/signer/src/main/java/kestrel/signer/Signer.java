@@ -116,7 +116,8 @@ public final class Signer implements StatementSigner, AutoCloseable {
   }
 
   /**
-   * Checks every order, makes all their changes durable together, and only then gives the signatures.
+   * Checks every order, makes all their changes durable together, and only then gives the
+   * signatures.
    *
    * @throws SignerException if any order is refused, which changes nothing; or if a write fails,
    *     after which every call throws

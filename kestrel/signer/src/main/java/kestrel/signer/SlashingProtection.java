@@ -1,8 +1,5 @@
 package kestrel.signer;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -13,6 +10,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -204,7 +204,10 @@ public final class SlashingProtection implements AutoCloseable {
     put(changed);
     CompletableFuture<Void> both =
         CompletableFuture.allOf(
-            begin(disk, () -> file.append(new SigningHistory(genesisHash, changed).encode(), this::snapshot)),
+            begin(
+                disk,
+                () ->
+                    file.append(new SigningHistory(genesisHash, changed).encode(), this::snapshot)),
             begin(mirrorDisk, () -> mirror.append(changed, mirrored())));
     T result = meanwhile.get();
     try {
@@ -275,7 +278,9 @@ public final class SlashingProtection implements AutoCloseable {
     }
     if (entry != null && copy != null && isBehind(log, copy)) {
       warnings.add(
-          "the signing log of key " + key.brief() + " was an old copy, or lost its last write, and takes up its mirror");
+          "the signing log of key "
+              + key.brief()
+              + " was an old copy, or lost its last write, and takes up its mirror");
     }
     SigningLog whole = copy == null ? log : log.joining(copy.log());
     entries.put(key, new SigningHistory.Entry(whole, isRetired));

@@ -150,7 +150,8 @@ class SignerTest {
   void aPowerCutCostsNoTrustIfTheMirrorIsAheadAndAnotherNodesIsTorn() throws Exception {
     Machine machine = Machine.trusted();
     byte[] otherSeed = new Hash(0, 0, 0, 99).toBytes();
-    Signer other = Signer.open(GENESIS, List.of(otherSeed), new MemoryDisk(), machine.mirrorDisk, true);
+    Signer other =
+        Signer.open(GENESIS, List.of(otherSeed), new MemoryDisk(), machine.mirrorDisk, true);
     Signer signer = machine.start();
     machine.logDisk.failAfter(0);
     assertThatThrownBy(() -> signer.carryOut(prevote(1, 1))).hasMessageContaining("cannot write");

@@ -240,7 +240,8 @@ public final class ClaimRules {
   public List<Challenge> unechoed() {
     List<Challenge> values = new ArrayList<>();
     for (LocalValidator own : keys.active()) {
-      if (!own.isAdmitted() && own.claimant.message(tree.finalized(), own.log.term()) instanceof Challenge value
+      if (!own.isAdmitted()
+          && own.claimant.message(tree.finalized(), own.log.term()) instanceof Challenge value
           && !own.claimant.isCountedIn(tree.head())) {
         values.add(value);
       }
