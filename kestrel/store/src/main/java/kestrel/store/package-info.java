@@ -12,7 +12,8 @@
  * winner replaced. A reader that was too slow finds a row missing, never changed.
  *
  * <p>A full block's rows go into a file of their own, and not through the database, whose
- * compactions would copy them many times over: see {@code DiskRows}.
+ * compactions would copy them many times over: see {@code DiskRows}. Most are written as a {@code
+ * Patch} on an earlier row, which is then replaced only along with the last patch on it.
  *
  * <p>There are two databases, so that a vote's sync does not wait for a block's megabytes of rows.
  * The chain's says which block is final, and is written only once that block's rows are durable.

@@ -37,7 +37,7 @@ public final class BlockUpkeep implements AutoCloseable {
 
   private final BlockStore blocks;
   private final RocksDatabase database;
-  private final Object indexing = new Object();
+  private final IndexedBlocks indexing;
   private final boolean isArchive;
   private final TransactionFinder index;
   private volatile @Nullable TransactionFinder nonces;
@@ -56,6 +56,7 @@ public final class BlockUpkeep implements AutoCloseable {
       StoreOptions options,
       LongSupplier freeBytes) {
     this.blocks = blocks;
+    this.indexing = new IndexedBlocks(database, blocks);
     this.database = database;
     this.states = states;
     this.keptBodies = options.keptBodies();

@@ -3,6 +3,8 @@ package kestrel.store.blocks;
 import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import kestrel.crypto.Hash;
@@ -13,6 +15,7 @@ import kestrel.store.api.TransactionSearch;
 import kestrel.store.api.TransactionSearch.Place;
 import kestrel.store.disk.DatabaseKeys;
 import kestrel.store.disk.RocksDatabase;
+import kestrel.trie.KeyValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,9 +47,7 @@ final class TransactionIndex {
   private final BlockStore blocks;
   private final long keptBodies;
 
-  /** Held while a block is indexed, so that it is not forgotten just then. */
-  private final Object lock;
-
+  private final IndexedBlocks source;
   private final Letters letters;
   private final Function<List<Transaction>, List<@Nullable Hash>> hashesOf;
   private volatile Range indexed;
@@ -55,10 +56,10 @@ final class TransactionIndex {
       RocksDatabase database,
       BlockStore blocks,
       long keptBodies,
-      Object lock,
+      IndexedBlocks source,
       Letters letters,
       Function<List<Transaction>, List<@Nullable Hash>> hashesOf) {
-    this.lock = lock;
+    this.source = source;
     this.letters = letters;
     this.hashesOf = hashesOf;
     this.database = database;
@@ -81,7 +82,7 @@ final class TransactionIndex {
 
   /** Takes in one more finalized block, and says whether there was one. */
   boolean advance() {
-    synchronized (lock) {
+    synchronized (source) {
       return advanceOnce();
     }
   }
@@ -102,7 +103,7 @@ final class TransactionIndex {
 
   /** Takes in the block below the first, and says whether there was one. */
   boolean retreat() {
-    synchronized (lock) {
+    synchronized (source) {
       long number = indexed.first - 1;
       if (number < Math.max(1, blocks.oldest())) {
         return false;
@@ -117,12 +118,7 @@ final class TransactionIndex {
   }
 
   private void take(long number, Range meanwhile, Range after) {
-    Hash hash = blocks.finalizedHash(number);
-    Block block = hash == null ? null : blocks.block(hash);
-    if (block == null) {
-      throw database.corrupt("finalized block " + number + " is missing");
-    }
-    List<@Nullable Hash> hashes = hashesOf.apply(block.body().transactions());
+    List<KeyValue> entries = entriesOf(source.read(number));
     long oldSpan = spanOf(indexed.first);
     long first = after.first;
     indexed = meanwhile;
@@ -133,18 +129,26 @@ final class TransactionIndex {
             DatabaseKeys.of(letters.place, oldSpan),
             DatabaseKeys.of(letters.place, spanOf(first)));
       }
-      for (int index = 0; index < hashes.size(); index++) {
-        if (hashes.get(index) instanceof Hash each) {
-          batch.put(
-              RECORDS,
-              key(spanOf(number), each),
-              new ScaleWriter(8).u32(number).u32(index).toBytes());
-        }
-      }
+      entries.forEach(entry -> batch.put(RECORDS, entry.key(), entry.value()));
       batch.putNumber(letters.first, first);
       batch.putNumber(letters.last, after.last);
     });
     indexed = after;
+  }
+
+  /** In the order of their keys, in which the database takes them fastest. */
+  private List<KeyValue> entriesOf(Block block) {
+    long number = block.header().number();
+    List<@Nullable Hash> hashes = hashesOf.apply(block.body().transactions());
+    List<KeyValue> entries = new ArrayList<>();
+    for (int index = 0; index < hashes.size(); index++) {
+      if (hashes.get(index) instanceof Hash each) {
+        byte[] place = new ScaleWriter(8).u32(number).u32(index).toBytes();
+        entries.add(new KeyValue(key(spanOf(number), each), place));
+      }
+    }
+    entries.sort((a, b) -> Arrays.compareUnsigned(a.key(), b.key()));
+    return entries;
   }
 
   /** It catches up first, so that a client that has just heard of a block finds what is in it. */

@@ -43,7 +43,8 @@ final class RocksOptions implements AutoCloseable {
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setMaxLogFileSize(4 << 20)
             .setKeepLogFileNum(3);
-    records = table(bufferBytes / 4);
+    // Each new table of records overlaps all others, so merging more at once writes far less.
+    records = table(bufferBytes / 4).setLevel0FileNumCompactionTrigger(8);
     bulk = table(bufferBytes).setMaxBytesForLevelBase(8 * bufferBytes);
   }
 

@@ -187,6 +187,12 @@ final class RowEdit {
     }
   }
 
+  /** Lets go of what the edit above does not need. A block can have millions of nodes. */
+  void end() {
+    below.clear();
+    touched.clear();
+  }
+
   int deepestLevel() {
     int deepest = 0;
     for (Touched each : touched) {

@@ -139,6 +139,7 @@ final class RowUpdate {
       }
     }
     batch.flush();
+    level.forEach(RowEdit::end);
   }
 
   @SuppressWarnings("ReferenceEquality") // An untouched subtree is handed back as it came.

@@ -9,6 +9,12 @@ final class SweepPlan {
   /** Files are merged until at most this share of all their bytes is dead. */
   private static final double MAX_DEAD_SHARE = 0.25;
 
+  /**
+   * Or until so much more is, but never over half. On 10 million accounts that about halves what
+   * merging writes, and on a large state it is little room.
+   */
+  private static final long SPARE_BYTES = 1L << 30;
+
   /** A file this dead is cheap to rewrite, so it need not wait until room is short. */
   private static final double CHEAP_DEAD_SHARE = 0.8;
 
@@ -30,7 +36,7 @@ final class SweepPlan {
     for (RowFile file :
         files.stream().sorted(Comparator.comparingDouble(RowFile::deadShare).reversed()).toList()) {
       boolean isDue =
-          dead > bytes * MAX_DEAD_SHARE
+          dead > Math.min(bytes * MAX_DEAD_SHARE + SPARE_BYTES, bytes / 2.0)
               || file.deadShare() >= CHEAP_DEAD_SHARE
               || (left > filesWanted && file.deadShare() >= MAX_DEAD_SHARE);
       if (!isDue || file.deadBytes() == 0) {

@@ -1,0 +1,31 @@
+package kestrel.store.blocks;
+
+import kestrel.crypto.Hash;
+import kestrel.protocol.block.Block;
+import kestrel.store.disk.RocksDatabase;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads finalized blocks for the indexes, which mostly want the same one in turn. Its lock is held
+ * while a block is indexed, so that the block is not forgotten just then.
+ */
+final class IndexedBlocks {
+  private final RocksDatabase database;
+  private final BlockStore blocks;
+  private @Nullable Block last;
+
+  IndexedBlocks(RocksDatabase database, BlockStore blocks) {
+    this.database = database;
+    this.blocks = blocks;
+  }
+
+  synchronized Block read(long number) {
+    if (last == null || last.header().number() != number) {
+      last = blocks.finalizedHash(number) instanceof Hash hash ? blocks.block(hash) : null;
+    }
+    if (last == null) {
+      throw database.corrupt("finalized block " + number + " is missing");
+    }
+    return last;
+  }
+}
