@@ -1,5 +1,7 @@
 # A full block's rows get a file of their own
 
+Since this was written, most rows have become [patches](rows-as-patches.md), and files are merged.
+
 **Problem.** The first store (ee6addc) kept every row in RocksDB, which did well enough on 10 million accounts. On 145 million
 (22 GB of tables) it could not be measured at all:
 
