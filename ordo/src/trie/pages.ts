@@ -4,12 +4,15 @@
  * ones, so the database need not merge them. See journal/ordo-pages.md.
  */
 
+import { crc32 } from "node:zlib";
 import { Node, type Address } from "./node.js";
 
 /** An entry that is larger has a page to itself. */
 const PAGE_BYTES = 2048;
 const OFFSETS = 2 ** 11;
 const LENGTH_BYTES = 3;
+/** Each page ends in one. It starts from the page's number, so that none can pass for another. */
+const CHECKSUM_BYTES = 4;
 
 export interface Pages {
   page(number: number): Buffer;
@@ -17,20 +20,28 @@ export interface Pages {
   newPage(): number;
 }
 
-function at<T>(
-  pages: Pages,
-  address: Address,
-  view: (page: Buffer, start: number, end: number) => T,
-) {
-  const page = pages.page(Math.floor(address / OFFSETS));
-  const start = (address & (OFFSETS - 1)) + LENGTH_BYTES;
-  return view(page, start, start + page.readUIntLE(start - LENGTH_BYTES, LENGTH_BYTES));
+const pageOf = (pages: Pages, address: Address) => pages.page(Math.floor(address / OFFSETS));
+const startOf = (address: Address) => (address & (OFFSETS - 1)) + LENGTH_BYTES;
+const endOf = (page: Buffer, start: number) =>
+  start + page.readUIntLE(start - LENGTH_BYTES, LENGTH_BYTES);
+
+export function nodeAt(pages: Pages, address: Address): Node {
+  const page = pageOf(pages, address);
+  return new Node(page, startOf(address), endOf(page, startOf(address)), address);
 }
 
-const asNode = (page: Buffer, start: number, end: number) => new Node(page, start, end, true);
-const asBytes = (page: Buffer, start: number, end: number) => page.subarray(start, end);
-export const nodeAt = (pages: Pages, address: Address) => at(pages, address, asNode);
-export const entryAt = (pages: Pages, address: Address) => at(pages, address, asBytes);
+export function entryAt(pages: Pages, address: Address): Buffer {
+  const page = pageOf(pages, address);
+  return page.subarray(startOf(address), endOf(page, startOf(address)));
+}
+
+const checksumOf = (page: Buffer, number: number) =>
+  crc32(page.subarray(0, -CHECKSUM_BYTES), number % 2 ** 32);
+
+export function isIntact(page: Buffer, number: number): boolean {
+  const end = page.length - CHECKSUM_BYTES;
+  return end > 0 && page.readUInt32LE(end) === checksumOf(page, number);
+}
 
 export class PageWriter {
   private readonly written = new Map<number, Buffer>();
@@ -42,9 +53,10 @@ export class PageWriter {
 
   /** Takes the first `bytes` of the source, of which the first `entryBytes` are the entry. */
   add(source: Buffer, entryBytes: number, bytes = entryBytes): Address {
-    if (this.length + LENGTH_BYTES + bytes > this.page.length) {
+    const needed = LENGTH_BYTES + bytes + CHECKSUM_BYTES;
+    if (this.length + needed > this.page.length) {
       this.close();
-      this.page = Buffer.allocUnsafe(Math.max(PAGE_BYTES, LENGTH_BYTES + bytes));
+      this.page = Buffer.allocUnsafe(Math.max(PAGE_BYTES, needed));
       this.number = this.pages.newPage();
       this.length = 0;
     }
@@ -55,7 +67,9 @@ export class PageWriter {
   }
 
   close(): Map<number, Buffer> {
-    if (this.length > 0) this.written.set(this.number, this.page.subarray(0, this.length));
-    return this.written;
+    if (this.length === 0) return this.written;
+    const page = this.page.subarray(0, this.length + CHECKSUM_BYTES);
+    page.writeUInt32LE(checksumOf(page, this.number), this.length);
+    return this.written.set(this.number, page);
   }
 }
