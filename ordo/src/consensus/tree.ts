@@ -114,17 +114,9 @@ export class BlockTree {
   readonly freshValues = new Set<Challenge>();
   /** The process's run. Any value that has it is fresh too (S13). */
   run: Hex = "";
-  /** Who sealed the fresh blocks that have come from elsewhere, until S6 has looked. */
-  readonly freshAuthors = new Set<Key>();
-  /** The blocks that have become live, until S4.1 has looked. */
-  readonly newSeals: TreeBlock[] = [];
   /** The blocks that a signer will sign nothing for (G4). */
   bans = new Set<Hash>();
-  /** When the head last changed. */
-  headAtTimer = 0;
   private notedHead: TreeBlock;
-  /** The numbers of its own blocks that were dropped. One that comes back is no twin's (S6.3). */
-  private readonly droppedOwn = new Map<Hash, number>();
   /** The waiting headers by their parent's hash, and those that B4 may now apply to. */
   private readonly orphans = new Map<Hash, Set<TreeBlock>>();
   private toPlace: TreeBlock[] = [];
@@ -187,7 +179,7 @@ export class BlockTree {
       this.waiting.set(header.hash, block);
       this.toPlace.push(block);
     }
-    block.isOwn ||= isOwn || this.droppedOwn.has(header.hash);
+    block.isOwn ||= isOwn;
     if (status !== "header" && block.status === "header") block.status = "whole";
     if (status === "valid" || status === "rejected") block.verdict ??= status;
     this.applyVerdicts(block);
@@ -248,7 +240,6 @@ export class BlockTree {
     const dropped = new Set(blocks);
     for (const block of dropped) {
       for (const child of block.children) dropped.add(child);
-      if (block.isOwn) this.droppedOwn.set(block.header.hash, block.header.number);
       this.live.delete(block.header.hash);
       this.unexecuted.delete(block);
       this.version++;
@@ -286,8 +277,6 @@ export class BlockTree {
     const isNew = (value: Challenge) => this.freshValues.has(value) || runOf(value) === this.run;
     const isEchoed = parent.isFresh || !!header.echo?.some(isNew);
     block.isFresh = isEchoed && !this.reloaded.has(header.hash);
-    if (block.isFresh && !block.isOwn) this.freshAuthors.add(block.author);
-    this.newSeals.push(block);
     block.parent = parent;
     block.nextAuthors = header.announcement ?? parent.nextAuthors;
     this.relateToFinalized(block);
@@ -338,7 +327,6 @@ export class BlockTree {
     if (mayChange || this.isEarly(this.head)) this.chooseHead();
     if (this.head === this.notedHead) return;
     this.notedHead = this.head;
-    this.headAtTimer = this.clock.timer;
     this.clock.meet(this.head.header);
     this.turns.keepTime();
   }
@@ -424,9 +412,6 @@ export class BlockTree {
     this.dead.clear();
     this.live.clear();
     this.marks.delete(target);
-    for (const [hash, number] of this.droppedOwn) {
-      if (number <= target.header.number) this.droppedOwn.delete(hash);
-    }
     this.finalized = target.votable = target;
     target.parent = target.changeBelow = target.announcer = undefined;
     target.bytesAboveFinalized = 0;

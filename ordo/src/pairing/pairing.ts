@@ -1,11 +1,9 @@
 /** A node's dealings with the signer that holds its keys: wishes, results and coming back (G2, G8). */
 
 import { randomBytes } from "node:crypto";
-import { isDeepStrictEqual } from "node:util";
 import type { Hash, Header, Key } from "../codec/block.js";
 import { ensure, toHex } from "../codec/scale.js";
 import { PROPOSAL, type Ballot, type Vote } from "../codec/votes.js";
-import type { Steady } from "../consensus/lease.js";
 import type { Identity } from "../network/identity.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
@@ -16,7 +14,7 @@ import { Judge } from "./judge.js";
 import { SignerLine } from "./line.js";
 import type { SignerMessage } from "./messages.js";
 import { Showing } from "./showing.js";
-import { Terms } from "./terms.js";
+import { offersClaims, Terms } from "./terms.js";
 import { tried } from "./trials.js";
 import { Twins } from "./twins.js";
 
@@ -53,7 +51,6 @@ export class Pairing {
   private readonly rejoined = new Set<Key>();
   private slot = 0;
   private head?: Hash;
-  private toldSteady?: Steady;
   /** Each key as it was in an earlier run. A new run clears nearly all that is known of it. */
   private readonly earlier = new Map<Key, Signer>();
 
@@ -61,7 +58,7 @@ export class Pairing {
     private readonly node: Node,
     identity: Identity,
   ) {
-    this.line = new SignerLine(node, identity, this.take.bind(this), () => this.noteEnd());
+    this.line = new SignerLine(node, identity, this.take.bind(this), () => this.terms.end());
     this.terms = new Terms(node.consensus, this.line);
     this.drafts = new Drafts(node, this.line, () => this.pair);
     this.showing = new Showing(node, this.line);
@@ -70,7 +67,6 @@ export class Pairing {
     node.consensus.isRejoinedDue = () => this.rejoining.length > 0;
     node.consensus.mayDraft = (duty) => this.drafts.mayDraft(duty);
     node.on("changed", () => this.review());
-    node.on("settled", () => this.tellSteady());
   }
 
   start(): void {
@@ -86,17 +82,13 @@ export class Pairing {
     await this.drafts.work;
   }
 
-  /** While the disk was busy, the target may have been banned, or a key made to listen again. */
+  /** While the disk was busy, the target may have been banned, or a key made to listen. */
   wishVote(ballot: Ballot, keys: Key[]): void {
     const { consensus, tree } = this.node;
     if (tree.isBanned(tree.get(ballot.targetHash)!)) return;
     const signers = keys.flatMap((key) => consensus.signer(key) ?? []);
-    const able = signers.filter((signer) => signer.voting && signer.hasListened(consensus.clock));
+    const able = signers.filter((signer) => signer.voting && !signer.isListening(consensus));
     if (able.length < keys.length) return consensus.wishes.clear();
-    for (const signer of able) {
-      signer.noteSigning();
-      consensus.lease.noteVote(signer.key, ballot);
-    }
     this.line.send({ type: "wishVote", ballot, keys });
   }
 
@@ -129,9 +121,6 @@ export class Pairing {
         return this.showing.takeShow(message);
       case "heard":
         return this.twins.takeHeard(message.beat);
-      case "steady":
-        this.node.consensus.lease.partners = message;
-        return;
       case "terms":
         return this.terms.takeTerms(message);
       case "drawn":
@@ -151,6 +140,7 @@ export class Pairing {
   private takeKeys({ genesisHash, run, keys }: SignerMessage<"keys">, isFirst: boolean): void {
     const { consensus } = this.node;
     ensure(genesisHash === consensus.genesis.hash, "it serves another genesis");
+    ensure(offersClaims(run), "it is too old to make claims: upgrade the signer");
     const isStart = isFirst || run !== this.run;
     if (run !== this.run) {
       report(`the signer has begun a run with ${keys.length} keys, which are silent for now`);
@@ -158,8 +148,8 @@ export class Pairing {
       const silent = logs.map((log) => new Signer(undefined, log, this.twins.strangers));
       for (const signer of consensus.signers) this.earlier.set(signer.key, signer);
       for (const signer of silent) {
-        const { contested, wasVoting, wasAdmitted } = this.earlier.get(signer.key) ?? signer;
-        Object.assign(signer, { contested, wasVoting, wasAdmitted });
+        const { wasVoting, wasAdmitted } = this.earlier.get(signer.key) ?? signer;
+        Object.assign(signer, { wasVoting, wasAdmitted });
       }
       consensus.beginRun(silent, toHex(randomBytes(16)));
       this.run = run;
@@ -174,10 +164,6 @@ export class Pairing {
     consensus.wishes.clear();
     this.rejoined.clear();
     if (!isFirst) return;
-    // While the signer was away, the keys could not answer a twin (G8.1).
-    for (const signer of consensus.signers) signer.forgetShowing();
-    consensus.lease.noteService(true);
-    this.toldSteady = undefined;
     this.judge.forget();
     this.drafts.reconnect();
     this.line.tellProgress();
@@ -189,11 +175,6 @@ export class Pairing {
     for (const { key, log, voting } of this.node.consensus.signers) {
       log.trusted = voting || !this.untrusted.has(key);
     }
-  }
-
-  private noteEnd(): void {
-    this.node.consensus.lease.noteService(false);
-    this.terms.end();
   }
 
   private takePair(pair: SignerMessage<"pair">): void {
@@ -245,13 +226,6 @@ export class Pairing {
     this.showHead();
     this.drafts.concedeIfDue();
     this.judge.review();
-  }
-
-  /** G8.2 */
-  private tellSteady(): void {
-    const { steady } = this.node.consensus.lease;
-    if (!isDeepStrictEqual(steady, this.toldSteady)) this.line.send({ type: "steady", ...steady });
-    this.toldSteady = steady;
   }
 
   /** G2: only a wish shows that the partner is hung, or makes it ask for what it lacks. */

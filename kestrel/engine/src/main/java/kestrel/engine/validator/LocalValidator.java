@@ -16,12 +16,8 @@ import org.jspecify.annotations.Nullable;
 public sealed class LocalValidator permits SharedValidator {
   final Key key;
 
-  final TwinWatch twins;
-  final IncomingWatch calls;
-  final StandbyWatch standby = new StandbyWatch();
-
-  /** Null for a key that makes no claims (S18). */
-  @Nullable Claimant claimant;
+  final Listening listening;
+  final Claimant claimant;
 
   SigningLog log;
   boolean voting;
@@ -29,17 +25,8 @@ public sealed class LocalValidator permits SharedValidator {
   /** S15: another process's claim has cost the log its trust, which it has yet to regain. */
   boolean isOvertaken;
 
-  /** S6: it is in use elsewhere. */
-  boolean contested;
-
-  /** S5. */
-  @Nullable Position anchor;
-
-  /** S5: the timer when it took that anchor. */
-  long anchoredMillis;
-
-  /** S4: S5 has made it voting, in this process. */
-  boolean hasRejoined;
+  /** S15.1: nothing but that claim speaks against the log. */
+  boolean mayRegainTrust;
 
   /** S8.1: where it resumed, if that is how it came to be voting. */
   @Nullable Position resumedAt;
@@ -47,40 +34,33 @@ public sealed class LocalValidator permits SharedValidator {
   /** S8.1: it has resumed, and an earlier run may have voted in the next set. */
   boolean mayHaveLeftSet;
 
-  /** Negative until its first heartbeat. */
-  long lastBeatSlot = -1;
+  /** S7.1: the last of its claims that one of its heartbeats has carried. */
+  @Nullable Claim sentClaim;
 
-  LocalValidator(SigningLog log, ChainParams params, @Nullable Claimant claimant) {
+  LocalValidator(SigningLog log, ChainParams params, Claimant claimant) {
     this.claimant = claimant;
     this.key = log.key();
     this.log = log;
-    this.twins = new TwinWatch(params);
-    this.calls = new IncomingWatch(params);
-  }
-
-  /** A key that is ahead of its node must not vouch that it has voted no further (S8.1). */
-  Beat.Standing standingAt(Position position) {
-    if (isAheadOf(position)) {
-      return Beat.Standing.UNTRUSTED;
-    }
-    if (voting) {
-      return Beat.Standing.VOTING;
-    }
-    return log.trusted() ? Beat.Standing.SILENT : Beat.Standing.UNTRUSTED;
+    this.listening = new Listening(params);
   }
 
   void setVoting(boolean nowVoting) {
     voting = nowVoting;
-    anchor = null;
     resumedAt = null;
     mayHaveLeftSet = false;
-    if (nowVoting && claimant != null) {
+    if (nowVoting) {
       claimant.noteVoting();
     }
   }
 
+  void silence(long timerMillis) {
+    setVoting(false);
+    claimant.noteSilent(timerMillis);
+    listening.beginAgain();
+  }
+
   boolean isAdmitted() {
-    return voting && (claimant == null || claimant.isAdmitted());
+    return voting && claimant.isAdmitted();
   }
 
   /** S13.2: what a claim that it draws must be greater than. */
@@ -90,17 +70,17 @@ public sealed class LocalValidator permits SharedValidator {
 
   /** S13.1. */
   boolean isFenced(LiveBlock block) {
-    return claimant != null && claimant.isFenced(block, log.term());
+    return claimant.isFenced(block, log.term());
   }
 
   /** S7.1: whether it has a claim that this block's chain does not count. */
   boolean awaitsEchoAt(LiveBlock head) {
-    return claimant != null && claimant.claim() != null && !claimant.isCountedIn(head);
+    return claimant.claim() != null && !claimant.isCountedIn(head);
   }
 
   /** S7.1: its claim or its withdrawal, if it has one. */
   @Nullable Challenge claimMessage(LiveBlock finalized) {
-    return claimant == null ? null : claimant.message(finalized, log.term());
+    return claimant.message(finalized, log.term());
   }
 
   /** S8. */
@@ -110,12 +90,11 @@ public sealed class LocalValidator permits SharedValidator {
     mayHaveLeftSet = true;
   }
 
-  /** S8.1: an earlier run or a standby may have voted here, and the log would not show it. */
+  /** S8.1: an earlier run may have voted here, and the log would not show it. */
   boolean passesAt(Position position) {
-    return standby.passesAt(position)
-        || (resumedAt != null
-            && position.setId() == resumedAt.setId()
-            && position.round() <= resumedAt.round() + 1);
+    return resumedAt != null
+        && position.setId() == resumedAt.setId()
+        && position.round() <= resumedAt.round() + 1;
   }
 
   /** S1. */
@@ -123,51 +102,14 @@ public sealed class LocalValidator permits SharedValidator {
     return log.isAheadOf(position);
   }
 
-  void noteVoted(Ballot ballot) {
-    standby.noteCast(ballot.position(), ballot.kind().isPass());
-  }
-
-  /** G8.2: whether its signer is away. */
-  boolean isUnserved() {
-    return false;
-  }
-
-  /** G8.2: whether its signer has been away for as long as a lease. */
-  boolean hasLongBeenUnserved(long timerMillis) {
-    return false;
-  }
-
   /** S3.1. */
   boolean mayCast(Ballot ballot) {
     return log.maySign(ballot.position(), ballot.kind());
   }
 
-  /** S6.2: a heartbeat of this key is held, and agrees with the current slot. */
-  void noteAgreeing(Beat held, long timerMillis) {
-    twins.noteAgreeing(held);
-  }
-
-  /** S6.3. */
-  boolean isForeign(Beat beat) {
-    return twins.isForeign(beat);
-  }
-
-  /** S7.1: a twin that has just started may rejoin without ever holding a vote of this process. */
-  boolean mustAnswer(Beat beat) {
-    return !twins.hasSigned(beat);
-  }
-
-  /** Keeps the memory of what was signed here in step with an order. */
-  final void apply(SigningRequest order) {
-    record(order);
-    if (calls.isCalling()) {
-      return; // Neither of two twins is at work yet, so each goes on heeding the other (S6.4).
-    }
-    switch (order) {
-      case SigningRequest.Cast _, SigningRequest.Seal _ -> twins.noteActed();
-      case SigningRequest.SignBeat(_, Beat beat) -> lastBeatSlot = beat.slot();
-      default -> {}
-    }
+  /** S6.2: whether another process signed this heartbeat of the key. */
+  boolean isTwins(Beat beat) {
+    return !listening.hasSigned(beat);
   }
 
   /** The copy of the log runs ahead by the orders in flight. */

@@ -3,9 +3,9 @@ package kestrel.engine.validator;
 import java.util.List;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
-import kestrel.engine.forkchoice.HeaderAdmission;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 
@@ -33,9 +33,12 @@ public record OwnKeys(KeyHolder.Parts parts) implements KeyHolder {
   }
 
   @Override
-  public void beforeRules(List<HeaderAdmission.Seal> newSeals) {
-    parts.keys().contest(newSeals);
+  public void noteHeld(Heartbeat heartbeat) {
+    parts.keys().noteHeld(heartbeat.member(), heartbeat.beat());
   }
+
+  @Override
+  public void beforeRules() {}
 
   @Override
   public boolean isReading() {

@@ -1,7 +1,5 @@
 package kestrel.engine.validator;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -13,10 +11,8 @@ import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.grandpa.RoundState;
 import kestrel.engine.grandpa.VotePool;
 import kestrel.protocol.block.ChainParams;
-import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.vote.Ballot;
-import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
 import org.jspecify.annotations.Nullable;
@@ -68,16 +64,7 @@ public final class Voter {
   public boolean jump() {
     for (long later : votes.rounds().tailSet(round(), false).descendingSet()) {
       if (votes.view(later).completable()) {
-        long setId = votes.position().setId();
-        Header ghost = requireNonNull(votes.view(later).ghost()).header;
-        keys.noteQuorumAt(
-            new Position(setId, later),
-            new Position(setId, later + 1),
-            tree.finalized().header,
-            ghost);
-        keys.noteInStep();
         enter(later + 1);
-        keys.listenAgain();
         return true;
       }
     }
@@ -161,8 +148,6 @@ public final class Voter {
     if (!thisRound().completable()) {
       return false;
     }
-    keys.noteRoundEnded(requireNonNull(thisRound().ghost()).header);
-    keys.noteInStep();
     enter(round() + 1);
     return true;
   }
@@ -224,7 +209,6 @@ public final class Voter {
   /** F6. */
   private void enter(long round) {
     votes.enterRound(round);
-    keys.noteRoundEntered();
     h2 = h1;
     h1 = h0;
     h0 = tree.finalized().number();

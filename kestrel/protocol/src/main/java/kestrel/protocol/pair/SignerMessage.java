@@ -34,7 +34,6 @@ public sealed interface SignerMessage extends Encodable
         SignerMessage.Trial,
         SignerMessage.Tried,
         SignerMessage.Heard,
-        SignerMessage.Steady,
         ClaimMessage {
   /** The signer's keys. {@code run} is new whenever what a node knew of them may be wrong (G8). */
   record Keys(Hash genesisHash, Challenge run, List<Trust> keys) implements SignerMessage {
@@ -97,7 +96,7 @@ public sealed interface SignerMessage extends Encodable
 
   record Sealed(Header header) implements SignerMessage {}
 
-  /** S5 has made this key voting, though its log is untrusted (G8). */
+  /** S14 has made this key voting, though its log is untrusted (G8). */
   record Rejoined(Challenge run, Key key) implements SignerMessage {}
 
   /** Asks for a signature that needs no log (G9). */
@@ -129,9 +128,6 @@ public sealed interface SignerMessage extends Encodable
 
   /** A node has heard one of its keys say this. The signer repeats it if a twin did (G8.1). */
   record Heard(Beat beat) implements SignerMessage {}
-
-  /** A node has come so far with these keys, and has not had to wait for a standby (G8.2). */
-  record Steady(Position position, long finalizedSlot, List<Key> keys) implements SignerMessage {}
 
   static SignerMessage decode(byte[] bytes) {
     return SignerCodec.decode(bytes);
