@@ -13,7 +13,6 @@ import kestrel.crypto.Signature;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.forkchoice.BlockTree;
-import kestrel.engine.forkchoice.HeaderAdmission;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.grandpa.VotePool;
 import kestrel.engine.validator.KeyHolder;
@@ -39,7 +38,6 @@ import kestrel.protocol.pair.SignerMessage.ShowBlock;
 import kestrel.protocol.pair.SignerMessage.ShowVotes;
 import kestrel.protocol.pair.SignerMessage.Sign;
 import kestrel.protocol.pair.SignerMessage.Signed;
-import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Tried;
 import kestrel.protocol.pair.SignerMessage.Voted;
@@ -75,7 +73,6 @@ public final class RemoteKeys implements KeyHolder {
   private final Screen screen;
   private final Drafting drafting;
   private final PartnerWishes answers;
-  private final SteadyKeys steady;
   private final RemoteClaims claims;
   private final Map<Key, SharedValidator> keys = new TreeMap<>();
   private final Map<Long, Consumer<Signature>> unanswered = new BoundedMap<>(MAX_UNANSWERED);
@@ -106,7 +103,6 @@ public final class RemoteKeys implements KeyHolder {
     this.drafting = new Drafting(parts, session, screen);
     this.claims = new RemoteClaims(parts, session, keys);
     this.answers = new PartnerWishes(parts, session, asks, drafting, claims);
-    this.steady = new SteadyKeys(parts, session, keys);
   }
 
   // Events.
@@ -133,10 +129,8 @@ public final class RemoteKeys implements KeyHolder {
           messages.forEach(message -> receive(message, connection));
       case Event.SignerLost _ -> {
         session.close();
-        keys.values().forEach(key -> key.noteSignerLost(parts.clock().timerMillis()));
         answers.forgetAll();
         drafting.forgetPartner();
-        steady.forget();
         claims.noteSignerLost();
         unanswered.clear();
       }
@@ -174,8 +168,7 @@ public final class RemoteKeys implements KeyHolder {
           waiter.accept(signature);
         }
       }
-      case Heard(Beat beat) -> strangers.add(beat);
-      case Steady word -> steady.receive(word);
+      case Heard(Beat beat) -> disowned(beat);
       case ClaimMessage ofClaims -> claims.receive(ofClaims);
       case Ask ask -> asks.answer(ask);
       case ShowBlock(Block block) -> shown(block);
@@ -207,15 +200,15 @@ public final class RemoteKeys implements KeyHolder {
     notedPosition = Position.ZERO;
     boolean isNewConnection = session.open(connection);
     if (isNewConnection) {
-      keys.values().forEach(SharedValidator::listenAgain);
       drafting.draftAgain();
       heard.clear();
-      steady.forget();
+      parts.heartbeats().all().forEach(this::noteHeld);
+      parts.heartbeats().calls().forEach(this::noteHeld);
       votes.save(Long.MAX_VALUE).votes().forEach(vote -> noteHeld(vote, false));
       askForProofs(held);
     }
     if (isNewConnection || isNewRun) {
-      claims.start(told.offersClaims(), run, isNewConnection);
+      claims.start(run, isNewConnection);
     }
     wishAgain();
   }
@@ -258,7 +251,7 @@ public final class RemoteKeys implements KeyHolder {
   private void sealed(Header header) {
     LiveBlock parent = tree.find(header.parentHash());
     if (parent == null
-        || header.slot() > parts.clock().slot() + 1
+        || header.slot() > parts.clock().slot() + parts.genesis().params().slotsIn(1)
         || !AuthorSchedule.passes(parts.genesis(), parent.nextAuthors, parent.header, header)) {
       return;
     }
@@ -294,16 +287,9 @@ public final class RemoteKeys implements KeyHolder {
 
   // The rules.
 
-  /** The rules that sign read the logs, and wish once a slot. Any seal may be the partner's. */
+  /** The rules that sign read the logs, and wish once a slot. */
   @Override
-  public void beforeRules(List<HeaderAdmission.Seal> newSeals) {
-    for (Beat beat : parts.keys().beatsFromElsewhere()) {
-      if (heard.add(beat)) {
-        session.send(new Heard(beat));
-      }
-    }
-    parts.keys().contest(List.of());
-    steady.endNeedlessWaits();
+  public void beforeRules() {
     if (wishSlot != parts.clock().slot()) {
       wishSlot = parts.clock().slot();
       claims.askAgain();
@@ -336,7 +322,6 @@ public final class RemoteKeys implements KeyHolder {
       drafting.concedeIfBeaten();
       asks.sendWhatIsDue();
       screen.advance();
-      steady.tellIfChanged();
     }
     session.tellProgress();
   }
@@ -396,6 +381,22 @@ public final class RemoteKeys implements KeyHolder {
     }
   }
 
+  /** G8.1: only the signer can tell a twin's heartbeat from the partner's. */
+  @Override
+  public void noteHeld(Heartbeat heartbeat) {
+    if (parts.keys().isFromElsewhere(heartbeat) && heard.add(heartbeat.beat())) {
+      session.send(new Heard(heartbeat.beat()));
+    }
+    parts.keys().noteHeld(heartbeat.member(), heartbeat.beat());
+  }
+
+  private void disowned(Beat beat) {
+    strangers.add(beat);
+    keys.keySet().stream()
+        .filter(key -> parts.heartbeats().of(key).contains(beat))
+        .forEach(key -> parts.keys().noteHeld(key, beat));
+  }
+
   @Override
   public long wakeMillis() {
     return Math.min(
@@ -411,7 +412,7 @@ public final class RemoteKeys implements KeyHolder {
     }
   }
 
-  /** Rejoined goes by way of an order, so that the rounds are saved first (S5). */
+  /** Rejoined goes by way of an order, so that the rounds are saved first (G8). */
   private void wishAgain() {
     keys.forEach((key, shared) -> {
       shared.wishAgain();

@@ -38,9 +38,8 @@ final class Claimant {
   }
 
   /** G13: it has read nothing above F, and has no claim. */
-  void startAnew(long timerMillis) {
+  void startAnew() {
     drop();
-    noteSilent(timerMillis);
     withdrawn = Claim.ZERO;
     counted.forgetAll();
   }
@@ -59,10 +58,13 @@ final class Claimant {
 
   /** S13.1. */
   boolean isFenced(LiveBlock block, Term term) {
-    return counted.inChainOf(block).stream()
-        .anyMatch(other ->
-            other.run() != run
-                && (isAdmitted ? other.isGreaterThan(term.claim()) : term.isOvertakenBy(other)));
+    for (Claim other : counted.inChainOf(block)) {
+      if (other.run() != run
+          && (isAdmitted ? other.isGreaterThan(term.claim()) : term.isOvertakenBy(other))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** S15: whether F's move to this block shows that the log may lack what the key has signed. */
@@ -171,7 +173,7 @@ final class Claimant {
     }
     boolean isWithdrawing =
         withdrawn.equals(term.latestOf(run))
-            && withdrawn.mayCountIn(Math.max(finalized.number(), withdrawn.base()) + 1, params);
+            && finalized.number() < withdrawn.base() + 2 * Claim.window(params);
     return isWithdrawing ? secret.withdrawalOf(withdrawn) : null;
   }
 }

@@ -4,11 +4,12 @@ import kestrel.protocol.block.ChainParams;
 
 /**
  * A key seals on its own word only a few slots past F. So a process that takes the key over waits
- * for as many, and the one before it has then stopped (S14, S16, S17). Times are on the timer.
+ * for as many, and the one before it has then stopped (S4, S5). Times are on the timer.
  */
 final class Lease {
   private static final int UNITS = 6;
   private static final long NONE = Long.MAX_VALUE;
+  private static final long SKIPPED = Long.MIN_VALUE;
 
   private final ChainParams params;
   private long waitUntilMillis = NONE;
@@ -26,7 +27,7 @@ final class Lease {
   /** No process came before a launch, nor while a pair's other node held the key (G13). */
   void skipWait() {
     barredToSlot = 0;
-    waitUntilMillis = Long.MIN_VALUE;
+    waitUntilMillis = SKIPPED;
   }
 
   void forgetWait() {
@@ -37,15 +38,27 @@ final class Lease {
     return waitUntilMillis != NONE;
   }
 
-  /** S14: the last holder's F stays below the block that admitted this one. */
+  /**
+   * S14: the last holder's F stays below the block that admitted this one. A launched key that has
+   * never been overtaken has had no other holder.
+   */
   void waitAfterAdmission(long finalizedSlot, long timerMillis) {
-    waitUntilMillis = timerMillis + UNITS * params.unitMillis();
-    barredToSlot = lastSlot(finalizedSlot);
+    if (waitUntilMillis != SKIPPED) {
+      waitUntilMillis = timerMillis + UNITS * params.unitMillis();
+      barredToSlot = lastSlot(finalizedSlot);
+    }
   }
 
-  /** S16: the log may be a copy, and its original's F as high as this head. */
+  /** S5: the log may be a copy, and its original's F as high as this head. */
   void waitInStall(long headSlot, long nowMillis, long timerMillis) {
-    waitUntilMillis = timerMillis + params.slotStartMillis(lastSlot(headSlot) + 1) - nowMillis;
+    long leftMillis = params.slotStartMillis(lastSlot(headSlot) + 1) - nowMillis;
+    waitForAnswer(timerMillis);
+    waitUntilMillis = Math.max(waitUntilMillis, timerMillis + leftMillis);
+  }
+
+  /** S5: a quorum has just come within earshot, and a twin's heartbeat may be about to. */
+  void waitForAnswer(long timerMillis) {
+    waitUntilMillis = timerMillis + 2 * params.gossipMillis();
   }
 
   long waitUntilMillis() {

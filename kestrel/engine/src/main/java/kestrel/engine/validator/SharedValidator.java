@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * signer says what it has signed, for this node or for its partner.
  */
 public final class SharedValidator extends LocalValidator {
-  /** A lease, less the time in which a silent signer goes unnoticed (G8.2). */
-  private static final int UNSERVED_SLOTS = 13;
 
   /** What this node has wished for since it last had a reason to wish again. */
   private final Set<Ballot> wished = new HashSet<>();
@@ -31,22 +29,14 @@ public final class SharedValidator extends LocalValidator {
   /** Only the signer can tell a twin's heartbeat from the partner's (G8.1). */
   private final Predicate<Beat> isStrangers;
 
-  private final long slotMillis;
-
   /** Of the highest vote that the signer has told of, which the log here may not have yet. */
   private Position reached = Position.ZERO;
 
-  /** Since when, on the timer, it has been seen voting with no break. */
-  private long votingSinceMillis = Long.MAX_VALUE;
-
-  /** Since when, on the timer, the node has had no signer. */
-  private long unservedSinceMillis = Long.MAX_VALUE;
-
-  /** It is the key's claimant while the signer offers claims (G13). */
-  private final Claimant claims;
-
   /** The claim that last admitted the key on this node, since the node's start. */
   private Claim ownTerm = Claim.ZERO;
+
+  /** The timer at the node's last start (G13). */
+  long startedMillis;
 
   private Term signersTerm = Term.NONE;
 
@@ -55,54 +45,48 @@ public final class SharedValidator extends LocalValidator {
 
   public SharedValidator(
       Key key, ChainParams params, Predicate<Beat> isStrangers, ClaimSource signer) {
-    super(SigningLog.empty(key, false), params, null);
-    this.claims = new Claimant(signer, 0, params, 0);
+    super(SigningLog.empty(key, false), params, new Claimant(signer, 0, params, 0));
     this.isStrangers = isStrangers;
-    this.slotMillis = params.slotMillis();
   }
 
   public boolean isVoting() {
     return voting;
   }
 
-  /** G8: the signer's word on its log. A new run of the signer makes the key silent. */
+  /** G8: the signer's word on its log. */
   public void adopt(boolean isTrusted, boolean isNewRun) {
     if (isNewRun) {
-      setVoting(false);
-      listenAgain();
       reached = Position.ZERO;
     }
     log = log.withTrust(isTrusted);
-    unservedSinceMillis = Long.MAX_VALUE;
   }
 
   /** G13: the key becomes silent, and forgets what it has read. */
   public void start(long timerMillis) {
-    claimant = claims;
     ownTerm = Claim.ZERO;
     signersTerm = Term.NONE;
-    setVoting(false);
-    claims.startAnew(timerMillis);
-  }
-
-  /** S18. A signer that offers no claims is another process, whose new run makes the key silent. */
-  public void stopClaiming() {
-    claimant = null;
+    startedMillis = timerMillis;
+    silence(timerMillis);
+    claimant.startAnew();
   }
 
   /** G13. */
   public void adopt(long run, Term term, Claim covered) {
-    claims.setRun(run);
+    claimant.setRun(run);
     signersTerm = term;
+    if (overtaker != null && term.knows(overtaker)) {
+      overtaker = null;
+      isOvertaken = false;
+    }
     updateTerm();
     if (isAdmitted() && covered.equals(ownTerm)) {
-      claims.lease.skipWait();
+      claimant.lease.skipWait();
     }
   }
 
   /** The signer has found a claim of this key in some block. */
   public void readAgain() {
-    claims.counted.readAgain();
+    claimant.counted.readAgain();
   }
 
   /**
@@ -111,20 +95,19 @@ public final class SharedValidator extends LocalValidator {
    */
   public boolean noteFinalized(List<Header> blocks, Position mark, long timerMillis) {
     List<Claim> counted =
-        blocks.stream().flatMap(block -> claims.secret.countedBy(block).stream()).toList();
+        blocks.stream().flatMap(block -> claimant.secret.countedBy(block).stream()).toList();
     Claim greatest =
         counted.stream()
-            .filter(other -> claims.isOvertakenBy(other, signersTerm.raisedTo(ownTerm)))
+            .filter(other -> claimant.isOvertakenBy(other, signersTerm.raisedTo(ownTerm)))
             .max(Claim.ORDER)
             .orElse(null);
     if (greatest != null) {
       overtaker = greatest;
       isOvertaken = true;
-      claims.noteOvertaken();
-      setVoting(false);
-      claims.noteSilent(timerMillis);
+      claimant.noteOvertaken();
+      silence(timerMillis);
     }
-    claims.noteFinalized(claims.counted.settle(counted), mark);
+    claimant.noteFinalized(claimant.counted.settle(counted), mark);
     return greatest != null;
   }
 
@@ -149,15 +132,6 @@ public final class SharedValidator extends LocalValidator {
     log = log.withTerm(term.raisedTo(ownTerm));
   }
 
-  public void noteSignerLost(long timerMillis) {
-    unservedSinceMillis = Math.min(unservedSinceMillis, timerMillis);
-  }
-
-  /** G8.1: with no signer the key could not answer a twin, which may be at work by now. */
-  public void listenAgain() {
-    twins.listenAgain();
-  }
-
   public void noteSigned(Ballot ballot) {
     log = log.after(new SigningRequest.Cast(key, ballot));
   }
@@ -174,51 +148,15 @@ public final class SharedValidator extends LocalValidator {
     wished.clear();
   }
 
-  /** Whether S5 has made it voting, and the signer has yet to agree (G8). */
+  /** Whether S14 has made it voting, and the signer has yet to agree (G8). */
   public boolean awaitsTrust() {
     return voting && !log.trusted();
-  }
-
-  public void noteTime(long timerMillis) {
-    if (voting) {
-      votingSinceMillis = Math.min(votingSinceMillis, timerMillis);
-    }
-  }
-
-  /** A key that was silent lately would not have been passed over, so its word is void (G8.2). */
-  public boolean isSteady(long timerMillis) {
-    long steadyMillis = LocalValidators.FAILBACK_SLOTS * slotMillis;
-    return votingSinceMillis <= timerMillis - steadyMillis && !standby.isYielding();
-  }
-
-  /** The partner has been at work with the key all along, so no standby has (G8.2). */
-  public void stopWaitingForStandby() {
-    standby.stopYielding();
   }
 
   @Override
   void setVoting(boolean nowVoting) {
     super.setVoting(nowVoting);
-    votingSinceMillis = Long.MAX_VALUE;
     updateTerm();
-  }
-
-  /** A wish that no signer hears keeps no standby away (G8.2). */
-  @Override
-  void noteVoted(Ballot ballot) {
-    if (!isUnserved()) {
-      super.noteVoted(ballot);
-    }
-  }
-
-  @Override
-  boolean isUnserved() {
-    return unservedSinceMillis != Long.MAX_VALUE;
-  }
-
-  @Override
-  boolean hasLongBeenUnserved(long timerMillis) {
-    return voting && unservedSinceMillis <= timerMillis - UNSERVED_SLOTS * slotMillis;
   }
 
   @Override
@@ -232,23 +170,8 @@ public final class SharedValidator extends LocalValidator {
   }
 
   @Override
-  boolean mustAnswer(Beat beat) {
-    return isStrangers.test(beat) && super.mustAnswer(beat);
-  }
-
-  /** G8.1: a partner's heartbeat is no sign of a twin. */
-  @Override
-  void noteAgreeing(Beat held, long timerMillis) {
-    if (isStrangers.test(held) || twins.hasSigned(held)) {
-      super.noteAgreeing(held, timerMillis);
-    } else {
-      twins.notePartners(held, timerMillis);
-    }
-  }
-
-  @Override
-  boolean isForeign(Beat beat) {
-    return isStrangers.test(beat) && super.isForeign(beat);
+  boolean isTwins(Beat beat) {
+    return isStrangers.test(beat) && super.isTwins(beat);
   }
 
   @Override

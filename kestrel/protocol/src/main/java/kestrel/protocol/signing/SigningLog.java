@@ -25,8 +25,8 @@ public record SigningLog(
     Position floor,
     List<Ballot> votes,
     Term term) {
-  /** S5: how far past the confirmed time a key whose log was lost may have sealed, with slack. */
-  public static final int LOST_LOG_SLOTS = 32;
+  /** S14: how far past the confirmed time a key whose log was lost may have sealed, with slack. */
+  public static final int LOST_LOG_UNITS = 16;
 
   public SigningLog {
     slots = slots.stream().filter(slot -> slot > slotFloor).sorted().distinct().toList();
@@ -63,16 +63,6 @@ public record SigningLog(
     return slot > slotFloor && !slots.contains(slot);
   }
 
-  /** S4.1: the key may have begun to yield since it last sealed. A seal leaves its slot here. */
-  public boolean isLeftYielding() {
-    return slotFloor > 0 && slots.isEmpty();
-  }
-
-  /** S4.1: the lowest slot floor that says so. It bars no slot after the last that was sealed. */
-  public long yieldingFloor() {
-    return slots.isEmpty() ? Math.max(slotFloor, 1) : slots.getLast();
-  }
-
   /** Whether that place is taken, by a vote or by its pass. */
   public boolean has(Position position, VoteKind kind) {
     for (Ballot vote : votes) {
@@ -98,7 +88,6 @@ public record SigningLog(
           withFloor(least).withSlots(leastSlot, List.of()).withTrust(true);
       case SigningRequest.LogClaim(_, Claim claim) -> withTerm(term.logging(claim));
       case SigningRequest.BeginTerm(_, Claim claim) -> withTerm(term.raisedTo(claim));
-      case SigningRequest.Yield _ -> withSlots(yieldingFloor(), List.of());
       case SigningRequest.Distrust(_, Ballot seen) ->
           (seen == null ? this : recording(seen)).withTrust(false);
       case SigningRequest.Repeat _, SigningRequest.SignBeat _ -> this;

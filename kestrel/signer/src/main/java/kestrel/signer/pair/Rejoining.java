@@ -23,11 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rejoining {
   /** A node whose F rises for this long, and that has not rejoined, is heard by no author. */
-  private static final int UNHEARD_SLOTS = 16;
+  private static final int UNHEARD_UNITS = 16;
 
   /** Such a node learns of each block from its partner, and so is a little behind it. */
-  private static final int APART_SLOTS = 3;
+  private static final int APART_UNITS = 3;
 
+  private final ChainParams params;
   private final long unheardMillis;
   private final boolean failsOver;
   private final LongSupplier wallSlot;
@@ -47,8 +48,9 @@ final class Rejoining {
       boolean failsOver,
       LongSupplier wallMillis,
       BiPredicate<Seat, Position> maySetFloors) {
+    this.params = params;
     this.maySetFloors = maySetFloors;
-    this.unheardMillis = UNHEARD_SLOTS * params.slotMillis();
+    this.unheardMillis = UNHEARD_UNITS * params.unitMillis();
     this.failsOver = failsOver;
     this.wallSlot = () -> params.slotAt(wallMillis.getAsLong());
     this.runSlot = wallSlot.getAsLong();
@@ -97,7 +99,8 @@ final class Rejoining {
     Seat first = asked.getFirst();
     Seat last = asked.getLast();
     long slotFloor =
-        Math.max(first.finalizedSlot(), last.finalizedSlot()) + SigningLog.LOST_LOG_SLOTS;
+        Math.max(first.finalizedSlot(), last.finalizedSlot())
+            + params.slotsIn(SigningLog.LOST_LOG_UNITS);
     Set<Key> keys = new TreeSet<>();
     asked.forEach(seat -> keys.addAll(rejoined.get(seat.index).keySet()));
 
@@ -125,7 +128,7 @@ final class Rejoining {
       return false;
     }
     if (followed.containsKey(first) || followed.containsKey(last)) {
-      return Math.abs(one.finalizedSlot() - other.finalizedSlot()) <= APART_SLOTS;
+      return Math.abs(one.finalizedSlot() - other.finalizedSlot()) <= params.slotsIn(APART_UNITS);
     }
     return one.position().equals(other.position())
         && one.finalized().equals(other.finalized())
