@@ -60,6 +60,7 @@ public final class PoolMaintainer {
   private long toldFinalized;
   private byte @Nullable [] code;
   private @Nullable Header triedOn;
+  private volatile boolean isCaughtUp;
 
   /**
    * @param beforeEntering hears of each block before the pool's watchers do
@@ -80,6 +81,7 @@ public final class PoolMaintainer {
   }
 
   public synchronized void follow(ChainHead standing) {
+    isCaughtUp = standing.caughtUp();
     reach(standing.finalized());
     while (toldFinalized < standing.finalized().number()) {
       pool.finalized(requireNonNull(chain.blocks().finalizedAt(++toldFinalized)));
@@ -117,7 +119,7 @@ public final class PoolMaintainer {
   /** A trial holds only on the head that it was made on, so what is still pooled is tried again. */
   private void tryAhead() {
     Header head = pool.head();
-    if (Objects.equals(head, triedOn)) {
+    if (!isCaughtUp || Objects.equals(head, triedOn)) {
       return;
     }
     triedOn = head;
