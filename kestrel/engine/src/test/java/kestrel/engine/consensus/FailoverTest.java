@@ -9,6 +9,7 @@ import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Beat;
+import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +67,37 @@ class FailoverTest {
 
     story.idle(8, 1, 2);
     assertThat(story.sealed.getLast().slot()).isGreaterThan(slot + 40);
+  }
+
+  @Test
+  void aKeyWhoseLogLacksTheHeadsSealWaitsOutALeaseInAStall() {
+    Story restored = new Story(4, 0);
+    restored.atSlot(restored.slotWhere(0, 0, 0));
+    restored.idle(1, 1, 2, 3);
+    Header own = restored.sealed.getLast();
+    List<Header> chain = List.copyOf(restored.sealed);
+    restored.rollLogsBack();
+    restored.restartFromGenesis(null);
+    chain.forEach(restored::valid);
+    restored.sealed.clear();
+
+    restored.idle(27, 1, 2, 3);
+
+    assertThat(restored.sealed)
+        .isNotEmpty()
+        .allMatch(next -> next.slot() > own.slot() + Story.LEASE_SLOTS);
+  }
+
+  @Test
+  void itsOwnHeartbeatFromBeforeIsNotTakenForAStandbys() {
+    Heartbeat own = story.heartbeatOf(0, story.beats.getLast().beat().slot(), Challenge.NONE);
+    comeBackFrom(Absence.LEFT_BEHIND_IN_ROUNDS);
+    story.node.heartbeats(List.of(own));
+
+    Header next = story.nextBlock();
+    story.at(story.now + 2 * Story.T);
+
+    assertThat(story.own(PREVOTE)).contains(next.id());
   }
 
   enum Absence {
