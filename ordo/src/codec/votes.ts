@@ -57,7 +57,7 @@ export type Beat = Decoded<typeof Beat>;
 export const Beat = struct(beat);
 
 /** What a heartbeat says, as a key for tables. */
-export const hexOf = ({ setId, round, slot, head, challenge, standing }: Beat) =>
+export const textOf = ({ setId, round, slot, head, challenge, standing }: Beat) =>
   `${setId}/${round}/${slot}/${standing}/${head}${challenge}`;
 
 export type Heartbeat = Decoded<typeof Heartbeat>;

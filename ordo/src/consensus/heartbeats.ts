@@ -1,7 +1,7 @@
 /** The held heartbeats of the current set, and how they lead the clocks (S7.2, B1). */
 
 import { ZERO_CHALLENGE, type Header, type Key } from "../codec/block.js";
-import { hexOf, type Heartbeat } from "../codec/votes.js";
+import { textOf, type Heartbeat } from "../codec/votes.js";
 import type { Clock } from "./clock.js";
 import type { ValidatorSet } from "./set.js";
 import { STALE_UNITS } from "./slots.js";
@@ -57,7 +57,7 @@ export class Heartbeats {
     const rivals = this.of(beat.key).filter((held) => {
       return held.slot >= beat.slot && (this.agrees(held) || !this.agrees(beat));
     });
-    const isBeside = (held: Held) => held.slot === beat.slot && hexOf(held) !== hexOf(beat);
+    const isBeside = (held: Held) => held.slot === beat.slot && textOf(held) !== textOf(beat);
     return rivals.length < HELD_PER_SLOT && rivals.every(isBeside);
   }
 

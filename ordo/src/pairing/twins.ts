@@ -3,8 +3,7 @@
  * only the signer can tell the two apart.
  */
 
-import type { Hex } from "../codec/scale.js";
-import { hexOf, type Beat, type Heartbeat, type Vote } from "../codec/votes.js";
+import { textOf, type Beat, type Heartbeat, type Vote } from "../codec/votes.js";
 import type { Consensus } from "../consensus/consensus.js";
 import { Recent } from "../recent.js";
 import type { SignerLine } from "./line.js";
@@ -13,7 +12,7 @@ const REMEMBERED_BEATS = 256;
 
 export class Twins {
   /** The Beats that the signer has not signed, oldest first. */
-  readonly strangers = new Set<Hex>();
+  readonly strangers = new Set<string>();
   private readonly asked = new Recent<true>(REMEMBERED_BEATS);
   /** On this connection: what the signer has told of or been told of, and the Beats among that. */
   private known = new WeakSet<Vote | Heartbeat>();
@@ -34,15 +33,15 @@ export class Twins {
   }
 
   noteAsked(beat: Beat): void {
-    this.asked.obtain(hexOf(beat), () => true);
+    this.asked.obtain(textOf(beat), () => true);
   }
 
   takeHeard(beat: Beat): void {
     const { consensus, strangers } = this;
-    const hex = hexOf(beat);
-    strangers.add(hex);
+    const text = textOf(beat);
+    strangers.add(text);
     for (const signer of consensus.signers) {
-      const held = consensus.heartbeats.of(signer.key).find((it) => hexOf(it) === hex);
+      const held = consensus.heartbeats.of(signer.key).find((it) => textOf(it) === text);
       if (held) signer.hear(held, consensus);
     }
     if (strangers.size > REMEMBERED_BEATS) strangers.delete(strangers.values().next().value!);
@@ -64,9 +63,9 @@ export class Twins {
   }
 
   private tellBeat(beat: Beat): void {
-    const hex = hexOf(beat);
-    if (this.asked.obtain(hex, () => undefined)) return;
-    this.told.obtain(hex, () => {
+    const text = textOf(beat);
+    if (this.asked.obtain(text, () => undefined)) return;
+    this.told.obtain(text, () => {
       this.line.send({ type: "heard", beat });
       return true;
     });

@@ -1,10 +1,9 @@
 /** One of the node's keys, with its log and its way back from silence (S2, S6, S7). */
 
 import type { Challenge, Hash, Key } from "../codec/block.js";
-import type { Hex } from "../codec/scale.js";
 import {
   heartbeatMessage,
-  hexOf,
+  textOf,
   TRUSTED,
   UNTRUSTED,
   VOTING,
@@ -54,13 +53,13 @@ export class Signer {
   /** Which of those its last heartbeat had. */
   private lastCarried?: "fold" | "carried";
   /** What this process's heartbeats said, oldest first. */
-  private readonly ownBeats = new Set<Hex>();
+  private readonly ownBeats = new Set<string>();
 
   /** There is no `pair` if a signer holds the key (G2). It says which Beats are `strangers` (G8.1). */
   constructor(
     readonly pair: KeyPair | undefined,
     readonly log: SigningLog,
-    private readonly strangers = new Set<Hex>(),
+    private readonly strangers = new Set<string>(),
   ) {
     this.key = log.key;
   }
@@ -104,7 +103,7 @@ export class Signer {
     if (this.lastCarried) this[this.lastCarried] = undefined;
     if (beat.challenge === this.claimant!.claim) this.sentClaims.add(beat.challenge);
     this.shownAtTimer = beat.standing === UNTRUSTED ? undefined : (this.shownAtTimer ?? timer);
-    ownBeats.add(hexOf(beat));
+    ownBeats.add(textOf(beat));
     if (ownBeats.size > REMEMBERED_BEATS) ownBeats.delete(ownBeats.values().next().value!);
   }
 
@@ -140,8 +139,8 @@ export class Signer {
 
   /** Whether another process signed this heartbeat of the key (S7.1). */
   isOthers(beat: Beat): boolean {
-    const hex = hexOf(beat);
-    return this.pair ? !this.ownBeats.has(hex) : this.strangers.has(hex);
+    const text = textOf(beat);
+    return this.pair ? !this.ownBeats.has(text) : this.strangers.has(text);
   }
 
   startVoting(): void {

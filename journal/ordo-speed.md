@@ -1,0 +1,56 @@
+# Ordo's speed: signatures on other threads, and less work between peers
+
+**Problem.** Every quorum needs Ordo. At 300 transactions a second a validator or a full node took a third of a core, and on the fast preset a mixed network collapsed at 1,500.
+Profiles put the thread's time in signatures, the trie's reads and writes, offers, and one mirror file for each key.
+
+**Floor.** An Ed25519 check takes libsodium about 55 µs here. With 600 keys and four rounds a second, that is 0.26 cores for votes, and 0.08 more for 1,500 transactions.
+
+All figures are single runs on a shared 32-core AMD EPYC VM whose load average was 60 to 90. Differences under 15% say nothing.
+
+## One node, fed by five scripted peers
+
+A full node follows 600 keys, with slots of 250 ms, blocks of 375 transfers and 50,000 accounts. It shares two cores with its feeder. The figures are of seconds 6 to 12, so they include some compiling.
+
+| Commit | Adds | Its thread is busy | Cores | Import, median, ms | Slot to final, median, ms |
+|---|---|---|---|---|---|
+| `4ad6c838` | | 99% | 1.06 | 160 | 2,907 |
+| `e8ab0b0c` | [Pages](ordo-pages.md), and one walk of the trie for each key | 85% | 0.86 | 46 | 243 |
+| `bdd3523c` | A checking thread; bodies hashed once | 66% | 0.92 | 42 | 230 |
+| `887b22f2` | The changes to gossip and tolls below | 64 to 66% | 0.87 to 0.92 | 41 | 236 to 244 |
+
+At 4,000 a second on those two cores it fell behind: 44 blocks of 48, with its thread full. With slots of 6 s and 1,800 transfers, the import fell from 508 to 321 ms.
+
+## Small networks at 300 transactions a second
+
+Seven or eight processes and the lab share six cores. Validators have 100 keys or more each. The figures are of the first minute.
+
+| | Before | After | Target |
+|---|---|---|---|
+| A validator's cores | 0.32 to 0.33 | 0.24 to 0.26 | 71% of before: **missed**, at 77% |
+| A full node's cores | 0.33, with a profiler on | 0.135, at rest | 52% of before |
+| Slot to finality, median, s | 1.66 | 1.14 | 1.1: **missed** |
+| Building about 1,750, ms | 642, once and cold | 166 and 249 | |
+
+## What changed
+
+- **Checking threads.** The node posts signatures in a ring of shared memory, and does itself whatever is not ready when it needs the verdict. So nothing became asynchronous, and a starved thread delays nothing.
+  A block or a pooled transaction runs as if its signatures were valid, and again if one is not. The threads start only after 1,000 checks in one second.
+- **Votes** go out 4 ms after they came, not 25. All of a node's keys share one message, where each had its own. An import no longer waits for a vote's disk writes.
+- **Offers** entered three heaps for each peer. They now go in order of arrival whenever all fit.
+- **A write's toll** comes from a set of rewritten nodes. Keeping all written keys in order took about a sixth of an import.
+- **Resting** (N13.1) is most of the full node's gain.
+- **The pool** keeps a quarter of the thread while blocks or votes wait, not a sixteenth, since with short slots they nearly always do. Vetted peers have three quarters, not half. Neither was measured alone, nor under attack.
+
+## What did not help
+
+| Tried | Result |
+|---|---|
+| Waking a thread at every fourth check | With no core free, waking took 10 to 12% of the node's thread. Now none is woken for a lone check, and they have the lowest priority |
+| A young generation of 48 MB | 10% fewer cores with short slots, none with long ones, and 70 to 85 MB more. Not kept |
+| No parallel scavenging; huge pages for `malloc` | Nothing above the noise |
+| A block built and thrown away, to warm V8 up | Kept, but its gain is not shown: first imports took 474 and 352 ms, against 552 before any change |
+
+## What is left
+
+An import takes about 80 µs of the thread for each transfer, of which the trie's reads have a fifth, its writes a third, and the collector a tenth. To go much further, a block must run before it arrives, or on several threads.
+Votes beyond the quorum are still checked.
