@@ -6,7 +6,7 @@
  * everything that any of them accepts. So the fastest library's "yes" is final. Its "no" goes to
  * one that has ZIP-215's equation, and only points that are themselves odd need the slowest check.
  *
- * <p>No library checks signatures in batches, so {@link kestrel.crypto.SignatureBatch} gives those to
- * a curve of our own, in vector lanes: see {@link kestrel.crypto.LaneVerifier}.
+ * <p>No library checks signatures in batches, so {@link kestrel.crypto.SignatureBatch} gives those
+ * to a curve of our own, in vector lanes: see {@link kestrel.crypto.LaneVerifier}.
  */
 package kestrel.crypto;
