@@ -90,4 +90,4 @@ higher price for a read would lower it. It is well inside the 2 s that is requir
 
 Signatures are now a fifth of catching up, and waiting for memory about as much. ZIP-215 allows a block's signatures to be checked as one sum, which we
 estimate would halve them, but no library for the JVM does it, and we will not write a curve. A pooled block is about 14 ms of replaying, 2 of `end`, 14 of the trie
-and 5 of wire and RPC, and three of the four slowest in a long run met a collector's pause.
+and 5 of wire and RPC, and three of the four slowest in a long run met a collector's pause. [A later entry](each-call-once.md) takes these up.
