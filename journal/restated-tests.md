@@ -46,3 +46,20 @@ The four plants that were cut anew still apply, but were not run against the sim
 Of 294 calm runs in which one client misjudges everything, one misses the alarm, by the old count and the new: `bin/lab sim --pairs --seed 1 --replay 2088`.
 Just after admissions, a backup sealed 2 s into a slot of 6 s, and the two nodes first disagreed on the precommit, 4.8 s into it. The alarm came 1.3 slots later, as G11 says, but 0.6 s after two slots from the bug's strike.
 The check was left as it is. It should count from the first disagreement.
+
+## After the old waits were deleted
+
+A reader who wrote none of them compared the restated tests with 82e20c19. This time it was by reading alone, which missed much before: no condition was taken out to see a test fail. The plants, `PairSignerTest`, `EarlySplitTest`, the checker's constants and `Punctuality` were judged only from their authors' notes.
+
+| Tests | Verdict |
+|---|---|
+| `GivingWayTest`, `PartnerTest`, `ComingBackTest`, `ClockPromises`, the `failover` case | As strict under the new rules, or stricter. A real standby takes the place of a count of slots |
+| `TwinsTest` | As strict on who signs. Several no longer pin the millisecond at which listening ends, and four cases have no successor |
+| `FailoverTest` | Two cases had been dropped that still hold: a seal that the log lacks, and a key's own old heartbeat. Both are back, the first with the lease of 6 slots |
+| Keepers and copies | As strict, where N15.2 has not changed the answer |
+| The simulator's `TwinPromises` | Weaker: it excuses an admitted twin, and counts only the last listening. `TermPromises` has to cover the first |
+| `swap`, in `rolling-upgrade.toml` | **Weaker.** A pair's three processes went over in any order, and each node had to vote after its swap. Now only the guide's order is tried, and the first node need not vote until the signer has gone over |
+| `Punctuality` | Equal on the full preset. On the fast one its bound was first 2U, and became 12T after 7 runs of 300 broke that. Both are readings of "2 slots", but the looser was chosen by its result |
+| `CatchingUpTest` | Weaker, on purpose: under 16 requests for 32 bodies, where it was 2. It is no fault test |
+
+No test now has a signer in fail-over mode beside a standby.
