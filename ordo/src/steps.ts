@@ -139,14 +139,19 @@ export const SHARES = {
   signer: new Share(1),
 };
 
-export async function inSlices<T>(steps: Steps<T>, share?: Share, origin?: string): Promise<T> {
+export async function inSlices<T>(
+  steps: Steps<T>,
+  share?: Share,
+  origin?: string,
+  millis = SLICE_MILLIS,
+): Promise<T> {
   for (;;) {
     await breathe();
     const step = share
       ? await new Promise<Step<T>>((resolve) =>
           share.run(() => resolve(slice(steps, share.sliceMillis)), origin),
         )
-      : slice(steps, SLICE_MILLIS);
+      : slice(steps, millis);
     if (step.done) return step.value;
   }
 }
