@@ -139,19 +139,14 @@ export const SHARES = {
   signer: new Share(1),
 };
 
-export async function inSlices<T>(
-  steps: Steps<T>,
-  share?: Share,
-  origin?: string,
-  millis = SLICE_MILLIS,
-): Promise<T> {
+export async function inSlices<T>(steps: Steps<T>, share?: Share, origin?: string): Promise<T> {
   for (;;) {
     await breathe();
     const step = share
       ? await new Promise<Step<T>>((resolve) =>
           share.run(() => resolve(slice(steps, share.sliceMillis)), origin),
         )
-      : slice(steps, millis);
+      : slice(steps, SLICE_MILLIS);
     if (step.done) return step.value;
   }
 }

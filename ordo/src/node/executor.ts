@@ -14,8 +14,6 @@ import { describe, report } from "../report.js";
 const LAGGING_UNITS = 2;
 /** B7: higher above F than this, a block gets no transactions, so that a stall fills no disk. */
 const LOADED_BLOCKS = 1024;
-/** What runs between two slices uses up the block's time, and a backlog of gossip would shrink it. */
-const BUILDING_SLICE_MILLIS = 45;
 /** V8 compiles only what has run, so a first block takes four times as long as a later one. */
 const WARMING_TRANSACTIONS = 400;
 
@@ -174,8 +172,7 @@ export class Executor {
       author: signer.key,
       draw: this.draws.get(duty),
     };
-    const steps = chain.building(order, candidates);
-    const draft = await inSlices(steps, undefined, undefined, BUILDING_SLICE_MILLIS);
+    const draft = await inSlices(chain.building(order, candidates));
     if (draft.verdict !== "valid") {
       report(`cannot build a block in slot ${slot}: ${draft.reason}`);
       duty.built = null;
