@@ -31,6 +31,22 @@ Seven or eight processes and the lab share six cores. Validators have 100 keys o
 | Slot to finality, median, s | 1.66 | 1.14 | 1.1: **missed** |
 | Building about 1,750, ms | 642, once and cold | 166 and 249 | |
 
+## Validators on the fast preset
+
+Three Ordos of 200 keys and one Kestrel for wallets shared six cores with the lab, and started cold into 1,500 a second. Finality went on, at a median of 0.6 s after the slot's start.
+But they carried only about 1,400 a second, so the queue from the start never drained, and the run failed with 33,079 transactions not final. **The target of 1,500 is missed there.** Each thread was 93% busy.
+
+| Part, in a like run with a profiler | ms a second |
+|---|---|
+| Taking votes | 128 |
+| The rules, with signing and saving 200 keys' votes | 133 |
+| Keeping copies. Of that, 103 is the search for the block of a copy that came late | 120 |
+| Validating arrivals | 118 |
+| Importing and building | 124 |
+| The collector | 59 |
+
+That search grows with the backlog, so it is the first thing to remove.
+
 ## What changed
 
 - **Checking threads.** The node posts signatures in a ring of shared memory, and does itself whatever is not ready when it needs the verdict. So nothing became asynchronous, and a starved thread delays nothing.
@@ -46,6 +62,7 @@ Seven or eight processes and the lab share six cores. Validators have 100 keys o
 | Tried | Result |
 |---|---|
 | Waking a thread at every fourth check | With no core free, waking took 10 to 12% of the node's thread. Now none is woken for a lone check, and they have the lowest priority |
+| Building in slices of 45 ms (`dbd202ad`) | In 79 slots, 71 blocks of 360 against 55 of 512. No more was carried |
 | A young generation of 48 MB | 10% fewer cores with short slots, none with long ones, and 70 to 85 MB more. Not kept |
 | No parallel scavenging; huge pages for `malloc` | Nothing above the noise |
 | A block built and thrown away, to warm V8 up | Kept, but its gain is not shown: first imports took 474 and 352 ms, against 552 before any change |
