@@ -9,8 +9,12 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import kestrel.crypto.Key;
+import kestrel.crypto.SignedMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CheapSignatures extends ClassLoader {
   private static final Set<String> CALLERS =
-      Set.of("kestrel.crypto.Key", "kestrel.crypto.SignatureScheme", "kestrel.crypto.SigningKey");
+      Set.of(
+          "kestrel.crypto.Key",
+          "kestrel.crypto.SignatureScheme",
+          "kestrel.crypto.SigningKey",
+          "kestrel.protocol.vote.GoodSignatures");
 
   private CheapSignatures() {
     super(CheapSignatures.class.getClassLoader());
@@ -71,7 +79,7 @@ public final class CheapSignatures extends ClassLoader {
     CodeTransform toChecksum =
         (code, element) -> {
           if (element instanceof InvokeInstruction call
-              && call.owner().asInternalName().endsWith("/Ed25519")) {
+              && call.owner().asInternalName().matches(".*/(Ed25519|SignatureBatch)")) {
             code.invokestatic(
                 ClassDesc.of(Checksum.class.getName()),
                 call.name().stringValue(),
@@ -109,6 +117,12 @@ public final class CheapSignatures extends ClassLoader {
 
     public static boolean verify(byte[] key, byte[] message, byte[] signature) {
       return ByteBuffer.wrap(signature).getLong() == of(key, message);
+    }
+
+    public static BitSet invalidAmong(List<SignedMessage> all) {
+      BitSet invalid = new BitSet();
+      IntStream.range(0, all.size()).filter(i -> !all.get(i).isValid()).forEach(invalid::set);
+      return invalid;
     }
 
     private static long of(byte[] key, byte[] message) {

@@ -132,7 +132,7 @@ public final class Engine {
       case Event.Pooled pooled -> protocol.pooled(pooled.transactions(), pooled.local());
       case Event.Unpooled unpooled -> protocol.unpooled(unpooled.transactions());
       case Event.PoolUsed _ -> protocol.clientCame();
-      case Event.OfCopies news -> protocol.copies.handle(news);
+      case Event.OfCopies news -> protocol.ofCopies(news);
       case Event.Executed verdict -> complete(() -> executed(verdict));
       case Event.Built block -> complete(() -> built(block));
       case Event.BuildFailed _ -> complete(consensus::buildFailed);

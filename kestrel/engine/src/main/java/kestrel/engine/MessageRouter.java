@@ -261,11 +261,16 @@ public final class MessageRouter {
     heartbeats.sendSoon();
   }
 
-  /** A client has a use for the pool, here or at a peer whose copies this node keeps (N13.1). */
+  /** A client has a use for the pool, so the node relays (N13.1). */
   public void clientCame() {
-    if (context.clientCame()) {
-      routes.reconsider();
+    routes.clientCame();
+  }
+
+  public void ofCopies(Event.OfCopies news) {
+    if (news instanceof Event.CopiesSaved saved) {
+      routes.keptFor(saved.peer());
     }
+    copies.handle(news);
   }
 
   public void pooled(List<RankedTransaction> transactions, boolean local) {

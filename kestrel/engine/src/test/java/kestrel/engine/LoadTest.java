@@ -53,6 +53,9 @@ class LoadTest {
 
   @Test
   void slowImportsWhileFinalityIsLateHalveBlocksEachSlotDownToASixteenth() {
+    stall(1, 1500);
+    assertThat(story.engine.throttle()).as("it may only be cold").isEqualTo(2000);
+
     stall(2, 1500);
     assertThat(story.engine.throttle()).isEqualTo(500);
 
@@ -75,7 +78,7 @@ class LoadTest {
 
   @Test
   void aLoadedNodeFetchesAShareOfTwoBlocksFromEachPeerAndThenWantsOnlyHigherPriorities() {
-    stall(4, 1500);
+    stall(5, 1500);
     List<Transaction> offered = story.transactions(4000);
     story.hear(peer, new HaveTransactions(offered.stream().map(Transaction::shortId).toList()));
 
@@ -118,7 +121,7 @@ class LoadTest {
 
   @Test
   void madeUpOffersDoNotCloseALoadedNodeToRealOnes() {
-    stall(4, 1500);
+    stall(5, 1500);
     story.hear(peer, new HaveTransactions(LongStream.range(0, 4000).boxed().toList()));
     story.hear(peers.getLast(), new HaveTransactions(LongStream.range(-50, 0).boxed().toList()));
     story.pass(700);

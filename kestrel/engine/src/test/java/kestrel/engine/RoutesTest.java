@@ -99,6 +99,20 @@ class RoutesTest {
   }
 
   @Test
+  void aKeeperRelaysOnlyOnceTheOwnerOfItsCopiesHasGone() {
+    PeerId central = dialled(0);
+    PeerId owner = peer("test +6", null);
+    story.handle(new Event.CopiesSaved(owner, story.transactions(1)));
+    passSlots(6);
+    assertThat(relays()).isFalse();
+
+    story.handle(new Event.Disconnected(owner, "it left", false));
+    story.pass(100);
+    assertThat(relays()).isTrue();
+    assertThat(routeTo(central).asks()).isTrue();
+  }
+
+  @Test
   void aStrangersWordOfAWayDoesNotLetItRest() {
     PeerId stranger = peer("test +4", null);
     tell(stranger, new Route(0, false));

@@ -131,7 +131,7 @@ public sealed interface Event {
    */
   record Pooled(List<RankedTransaction> transactions, boolean local) implements Event {}
 
-  /** A client has read the pool, or a peer has had a copy kept, so the node must relay (N13.1). */
+  /** A client has asked for a next nonce, so the node must relay (N13.1). */
   record PoolUsed() implements Event {}
 
   /** These have left the pool, for whatever reason, or have passed it by in a block. */

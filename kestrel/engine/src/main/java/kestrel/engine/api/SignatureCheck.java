@@ -1,10 +1,12 @@
 package kestrel.engine.api;
 
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.crypto.SignedMessage;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.GoodSignatures;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.ValidJustification;
@@ -23,14 +25,16 @@ public sealed interface SignatureCheck {
       implements SignatureCheck {
     @Override
     public Event.Checked run() {
-      return untilBad(this, proofs, proof -> proof.isValidlySigned(genesisHash, identity));
+      byte[] message = Hello.Proof.message(genesisHash, identity);
+      return untilBad(
+          this, proofs, proof -> new SignedMessage(proof.key(), message, proof.signature()));
     }
   }
 
   record OfVotes(PeerId peer, List<Vote> votes) implements SignatureCheck {
     @Override
     public Event.Checked run() {
-      return untilBad(this, votes, Vote::isValidlySigned);
+      return untilBad(this, votes, Vote::signed);
     }
   }
 
@@ -38,7 +42,11 @@ public sealed interface SignatureCheck {
       implements SignatureCheck {
     @Override
     public Event.Checked run() {
-      return untilBad(this, heartbeats, heartbeat -> heartbeat.isValidlySigned(genesisHash));
+      return untilBad(
+          this,
+          heartbeats,
+          each ->
+              new SignedMessage(each.member(), each.beat().message(genesisHash), each.signature()));
     }
   }
 
@@ -52,11 +60,7 @@ public sealed interface SignatureCheck {
   }
 
   private static <T> Event.Checked untilBad(
-      SignatureCheck check, List<T> signed, Predicate<T> isGood) {
-    int good = 0;
-    while (good < signed.size() && isGood.test(signed.get(good))) {
-      good++;
-    }
-    return new Event.Checked(check, good, null);
+      SignatureCheck check, List<T> signed, Function<T, SignedMessage> toMessage) {
+    return new Event.Checked(check, GoodSignatures.count(signed, toMessage), null);
   }
 }

@@ -33,6 +33,7 @@ final class CopySeeker {
   private static final int MAX_DOUBLINGS = 16;
   private static final int MAX_WAIT_UNITS = 32;
   private static final long MESSAGE_BYTES = 1 << 20;
+  private static final int BUSY_TRANSACTIONS = 64;
 
   private record Source(String address, boolean isSmall) {}
 
@@ -69,8 +70,9 @@ final class CopySeeker {
     lookAgain();
   }
 
+  /** Each message costs both nodes a sync, so a busy node gathers a few payments for it. */
   void lookAgain() {
-    timer.now();
+    timer.paced(owned.size() > BUSY_TRANSACTIONS ? context.params.gossipMillis() / 20 : 0);
   }
 
   void update(Event.CopiesNeeded change) {

@@ -35,6 +35,11 @@ public final class TransactionGossip {
   private static final int BLOCKS_A_SLOT = 2;
   private static final int MAX_DOUBLINGS = 16;
 
+  /** How many go to a peer in each T, as a block draws near. Offers are most of all messages. */
+  private static final int HURRIED_PUSHES = 20;
+
+  private static final int HURRIED_OFFERS = 10;
+
   private final PeerContext context;
   private final RecentTransactions recent;
   private final Timer offerTimer;
@@ -66,7 +71,7 @@ public final class TransactionGossip {
   public void pooled(Entry entry, boolean local) {
     entry.isForAll |= local;
     (local ? unpushed : unoffered).addLast(entry);
-    pace(local ? pushTimer : offerTimer);
+    pace(local ? pushTimer : offerTimer, local ? HURRIED_PUSHES : HURRIED_OFFERS);
   }
 
   /** N5: a node that turns this one away never says what it wants, but it still listens. */
@@ -123,7 +128,7 @@ public final class TransactionGossip {
    * few large messages for most of a slot, and hurry only as the next block draws near. If the last
    * one is still not final by then, the network has no time to spare for hurrying.
    */
-  private void pace(Timer timer) {
+  private void pace(Timer timer, int hurried) {
     long periodMillis = context.params.gossipMillis();
     long untilHurryMillis = context.params.slotMillis() - periodMillis - context.millisIntoSlot();
     boolean isLate =
@@ -131,9 +136,9 @@ public final class TransactionGossip {
     if (context.load.isShedding() || (isLate && untilHurryMillis <= periodMillis)) {
       timer.paced(2 * context.timeoutMillis());
     } else if (untilHurryMillis <= 0 || context.millisIntoSlot() < periodMillis / 5) {
-      timer.paced(Math.max(periodMillis / 30, 10));
+      timer.paced(Math.max(periodMillis / hurried, 10));
     } else {
-      timer.paced(periodMillis * 2 / 5);
+      timer.paced(periodMillis * 4 / 5);
       timer.after(untilHurryMillis);
     }
   }

@@ -59,6 +59,9 @@ public final class Load {
   /** When an import, or the queue, was last seen to be slow. */
   private long slowMillis = Long.MIN_VALUE;
 
+  /** Whether both the node's own work and finality were late when it last judged. */
+  private boolean isLate;
+
   private long lastLateMillis;
 
   /** The lesser lateness of the last two ticks, since one alone may only show a pause. */
@@ -158,8 +161,11 @@ public final class Load {
         head.number() - (ageMillis(head) < unitMillis * 2 / 3 ? context.params.slotsIn(1) : 0);
     boolean wasWorkSlow = slowMillis >= context.now() - context.units(2);
     int level = LEVELS.indexOf(judged);
-    if (wasWorkSlow && !isCatchingUp && context.finalizedNumber() < due) {
-      level++;
+    boolean wasLate = isLate;
+    isLate = wasWorkSlow && !isCatchingUp && context.finalizedNumber() < due;
+    if (isLate) {
+      // Once may only be a cold start, and at 90% load a halved block takes five more to make up.
+      level += wasLate || judged != Level.NORMAL ? 1 : 0;
     } else if (!wasWorkSlow || finalityMillis < unitMillis / 2) {
       level--;
     }

@@ -3,10 +3,13 @@ package kestrel.engine.peers;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.wire.Feature;
+import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Route;
 
 /**
@@ -23,6 +26,7 @@ public final class Routes {
   private final PeerContext context;
   private final Timer timer;
   private final Map<Peer, Route> sent = new HashMap<>();
+  private final Set<PeerId> owners = new HashSet<>();
 
   public Routes(PeerContext context) {
     this.context = context;
@@ -34,7 +38,25 @@ public final class Routes {
     timer.paced(context.params.gossipMillis() / 10);
   }
 
+  public void clientCame() {
+    if (context.clientCame()) {
+      reconsider();
+    }
+  }
+
+  /** The copies' owner gets them to the authors. Once it has gone, this node must. */
+  public void keptFor(PeerId owner) {
+    if (context.connections.containsKey(owner)) {
+      owners.add(owner);
+    } else {
+      clientCame();
+    }
+  }
+
   public void forget(Peer peer) {
+    if (owners.remove(peer.id)) {
+      clientCame();
+    }
     sent.remove(peer);
     reconsider();
   }
@@ -76,7 +98,9 @@ public final class Routes {
     }
     List<Peer> members = context.peers().stream().filter(peer -> peer.isMemberOf(set)).toList();
     members.forEach(peer -> near.or(peer.membersIn(set)));
-    return members.size() >= CENTRAL_MEMBER_PEERS || near.cardinality() >= set.threshold();
+    // Without discovery, its peers may all be behind the same sentries as it is.
+    return near.cardinality() >= set.threshold()
+        || (context.settings.discovery() && members.size() >= CENTRAL_MEMBER_PEERS);
   }
 
   private int distanceByPeers() {
@@ -88,9 +112,7 @@ public final class Routes {
 
   private List<Peer> whomToAsk(int distance, boolean isAsked) {
     if (distance == 0) {
-      return context.peers().stream()
-          .filter(peer -> peer.isBootNode() && !peer.isMemberOf(context.currentSet()))
-          .toList();
+      return List.of();
     }
     List<Peer> ways =
         context.peers().stream()

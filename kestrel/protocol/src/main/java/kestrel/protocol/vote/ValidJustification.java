@@ -26,7 +26,11 @@ public final class ValidJustification {
   /** F7. */
   public static Optional<ValidJustification> check(
       Justification justification, long setId, ValidatorSet set) {
-    return check(justification, setId, set, Vote::isValidlySigned);
+    Position position = new Position(setId, justification.round());
+    List<Justification.Precommit> all = justification.precommits();
+    return check(justification, setId, set, _ -> true)
+        .filter(
+            _ -> GoodSignatures.count(all, each -> each.toVote(position).signed()) == all.size());
   }
 
   /** F7, for a caller that has its own way to tell a good signature. */

@@ -2,6 +2,7 @@ package kestrel.protocol.vote;
 
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
+import kestrel.crypto.SignedMessage;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
@@ -19,6 +20,10 @@ public record Vote(Ballot ballot, Key voter, Signature signature) implements Enc
   @Override
   public void write(ScaleWriter out) {
     out.put(ballot).key(voter).signature(signature);
+  }
+
+  public SignedMessage signed() {
+    return new SignedMessage(voter, ballot.encode(), signature);
   }
 
   public boolean isValidlySigned() {
