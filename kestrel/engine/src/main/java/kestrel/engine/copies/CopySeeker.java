@@ -1,4 +1,5 @@
 package kestrel.engine.copies;
+import kestrel.protocol.wire.TokenBucket;
 
 import static java.util.Objects.requireNonNull;
 
@@ -33,7 +34,7 @@ final class CopySeeker {
   private static final int MAX_DOUBLINGS = 16;
   private static final int MAX_WAIT_UNITS = 32;
   private static final long MESSAGE_BYTES = 1 << 20;
-  private static final int BUSY_TRANSACTIONS = 64;
+  private static final int MESSAGES_PER_SECOND = 25;
 
   private record Source(String address, boolean isSmall) {}
 
@@ -41,6 +42,7 @@ final class CopySeeker {
   private final CopyCandidates candidates;
   private final Reliance reliance;
   private final Timer timer;
+private final TokenBucket messages;
 
   /** In the order in which they came. */
   private final Map<Hash, OwnTransaction> owned = new LinkedHashMap<>();
@@ -62,6 +64,7 @@ final class CopySeeker {
     this.candidates = candidates;
     this.reliance = reliance;
     this.timer = context.newTimer();
+this.messages = new TokenBucket(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND, context.now());
   }
 
   void restored() {
@@ -72,7 +75,7 @@ final class CopySeeker {
 
   /** Each message costs both nodes a sync, so a busy node gathers a few payments for it. */
   void lookAgain() {
-    timer.paced(owned.size() > BUSY_TRANSACTIONS ? context.params.gossipMillis() / 20 : 0);
+    timer.after(messages.debtMillis(context.now()));
   }
 
   void update(Event.CopiesNeeded change) {
@@ -159,6 +162,7 @@ final class CopySeeker {
     List<Peer> peers = candidates.inTurn();
     Map<Peer, List<OwnTransaction>> asks = new LinkedHashMap<>();
     awaited.values().forEach(line -> fill(line, peers, asks));
+messages.spend(asks.isEmpty() ? 0 : 1, context.now());
     asks.forEach(this::ask);
     asks.clear();
     // Until the node has caught up, much of what it has restored may be final by now.
