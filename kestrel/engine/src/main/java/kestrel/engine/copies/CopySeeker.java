@@ -1,5 +1,4 @@
 package kestrel.engine.copies;
-import kestrel.protocol.wire.TokenBucket;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +19,7 @@ import kestrel.engine.peers.Timer;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.TokenBucket;
 import kestrel.protocol.wire.Transactions;
 
 /**
@@ -42,7 +42,7 @@ final class CopySeeker {
   private final CopyCandidates candidates;
   private final Reliance reliance;
   private final Timer timer;
-private final TokenBucket messages;
+  private final TokenBucket messages;
 
   /** In the order in which they came. */
   private final Map<Hash, OwnTransaction> owned = new LinkedHashMap<>();
@@ -64,7 +64,7 @@ private final TokenBucket messages;
     this.candidates = candidates;
     this.reliance = reliance;
     this.timer = context.newTimer();
-this.messages = new TokenBucket(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND, context.now());
+    this.messages = new TokenBucket(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND, context.now());
   }
 
   void restored() {
@@ -162,7 +162,7 @@ this.messages = new TokenBucket(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND, contex
     List<Peer> peers = candidates.inTurn();
     Map<Peer, List<OwnTransaction>> asks = new LinkedHashMap<>();
     awaited.values().forEach(line -> fill(line, peers, asks));
-messages.spend(asks.isEmpty() ? 0 : 1, context.now());
+    messages.spend(asks.isEmpty() ? 0 : 1, context.now());
     asks.forEach(this::ask);
     asks.clear();
     // Until the node has caught up, much of what it has restored may be final by now.
