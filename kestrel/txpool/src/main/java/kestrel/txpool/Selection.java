@@ -45,6 +45,10 @@ final class Selection implements Candidates {
 
   private final AtomicInteger reportsLeftOut = new AtomicInteger();
 
+  /** The {@link Latecomers} whose turn has come, and who wait until nobody else is left. */
+  private final List<Front> givingWay = new ArrayList<>();
+
+  private Set<PooledTransaction> latecomers;
   private Fronts fronts;
   private int placesLeft;
   private boolean isInLastPlaces;
@@ -61,6 +65,7 @@ final class Selection implements Candidates {
     this.limit = limit;
     this.placesLeft = limit;
     this.fronts = new Fronts(firsts, priority -> priority);
+    this.latecomers = pooled > limit ? Latecomers.among(firsts, successor, limit) : Set.of();
     this.shunned = shunned;
     this.poolLock = poolLock;
     this.successor = successor;
@@ -82,10 +87,22 @@ final class Selection implements Candidates {
     }
   }
 
+  private @Nullable Front next() {
+    while (fronts.poll() instanceof Front front) {
+      if (!latecomers.contains(front.entry())) {
+        return front;
+      }
+      givingWay.add(front);
+    }
+    latecomers = Set.of();
+    givingWay.forEach(fronts::add);
+    givingWay.clear();
+    return fronts.poll();
+  }
+
   private List<Transaction> draw(int batchSize) {
     List<Transaction> batch = new ArrayList<>();
-    while (batch.size() < batchSize
-        && fronts.poll() instanceof Front(PooledTransaction entry, int held)) {
+    while (batch.size() < batchSize && next() instanceof Front(PooledTransaction entry, int held)) {
       if (resumeAt(entry) != NEVER && !shunned.contains(entry.transaction.hash())) {
         drawn.put(entry.transaction.hash(), entry);
         batch.add(entry.transaction);

@@ -157,6 +157,24 @@ class FairnessTest extends PoolFixture {
   }
 
   @Test
+  void inAShortQueueTheNewestGiveWayUnlessTheyOutbidAndInAFloodRankDecides() {
+    TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    large.offer(sentBy(1, 0, 0));
+    IntStream.range(0, 10).forEach(nonce -> large.offer(sentBy(2, nonce, 5)));
+    large.offer(sentBy(3, 0, 9));
+    assertThat(large.offered(10, Set.of())).containsKeys(sentBy(3, 0, 9), sentBy(2, 8, 5));
+    assertThat(large.offered(11, Set.of()))
+        .containsKeys(sentBy(1, 0, 0), sentBy(3, 0, 9))
+        .doesNotContainKey(sentBy(2, 9, 5));
+    assertThat(large.offered(11, Set.of(sentBy(1, 0, 0).hash()))).hasSize(11);
+
+    IntStream.range(10, 18).forEach(nonce -> large.offer(sentBy(2, nonce, 5)));
+    assertThat(large.offered(12, Set.of())).containsKey(sentBy(1, 0, 0));
+    IntStream.range(18, 20).forEach(nonce -> large.offer(sentBy(2, nonce, 5)));
+    assertThat(large.offered(12, Set.of())).doesNotContainKey(sentBy(1, 0, 0));
+  }
+
+  @Test
   void reportsLeadInTheLastPlacesToo() {
     TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
     chain.date = Wants.REPORT_PRIORITY;

@@ -1,0 +1,54 @@
+package kestrel.txpool;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import kestrel.protocol.wire.Wants;
+import kestrel.txpool.Fronts.Front;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who gives way in a short queue, such as a lost block leaves (X11).
+ *
+ * <p>By rank alone, the few calls that rank lowest would wait until the whole queue had gone. So
+ * the newest of the usual priority go last, as far as they would have missed the block in any case
+ * had all been served in the order of arrival.
+ */
+final class Latecomers {
+  private Latecomers() {}
+
+  static Set<PooledTransaction> among(
+      List<Front> firsts,
+      Function<PooledTransaction, @Nullable PooledTransaction> successor,
+      int limit) {
+    long most = 7L * limit / 4;
+    List<PooledTransaction> ready = new ArrayList<>();
+    for (Front first : firsts) {
+      for (PooledTransaction next = first.entry(); next != null; next = successor.apply(next)) {
+        ready.add(next);
+        if (ready.size() > most) {
+          return Set.of();
+        }
+      }
+    }
+    if (ready.size() <= limit) {
+      return Set.of();
+    }
+    // A priority that over half share is the median.
+    long usual =
+        ready.stream().mapToLong(each -> each.priority).sorted().toArray()[ready.size() / 2];
+    if (Wants.isReport(usual)
+        || 2 * ready.stream().filter(each -> each.priority == usual).count() <= ready.size()) {
+      return Set.of();
+    }
+    return ready.stream()
+        .sorted(Comparator.comparingLong(each -> each.arrival))
+        .skip(limit)
+        .filter(each -> each.priority == usual)
+        .collect(toSet());
+  }
+}
