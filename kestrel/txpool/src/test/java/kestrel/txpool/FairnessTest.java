@@ -161,12 +161,13 @@ class FairnessTest extends PoolFixture {
     TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
     large.offer(sentBy(1, 0, 0));
     IntStream.range(0, 10).forEach(nonce -> large.offer(sentBy(2, nonce, 5)));
+    assertThat(large.offered(10, Set.of()))
+        .containsKey(sentBy(1, 0, 0))
+        .doesNotContainKey(sentBy(2, 9, 5));
+    assertThat(large.offered(10, Set.of(sentBy(1, 0, 0).hash()))).hasSize(10);
+
     large.offer(sentBy(3, 0, 9));
     assertThat(large.offered(10, Set.of())).containsKeys(sentBy(3, 0, 9), sentBy(2, 8, 5));
-    assertThat(large.offered(11, Set.of()))
-        .containsKeys(sentBy(1, 0, 0), sentBy(3, 0, 9))
-        .doesNotContainKey(sentBy(2, 9, 5));
-    assertThat(large.offered(11, Set.of(sentBy(1, 0, 0).hash()))).hasSize(11);
 
     IntStream.range(10, 18).forEach(nonce -> large.offer(sentBy(2, nonce, 5)));
     assertThat(large.offered(12, Set.of())).containsKey(sentBy(1, 0, 0));
