@@ -9,12 +9,9 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import kestrel.crypto.Key;
-import kestrel.crypto.SignedMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +25,9 @@ public final class CheapSignatures extends ClassLoader {
   private static final Set<String> CALLERS =
       Set.of(
           "kestrel.crypto.Key",
+          "kestrel.crypto.SignatureBatch",
           "kestrel.crypto.SignatureScheme",
-          "kestrel.crypto.SigningKey",
-          "kestrel.protocol.vote.GoodSignatures");
+          "kestrel.crypto.SigningKey");
 
   private CheapSignatures() {
     super(CheapSignatures.class.getClassLoader());
@@ -79,7 +76,7 @@ public final class CheapSignatures extends ClassLoader {
     CodeTransform toChecksum =
         (code, element) -> {
           if (element instanceof InvokeInstruction call
-              && call.owner().asInternalName().matches(".*/(Ed25519|SignatureBatch)")) {
+              && call.owner().asInternalName().matches(".*/(Ed25519|Lanes)")) {
             code.invokestatic(
                 ClassDesc.of(Checksum.class.getName()),
                 call.name().stringValue(),
@@ -119,10 +116,8 @@ public final class CheapSignatures extends ClassLoader {
       return ByteBuffer.wrap(signature).getLong() == of(key, message);
     }
 
-    public static BitSet invalidAmong(List<SignedMessage> all) {
-      BitSet invalid = new BitSet();
-      IntStream.range(0, all.size()).filter(i -> !all.get(i).isValid()).forEach(invalid::set);
-      return invalid;
+    public static boolean suit(List<?> batch) {
+      return false;
     }
 
     private static long of(byte[] key, byte[] message) {
