@@ -9,10 +9,11 @@ import { passOf, PRECOMMIT, PREVOTE, PROPOSAL } from "../codec/votes.js";
 import type { UnsealedHeader } from "../codec/block.js";
 import type { Ballot, Beat, Heartbeat, Justification, Vote } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
-import { AHEAD_SLOTS, CLOCK_SPREAD_MILLIS, STALL_AGE } from "./clock.js";
+import { beat } from "./beating.js";
 import type { Consensus, Duty } from "./consensus.js";
 import { justify } from "./justification.js";
-import { beat, claim, clear, contest, rejoin, resume, tellRejoined } from "./returning.js";
+import { claim, clear, resume, tellRejoined } from "./returning.js";
+import { maySeal } from "./seals.js";
 import { comparePositions } from "./set.js";
 import type { TreeBlock } from "./tree.js";
 
@@ -26,7 +27,6 @@ export type Effect =
   | { type: "diverged"; rejected: TreeBlock; justification: Justification }
   /** The caller sets `duty.built`, now or later. */
   | { type: "build"; duty: Duty }
-  | { type: "contested"; key: Key }
   | { type: "sealed"; header: Header }
   | { type: "voted"; vote: Vote }
   | { type: "beat"; heartbeat: Heartbeat }
@@ -40,16 +40,13 @@ export type Firing = Iterable<Effect>;
 type Cast = { signer: Signer; ballot: Ballot };
 type Rule = (node: Consensus) => Firing | undefined;
 
-/** S4's `LED_ALONE`. */
-const LED_ALONE_SLOTS = 16;
-
 /** E4 */
 const MAX_ECHOED = 2000;
 
 const FIRED: Firing = [];
 /** Rules 1 to 4. No other fires while F has expired (F12). */
-const FINALITY: Rule[] = [contest, confirm, mark, diverge, finalize];
-const COMING_BACK: Rule[] = [claim, rejoin, tellRejoined, beat, resume, clear];
+const FINALITY: Rule[] = [confirm, mark, diverge, finalize];
+const COMING_BACK: Rule[] = [claim, tellRejoined, beat, resume, clear];
 const RULES = [...FINALITY, jump, ...COMING_BACK, author, wake, propose, prevote, precommit, leave];
 /** Rules 6 to 13 wait while the signer reads the chain (G13.1). */
 const WHILE_READING = [...FINALITY, jump, leave];
@@ -89,9 +86,7 @@ function adopt({ clock, tree, turns, heartbeats, caughtUp }: Consensus): void {
 
 /** B1.3. It is the end of the first rule, and does not start the rules again. */
 function confirm({ clock, heartbeats }: Consensus): undefined {
-  const isAgreed = heartbeats.quorumAgrees;
-  heartbeats.agreedAtTimer = isAgreed ? (heartbeats.agreedAtTimer ?? clock.timer) : undefined;
-  if (isAgreed) clock.noteAgreement();
+  if (heartbeats.quorumAgrees) clock.noteAgreement();
 }
 
 function mark(node: Consensus): Firing | undefined {
@@ -129,8 +124,7 @@ function finalize(node: Consensus): Firing | undefined {
 }
 
 function* moveFinalized(node: Consensus, block: TreeBlock): Firing {
-  // Once F is saved, a restart could not tell that a key was replaced (S15) or passed over (S4.1).
-  // The waits may be long, so `finalize` judges the latter again.
+  // Once F is saved, a restart could not tell that a key was replaced (S15).
   node.noteEndBy(block);
   if (node.logsChanged) yield* saveLogs(node);
   yield { type: "saveFinalized", block, justification: node.tree.marks.get(block)! };
@@ -142,12 +136,7 @@ function jump(node: Consensus): Firing | undefined {
   const highest = rounds.held.findLast((q) => q > rounds.current && rounds.isCompletable(q));
   const round = highest === undefined ? node.dueSavedRound : highest + 1;
   if (round <= rounds.current) return undefined;
-  if (highest !== undefined) {
-    node.lease.noteEnd({ setId: node.set.id, round: highest }, rounds.ghost(highest)!.header);
-    node.lease.renew();
-  }
   node.enterRound(round);
-  if (highest !== undefined) node.listenAgain();
   return FIRED;
 }
 
@@ -179,7 +168,6 @@ function mayAuthor(node: Consensus, duty: Duty): boolean {
   return (
     head.slot < duty.slot &&
     maySeal(node, duty) &&
-    (duty.signer.claimant?.allowsSeal(duty.parent) ?? true) &&
     isTurnOf(node, duty) &&
     ![...tree.unexecuted].some(isRival)
   );
@@ -196,49 +184,6 @@ function isTurnOf({ tree, clock, slots }: Consensus, { signer, parent, slot }: D
   return clock.millisIntoSlot >= Math.max(turn * slots.width + bodyMillis, lagMillis);
 }
 
-/** S4 */
-function maySeal(node: Consensus, { signer, slot }: Duty): boolean {
-  const { clock, heartbeats, tree, caughtUp, set, slots } = node;
-  const hasListened = signer.hasListened(clock);
-  if (slot !== clock.slot || !signer.log.allowsSlot(slot)) return false;
-  // An earlier run may have sealed any slot that had begun, and a rolled-back log would not know.
-  if (clock.timer < CLOCK_SPREAD_MILLIS + clock.millisIntoSlot) return false;
-  // With a wrong clock, it may have sealed later ones too.
-  const restoredMillis = (AHEAD_SLOTS + clock.nearSlots + 1) * slots.millis;
-  const mayBeRestored = signer.hasRejoined && signer.pair;
-  if (mayBeRestored && clock.timer < restoredMillis + clock.millisIntoSlot) return false;
-  if (!signer.log.trusted || signer.contested) return false;
-  if (signer.log.isAheadOf(node.position)) return false;
-  if (!caughtUp && isKnownBehind(node)) return false;
-  // A key that joins or leaves the set loses sight of its twin, which may not beat for a slot.
-  const { foreignAtTimer, joined } = signer;
-  const unseenMillis = joined && joined.atTimer >= foreignAtTimer ? slots.millis : 0;
-  if (!hasListened && clock.timer < foreignAtTimer + unseenMillis + 2 * slots.T) return false;
-  if (!hasListened && caughtUp && clock.finalityAge < STALL_AGE) return false;
-  // No head can be fresh before somebody seals, so a twin gets this time to answer instead.
-  const { agreedAtTimer = Infinity } = heartbeats;
-  if (!hasListened && clock.timer < agreedAtTimer + 2 * slots.T) return false;
-  const { calledAtTimer = Infinity } = signer.calling ?? {};
-  if (!set.has(signer.key) && clock.timer < calledAtTimer + 2 * slots.T) return false;
-  if (!node.lease.allows(signer)) return false;
-  if (heartbeats.quorumAgrees) return true;
-  if (!signer.voting || !hasListened) return false;
-  if (clock.isLed && clock.finalityAge >= LED_ALONE_SLOTS) return false;
-  if (tree.finalized.header.number === 0 && slot > LED_ALONE_SLOTS) return false;
-  return !clock.isAheadOfConfirmed;
-}
-
-/** S4: headers are enough to follow the rounds, so the position alone does not show it. */
-function isKnownBehind(node: Consensus): boolean {
-  const { rounds, heartbeats, position, set } = node;
-  const areMany = (accepts: (beat: Heartbeat) => boolean) =>
-    [...heartbeats.byMember.values()].filter((held) => held.every(accepts)).length > set.f;
-  if (areMany(({ setId }) => setId > set.id)) return true;
-  if (node.mayAwaitNextSet) return false;
-  if (rounds.estimate(rounds.current - 1).status !== "valid") return true;
-  return areMany((beat) => comparePositions(beat, position) > 0);
-}
-
 function* seal(node: Consensus, duty: Duty): Firing {
   const { signer, parent } = duty;
   node.duty = undefined;
@@ -248,7 +193,6 @@ function* seal(node: Consensus, duty: Duty): Firing {
     return yield { type: "wishSeal", key: signer.key, header: withEcho(node, duty) };
   }
   signer.log.recordSlots([duty.slot], node.tree.finalized.header.slot);
-  node.noteSealing(signer.key);
   yield* saveLogs(node);
   // S6.1 may have come to doubt the log during the wait.
   if (!signer.log.trusted) return;
@@ -274,7 +218,7 @@ function propose(node: Consensus): Firing | undefined {
   const { rounds, tree } = node;
   const primary = voters(node, PROPOSAL).filter((signer) => {
     const isPrimary = signer.key === node.set.primary(rounds.current);
-    return isPrimary && !hasPrevoted(node, signer) && !node.passes(signer);
+    return isPrimary && !hasPrevoted(node, signer) && !signer.passesAt(node.position);
   });
   if (primary.length === 0 || node.wakeTimer === undefined) return undefined;
   const estimate = rounds.estimate(rounds.current - 1);
@@ -290,9 +234,9 @@ function prevote(node: Consensus): Firing | undefined {
   const isAdvancing = tree.finalized.header.number > node.heights.h2;
   const isDue =
     rounds.isCompletable(rounds.current) ||
-    hasWaited(node, 2) ||
+    hasWaited(node, 2 * node.slots.T) ||
     (isAdvancing && candidate !== rounds.estimate(rounds.current - 1));
-  const due = signers.filter((signer) => isDue || node.passes(signer));
+  const due = signers.filter((signer) => isDue || signer.passesAt(node.position));
   return due.length > 0 ? vote(node, due, PREVOTE, candidate) : undefined;
 }
 
@@ -307,7 +251,9 @@ function precommit(node: Consensus): Firing | undefined {
   const isDue =
     rounds.isCompletable(round) ||
     rounds.isSettled(round, PREVOTE) ||
-    hasWaited(node, 4) ||
+    hasWaited(node, 4 * node.slots.T) ||
+    // With short slots, prevotes often split between a block and its parent.
+    (tree.finalized.header.number > node.heights.h2 && hasWaited(node, node.slots.millis)) ||
     (isAdvancing && rounds.childrenOpposed(ghost, round, PREVOTE, node.set.f + 1));
   return isDue ? vote(node, signers, PRECOMMIT, ghost) : undefined;
 }
@@ -315,19 +261,17 @@ function precommit(node: Consensus): Firing | undefined {
 function leave(node: Consensus): Firing | undefined {
   const { rounds } = node;
   if (!rounds.isCompletable(rounds.current)) return undefined;
-  if (node.endsLate(rounds.ghost(rounds.current)!.header)) node.listenAgain();
-  node.lease.renew();
   node.enterRound(rounds.current + 1);
   return FIRED;
 }
 
 function voters(node: Consensus, kind: number): Signer[] {
-  const { set, position, slot, clock } = node;
+  const { set, position, slot } = node;
   if (slot < 0) return [];
   const next = { ...position, kind };
   const able = node.signers.filter((signer) => {
     const { key, voting, log } = signer;
-    return voting && set.has(key) && signer.hasListened(clock) && log.allows(next);
+    return voting && set.has(key) && !signer.isListening(node) && log.allows(next);
   });
   return able.length > 0 && isOpen(node) ? able : [];
 }
@@ -342,22 +286,22 @@ function hasPrevoted(node: Consensus, signer: Signer): boolean {
   return !!signer.log.find({ ...node.position, kind: PREVOTE });
 }
 
-function hasWaited({ clock, wakeTimer, slots }: Consensus, periods: number): boolean {
-  return wakeTimer !== undefined && clock.timer >= wakeTimer + periods * slots.T;
+function hasWaited({ clock, wakeTimer }: Consensus, millis: number): boolean {
+  return wakeTimer !== undefined && clock.timer >= wakeTimer + millis;
 }
 
 function ballotFor({ position }: Consensus, kind: number, { header }: TreeBlock): Ballot {
   return { kind, targetHash: header.hash, targetNumber: header.number, ...position };
 }
 
-/** A key that passes here names the last round's estimate instead (S4.1, S8.1). */
+/** A key that passes here names the last round's estimate instead (S8.1). */
 function vote(node: Consensus, signers: Signer[], stage: number, target: TreeBlock) {
   const { position, rounds } = node;
   const ballot = ballotFor(node, stage, target);
   const pass = ballotFor(node, passOf(stage), rounds.estimate(position.round - 1));
   const casts = signers.map((signer) => ({
     signer,
-    ballot: node.passes(signer) ? pass : ballot,
+    ballot: signer.passesAt(node.position) ? pass : ballot,
   }));
   // The target is at least the estimate, so what is saved for it serves a pass too.
   const saved = casts.some((it) => it.ballot === ballot) ? ballot : pass;
@@ -378,15 +322,11 @@ function wishFor({ wishes }: Consensus, casts: Cast[], ballot: Ballot): Effect |
   return keys.length > 0 ? { type: "wishVote", keys, ballot } : undefined;
 }
 
-/** S3.1, in its order. During either wait, S6 may silence a key or have it listen again. */
+/** S3.1, in its order. During either wait, S6 may silence a key or have it listen. */
 function* sign(node: Consensus, casts: Cast[], saved: Ballot): Firing {
   yield { type: "saveRounds", ballot: saved };
-  const recorded = casts.filter(({ signer }) => signer.voting && signer.hasListened(node.clock));
-  for (const { signer, ballot } of recorded) {
-    signer.log.record(ballot);
-    node.lease.noteVote(signer.key, ballot);
-    signer.noteSigning();
-  }
+  const recorded = casts.filter(({ signer }) => signer.voting && !signer.isListening(node));
+  for (const { signer, ballot } of recorded) signer.log.record(ballot);
   yield* saveLogs(node);
   const votes = recorded
     .filter(({ signer }) => signer.voting)

@@ -13,10 +13,10 @@ const REMEMBERED_WITHDRAWALS = 256;
 
 export class PairClaimant extends Claimant {
   /** By which the signer last said that no wait is needed. */
-  covered = ZERO_CHALLENGE;
+  private covered = ZERO_CHALLENGE;
   /** The claim that last admitted the key, since the start. */
   private admittedBy?: Challenge;
-  /** Until the key is admitted, each connection is told of it. */
+  /** Until the key is admitted or takes it back, each connection is told of it. */
   private overtakenBy?: Challenge;
   private greatestBase = -1;
   private unanswered?: { base: number; withdraw: boolean };
@@ -45,6 +45,12 @@ export class PairClaimant extends Claimant {
     if (claim) this.line.send({ type: "overtaken", key: signer.key, claim });
   }
 
+  takeTerm({ term, claims, covered }: SignerMessage<"terms">["terms"][number]): void {
+    const log = Object.assign(this.signer.log, { term, claims });
+    this.covered = covered;
+    if (this.overtakenBy && log.knows(this.overtakenBy)) this.overtakenBy = undefined;
+  }
+
   takeDrawn({ value, withdraw }: SignerMessage<"drawn">): void {
     const { unanswered } = this;
     const isAnswer = unanswered?.base === baseOf(value) && unanswered.withdraw === withdraw;
@@ -65,13 +71,14 @@ export class PairClaimant extends Claimant {
     return signer.admitted || signer.log.exceedsTerm(admittedBy) ? admittedBy : signer.log.term;
   }
 
-  protected override hasWaitedToSeal(): boolean {
+  override hasWaitedToSeal(): boolean {
     return (this.signer.admitted && this.admittedBy === this.covered) || super.hasWaitedToSeal();
   }
 
   /** A node is not told of a launch. */
   protected override endOfWait(): number {
-    return this.node.tree.head.header.number === 0 ? -Infinity : super.endOfWait();
+    const { clock, slots, tree } = this.node;
+    return tree.head.header.number === 0 ? clock.timer + 2 * slots.T : super.endOfWait();
   }
 
   protected get drawnBase(): number {
@@ -91,7 +98,8 @@ export class PairClaimant extends Claimant {
   }
 
   /** Only the signer can tell a withdrawal. Its next Terms shows whether this was one. */
-  protected takingBack(fences: Challenge[]): Step | undefined {
+  protected takingBack(fencing: Challenge[]): Step | undefined {
+    const fences = fencing.concat(this.overtakenBy ?? []);
     if (fences.length === 0) return undefined;
     const mayWithdraw = (value: Challenge) =>
       fences.some((claim) => claim !== value && compareClaims(claim, value) === 0) &&

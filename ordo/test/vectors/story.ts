@@ -72,7 +72,6 @@ export interface Outcome {
   diverged?: boolean;
   voting?: number[];
   admitted?: number[];
-  contested?: number[];
   claims?: Buffer[];
   signed?: Signed[];
 }
@@ -115,9 +114,9 @@ interface Beat {
 
 /** A launch whose keys cannot vote in round 1, so that all they sign is blocks. */
 export const authorOnly = (...own: number[]) => ({ own, log: { floor: 1, lastSlot: 0 } });
-/** A log that allows only later slots. With a floor alone, its key would yield at a start (S4.1). */
+/** A log that allows only later slots. */
 export const sealedIn = (slot: number): Log => ({ lastSlot: slot - 1, slots: [slot] });
-/** A launch once slot 0 has started: its keys are silent, but they need not wait to seal (S16). */
+/** A launch once slot 0 has started: its keys are silent, but they need not wait to seal (S5). */
 export const lateLaunch = (own: number[], now: number, log: Log) => ({
   own,
   now,
@@ -305,12 +304,6 @@ export class Story {
     return this.step({ tick: this.timeOf(slot, millis) }, outcome);
   }
 
-  /** Moves into slot 0, in which launched members send their challenge (S7.1). */
-  slotZero(millis = 0, beat: Beat = {}): this {
-    const own = byKey(this.opening.own!);
-    return this.tick(0, millis, { signed: this.beats(own, 0, { challenge: FIRST, ...beat }) });
-  }
-
   jump(slot: number, millis = 0, outcome?: Outcome): this {
     return this.step({ jump: this.timeOf(slot, millis) }, outcome);
   }
@@ -355,14 +348,13 @@ export class Story {
   }
 
   private state({ head, finalized, set, signed = [], ...outcome }: Outcome) {
-    const { voting, admitted, contested, ...rest } = outcome;
+    const { voting, admitted, ...rest } = outcome;
     return {
       head: head?.hash,
       finalized: finalized?.hash,
       set: set === undefined ? undefined : this.firstSetId + set,
       voting: voting && byKey(voting).map(keyOf),
       admitted: admitted && byKey(admitted).map(keyOf),
-      contested: contested && byKey(contested).map(keyOf),
       ...rest,
       signed,
     };
@@ -408,6 +400,11 @@ export class Story {
 
 /** Each story gets a fresh set of four, its genesis, and blocks in slots 1 to 3 on top of that. */
 export type Stories = Record<string, (s: Story, genesis: Block, ...chain: Block[]) => Story>;
+
+/** The story gets fresh blocks in slots 1 to 3, so that a move of F to one can be followed (S13.2). */
+export function onFreshChain(write: Stories[string]): Stories[string] {
+  return (s, genesis) => write(s, genesis, ...s.chain(genesis, 1, 3, { echo: [FIRST] }));
+}
 
 export function* tell(stories: Stories): Iterable<Vector> {
   for (const [name, write] of Object.entries(stories)) {

@@ -313,13 +313,44 @@ function ledPast(slots: number, isSet: boolean) {
   };
 }
 
+/** B7: the second turn comes after a width of 50 ms, or after U / 3 if the head is over U above F. */
+function* lags(): Iterable<Vector> {
+  for (const [length, millis] of [
+    [2, 50],
+    [3, 166],
+  ]) {
+    const s = new Story(7, { ...FAST, gossip_millis: 250, width_millis: 50 });
+    const chain = s.chain(s.genesis, 1, length);
+    const own = s.author(5, 1);
+    s.start(sealing(5, own));
+    s.valid(...chain).tick(5, millis - 1);
+    s.tick(5, millis, authored(s.child(chain.at(-1)!, 5, { rank: 1 })));
+    yield s.told(
+      `B7: with U of two slots, a backup on a head ${length} above F waits ${millis} ms`,
+    );
+  }
+}
+
+function splitPrevotes(): Vector {
+  const s = new Story(4, FAST);
+  const [a, b] = s.chain(s.genesis, 1, 2);
+  s.start({ own: [0] })
+    .tick(1)
+    .give(a, "valid", { signed: s.prevotes([0], 1, a) });
+  s.valid(b).votes(s.prevotes([1, 2], 1, b));
+  s.tick(2, -1).tick(2, 0, { signed: s.precommits([0], 1, a) });
+  return s.told("F9: with timings, a key precommits after a slot's time if the prevotes are split");
+}
+
 export function* turns(): Iterable<Vector> {
   for (const [name, write] of Object.entries(STORIES)) {
     const s = new Story(MEMBERS.length, { ranks: 6 });
     const ranked = range(6).map((rank) => s.child(s.genesis, 2, { rank }));
     yield write(s, s.genesis, ...ranked).told(name);
   }
+  yield splitPrevotes();
   yield* widths();
+  yield* lags();
   for (const [name, write] of Object.entries(FAST_STORIES)) {
     const s = new Story(MEMBERS.length, { ranks: 6, ...FAST });
     yield write(s.tick(9), s.genesis).told(name);

@@ -112,7 +112,8 @@ public final class TransactionPool {
 
   /** Makes it cheaper to offer or accept these next. It changes no result. */
   public void expect(List<Transaction> transactions) {
-    List<Transaction> unknown = locked(() -> transactions.stream().filter(this::isNew).toList());
+    List<Transaction> unknown =
+        locked(() -> transactions.stream().filter(this::isNew).distinct().toList());
     try {
       if (unknown.size() > 1) {
         answers.prepare(head(), unknown);
@@ -226,9 +227,16 @@ public final class TransactionPool {
    *
    * @param shunned these are not offered, nor their senders' later ones (G7)
    */
-  public synchronized Candidates candidates(Header parent, int count, Set<Hash> shunned) {
+  public Candidates candidates(Header parent, int count, Set<Hash> shunned) {
+    return candidates(parent, count, shunned, Set.of());
+  }
+
+  /** The same for a block that has taken some already. */
+  public synchronized Candidates candidates(
+      Header parent, int count, Set<Hash> shunned, Set<Hash> taken) {
     return new Selection(
         queues.firsts(),
+        taken,
         queues.size(),
         count,
         shunned,

@@ -14,12 +14,13 @@ import kestrel.engine.grandpa.VotePool;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.signing.Claim;
+import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 
 /**
- * Lets the chain say which process holds a key (S13 to S17).
+ * Lets the chain say which process holds a key (S13 to S15).
  *
  * <p>A process has a claim finalized, and votes from the next round. Every honest estimate of that
  * round includes the claim, so the process before it has read the claim, and stopped.
@@ -32,6 +33,7 @@ public final class ClaimRules {
   private final VotePool votes;
   private final HeartbeatPool heartbeats;
   private final LocalValidators keys;
+  private final SealRules seals;
 
   /** The members that this process has heard, until they are a quorum. */
   private final Set<Key> voices = new HashSet<>();
@@ -46,7 +48,8 @@ public final class ClaimRules {
       ChainProgress progress,
       VotePool votes,
       HeartbeatPool heartbeats,
-      LocalValidators keys) {
+      LocalValidators keys,
+      SealRules seals) {
     this.params = params;
     this.clock = clock;
     this.tree = tree;
@@ -54,6 +57,7 @@ public final class ClaimRules {
     this.votes = votes;
     this.heartbeats = heartbeats;
     this.keys = keys;
+    this.seals = seals;
   }
 
   /** A heartbeat of this key has come to be held, or a vote that is not from the node's disk. */
@@ -65,26 +69,21 @@ public final class ClaimRules {
 
   /** C5: the keys that a launch has resumed are admitted instead. */
   public void admitLaunchedKeys() {
-    for (LocalValidator own : keys.active()) {
-      if (own.voting && own.claimant instanceof Claimant claimant) {
-        claimant.admit();
-      }
-    }
+    keys.active().stream().filter(own -> own.voting).forEach(own -> own.claimant.admit());
   }
 
   /** S15: F is about to move to this block. Says whether a log must first be written. */
   public boolean giveWayBefore(LiveBlock next) {
     boolean mustWrite = false;
     for (LocalValidator own : keys.active()) {
-      if (!(own instanceof SharedValidator)
-          && own.claimant instanceof Claimant claimant
-          && claimant.isOvertakenBy(next, own.log.term())) {
+      if (!(own instanceof SharedValidator) && own.claimant.isOvertakenBy(next, own.log.term())) {
         if (own.log.trusted()) {
           keys.order(own, new SigningRequest.Distrust(own.key, null));
           own.isOvertaken = true;
+          own.mayRegainTrust = true;
           mustWrite = true;
         }
-        claimant.noteOvertaken();
+        own.claimant.noteOvertaken();
         keys.silence(own);
       }
     }
@@ -94,13 +93,12 @@ public final class ClaimRules {
   /** F has moved to a block that was marked at this position. */
   public void noteMark(Position mark, boolean hasFollowedRound) {
     for (LocalValidator own : keys.active()) {
-      if (own.claimant instanceof Claimant claimant) {
-        if (!(own instanceof SharedValidator)) {
-          claimant.noteFinalized(tree.finalized(), mark);
-        }
-        if (hasFollowedRound) {
-          claimant.quiet.noteMove();
-        }
+      own.mayHaveLeftSet &= !tree.finalized().isFresh;
+      if (!(own instanceof SharedValidator)) {
+        own.claimant.noteFinalized(tree.finalized(), mark);
+      }
+      if (hasFollowedRound && progress.isCaughtUp()) {
+        own.claimant.quiet.noteMove();
       }
     }
   }
@@ -109,10 +107,12 @@ public final class ClaimRules {
   public boolean fire() {
     noteQuorumHeard();
     boolean any = false;
-    for (LocalValidator own : keys.all()) {
-      if (own.claimant instanceof Claimant claimant) {
-        any |= own.contested ? withdraw(own, claimant) : fire(own, claimant);
-      }
+    LiveBlock head = tree.head();
+    LiveBlock estimate = keys.estimate();
+    for (LocalValidator own : keys.active()) {
+      // Nearly always so, and this is asked of every key after every input.
+      boolean isAtWork = own.isAdmitted() && !own.isFenced(head) && !own.isFenced(estimate);
+      any |= !isAtWork && fire(own, own.claimant);
     }
     return any;
   }
@@ -121,10 +121,11 @@ public final class ClaimRules {
     return stopAtFence(own)
         || admit(own, claimant)
         || drop(claimant)
-        || (hasLongStalled() && withdraw(own, claimant))
+        || (progress.hasLongStalled() && withdraw(own, claimant))
         || takeBack(own, claimant)
+        || regainTrust(own)
         || draw(own, claimant)
-        || beginWait(own, claimant.lease);
+        || seals.beginWait(own);
   }
 
   private void noteQuorumHeard() {
@@ -147,7 +148,7 @@ public final class ClaimRules {
   /** S14. */
   private boolean admit(LocalValidator own, Claimant claimant) {
     Position floor = claimant.admissibleAt(votes.position(), tree.finalized());
-    if (floor == null || !(own.voting || keys.mayRejoin(own))) {
+    if (floor == null) {
       return false;
     }
     if (!own.voting) {
@@ -155,8 +156,13 @@ public final class ClaimRules {
     }
     keys.order(own, new SigningRequest.BeginTerm(own.key, requireNonNull(claimant.claim())));
     claimant.admit();
-    keys.rejoin(own, floor);
+    long lostSlot =
+        params.slotAt(clock.confirmedMillis()) + params.slotsIn(SigningLog.LOST_LOG_UNITS);
+    keys.order(own, new SigningRequest.Trust(own.key, floor, own.log.trusted() ? 0 : lostSlot));
+    own.setVoting(true);
+    own.listening.stopYielding();
     own.isOvertaken = false;
+    own.mayRegainTrust = false;
     return true;
   }
 
@@ -175,10 +181,6 @@ public final class ClaimRules {
     return true;
   }
 
-  private boolean hasLongStalled() {
-    return progress.slotsSinceFinality() >= params.slotsIn(QuietWatch.ABSENCE_UNITS);
-  }
-
   /** S15.1. A key with a trusted log has no need to, since it can resume. */
   private boolean withdraw(LocalValidator own, Claimant claimant) {
     return !own.log.trusted() && claimant.withdraw(own.log.term(), clock.timerMillis());
@@ -186,7 +188,9 @@ public final class ClaimRules {
 
   /** S15.1. */
   private boolean takeBack(LocalValidator own, Claimant claimant) {
-    if (!own.isFenced(tree.head()) && !own.isFenced(keys.estimate())) {
+    // A pair's node starts anew once it is overtaken, and so forgets the block that fenced it.
+    boolean isOvertaken = own instanceof SharedValidator shared && shared.overtaker() != null;
+    if (!isOvertaken && !own.isFenced(tree.head()) && !own.isFenced(keys.estimate())) {
       return false;
     }
     boolean any = false;
@@ -198,6 +202,17 @@ public final class ClaimRules {
       }
     }
     return any;
+  }
+
+  /** S15.1: every final claim that the log did not know has been withdrawn. */
+  private boolean regainTrust(LocalValidator own) {
+    if (!own.mayRegainTrust || own.isFenced(tree.finalized())) {
+      return false;
+    }
+    keys.order(own, new SigningRequest.Trust(own.key, Position.ZERO, 0));
+    own.isOvertaken = false;
+    own.mayRegainTrust = false;
+    return true;
   }
 
   /** S13.2. */
@@ -215,59 +230,19 @@ public final class ClaimRules {
     if (claimant.isAdmitted() || !claimant.couldDrawOn(tree.head(), own.termToPass())) {
       return Long.MAX_VALUE;
     }
-    if (own.log.trusted() && !own.isFenced(tree.head())) {
+    if (own.log.trusted() && !own.isFenced(tree.head()) && !keys.isYielding(own)) {
       return own.voting || !keys.isMember(own) ? Long.MIN_VALUE : heardOutMillis;
     }
     return claimant.quiet.endMillis(keys.isMember(own));
   }
 
-  /** S16. */
-  private boolean beginWait(LocalValidator own, Lease lease) {
-    boolean begins =
-        !lease.hasBegunWait()
-            && own.log.trusted()
-            && (own.voting || backers(own) >= votes.set().threshold());
-    if (begins && own instanceof SharedValidator && tree.head().number() == 0) {
-      lease.skipWait(); // A pair's node is not told of a launch.
-    } else if (begins) {
-      lease.waitInStall(tree.head().header.slot(), clock.nowMillis(), clock.timerMillis());
-    }
-    return begins;
-  }
-
-  /** S17, for the current slot. */
-  boolean mayAuthor(Key key, long slot, LiveBlock parent) {
-    if (!keys.mayAuthor(key, slot)) {
-      return false;
-    }
-    LocalValidator own = keys.get(key);
-    if (!(own.claimant instanceof Claimant claimant)) {
-      return true;
-    }
-    LiveBlock ghost = votes.view(votes.position().round()).ghost();
-    if (!claimant.lease.isWaitedOut(slot, clock.timerMillis())
-        || own.isFenced(parent)
-        || (ghost != null && own.isFenced(ghost))) {
-      return false;
-    }
-    if (own.voting && slot <= claimant.lease.lastSlot(clock.finalizedSlot())) {
-      return true;
-    }
-    boolean needsQuorum = !own.voting || clock.isLed() || tree.finalized().number() == 0;
-    return backers(own) >= (needsQuorum ? votes.set().threshold() : keys.backersNeeded());
-  }
-
-  private long backers(LocalValidator own) {
-    return heartbeats.countBackers(keys.isMember(own) && !keys.mayHaveMissedSkip());
-  }
-
   /** N12.1: the claims that the head's chain has yet to count, and the withdrawals. */
   public List<Challenge> unechoed() {
     List<Challenge> values = new ArrayList<>();
-    for (LocalValidator own : keys.all()) {
-      if (own.claimant instanceof Claimant claimant
-          && claimant.message(tree.finalized(), own.log.term()) instanceof Challenge value
-          && !claimant.isCountedIn(tree.head())) {
+    for (LocalValidator own : keys.active()) {
+      if (!own.isAdmitted()
+          && own.claimant.message(tree.finalized(), own.log.term()) instanceof Challenge value
+          && !own.claimant.isCountedIn(tree.head())) {
         values.add(value);
       }
     }
@@ -278,10 +253,8 @@ public final class ClaimRules {
   public long nextWaitMillis() {
     long next = Long.MAX_VALUE;
     for (LocalValidator own : keys.active()) {
-      if (own.claimant instanceof Claimant claimant) {
-        next = Math.min(next, keys.upcoming(drawMillis(own, claimant)));
-        next = Math.min(next, keys.upcoming(claimant.lease.waitUntilMillis()));
-      }
+      next = Math.min(next, keys.upcoming(drawMillis(own, own.claimant)));
+      next = Math.min(next, keys.upcoming(own.claimant.lease.waitUntilMillis()));
     }
     return next;
   }

@@ -4,23 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import kestrel.crypto.Key;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.BlockTree;
-import kestrel.engine.forkchoice.HeaderAdmission;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.RoundState;
 import kestrel.engine.grandpa.VotePool;
-import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ChainParams;
-import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.signing.Claim;
@@ -29,6 +25,7 @@ import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
+import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
@@ -36,19 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's keys: whether each is silent or voting, and how it comes back (S2 to S8). */
 public final class LocalValidators {
   /** S4: how far past the confirmed clock a key seals on its own clock's word. */
-  private static final int AHEAD_SLOTS = 3;
-
-  /**
-   * S4: how long a led key seals with no quorum, whose clocks may go back to F's if it restarts. A
-   * launched key, whose clock nobody has borne out, seals as many slots.
-   */
-  private static final int LED_ALONE_SLOTS = 16;
-
-  /** S4: how far past F a key seals with at most f members. A standby waits for longer (S5). */
-  private static final int LEASE_SLOTS = 16;
-
-  /** S4: a standby's lease, and the time in which it could be cut off before it has answered. */
-  static final int FAILBACK_SLOTS = LEASE_SLOTS + 4;
+  private static final int AHEAD_UNITS = 3;
 
   private final ChainParams params;
   private final SlotClock clock;
@@ -57,10 +42,10 @@ public final class LocalValidators {
   private final VotePool votes;
   private final HeartbeatPool heartbeats;
   private final WriteSequencer writes;
-  private final Map<Key, LocalValidator> keys = new TreeMap<>();
+  private final Map<Key, LocalValidator> keys = new HashMap<>();
 
-  /** The blocks above F that this process has sealed. */
-  private final Set<Header> ownSeals = new HashSet<>();
+  /** The same, in ascending order. Every input walks them several times. */
+  private List<LocalValidator> ascending = List.of();
 
   private final long startedMillis;
   private boolean failed;
@@ -81,22 +66,22 @@ public final class LocalValidators {
     this.heartbeats = heartbeats;
     this.writes = writes;
     this.startedMillis = clock.timerMillis();
+    List<LocalValidator> held = new ArrayList<>();
     long run = Claim.runOf(start.challenge());
     for (SigningLog log : start.logs()) {
       ClaimSecret secret = requireNonNull(start.claimSecrets().get(log.key()));
       Claimant claimant =
           new Claimant(new ClaimSource.Own(secret, params), run, params, startedMillis);
-      keys.put(log.key(), new LocalValidator(log, params, claimant));
+      held.add(new LocalValidator(log, params, claimant));
     }
+    replace(held);
     if (start.launch()) {
-      keys.values().forEach(this::launch);
-    } else {
-      keys.values().stream().filter(own -> own.log.isLeftYielding()).forEach(this::beginYielding);
+      ascending.forEach(this::launch);
     }
   }
 
   public boolean isEmpty() {
-    return failed || keys.values().stream().allMatch(own -> own.contested);
+    return failed || keys.isEmpty();
   }
 
   public boolean holds(Key key) {
@@ -110,18 +95,15 @@ public final class LocalValidators {
   /** S3: after a failed write, no key signs again. */
   public void fail() {
     failed = true;
-    keys.values().forEach(own -> own.voting = false);
+    ascending.forEach(own -> own.voting = false);
   }
 
-  /**
-   * S3: on starting and on entering a set, the logs' votes for it are held. So are a contested
-   * key's, since repeating a signature makes no new one.
-   */
+  /** S3.2: on starting and on entering a set, the logs' votes for it are held. */
   public void repeatLoggedVotes() {
     if (failed) {
       return;
     }
-    for (LocalValidator own : keys.values()) {
+    for (LocalValidator own : ascending) {
       for (Ballot ballot : own.log.votes()) {
         if (ballot.position().setId() == votes.position().setId()) {
           order(own, new SigningRequest.Repeat(own.key, ballot));
@@ -135,14 +117,13 @@ public final class LocalValidators {
     List<Ballot> cast = new ArrayList<>();
     for (LocalValidator own : active()) {
       if (own.voting
-          && hasListened(own)
+          && !isListening(own)
           && clock.slot() >= 0
           && rule.apply(own) instanceof Ballot ballot
           && own.mayCast(ballot)
           && isMember(own)
           && isRoundOpen()) {
         order(own, new SigningRequest.Cast(own.key, ballot));
-        own.noteVoted(ballot);
         cast.add(ballot);
       }
     }
@@ -157,241 +138,52 @@ public final class LocalValidators {
         || heartbeats.hasQuorum(beat -> beat.position().equals(here));
   }
 
-  /** S4, for the current slot. */
-  boolean mayAuthor(Key key, long slot) {
-    LocalValidator own = keys.get(key);
-    if (own == null || failed || own.contested || !own.log.trusted() || !own.log.maySeal(slot)) {
-      return false;
-    }
-    if (mayHaveBegunBeforeStart(own, slot)) {
-      return false;
-    }
-    if (own.isAheadOf(votes.position()) || waitsToCatchUp()) {
-      return false;
-    }
-    if (!hasListened(own) && clock.timerMillis() < own.twins.quietMillis()) {
-      return false;
-    }
-    if (!hasListened(own) && progress.isCaughtUp() && !progress.hasFinalityStalled()) {
-      return false;
-    }
-    if (!hasListened(own) && clock.timerMillis() < answeredMillis()) {
-      return false;
-    }
-    if (!isMember(own) && clock.timerMillis() < own.calls.heardMillis()) {
-      return false;
-    }
-    if (mayBeReplaced(own)) {
-      return false;
-    }
-    if (heartbeats.agreeOnTheTime()) {
-      return true;
-    }
-    return own.voting
-        && hasListened(own)
-        && !(clock.isLed() && progress.slotsSinceFinality() >= LED_ALONE_SLOTS)
-        && !(tree.finalized().number() == 0 && slot > LED_ALONE_SLOTS)
-        && isBorneOut(slot);
-  }
-
-  /**
-   * S4: it has followed the rounds by headers alone, or has yet to follow them. The authors of a
-   * set that is yet to take over do not wait for ever, since the members may have skipped without
-   * them.
-   */
-  private boolean waitsToCatchUp() {
-    if (progress.isCaughtUp()) {
-      return false;
-    }
-    Position here = votes.position();
-    if (mayHaveMissedSkip()) {
-      return heartbeats.anHonestMemberGivesOnly(said -> said.setId() > here.setId());
-    }
-    return !votes.view(here.round() - 1).estimate().isValid()
-        || heartbeats.anHonestMemberGivesOnly(said -> said.isAfter(here));
-  }
-
-  /** S4, S16: it has long been trying to catch up, and its head's children are a later set's. */
-  boolean mayHaveMissedSkip() {
-    return !progress.isCaughtUp()
-        && !tree.head().areChildrenInCurrentSet()
-        && progress.slotsSinceFinality() >= LEASE_SLOTS;
-  }
-
-  /** S4: a standby may be sealing with the key. */
-  private boolean mayBeReplaced(LocalValidator own) {
-    boolean isYielding = own.standby.isYielding();
-    return clock.timerMillis() < own.standby.failbackMillis()
-        || (isYielding && !progress.hasHeadStalled())
-        || ((isYielding || hasOutrunLease(own))
-            && heartbeats.countBackers(isMember(own)) < backersNeeded());
-  }
-
-  /**
-   * S4: more than f keep the rest of this set from going on with a standby. But if they have
-   * precommitted a change block, the next set may be going on without them.
-   */
-  int backersNeeded() {
-    long round = votes.position().round();
-    boolean mayHaveHandedOver =
-        endsSet(votes.view(round - 1).estimate()) || endsSet(votes.view(round).ghost());
-    return mayHaveHandedOver ? votes.set().threshold() : votes.set().tolerated() + 1;
-  }
-
-  private static boolean endsSet(@Nullable LiveBlock block) {
+  static boolean endsSet(@Nullable LiveBlock block) {
     return block != null && !block.isFinalized() && block.header.announcement() != null;
   }
 
-  private boolean hasOutrunLease(LocalValidator own) {
-    return own.voting && progress.slotsIntoLease(clock.slot()) >= LEASE_SLOTS;
+  /** S2: no earlier run can have signed for such a slot, if the clocks were right. */
+  boolean isNew(long slot) {
+    return isNew(slot, startedMillis);
   }
 
-  /**
-   * S4.1: a quorum has voted in this round, and so gone on to the next position. The node is about
-   * to act on that. If it has been away, a standby that is cut off at this moment would sign on.
-   */
-  public void noteQuorumAt(Position round, Position next, Header finalized, Header votedFor) {
-    // A suspended machine's timer stands still, so it wakes in an old slot (B1.1). So may its wall
-    // clock, but each block has taken a slot. A block's own slot alone may be a fast clock's.
-    long borneOut =
-        Math.max(clock.wallSlot(), finalized.slot() + votedFor.number() - finalized.number());
-    long slot = Math.max(clock.slot(), Math.min(votedFor.slot(), borneOut));
-    for (LocalValidator own : keys.values()) {
-      if (own.voting
-          && (progress.isOutOfStepIn(slot) || own.isUnserved())
-          && own.standby.hasMissed(round)
-          && !heartbeats.quorumIsNotPast(votes.position())) {
-        own.standby.standAsideUntil(clock.timerMillis() + standbyWaitMillis());
-        if (progress.slotsIntoLease(slot) >= LEASE_SLOTS
-            || own.hasLongBeenUnserved(clock.timerMillis())
-            || own.standby.isYielding()) {
-          beginYieldingDurably(own, votedFor);
-        }
-      }
-      if (own.standby.standsAside(clock.timerMillis())) {
-        own.standby.passFrom(next);
-      }
-    }
-  }
-
-  private void beginYielding(LocalValidator own) {
-    own.standby.beginYielding(clock.timerMillis() + FAILBACK_SLOTS * params.slotMillis());
-  }
-
-  /**
-   * S4.1: the log tells the next run too, unless it holds a slot that fast clocks had reached: such
-   * a floor would bar the key for long. A pair's signer keeps a floor of its own (G8.3).
-   */
-  private void beginYieldingDurably(LocalValidator own, Header cause) {
-    beginYielding(own);
-    if (!(own instanceof SharedValidator)
-        && own.log.trusted()
-        && !own.log.isLeftYielding()
-        && own.log.yieldingFloor() <= cause.slot() + LEASE_SLOTS) {
-      order(own, new SigningRequest.Yield(own.key));
-    }
-  }
-
-  /** S4: by when a twin would have answered, since a quorum has been within earshot. */
-  private long answeredMillis() {
-    return heartbeats.agreedMillis() + 2 * params.gossipMillis();
-  }
-
-  /**
-   * An earlier run may have sealed such a slot, which a rolled-back log would not show (S4). A key
-   * that the chain has done without can afford to allow for a clock that was fast, too.
-   */
-  private boolean mayHaveBegunBeforeStart(LocalValidator own, long slot) {
+  private boolean isNew(long slot, long sinceMillis) {
     long slotAgeMillis = clock.nowMillis() - params.slotStartMillis(slot);
-    long marginMillis =
-        own.hasRejoined && !(own instanceof SharedValidator)
-            ? (AHEAD_SLOTS + clock.nearSlots() + 1) * params.slotMillis()
-            : SlotClock.CLOCK_ERROR_MILLIS;
-    return clock.timerMillis() - startedMillis < marginMillis + slotAgeMillis;
+    return clock.timerMillis() - sinceMillis >= SlotClock.CLOCK_ERROR_MILLIS + slotAgeMillis;
   }
 
   /** S4: whether the slot is near enough to the confirmed clock. */
   boolean isBorneOut(long slot) {
-    return params.slotStartMillis(slot - AHEAD_SLOTS) <= clock.confirmedMillis();
+    return params.slotStartMillis(slot)
+        <= clock.confirmedMillis() + AHEAD_UNITS * params.unitMillis();
   }
 
   void seal(Key key, UnsealedHeader header) {
     order(requireNonNull(keys.get(key)), new SigningRequest.Seal(key, header, finalizedSlot()));
   }
 
-  /** This process has sealed the header, with one of its keys. */
-  public void noteOwn(Header header) {
-    ownSeals.add(header);
-  }
-
   /** S6.2 and S8.1: the current set has replaced this one. */
   public void noteSetChanged(ValidatorSet before) {
-    noteRoundEntered();
-    for (LocalValidator own : keys.values()) {
-      own.calls.stop();
+    for (LocalValidator own : ascending) {
       if (own.mayHaveLeftSet) {
         silence(own);
       }
-      if (own.claimant != null && !before.contains(own.key) && isMember(own)) {
+      if (!before.contains(own.key) && isMember(own)) {
         own.claimant.quiet.noteJoinedSet(clock.timerMillis());
       }
-      if (!before.contains(own.key) || !isMember(own)) {
-        own.twins.startOver(votes.position().setId(), clock.timerMillis());
+      if (!before.contains(own.key)) {
+        own.listening.beginAgain();
       }
     }
   }
 
-  /** S6.2: the node has been away, and a standby may have been started meanwhile. */
-  public void listenAgain() {
-    keys.values().forEach(own -> own.twins.listenAfterAbsence());
-  }
-
-  /**
-   * S6.2: the node is about to leave its round, or its set. A round that ends late may be old news,
-   * and a standby at work in the next, unless a quorum has lately been heard in this one.
-   */
-  public void noteRoundEnded(Header ghost) {
-    if (progress.endsRoundLate(ghost) && !heartbeats.quorumIsNotPast(votes.position())) {
-      listenAgain();
-    }
-  }
-
-  /** S4: the node holds the votes that ended a round. */
-  void noteInStep() {
-    progress.noteInStep();
-  }
-
-  void noteRoundEntered() {
-    progress.noteRoundEntered();
-  }
-
-  /** S6.2: whether the lease had run out, and F's move to this block brings it back. */
-  public boolean renewsLease(Header block) {
-    long oldestSlot = clock.slot() - LEASE_SLOTS;
-    return clock.finalizedSlot() <= oldestSlot && block.slot() > oldestSlot;
-  }
-
-  /** S6.2: a key that voted for the block that ends a stall has not been away. */
-  public void listenAgainUnlessVotedFor(BlockId block) {
-    for (LocalValidator own : keys.values()) {
-      if (own.log.votes().stream().noneMatch(vote -> vote.target().equals(block))) {
-        own.twins.listenAfterAbsence();
-      }
-    }
-  }
-
-  /** When, on the timer, a key may next stop waiting for a twin. */
+  /** When, on the timer, a key may next stop listening or yielding. */
   public long nextWaitMillis() {
-    long next = upcoming(answeredMillis());
-    for (LocalValidator own : keys.values()) {
-      long due =
-          own.twins.hasShownItself() ? own.twins.listenedMillis() : own.twins.mayBeatMillis();
-      next = Math.min(next, Math.min(upcoming(due), upcoming(own.twins.quietMillis())));
-      next = Math.min(next, upcoming(own.calls.mayCallMillis()));
-      next = Math.min(next, upcoming(own.calls.heardMillis()));
-      next = Math.min(next, upcoming(own.standby.failbackMillis()));
-      if (own.anchor != null) {
-        next = Math.min(next, upcoming(standbyMillis(own)));
+    long next = Long.MAX_VALUE;
+    for (LocalValidator own : active()) {
+      if (!own.isAdmitted()) {
+        next = Math.min(next, upcoming(own.listening.endMillis(isMember(own))));
+        next = Math.min(next, upcoming(own.listening.yieldsUntilMillis()));
       }
     }
     return next;
@@ -401,135 +193,67 @@ public final class LocalValidators {
     return timerMillis > clock.timerMillis() ? timerMillis : Long.MAX_VALUE;
   }
 
-  /** S5: F has moved to a block that was marked at this position. */
-  public void noteMark(Position mark) {
-    ownSeals.removeIf(header -> header.number() <= tree.finalized().number());
-    long ageMillis = clock.nowMillis() - params.slotStartMillis(finalizedSlot());
-    for (LocalValidator own : active()) {
-      own.standby.noteFinalized(clock.timerMillis() - ageMillis);
-      own.mayHaveLeftSet &= !tree.finalized().isFresh;
-      if (!own.voting && own.anchor == null && tree.finalized().isFresh) {
-        own.anchor = mark;
-        own.anchoredMillis = clock.timerMillis();
-      }
-    }
-  }
-
-  /** S5, for the keys that make no claims. */
-  public boolean rejoin() {
-    boolean any = false;
-    for (LocalValidator own : active()) {
-      if (own.claimant == null && mayRejoin(own)) {
-        rejoin(own, requireNonNull(own.anchor));
-        any = true;
-      }
-    }
-    return any;
-  }
-
-  /** S5's conditions. */
-  boolean mayRejoin(LocalValidator own) {
-    return own.anchor != null
-        && votes.position().isAfter(own.anchor)
-        && (own.log.trusted() || clock.timerMillis() >= standbyMillis(own));
-  }
-
-  /** S5's steps, which S14 shares. */
-  void rejoin(LocalValidator own, Position floor) {
-    long slotFloor = own.log.trusted() ? 0 : confirmedSlot() + SigningLog.LOST_LOG_SLOTS;
-    if (!own.log.trusted()) {
-      own.standby.passFrom(votes.position());
-      beginYielding(own);
-    }
-    order(own, new SigningRequest.Trust(own.key, floor, slotFloor));
-    own.hasRejoined |= !own.voting;
-    own.setVoting(true);
-  }
-
   void silence(LocalValidator own) {
-    own.setVoting(false);
-    if (own.claimant != null) {
-      own.claimant.noteSilent(clock.timerMillis());
-    }
+    own.silence(clock.timerMillis());
   }
 
-  /** S5: by then a process that it replaces has answered, or knows that it has been away. */
-  private long standbyMillis(LocalValidator own) {
-    return own.anchoredMillis + standbyWaitMillis();
-  }
-
-  private long standbyWaitMillis() {
-    return (clock.nearSlots() + 2) * params.slotMillis();
-  }
-
-  /** S6: a vote has come to be held, which may be one that this node does not remember signing. */
+  /**
+   * S6.1: a vote has come to be held, which may be one that this node does not remember signing.
+   */
   public void noteHeld(Vote vote) {
     LocalValidator own = keys.get(vote.voter());
     if (own != null && !failed && own.log.misses(vote.ballot())) {
       order(own, new SigningRequest.Distrust(own.key, vote.ballot()));
+      own.mayRegainTrust = false;
       silence(own);
-      own.twins.noteUnknown(vote.ballot());
     }
   }
 
-  /** S6: whatever a key signed about a fresh block, no earlier run of this node can have signed. */
-  public void contest(List<HeaderAdmission.Seal> newSeals) {
-    for (LocalValidator own : active()) {
-      heartbeats.of(own.key).stream()
-          .filter(heartbeats::agrees)
-          .forEach(held -> own.noteAgreeing(held, clock.timerMillis()));
-      List<Beat> foreign = heartbeats.of(own.key).stream().filter(own::isForeign).toList();
-      if (!foreign.isEmpty()) {
-        own.twins.noteForeign(clock.timerMillis());
-      }
-      boolean voted = own.twins.hasForeignFreshVote(votes, tree);
-      List<HeaderAdmission.Seal> seals =
-          newSeals.stream().filter(seal -> seal.author().equals(own.key)).toList();
-      for (HeaderAdmission.Seal seal : seals) {
-        if (own.log.maySeal(seal.header().slot())) {
-          // Its log is an old copy, and may lack later seals too (S4.1).
-          beginYieldingDurably(own, seal.header());
-        }
-      }
-      boolean sealed =
-          seals.stream().anyMatch(seal -> seal.isFresh() && !ownSeals.contains(seal.header()));
-      boolean beat =
-          foreign.stream()
-              .anyMatch(held -> tree.isFresh(held.head()) || own.twins.needsNoFreshHead(held));
-      if (voted || sealed || beat) {
-        order(own, new SigningRequest.Distrust(own.key, null));
-        silence(own);
-        own.contested = true;
-        if (own.claimant != null) {
-          own.claimant.drop();
-        }
+  /** S6.2: this heartbeat of the key has come to be held. */
+  public void noteHeld(Key key, Beat beat) {
+    if (find(key) instanceof LocalValidator own
+        && own.isTwins(beat)
+        && heartbeats.agrees(beat)
+        && beat.standing() != Beat.Standing.UNTRUSTED) {
+      long sinceMillis =
+          own instanceof SharedValidator shared ? shared.startedMillis : startedMillis;
+      own.listening.hear(tree.isFresh(beat.head()), clock.timerMillis());
+      if (!own.isAdmitted() && isNew(beat.slot(), sinceMillis)) {
+        own.listening.yieldUnlessItOutranks(beat, own.voting, clock.timerMillis());
       }
     }
   }
 
-  /** G8.1: what the keys have said in held heartbeats that this process did not ask for. */
-  public List<Beat> beatsFromElsewhere() {
-    return active().stream()
-        .flatMap(own -> heartbeats.of(own.key).stream().filter(beat -> !own.twins.hasSigned(beat)))
-        .toList();
+  /** G8.1: whether it is of one of these keys, and this node did not ask to have it signed. */
+  public boolean isFromElsewhere(Heartbeat heartbeat) {
+    return find(heartbeat.member()) instanceof LocalValidator own
+        && !own.listening.hasSigned(heartbeat.beat());
+  }
+
+  /** S7: the key signs nothing but heartbeats, and those say {@code untrusted}. */
+  boolean standsDown(LocalValidator own) {
+    return !own.log.trusted()
+        || own.isAheadOf(votes.position())
+        || isYielding(own)
+        || own.isFenced(estimate());
+  }
+
+  /** S6.2. */
+  boolean isYielding(LocalValidator own) {
+    return clock.timerMillis() < own.listening.yieldsUntilMillis();
   }
 
   /** S8. */
   public boolean resume() {
-    if (clock.slot() < 0 || clock.nowMillis() < resumeMillis()) {
+    List<LocalValidator> ready =
+        active().stream()
+            .filter(own -> !own.voting && !standsDown(own) && !isListening(own))
+            .toList();
+    if (ready.isEmpty() || !heartbeats.hasQuorum(this::vouches)) {
       return false;
     }
-    boolean any = false;
-    for (LocalValidator own : active()) {
-      if (!own.voting
-          && own.log.trusted()
-          && heartbeats.hasQuorum(this::vouches)
-          && !own.isFenced(estimate())) {
-        own.resume(votes.position());
-        any = true;
-      }
-    }
-    return any;
+    ready.forEach(own -> own.resume(votes.position()));
+    return true;
   }
 
   /**
@@ -538,7 +262,7 @@ public final class LocalValidators {
    */
   public boolean clearResumed() {
     boolean any = false;
-    for (LocalValidator own : keys.values()) {
+    for (LocalValidator own : ascending) {
       if (own.mayHaveLeftSet
           && votes.position().isAfter(requireNonNull(own.resumedAt))
           && hasLastRoundKeptTheSet()) {
@@ -560,40 +284,22 @@ public final class LocalValidators {
         .anyMatch(own -> own.voting && !own.passesAt(votes.position()) && named.contains(own.key));
   }
 
-  /** When S8 may first apply in the current slot: its heartbeats have had 2T to arrive. */
-  public long resumeMillis() {
-    return params.slotStartMillis(clock.slot()) + 2 * params.gossipMillis();
-  }
-
-  /** S6.4: brings up to date which keys call, and gives all that may sign heartbeats. */
-  List<LocalValidator> beating() {
-    boolean maySoonSeal = !progress.isCaughtUp() || progress.isStallNear();
-    for (LocalValidator own : active()) {
-      if (maySoonSeal && heartbeats.isIncoming(own.key)) {
-        own.calls.keepCalling(clock.timerMillis());
-      } else {
-        own.calls.stop();
-      }
-    }
-    return active().stream().filter(own -> isMember(own) || own.calls.isCalling()).toList();
-  }
-
   /** The member keys that may sign, in ascending order. */
   public List<LocalValidator> members() {
     return active().stream().filter(this::isMember).toList();
   }
 
   public List<KeyState> states() {
-    return keys.values().stream()
+    return ascending.stream()
         .map(own ->
             new KeyState(
                 own.key,
                 isMember(own),
                 own.log.trusted(),
                 own.voting,
-                own.contested,
+                !own.isAdmitted() && own.listening.hasProofOfTwin(clock.timerMillis()),
                 tenureOf(own),
-                own.claimant == null ? null : own.claimant.claim()))
+                own.claimant.claim()))
         .toList();
   }
 
@@ -621,6 +327,7 @@ public final class LocalValidators {
   public void replace(Collection<? extends LocalValidator> held) {
     keys.clear();
     held.forEach(own -> keys.put(own.key, own));
+    ascending = List.copyOf(new TreeMap<>(keys).values());
   }
 
   /** S2. */
@@ -629,24 +336,22 @@ public final class LocalValidators {
       order(own, new SigningRequest.Trust(own.key, Position.ZERO, 0));
     }
     own.setVoting(progress.isCaughtUp());
-    requireNonNull(own.claimant).lease.skipWait();
-    if (own.voting && isMember(own)) {
-      own.twins.skipListening();
-    }
+    own.claimant.lease.skipWait();
   }
 
-  private boolean hasListened(LocalValidator own) {
-    return clock.timerMillis() >= own.twins.listenedMillis();
+  /** S6.2. */
+  boolean isListening(LocalValidator own) {
+    return !own.isAdmitted() && clock.timerMillis() < own.listening.endMillis(isMember(own));
+  }
+
+  @Nullable LocalValidator find(Key key) {
+    return failed ? null : keys.get(key);
   }
 
   private boolean vouches(Beat beat) {
     return beat.standing() != Beat.Standing.UNTRUSTED
         && tree.isFresh(beat.head())
         && !beat.position().isAfter(votes.position());
-  }
-
-  private long confirmedSlot() {
-    return params.slotAt(clock.confirmedMillis());
   }
 
   private long finalizedSlot() {
@@ -657,22 +362,13 @@ public final class LocalValidators {
     return votes.set().contains(own.key);
   }
 
-  LocalValidator get(Key key) {
-    return requireNonNull(keys.get(key));
-  }
-
-  /** With the contested ones. */
-  Collection<LocalValidator> all() {
-    return failed ? List.of() : keys.values();
-  }
-
   /** In ascending order, as F9 signs. */
   Collection<LocalValidator> active() {
-    return failed ? List.of() : keys.values().stream().filter(own -> !own.contested).toList();
+    return failed ? List.of() : ascending;
   }
 
   void order(LocalValidator own, SigningRequest order) {
-    own.apply(order);
+    own.record(order);
     writes.queue(order);
   }
 }

@@ -23,12 +23,10 @@ import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Show;
 import kestrel.protocol.pair.SignerMessage.ShowBlock;
 import kestrel.protocol.pair.SignerMessage.ShowVotes;
-import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Tried;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.vote.Position;
-import kestrel.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scheduler {
   /** Failing over, a node so far behind its partner must not take the keys' places. */
-  private static final int BEHIND_SLOTS = 3;
+  private static final int BEHIND_UNITS = 3;
 
   private static final int MAX_TRIAL_BODIES = 1024;
 
@@ -113,7 +111,6 @@ final class Scheduler {
     decisions.deliveries.removeIf(delivery -> delivery.node() == seat.index);
     Seat partner = attendance.partnerOf(seat);
     partner.trial = null;
-    partner.isSteadyNew = true;
     for (Seat.Open open : List.copyOf(partner.open.values())) {
       Seat.Open again = passOn(partner, open.wish);
       again.isApproved = open.isApproved;
@@ -134,7 +131,7 @@ final class Scheduler {
       if (progress.finalizedSlot() > seat.finalizedSlot()) {
         partner.unmetMillis.clear();
         seat.fetchingMillis = 0;
-        seat.followedMillis += Math.min(nowMillis - seat.finalizedMillis, params.slotMillis());
+        seat.followedMillis += Math.min(nowMillis - seat.finalizedMillis, params.unitMillis());
         seat.finalizedMillis = nowMillis;
       }
       seat.noteProgress(progress);
@@ -151,10 +148,6 @@ final class Scheduler {
         case Show show -> shown(seat, show);
         case Trial trial -> passOnTrial(seat, trial);
         case Tried tried -> tried(seat, tried);
-        case Steady steady -> {
-          seat.steady = steady;
-          seat.isSteadyNew = true;
-        }
         default -> {}
       }
     }
@@ -169,7 +162,6 @@ final class Scheduler {
       seat.open.values().removeIf(open -> !open.isApproved && !isSignable.test(open.wish));
       stalls.dropOvertakenDraft(seat, nowMillis);
       takeArrivals(seat);
-      passOnSteady(seat);
       askForFrontiers(seat);
       if (stalls.askOfObjector(seat) instanceof Ask ask) {
         send(seat, ask);
@@ -241,7 +233,8 @@ final class Scheduler {
     if (!isSignable.test(wish)) {
       decisions.late.computeIfAbsent(seat, _ -> new ArrayList<>()).add(wish);
     } else if (failsOver) {
-      if (!partner.isPresent() || partner.finalizedSlot() <= seat.finalizedSlot() + BEHIND_SLOTS) {
+      if (!partner.isPresent()
+          || partner.finalizedSlot() <= seat.finalizedSlot() + params.slotsIn(BEHIND_UNITS)) {
         approvedAlone += approve(seat, wish);
       }
     } else if (partner.open.get(wish.kind()) instanceof Seat.Open same && isSame(same.wish, wish)) {
@@ -267,13 +260,6 @@ final class Scheduler {
     seat.open.put(wish.kind(), open);
     send(attendance.partnerOf(seat), wish);
     return open;
-  }
-
-  private void passOnSteady(Seat seat) {
-    if (seat.isSteadyNew && seat.steady instanceof Steady last && seat.steadies.take(nowMillis)) {
-      seat.isSteadyNew = false;
-      send(attendance.partnerOf(seat), last);
-    }
   }
 
   private void answered(Seat seat, Answer answer) {
@@ -323,8 +309,7 @@ final class Scheduler {
     if (seat.progress instanceof Progress told) {
       frontierOf(seat).nodeShows(show, told);
     }
-    if (show instanceof ShowVotes(List<Vote> votes)) {
-      seat.noteEndOfSet(votes);
+    if (show instanceof ShowVotes) {
       seat.askedForVotesMillis = Long.MAX_VALUE;
     }
     boolean isForSigner =
@@ -444,7 +429,7 @@ final class Scheduler {
       }
       Trial trial = new Trial(whole.id(), whole.parent(), whole.slot(), whole.author(), bodies);
       seat.trial = trial;
-      seat.trialEndsMillis = nowMillis + params.slotMillis() / 2;
+      seat.trialEndsMillis = nowMillis + params.unitMillis() / 2;
       send(attendance.partnerOf(seat), trial);
     }
   }
@@ -468,7 +453,7 @@ final class Scheduler {
     Pair standing =
         new Pair(partnerState(seat), drafts(seat), partner.lastBans(), dispute.text(nowMillis));
     boolean isDue =
-        !standing.equals(seat.told) || nowMillis - seat.toldMillis >= params.slotMillis();
+        !standing.equals(seat.told) || nowMillis - seat.toldMillis >= params.unitMillis();
     if (!seat.isConnected || !isDue) {
       return Stream.of();
     }
