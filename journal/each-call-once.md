@@ -54,6 +54,8 @@ It includes the store's gains. The old node's run was made earlier, and not in t
 | Catching up, warm: blocks a second, and µs a transaction | 8.9, 200 | 17.9, 97 |
 | The costliest valid block, ms | Not run | 415 |
 
+`bin/lab diff` with the lanes on and blocks of 2,000 showed no mismatch in 1.2 million transactions (seeds 470108 and 470109).
+
 ## What is left
 
 - 15 to 25 ms of each import lie outside the importer: the wire, rebuilding or fetching the body, the notice and the client's read. We did not find how they divide.
