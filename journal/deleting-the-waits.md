@@ -57,3 +57,16 @@ Its time to vote fell, since a new claim is now sent at once, and an admitted ke
 - A lost log bars 16 slots, not 32. So the chain's time may go back by 10 slots, not 12, before such a key could seal a slot again.
 - A restored machine no longer waits 20 slots on seeing a seal that its log lacks. It waits until six slots past the head.
 - A standby of `25bae47e` makes no claim, so a newer machine notices it only by its votes. Fail over only between machines that both make claims.
+
+## What was seen
+
+| Tried | Result |
+|---|---|
+| Failover to an empty machine, on real processes with slots of 1 s: Ordo to Kestrel, and back | From catching up, each standby voted after 2.9 slots. Their first seals came after 19.8 and 21.8, which includes waiting for a turn |
+| The same to a pair, simulated 40 times | From its start it voted after 4 or 5 slots, and once after 6 |
+| A backup in a stall that needs its key, simulated 400 times | Finality returned within 4 slots of the old machine |
+| The first stall, on real processes, 3 times | Finality returned each time |
+| 3,000 generated scripts on both clients | No difference |
+
+The second stall's recipe, on two real Ordos, no longer stalled while both ran. But the copy had caught up by two old rounds, took that for quiet, and won three of seven keys. Finality then stopped when the copy did.
+The cure is to count no round towards a key's quiet until its node is caught up.
