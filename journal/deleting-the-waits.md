@@ -69,4 +69,10 @@ Its time to vote fell, since a new claim is now sent at once, and an admitted ke
 | 3,000 generated scripts on both clients | No difference |
 
 The second stall's recipe, on two real Ordos, no longer stalled while both ran. But the copy had caught up by two old rounds, took that for quiet, and won three of seven keys. Finality then stopped when the copy did.
-The cure is to count no round towards a key's quiet until its node is caught up.
+So no round counts towards a key's quiet until its node is caught up. With that the recipe passed, in one run. `rolling-upgrade` passed too, with a longest pause of 1.2 slots.
+
+The simulator found no second signature in its fresh runs, which are still far fewer than 20,000. Four failed on progress:
+
+- Seed 7101, run 2566: in a stall of hundreds of change blocks, beside a traitor, one node stopped importing. We suspect the limits on a crowded tree (F10).
+- Seed 7202 with pairs, run 279: a pair that had just been admitted became its set's only member, and waited out its six slots. A pair's node is not told of a launch, so the mend for launched keys does not reach it.
+- Runs 405 and 1119 of that seed: a pair's alarm took over two slots. These are not traced.
