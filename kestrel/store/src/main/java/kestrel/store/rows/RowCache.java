@@ -156,16 +156,35 @@ final class RowCache {
    * Finds room for the successors of these rows, so that they are made where they will stay. Nobody
    * finds one until it is {@link #put}.
    */
-  synchronized void reserve(long firstId, List<RowEdit> edits, Row[] room) {
-    for (int i = 0; i < room.length; i++) {
-      int length = edits.get(i).old.length();
-      boolean isPatched = edits.get(i).mask != null;
-      int extent = Row.extent(length, isPatched);
-      room[i] =
-          fits(extent)
-              ? newEntry(firstId + i, length, isPatched)
-              : new Row(new byte[extent], 0, length, isPatched);
+  void reserve(long firstId, List<RowEdit> edits, Row[] room) {
+    synchronized (this) {
+      for (int i = 0; i < room.length; i++) {
+        int length = edits.get(i).old.length();
+        boolean isPatched = edits.get(i).mask != null;
+        int extent = Row.extent(length, isPatched);
+        room[i] =
+            fits(extent)
+                ? newEntry(length, isPatched)
+                : new Row(new byte[extent], 0, length, isPatched);
+      }
     }
+    // Each of these waits for memory, which other threads must not queue behind.
+    for (int i = 0; i < room.length; i++) {
+      if (fits(room[i].extent())) {
+        writeHead(firstId + i, room[i]);
+      }
+    }
+  }
+
+  /**
+   * The id comes last. If the slab is dropped before that, it seems to end here, and the slots of
+   * its later rows are left stale.
+   */
+  private static void writeHead(long id, Row row) {
+    I32.set(
+        row.bytes(), row.start() - Integer.BYTES, row.isPatched() ? ~row.length() : row.length());
+    VarHandle.releaseFence();
+    I64.set(row.bytes(), row.start() - HEAD_BYTES, id);
   }
 
   private boolean fits(int extent) {
@@ -228,6 +247,7 @@ final class RowCache {
     boolean branchesFit = branchBytes <= (long) maxSlabs * slabBytes / 2;
     for (int at = FIRST_ENTRY; at + HEAD_BYTES <= slab.length && idAt(slab, at) != 0; ) {
       long id = idAt(slab, at);
+      VarHandle.acquireFence();
       Row row = rowAt(slab, at);
       int index = find(id);
       long slot = index < 0 ? EMPTY : slots.get(index);
@@ -245,12 +265,13 @@ final class RowCache {
   }
 
   private void append(long id, Row row, boolean branch) {
-    Row copy = newEntry(id, row.length(), row.isPatched());
+    Row copy = newEntry(row.length(), row.isPatched());
+    writeHead(id, copy);
     System.arraycopy(row.bytes(), row.start(), copy.bytes(), copy.start(), row.extent());
     index(id, copy, branch);
   }
 
-  private Row newEntry(long id, int length, boolean isPatched) {
+  private Row newEntry(int length, boolean isPatched) {
     if (filled + HEAD_BYTES + Row.extent(length, isPatched) > slabBytes) {
       if (nextSlab - oldestSlab == maxSlabs) {
         dropOldest(false);
@@ -263,8 +284,6 @@ final class RowCache {
     }
     int number = (int) (nextSlab - 1) & NUMBER_MASK;
     byte[] slab = slab(number);
-    I64.set(slab, filled, id);
-    I32.set(slab, filled + Long.BYTES, isPatched ? ~length : length);
     Row row = new Row(slab, filled + HEAD_BYTES, length, isPatched);
     filled += HEAD_BYTES + row.extent();
     return row;

@@ -115,22 +115,31 @@ final class RowLayout implements NodeSink {
     for (int i = 0; i < room.length; i++) {
       bases[i] = Patch.baseOf(edits.get(i).old);
     }
+    long firstId = takeIds(edits, bases);
+    cache.reserve(firstId, edits, room);
     synchronized (this) {
-      long firstId = NewRows.id(serial, rows.size());
-      cache.reserve(firstId, edits, room);
       for (int i = 0; i < room.length; i++) {
-        long oldId = edits.get(i).oldId;
-        add(room[i]);
-        if (!room[i].isPatched()) {
-          replace(oldId, bases[i]);
-        } else if (bases[i] != NewRows.NO_ROW) {
-          replace(oldId, NewRows.NO_ROW);
-        } else {
-          outdated.add(oldId);
-        }
+        rows.set(NewRows.placeOf(firstId) + i, room[i]);
       }
-      return firstId;
     }
+    return firstId;
+  }
+
+  /** For the moment each id stands for the old row, which is as long. */
+  private synchronized long takeIds(List<RowEdit> edits, long[] bases) {
+    long firstId = NewRows.id(serial, rows.size());
+    for (int i = 0; i < bases.length; i++) {
+      RowEdit edit = edits.get(i);
+      add(edit.old);
+      if (edit.mask == null) {
+        replace(edit.oldId, bases[i]);
+      } else if (bases[i] != NewRows.NO_ROW) {
+        replace(edit.oldId, NewRows.NO_ROW);
+      } else {
+        outdated.add(edit.oldId);
+      }
+    }
+    return firstId;
   }
 
   private synchronized long add(Row row) {
