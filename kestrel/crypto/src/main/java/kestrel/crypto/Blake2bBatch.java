@@ -8,10 +8,16 @@ import org.jspecify.annotations.Nullable;
  * written to its target by the next {@link #flush}, if not before. For one thread.
  */
 public final class Blake2bBatch {
-  public static final int MAX_MESSAGE_BYTES = 48 << 10;
+  private static final int MAX_MESSAGE_BYTES = 48 << 10;
+
+  /** A longer message would keep one lane going after the others had ended. */
+  private static final int MAX_LANE_BYTES = 2048;
+
   private static final int MIN_FOR_LANES = 2;
   static final int BLOCK_BYTES = 128;
   private static final int MAX_MESSAGES = MAX_MESSAGE_BYTES / BLOCK_BYTES;
+  private static final ThreadLocal<Blake2bBatch> OF_THREAD =
+      ThreadLocal.withInitial(Blake2bBatch::new);
 
   /** Each message fills whole blocks of it, with zeros after its end. */
   private final byte[] buffer = new byte[MAX_MESSAGE_BYTES];
@@ -24,11 +30,21 @@ public final class Blake2bBatch {
   private int filled;
   private @Nullable Blake2bLanes lanes;
 
+  private Blake2bBatch() {}
+
+  /** Flush it before waiting for a task, which may run on this thread and use it too. */
+  public static Blake2bBatch ofThisThread() {
+    return OF_THREAD.get();
+  }
+
   public byte[] buffer() {
     return buffer;
   }
 
-  /** Where in the buffer to write the next message. It may be left without an {@link #end}. */
+  /**
+   * Where in the buffer to write the next message, of up to 48 KiB. It may be left without an
+   * {@link #end}.
+   */
   public int begin(int maxLength) {
     if (filled + padded(maxLength) > buffer.length) {
       flush();
@@ -46,6 +62,10 @@ public final class Blake2bBatch {
   }
 
   public void add(byte[] message, byte[] target, int targetOffset) {
+    if (message.length > MAX_LANE_BYTES) {
+      Hash.of(message).write(target, targetOffset);
+      return;
+    }
     System.arraycopy(message, 0, buffer, begin(message.length), message.length);
     end(message.length, target, targetOffset);
   }

@@ -14,7 +14,7 @@ class Blake2bBatchTest {
   void messagesOfEveryLengthInAnyCompanyGetTheLibrarysHash(boolean inLanes) {
     VectorModule.load();
     Random random = new Random(1);
-    Blake2bBatch batch = new Blake2bBatch();
+    Blake2bBatch batch = Blake2bBatch.ofThisThread();
     byte[][] messages = new byte[2 * LENGTHS][];
     byte[] hashes = new byte[messages.length * Hash.BYTES];
     for (int i = 0; i < messages.length; i++) {

@@ -3,6 +3,7 @@ package kestrel.trie;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import kestrel.crypto.Blake2bBatch;
 import kestrel.crypto.Hash;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.scale.DecodeException;
@@ -14,8 +15,15 @@ final class ProofEntries {
 
   ProofEntries(Collection<byte[]> proof) {
     entries = HashMap.newHashMap(proof.size());
-    for (byte[] entry : proof) {
-      entries.put(Hash.of(entry), entry);
+    byte[][] all = proof.toArray(byte[][]::new);
+    byte[] hashes = new byte[Math.multiplyExact(all.length, Hash.BYTES)];
+    Blake2bBatch batch = Blake2bBatch.ofThisThread();
+    for (int i = 0; i < all.length; i++) {
+      batch.add(all[i], hashes, i * Hash.BYTES);
+    }
+    batch.flush();
+    for (int i = 0; i < all.length; i++) {
+      entries.put(Hash.read(hashes, i * Hash.BYTES), all[i]);
     }
   }
 

@@ -25,8 +25,6 @@ final class RowUpdate {
   private static final int MAX_CHANGES_PER_TASK = 96;
 
   private static final int TASKS_PER_THREAD = 4;
-  private static final ThreadLocal<Blake2bBatch> BATCHES =
-      ThreadLocal.withInitial(Blake2bBatch::new);
 
   private final RowStore rows;
   private final RowReader reader;
@@ -126,7 +124,7 @@ final class RowUpdate {
       }
     }
     // From here on this thread waits for no task, so no other one can come to use its batch.
-    Blake2bBatch batch = BATCHES.get();
+    Blake2bBatch batch = Blake2bBatch.ofThisThread();
     Row[] room = new Row[copied.size()];
     long firstId = layout.succeed(copied, room);
     for (int i = 0; i < room.length; i++) {
