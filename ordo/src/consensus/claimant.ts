@@ -1,5 +1,5 @@
 /**
- * How one key asks the chain for its term, and gives way to another process (S13 to S17). A claim
+ * How one key asks the chain for its term, and gives way to another process (S13 to S16). A claim
  * that is final admits the key. Another's greater claim in the last estimate silences it.
  * What takes the claim secret is left to a subclass, since a pair's node must ask its signer.
  */
@@ -9,13 +9,13 @@ import { compareClaims, runOf } from "../signing/claim.js";
 import type { Signer } from "../signing/signer.js";
 import type { Consensus } from "./consensus.js";
 import { isInWindow, type Counted, type Move } from "./counting.js";
-import { hasRejoinWaitEnded, rejoinNow } from "./returning.js";
+import { countBackers } from "./seals.js";
 import { comparePositions, type Position } from "./set.js";
+import { ABSENCE_UNITS, LEASE_UNITS } from "./slots.js";
 import type { TreeBlock } from "./tree.js";
 
-/** S13's constants, in units of U. */
-const TERM_LEASE_UNITS = 6;
-const ABSENCE_UNITS = 16;
+/** How far past the confirmed clock a key that has lost its log seals nothing. */
+const LOST_LOG_UNITS = 16;
 const QUIET_UNITS = 2;
 const QUIET_MOVES = 2;
 
@@ -24,7 +24,7 @@ export type Step = () => void;
 
 export abstract class Claimant {
   claim?: Challenge;
-  private claimAnchor?: Position;
+  private anchor?: Position;
   /** The base of the last claim that it withdrew. It has the withdrawal only until it draws again. */
   protected withdrawnBase = -1;
   protected withdrawal?: Challenge;
@@ -32,6 +32,8 @@ export abstract class Claimant {
   private isReplaced = false;
   private waitUntilTimer?: number;
   private barredToSlot = 0;
+  /** Every firing asks, and a chain counts a claim of each of the node's keys. */
+  private readonly ownByChain = new WeakMap<Counted[], Challenge[]>();
 
   constructor(
     protected readonly node: Consensus,
@@ -57,7 +59,7 @@ export abstract class Claimant {
   /** What it wants echoed: its claim, or else its withdrawal (S7.1, N12.1). */
   get value(): Challenge | undefined {
     const { slots, tree } = this.node;
-    const isOfUse = tree.finalized.header.number < this.withdrawnBase + slots.claimWindow;
+    const isOfUse = tree.finalized.header.number < this.withdrawnBase + 2 * slots.claimWindow;
     return this.claim ?? (isOfUse ? this.withdrawal : undefined);
   }
 
@@ -76,7 +78,9 @@ export abstract class Claimant {
   }
 
   private countedBy(block: TreeBlock): Challenge[] {
-    return this.ownAmong(this.node.counting!.ofChain(block)!);
+    const counted = this.node.counting!.ofChain(block)!;
+    if (!this.ownByChain.has(counted)) this.ownByChain.set(counted, this.ownAmong(counted));
+    return this.ownByChain.get(counted)!;
   }
 
   private ownAmong(counted: Counted[]): Challenge[] {
@@ -85,35 +89,18 @@ export abstract class Claimant {
 
   private isForeign(claim: Challenge): boolean {
     const { log, admitted } = this.signer;
+    if (claim === this.term) return false;
     const isOthers = runOf(claim) !== this.node.tree.run && compareClaims(claim, this.term) > 0;
     return isOthers && (admitted || !log.knows(claim));
   }
 
-  /** S17 */
-  allowsSeal(parent: TreeBlock): boolean {
-    const { clock, lease, rounds, set, slots, tree } = this.node;
-    const { voting } = this.signer;
-    const finalized = tree.finalized.header;
-    const ghost = rounds.ghost(rounds.current);
-    if (!this.hasWaitedToSeal()) return false;
-    if (this.isFenced(parent) || (ghost && this.isFenced(ghost))) return false;
-    if (voting && clock.slot <= finalized.slot + slots.inSlots(TERM_LEASE_UNITS)) return true;
-    if (!voting || clock.isLed || finalized.number === 0)
-      return lease.backers(this.countsAsMember) >= set.t;
-    return lease.isBacked(this.countsAsMember);
-  }
-
-  /** S16: for who backs it. */
-  private get countsAsMember(): boolean {
-    return this.node.set.has(this.signer.key) && !this.node.mayAwaitNextSet;
-  }
-
-  protected hasWaitedToSeal(): boolean {
+  /** S5 */
+  hasWaitedToSeal(): boolean {
     const { timer, slot } = this.node.clock;
     return timer >= (this.waitUntilTimer ?? Infinity) && slot > this.barredToSlot;
   }
 
-  /** S16: no run came before a launch. */
+  /** S5: no run came before a launch. */
   noteLaunch(): void {
     this.waitUntilTimer = -Infinity;
   }
@@ -133,7 +120,7 @@ export abstract class Claimant {
   }
 
   dropClaim(): void {
-    this.claim = this.claimAnchor = undefined;
+    this.claim = this.anchor = undefined;
   }
 
   /** S15's first case, and S14's claim anchor. */
@@ -141,26 +128,26 @@ export abstract class Claimant {
     const { signer } = this;
     const { log } = signer;
     const claims = this.ownAmong(counted);
-    if (this.claim && claims.includes(this.claim)) this.claimAnchor ??= mark;
+    if (this.claim && claims.includes(this.claim)) this.anchor ??= mark;
     const unknown = claims.filter(
       (it) => this.isForeign(it) && log.exceedsTerm(it) && !log.knows(it),
     );
-    if (unknown.length === 0 || signer.contested) return;
+    if (unknown.length === 0) return;
     this.isReplaced = signer.wasAdmitted;
     this.noteOvertaken(unknown.sort(compareClaims).at(-1)!);
     signer.doubt();
   }
 
-  /** The first that applies, in S18's order. */
+  /** The first that applies, in S16's order. */
   dueStep(estimate: TreeBlock): Step | undefined {
     const { node, signer } = this;
-    if (signer.contested) return this.withdrawing();
     if (signer.voting && this.isFenced(estimate)) return () => signer.fallSilent();
     if (this.isAdmissionDue) return () => this.admit();
     return (
       this.dropping() ??
       this.withdrawing() ??
       this.takingBack([...this.fences(node.tree.head), ...this.fences(estimate)]) ??
+      this.regaining() ??
       this.drawing() ??
       this.waiting()
     );
@@ -168,21 +155,26 @@ export abstract class Claimant {
 
   /** S14 */
   get isAdmissionDue(): boolean {
-    const { claimAnchor, node, signer } = this;
-    if (!claimAnchor || comparePositions(node.position, claimAnchor) <= 0) return false;
-    if (this.isOutbid(node.tree.finalized)) return false;
-    return signer.voting || hasRejoinWaitEnded(node, signer);
+    const { anchor, node } = this;
+    if (!anchor || comparePositions(node.position, anchor) <= 0) return false;
+    return !this.isOutbid(node.tree.finalized);
   }
 
   private admit(): void {
     const { clock, slots, tree } = this.node;
     const { signer } = this;
-    if (!signer.voting) {
-      this.waitUntilTimer = clock.timer + TERM_LEASE_UNITS * slots.U;
-      this.barredToSlot = tree.finalized.header.slot + slots.inSlots(TERM_LEASE_UNITS);
+    // No process came before a launch, so none can have a lease.
+    if (!signer.voting && this.waitUntilTimer !== -Infinity) {
+      this.waitUntilTimer = clock.timer + LEASE_UNITS * slots.U;
+      this.barredToSlot = tree.finalized.header.slot + slots.inSlots(LEASE_UNITS);
     }
     this.beginTerm(this.claim!);
-    rejoinNow(this.node, signer, this.claimAnchor!);
+    signer.log.raiseFloor(this.anchor!);
+    if (!signer.log.trusted) {
+      signer.log.recordSlots([], slots.at(clock.confirmed) + slots.inSlots(LOST_LOG_UNITS));
+    }
+    signer.admit();
+    this.node.logsChanged = true;
     this.isReplaced = false;
     this.dropClaim();
   }
@@ -203,16 +195,25 @@ export abstract class Claimant {
 
   /** S15.1 */
   private withdrawing(): Step | undefined {
-    const { clock, slots } = this.node;
-    const { contested, log, wasVoting } = this.signer;
+    const { clock } = this.node;
+    const { log, wasVoting } = this.signer;
     const base = this.drawnBase;
-    if (wasVoting || log.trusted || this.claimAnchor || base <= this.withdrawnBase)
-      return undefined;
-    if (!contested && clock.finalityAge < slots.inSlots(ABSENCE_UNITS)) return undefined;
+    if (wasVoting || log.trusted || this.anchor || base <= this.withdrawnBase) return undefined;
+    if (!clock.hasStoodFor(ABSENCE_UNITS)) return undefined;
     return () => {
       this.withdrawnBase = base;
       this.standBack();
       this.withdrawAt(base);
+    };
+  }
+
+  /** S15.1 */
+  private regaining(): Step | undefined {
+    const { node, signer } = this;
+    if (!signer.mayRegainTrust || this.isFenced(node.tree.finalized)) return undefined;
+    return () => {
+      signer.mayRegainTrust = false;
+      signer.log.trusted = node.logsChanged = true;
     };
   }
 
@@ -233,7 +234,7 @@ export abstract class Claimant {
   private hasWaitedToDraw(): boolean {
     const { clock, heardAtTimer = Infinity, set, slots, tree } = this.node;
     const { key, log, voting } = this.signer;
-    if (log.trusted && !this.isFenced(tree.head)) {
+    if (log.trusted && !this.isFenced(tree.head) && !this.signer.yields(clock)) {
       return voting || !set.has(key) || clock.timer >= heardAtTimer + 2 * slots.T;
     }
     const quietUnits = (clock.timer - this.quiet.sinceTimer) / slots.U;
@@ -241,19 +242,19 @@ export abstract class Claimant {
     return !this.isReplaced || (set.has(key) && quietUnits >= ABSENCE_UNITS);
   }
 
-  /** S16 */
+  /** S5 */
   private waiting(): Step | undefined {
-    const { lease, set } = this.node;
+    const { node } = this;
     const { log, voting } = this.signer;
     if (this.waitUntilTimer !== undefined || !log.trusted) return undefined;
-    if (!voting && lease.backers(this.countsAsMember) < set.t) return undefined;
+    if (!voting && countBackers(node, this.signer) < node.set.t) return undefined;
     return () => (this.waitUntilTimer = this.endOfWait());
   }
 
   protected endOfWait(): number {
     const { clock, slots, tree } = this.node;
-    const lastSlot = tree.head.header.slot + slots.inSlots(TERM_LEASE_UNITS);
-    return clock.timer + slots.start(lastSlot + 1) - clock.now;
+    const lastSlot = tree.head.header.slot + slots.inSlots(LEASE_UNITS);
+    return clock.timer + Math.max(slots.start(lastSlot + 1) - clock.now, 2 * slots.T);
   }
 
   private standBack(): void {

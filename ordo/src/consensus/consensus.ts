@@ -9,16 +9,15 @@ import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
 import { verify } from "../crypto.js";
 import type { Signer } from "../signing/signer.js";
 import type { Claimant } from "./claimant.js";
-import { Clock, STALL_AGE } from "./clock.js";
+import { Clock } from "./clock.js";
 import { Counting } from "./counting.js";
 import { Expiry, type Trust } from "./expiry.js";
 import { Heartbeats } from "./heartbeats.js";
 import { isValidJustification } from "./justification.js";
-import { Lease } from "./lease.js";
 import { OwnClaimant } from "./own-claimant.js";
 import { Rounds } from "./rounds.js";
-import { comparePositions, ValidatorSet, type Position } from "./set.js";
-import { LEASE_SLOTS, Slots, STALE_UNITS } from "./slots.js";
+import { ValidatorSet, type Position } from "./set.js";
+import { ABSENCE_UNITS, Slots, STALE_UNITS } from "./slots.js";
 import { BlockTree, type Status, type TreeBlock } from "./tree.js";
 import { Turns } from "./turns.js";
 
@@ -84,9 +83,9 @@ export class Consensus {
   readonly tree: BlockTree;
   readonly expiry: Expiry;
   /** In ascending key order. */
-  signers: Signer[];
+  signers: Signer[] = [];
+  private signersByKey = new Map<Key, Signer>();
   readonly heartbeats: Heartbeats;
-  readonly lease = new Lease(this);
   rounds: Rounds;
   /** As in `SavedChain`. */
   justifications: SavedChain["justifications"];
@@ -96,8 +95,6 @@ export class Consensus {
   /** S13.2: since when it has heard t members, and the keys whose votes it has heard until then. */
   heardAtTimer?: number;
   private readonly voters = new Set<Key>();
-  /** When the node came to its position. */
-  private enteredAtTimer = 0;
   duty?: Duty;
   /** What a signer need not be asked for again just now (G2). */
   readonly wishes = new Set<string>();
@@ -130,7 +127,7 @@ export class Consensus {
     this.slots = new Slots(genesis.params!);
     this.clock = new Clock(this.slots, start.wallMillis);
     this.challenge = start.challenge;
-    this.signers = signers.toSorted(byKey);
+    this.takeSigners(signers);
     this.turns = new Turns(this.clock, () => this.set.t);
     this.tree = new BlockTree(genesis, this.clock, this.turns, chain.finalized, chain.set.keys);
     this.expiry = new Expiry(this.clock, this.tree, start.trust);
@@ -138,13 +135,9 @@ export class Consensus {
     this.rounds = new Rounds(this.tree, chain.set, 1);
     this.justifications = chain.justifications;
     this.heartbeats = new Heartbeats(this.clock, chain.set, (key) => this.isIncoming(key));
-    this.lease.renew();
     this.startClaimants(signers.filter(({ pair }) => pair));
     this.startKeys(start.isLaunch);
     for (const signer of signers) if (start.isAdmitted && signer.voting) signer.admit();
-    for (const { key, pair, log } of start.isLaunch ? [] : signers) {
-      if (pair && log.hasYielded) this.lease.beginYielding(key);
-    }
     this.tree.beginRun(start.challenge);
     for (const { header, status } of chain.blocks) this.reload(header, status);
     for (const { header, isWhole } of savedRounds?.blocks ?? []) {
@@ -170,7 +163,7 @@ export class Consensus {
   startKeys(isLaunch: boolean): void {
     if (!isLaunch) return;
     // S6.1 may have doubted a key already, since a running node settles its launch last.
-    const signers = this.signers.filter(({ unknownVotes }) => unknownVotes.length === 0);
+    const signers = this.signers.filter(({ wasDoubted }) => !wasDoubted);
     for (const { log, claimant } of signers) {
       log.trusted = true;
       claimant?.noteLaunch();
@@ -178,32 +171,29 @@ export class Consensus {
     this.logsChanged = true;
     if (this.slot >= 0) return;
     this.caughtUp = this.isLaunched = true;
-    for (const signer of signers) {
-      signer.startVoting();
-      if (this.set.has(signer.key)) signer.noteLaunch();
-    }
+    for (const signer of signers) signer.startVoting();
   }
 
   /** G8: a signer has started, and nothing made before is fresh. */
   beginRun(signers: Signer[], challenge: Challenge): void {
-    this.signers = signers.toSorted(byKey);
+    this.takeSigners(signers);
     this.challenge = challenge;
     this.isLaunched = false;
     this.duty = undefined;
     this.tree.beginRun(challenge);
   }
 
+  private takeSigners(signers: Signer[]): void {
+    this.signers = signers.toSorted(byKey);
+    this.signersByKey = new Map(signers.map((signer) => [signer.key, signer]));
+  }
+
   signer(key: Key): Signer | undefined {
-    return this.signers.find((signer) => signer.key === key);
+    return this.signersByKey.get(key);
   }
 
   get claimants(): Claimant[] {
     return this.signers.flatMap(({ claimant }) => claimant ?? []);
-  }
-
-  /** Whether the key passes at the node's position (S4.1, S8.1). */
-  passes(signer: Signer): boolean {
-    return signer.passesAt(this.position) || this.lease.passes(signer.key);
   }
 
   get set(): ValidatorSet {
@@ -233,10 +223,10 @@ export class Consensus {
   }
 
   /** S4: the members may have skipped (S12) without the authors of a set that is yet to take over. */
-  get mayAwaitNextSet(): boolean {
+  get isLeftOut(): boolean {
     const { head, finalized } = this.tree;
     const isChangeWaiting = head !== finalized && !!(head.header.announcement || head.changeBelow);
-    return !this.caughtUp && isChangeWaiting && this.clock.finalityAge >= LEASE_SLOTS;
+    return !this.caughtUp && isChangeWaiting && this.clock.hasStoodFor(ABSENCE_UNITS);
   }
 
   /** G3: an honest member has finalized more than this node, and its votes stand for nothing here. */
@@ -249,24 +239,14 @@ export class Consensus {
     return !this.isLaunched && !this.tree.head.isFresh;
   }
 
-  /** The keys that may sign heartbeats. */
+  /** The keys whose heartbeats are echoed. */
   get beaters(): Signer[] {
-    return this.signers.filter(({ key, contested }) => !contested && this.set.has(key));
+    return this.signers.filter(({ key }) => this.set.has(key));
   }
 
-  /** S6.4: it is no member, but its set authors the head's children. */
+  /** S7: it is no member, but its set authors the head's children. */
   isIncoming(key: Key): boolean {
     return !this.set.has(key) && this.tree.head.nextAuthors.includes(key);
-  }
-
-  /** S6.4: twins that are not members go on heeding each other, even once they have sealed. */
-  noteSealing(key: Key): void {
-    if (this.set.has(key)) this.signer(key)?.noteSigning();
-  }
-
-  /** The silent keys that may take an anchor, or resume (S5, S8). */
-  get returning(): Signer[] {
-    return this.signers.filter(({ voting, contested }) => !voting && !contested);
   }
 
   /** The saved round if the chain has come far enough for it (S3.2), and otherwise 0. */
@@ -304,6 +284,7 @@ export class Consensus {
     if (!(isSigned ?? verify(beat.key, heartbeatMessage(this.genesis.hash, beat), beat.signature)))
       return false;
     this.heartbeats.hold(beat);
+    this.signer(beat.key)?.hear(beat, this);
     return true;
   }
 
@@ -340,24 +321,9 @@ export class Consensus {
     if (heard.length >= set.t) this.heardAtTimer = clock.timer;
   }
 
-  /** S6.2: the node has been away. */
-  listenAgain(): void {
-    for (const signer of this.signers) signer.listenAgain();
-  }
-
-  /** S6.2: the votes that end this round on that block may be old ones, which a peer gives in order. */
-  endsLate(block: Header): boolean {
-    const { clock, heartbeats, position } = this;
-    const lateSlots = Math.min(clock.slotsSince(this.enteredAtTimer), this.slot - block.slot);
-    const isHere = (beat: Heartbeat) =>
-      heartbeats.agrees(beat) && comparePositions(beat, position) <= 0;
-    return lateSlots >= STALL_AGE && heartbeats.members(isHere) < this.set.t;
-  }
-
   /** F6 */
   enterRound(round: number): void {
     this.rounds.enter(round);
-    this.enteredAtTimer = this.clock.timer;
     const { h0, h1 } = this.heights;
     this.heights = { h0: this.tree.finalized.header.number, h1: h0, h2: h1 };
     this.wakeTimer = undefined;
@@ -370,12 +336,11 @@ export class Consensus {
     }
   }
 
-  /** S15, S4.1: F is about to move to that block. It may be told so twice. */
+  /** S15: F is about to move to that block. It may be told so twice. */
   noteEndBy(block: TreeBlock): void {
     const mark = { setId: this.set.id, round: this.tree.marks.get(block)!.round };
     this.counting?.noteMove(block, mark);
     this.readMoves();
-    this.lease.noteEnd(mark, block.header, !!block.header.announcement);
   }
 
   /** The rule Finalize, with what follows from it by S5, S9 and S14. */
@@ -384,43 +349,26 @@ export class Consensus {
     const justification = this.tree.marks.get(block)!;
     const mark = { setId: this.set.id, round: justification.round };
     this.noteEndBy(block);
-    this.listenIfMissed(block.header);
-    if (announcement && this.endsLate(block.header)) this.listenAgain();
     const hasFollowed =
       mark.round < this.rounds.current ||
       this.rounds.poll(mark.round, PRECOMMIT).byMember.size >= this.set.t;
     this.tree.finalize(block);
-    if (hasFollowed || !this.caughtUp) this.lease.renew();
-    for (const claimant of hasFollowed ? this.claimants : []) claimant.noteFollowed();
-    this.lease.noteFinality();
     this.caughtUp ||= block.isFresh;
-    const anchor = { ...mark, atTimer: this.clock.timer };
-    for (const signer of block.isFresh ? this.returning : []) signer.anchor ??= anchor;
+    // Old rounds that it catches up by do not show whether the key is at work now.
+    for (const claimant of hasFollowed && this.caughtUp ? this.claimants : [])
+      claimant.noteFollowed();
     for (const { resumed } of block.isFresh ? this.signers : [])
       if (resumed) resumed.isCleared = true;
     this.justifications = [announcement ? justification : this.justifications[0], justification];
     if (announcement) this.changeSet(new ValidatorSet(mark.setId + 1, announcement));
   }
 
-  /** S6.2: a block that ends a stall with no vote of the key's may end a cut, and needs no jump. */
-  private listenIfMissed(next: Header): void {
-    const behind = this.slot - this.tree.finalized.header.slot;
-    const endsSet = !!next.announcement && Math.min(this.clock.finalityAge, behind) >= STALL_AGE;
-    const renewsLease = behind >= LEASE_SLOTS && this.slot < next.slot + LEASE_SLOTS;
-    if (!endsSet && !renewsLease) return;
-    for (const signer of this.signers) {
-      const hasVoted = signer.log.votes.some(({ targetHash }) => targetHash === next.hash);
-      if (!hasVoted) signer.listenAgain();
-    }
-  }
-
   private changeSet(next: ValidatorSet): void {
     this.turns.noteSetChange();
-    const joined = { setId: next.id, atTimer: this.clock.timer };
     for (const signer of this.signers) {
       // An earlier run may have voted in the new set (S8.1).
       if (signer.resumed?.isCleared === false) signer.fallSilent();
-      if (!next.has(signer.key) || !this.set.has(signer.key)) signer.beginAgain(joined);
+      if (!this.set.has(signer.key)) signer.shownAtTimer = undefined;
       if (next.has(signer.key) && !this.set.has(signer.key)) signer.claimant?.noteJoining();
     }
     this.rounds = new Rounds(this.tree, next, 1);
@@ -432,7 +380,6 @@ export class Consensus {
   private openSet(): void {
     this.heights = { h0: this.tree.finalized.header.number, h1: -1, h2: -1 };
     this.wakeTimer = undefined;
-    this.enteredAtTimer = this.clock.timer;
     for (const vote of this.savedRounds?.votes ?? []) this.hold(vote, true);
     for (const signer of this.signers) {
       const ballots = signer.log.votes.filter(({ setId, round }) => {

@@ -6,13 +6,15 @@ import type { Params } from "../codec/block.js";
 export const STALE_UNITS = 5;
 
 /** For how long after F a key may seal with nobody on its side (S4). */
-export const LEASE_SLOTS = 16;
+export const LEASE_UNITS = 6;
+
+/** After so long with no finality, or with no sign of its successor, a process stops waiting. */
+export const ABSENCE_UNITS = 16;
 
 const WINDOW_UNITS = 64;
 
 export class Slots {
   readonly millis: number;
-  readonly half: number;
   readonly width: number;
   readonly T: number;
   /** The unit of most waits, since a slot may be shorter than a trip across the network. */
@@ -27,7 +29,6 @@ export class Slots {
   constructor(private readonly params: Params) {
     const { timings } = params;
     this.millis = params.slotMillis;
-    this.half = Math.floor(this.millis / 2);
     this.width = timings?.widthMillis ?? Math.floor(this.millis / Math.max(params.ranks, 3));
     this.T = timings?.gossipMillis ?? Math.floor(this.millis / 6);
     this.U = Math.max(this.millis, 2 * this.T);
@@ -44,6 +45,11 @@ export class Slots {
   /** So many U, rounded up. */
   inSlots(units: number): number {
     return Math.ceil((units * this.U) / this.millis);
+  }
+
+  /** S7.1: the period of U in which it starts. */
+  periodOf(slot: number): number {
+    return Math.floor((slot * this.millis) / this.U);
   }
 
   start(slot: number): number {

@@ -10,22 +10,12 @@ class EarlySplitTest {
   private final Story story = new Story(4, 0);
 
   @Test
-  void aLaunchedKeyThatWasFrozenListensThoughNoBlockHasEchoedItsChallenge() {
+  void aLaunchedKeyThatWasFrozenSealsThoughNoBlockHasEchoedItsChallenge() {
     story.finalizeBy(story.nextBlock(), 1, 2, 3);
 
     freeze();
 
     assertThat(lastSlotSealedBesideOneMember()).isGreaterThan(story.finalized().slot() + 50);
-  }
-
-  @Test
-  void itHearsAStandbyWhateverHeadThatNames() {
-    story.finalizeBy(story.nextBlock(), 1, 2, 3);
-    freeze();
-
-    story.beat(0);
-
-    assertThat(story.node.status().keys().getFirst().contested()).isTrue();
   }
 
   @Test
@@ -42,7 +32,7 @@ class EarlySplitTest {
 
   private void freeze() {
     story.now += 3 * Story.SLOT;
-    story.node.run(story.now);
+    story.node.tick(story.now);
   }
 
   private long lastSlotSealedBesideOneMember() {

@@ -27,7 +27,6 @@ import kestrel.protocol.pair.SignerMessage.Rejoined;
 import kestrel.protocol.pair.SignerMessage.Sealed;
 import kestrel.protocol.pair.SignerMessage.Sign;
 import kestrel.protocol.pair.SignerMessage.Signed;
-import kestrel.protocol.pair.SignerMessage.Steady;
 import kestrel.protocol.pair.SignerMessage.Voted;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.signing.SigningLog;
@@ -37,7 +36,6 @@ import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
-import kestrel.protocol.vote.VoteKind;
 import kestrel.signer.FollowedSetFile;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
@@ -54,23 +52,17 @@ public final class PairSigner {
   private static final long MAX_SETS = 1L << 32;
 
   private final Signer signer;
-  private final boolean failsOver;
   private final RandomGenerator random;
   private final LongSupplier wallSlot;
   private final Attendance attendance;
   private final Scheduler scheduler;
   private final Rejoining rejoining;
-  private final Failback failback;
   private final ClaimDesk claims;
   private final List<SavedFrontier> savedFrontiers = new ArrayList<>();
-  private final List<SigningRequest> distrusted = new ArrayList<>();
+  private final List<SigningRequest.Distrust> distrusted = new ArrayList<>();
   private final Set<Seat> newcomers = new HashSet<>();
   private final List<Delivery> replies = new ArrayList<>();
 
-  /** Approved, but not yet signed. A doubt lasts two slots at most, so G11's shares bound it. */
-  private final List<Wish> heldBack = new ArrayList<>();
-
-  private List<Seat> lastPresent = List.of();
   private Challenge run;
   private boolean haveKeysChanged;
   private long lackedVotes;
@@ -89,16 +81,15 @@ public final class PairSigner {
     long firstSetId = Position.first(signer.genesisHash()).setId();
     ValidatorSet firstSet = requireNonNull(genesis.announcement());
     this.signer = signer;
-    this.failsOver = failsOver;
     this.wallSlot = () -> params.slotAt(wallMillis.getAsLong());
     this.random = random;
     this.attendance = new Attendance(params, nodes.size(), signer.logs().size());
     List<Frontier> frontiers = new ArrayList<>();
     for (int node = 0; node < 2; node++) {
-      Frontier frontier = new Frontier(firstSetId, firstSet, params.gossipMillis(), wallSlot);
+      Frontier frontier = new Frontier(firstSetId, firstSet, params, wallSlot);
       frontiers.add(frontier);
       if (nodes.size() == 2 && !failsOver) {
-        savedFrontiers.add(new SavedFrontier(frontier, nodes.get(node), params.slotMillis()));
+        savedFrontiers.add(new SavedFrontier(frontier, nodes.get(node), params.unitMillis()));
         frontier.begin(nodes.get(node).read(), lastVoted(signer));
       }
     }
@@ -110,7 +101,6 @@ public final class PairSigner {
             frontiers,
             wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
     this.rejoining = new Rejoining(params, failsOver, wallMillis, scheduler::maySetFloors);
-    this.failback = new Failback(params, failsOver, wallSlot);
     this.claims = new ClaimDesk(params, signer, attendance, failsOver, random);
     this.run = Keys.drawRun(random);
   }
@@ -144,8 +134,6 @@ public final class PairSigner {
     scheduler.receive(seat(node), withHeldKeysOnly(message));
     switch (message) {
       case Voted(Vote vote) -> compareWithLog(vote);
-      case Wish.ToSeal draft when isUnjudged(seat(node), draft.key()) ->
-          withhold(seat(node), draft);
       case Progress _ -> rejoining.progressed(seat(node));
       case Rejoined(Challenge itsRun, Key key) when itsRun.equals(run) && isUntrusted(key) ->
           rejoining.rejoined(seat(node), key);
@@ -182,10 +170,12 @@ public final class PairSigner {
   public List<Delivery> finish() throws SignerException {
     // First, so that a node which is back has its say in the floors too.
     attendance.admit();
-    signer.carryOut(distrusted);
+    signer.carryOut(List.copyOf(distrusted));
+    distrusted.stream()
+        .filter(order -> order.seen() != null)
+        .forEach(order -> claims.noteLackedVote(order.key()));
     distrusted.clear();
     rejoin();
-    signer.carryOut(failback.takeDue(heeded(), signer.logs(), scheduler.nowMillis()));
     savedFrontiers.forEach(each -> each.saveIfChanged(scheduler.nowMillis()));
     Scheduler.Decisions decisions = scheduler.finish();
 
@@ -196,13 +186,12 @@ public final class PairSigner {
       }
     }
     deliveries.addAll(claims.finish(scheduler.nowMillis()));
-    deliveries.addAll(failback.takeAsks(heeded(), scheduler.nowMillis()));
     deliveries.addAll(decisions.deliveries());
     for (Seat seat : attendance.seats()) {
       List<Wish> late = decisions.late().getOrDefault(seat, List.of());
       repeat(seat, late).forEach(vote -> deliveries.add(new Delivery(seat.index, new Voted(vote))));
     }
-    for (Wish wish : takeUnheld(decisions.approved())) {
+    for (Wish wish : decisions.approved()) {
       for (SignerMessage result : sign(wish)) {
         attendance.seats().forEach(seat -> deliveries.add(new Delivery(seat.index, result)));
       }
@@ -222,18 +211,6 @@ public final class PairSigner {
   }
 
   // Signing.
-
-  private List<Wish> takeUnheld(List<Wish> approved) {
-    // A node that has come back had no say in what waits.
-    if (!present().allMatch(lastPresent::contains)) {
-      heldBack.clear();
-    }
-    lastPresent = present().toList();
-    heldBack.addAll(approved);
-    List<Wish> due = heldBack.stream().filter(wish -> !failback.holdsBack(wish)).toList();
-    heldBack.removeIf(wish -> !failback.holdsBack(wish));
-    return due;
-  }
 
   private List<SignerMessage> sign(Wish wish) throws SignerException {
     SigningResult signed = signer.carryOut(ordersFor(wish));
@@ -291,7 +268,7 @@ public final class PairSigner {
         && isOfThisChain(vote.ballot())
         && log.misses(vote.ballot())
         && vote.isValidlySigned()) {
-      SigningRequest order = new SigningRequest.Distrust(log.key(), vote.ballot());
+      var order = new SigningRequest.Distrust(log.key(), vote.ballot());
       if (!log.after(order).equals(log)) {
         lackedVotes++;
         distrust(order);
@@ -299,7 +276,7 @@ public final class PairSigner {
     }
   }
 
-  private void distrust(SigningRequest order) {
+  private void distrust(SigningRequest.Distrust order) {
     distrusted.add(order);
     run = Keys.drawRun(random);
     rejoining.beginRun(attendance.seats());
@@ -319,7 +296,8 @@ public final class PairSigner {
   }
 
   private void rejoin() throws SignerException {
-    List<SigningRequest> orders = rejoining.takeDue(present().toList());
+    List<SigningRequest> orders = new ArrayList<>(claims.takeRegainedTrust());
+    orders.addAll(rejoining.takeDue(present().toList()));
     signer.carryOut(orders);
     haveKeysChanged |= !orders.isEmpty();
     attendance.seats().forEach(seat -> seat.awaitsFloors = rejoining.isWaiting(seat));
@@ -329,12 +307,9 @@ public final class PairSigner {
    * A wish is passed on, and looked at in every step, so its size must not be the wisher's choice.
    */
   private SignerMessage withHeldKeysOnly(SignerMessage message) {
-    return switch (message) {
-      case Wish.ToVote(Ballot ballot, List<Key> keys) -> new Wish.ToVote(ballot, held(keys));
-      case Steady(Position position, long slot, List<Key> keys) ->
-          new Steady(position, slot, held(keys));
-      default -> message;
-    };
+    return message instanceof Wish.ToVote(Ballot ballot, List<Key> keys)
+        ? new Wish.ToVote(ballot, held(keys))
+        : message;
   }
 
   private List<Key> held(List<Key> keys) {
@@ -347,21 +322,6 @@ public final class PairSigner {
     replies.removeIf(delivery -> delivery.node() == node);
   }
 
-  /** Only a wish makes the partner catch up or fall absent (G2), so it gets one with no keys. */
-  private static void withhold(Seat seat, Wish.ToSeal draft) {
-    if (seat.arrived.remove(draft.kind()) != null && seat.progress instanceof Progress told) {
-      Wish head =
-          new Wish.ToVote(new Ballot(told.position(), VoteKind.PROPOSAL, draft.base()), List.of());
-      seat.arrived.putIfAbsent(head.kind(), head);
-    }
-  }
-
-  private boolean isUnjudged(Seat seat, Key key) {
-    return seat.progress instanceof Progress told
-        && signer.logOf(key) instanceof SigningLog log
-        && failback.isUnjudged(told.position(), log);
-  }
-
   private boolean isUntrusted(Key key) {
     return signer.logOf(key) instanceof SigningLog log && !log.trusted();
   }
@@ -370,14 +330,6 @@ public final class PairSigner {
     List<Keys.Trust> keys =
         signer.logs().stream().map(log -> new Keys.Trust(log.key(), log.trusted())).toList();
     return new Keys(signer.genesisHash(), run, keys);
-  }
-
-  /** Whose claims G8.3 goes by. Failing over, even an absent node's wishes are signed. */
-  private List<Seat> heeded() {
-    return attendance.seats().stream()
-        .filter(seat ->
-            seat.isPresent() || (failsOver && seat.isRunning() && !attendance.isSetAside(seat)))
-        .toList();
   }
 
   private Stream<Seat> present() {
