@@ -24,7 +24,7 @@ The profile is flat: no part of the engine has over an eighth of its thread. Eac
 - The rehearsal has 400 tx/s and 120 keys, so that the start cache knows which methods are hot.
 - The JDK's ciphers are optimized early, since only then do they use the AES instructions.
 
-The cost is that a few more payments just miss a block: a median of about 25 a slot, against about 10.
+A few more payments may just miss a block. The median was about 25 a slot in one run, against about 10 in the first baseline.
 
 ## The JVM's flags, all rejected
 
