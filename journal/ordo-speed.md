@@ -35,6 +35,7 @@ Seven or eight processes and the lab share six cores. Validators have 100 keys o
 
 Three Ordos of 200 keys and one Kestrel for wallets shared six cores with the lab, and started cold into 1,500 a second. Finality went on, at a median of 0.6 s after the slot's start.
 But they carried only about 1,400 a second, so the queue from the start never drained, and the run failed with 33,079 transactions not final. **The target of 1,500 is missed there.** Each thread was 93% busy.
+After 25 s at 300 a second, which they carried with no queue, 1,500 still made one of 8,500 in 20 s.
 
 | Part, in a like run with a profiler | ms a second |
 |---|---|
