@@ -56,7 +56,7 @@ Not built: tables for validators' keys. They would save a root and seven additio
 ## How it was checked
 
 - **Outside vectors.** The lanes agree with the libraries on the 12 cases of `ed25519-speccheck`, on Wycheproof's Ed25519 file and on `spec/vectors/signatures.jsonl`: 585 in all, together and one by one. Both accept 30 that Wycheproof calls invalid, with points of small or mixed order or an odd sign bit, as ZIP-215 requires.
-- **Generated cases.** COUNT
+- **Generated cases.** `bin/compare-signatures SEED 1000000` found no difference in 106 million, a million for each seed. About 53 million were sr25519, 10 million were invalid, and 10 million ran with `-XX:UseAVX=2`. About the first 38 million came from the first generator. The lanes were off until then; `-Dkestrel.lanes=false` turns them off again.
 - **Exactness.** Random signatures never reach the largest limbs, so `LaneVerifierTest` multiplies those against `BigInteger`.
 - **Planted faults.** Of seven, the first generator found five within 20,000 cases. It missed two of Ristretto255's rules, on a negative xy and on y = 0: an inverse encodes the *negated* element, so the signature failed anyway. It now finds those too.
 

@@ -14,11 +14,8 @@ import java.util.stream.IntStream;
  * hundred times slower, so a busy process first runs it on a thread for which nobody waits.
  */
 final class Lanes {
-  /**
-   * On, a signature in a batch takes a third of the time, or an eighth for sr25519. It is off until
-   * bin/compare-signatures has passed 100 million cases: see journal/signatures-in-lanes.md.
-   */
-  private static final boolean IS_ON = Boolean.getBoolean("kestrel.lanes");
+  /** With -Dkestrel.lanes=false, an operator leaves every signature to the libraries. */
+  private static final boolean IS_ON = !"false".equals(System.getProperty("kestrel.lanes"));
 
   // Costs, in microseconds on one machine. Only their ratios matter.
   private static final int ED25519_COST = 30;
