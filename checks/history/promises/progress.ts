@@ -7,7 +7,7 @@ import type { History } from "../history.js";
 import type { LineTypes, NodeEntry } from "../record.js";
 import type { Incarnation } from "../timeline.js";
 
-/** A silent key votes a round after it finalizes a fresh block (spec S5); this leaves slack. */
+/** A silent key votes a round after it finalizes a fresh block (spec S14); this leaves slack. */
 const UNITS_TO_REJOIN = 3;
 
 type Notice = LineTypes["finalized"];

@@ -79,7 +79,7 @@ final class MeasuredNode implements AutoCloseable {
             "run");
   }
 
-  /** Without a log it would count as a key whose log was lost, and make no block for long (S5). */
+  /** Without a log it would count as a key whose log was lost, and make no block for long (S14). */
   static void trustNewKey(Build build, Path home, byte[] seed) throws IOException {
     planOf(List.of(seed), List.of(), Map.of()).writeTo(home, home.resolve("genesis.bin"));
     NodeProcess command =

@@ -294,7 +294,7 @@ final class PairPromises {
     }
   }
 
-  /** S5 and G8. A vote in the same step raises the floor too. */
+  /** S14 and G8. A vote in the same step raises the floor too. */
   private void requireFloorIsSaved(SigningLog before, SigningLog now, SignerStatus status) {
     Position floor = now.floor();
     boolean isByRejoining =

@@ -16,7 +16,7 @@ import kestrel.protocol.wire.Heartbeats;
 import kestrel.protocol.wire.PeerId;
 import org.junit.jupiter.api.Test;
 
-/** S6.4 and N8: the heartbeats of a key whose set has yet to take over. */
+/** S7 and N8: the heartbeats of a key whose set has yet to take over. */
 class CallGossipTest {
   private final PeerStory story = new PeerStory();
   private final PeerId sender = story.greetedPeer();

@@ -412,7 +412,7 @@ public final class RemoteKeys implements KeyHolder {
     }
   }
 
-  /** Rejoined goes by way of an order, so that the rounds are saved first (S5). */
+  /** Rejoined goes by way of an order, so that the rounds are saved first (G8). */
   private void wishAgain() {
     keys.forEach((key, shared) -> {
       shared.wishAgain();

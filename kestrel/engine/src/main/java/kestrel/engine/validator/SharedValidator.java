@@ -148,7 +148,7 @@ public final class SharedValidator extends LocalValidator {
     wished.clear();
   }
 
-  /** Whether S5 has made it voting, and the signer has yet to agree (G8). */
+  /** Whether S14 has made it voting, and the signer has yet to agree (G8). */
   public boolean awaitsTrust() {
     return voting && !log.trusted();
   }

@@ -220,7 +220,7 @@ class LongStallTest {
     Story story = new Story(4, 0);
     story.slowDown(effect -> effect instanceof Effect.Build);
     story.chainOn(story.genesis, headNumber);
-    story.atSlot(1050); // Some have its seal, which its log lacks, so it waits (S4.1).
+    story.atSlot(1050);
 
     story.atSlot(story.slotWhere(0, 0, 1100));
     story.beat(1, 2, 3);

@@ -96,7 +96,7 @@ public sealed interface SignerMessage extends Encodable
 
   record Sealed(Header header) implements SignerMessage {}
 
-  /** S5 has made this key voting, though its log is untrusted (G8). */
+  /** S14 has made this key voting, though its log is untrusted (G8). */
   record Rejoined(Challenge run, Key key) implements SignerMessage {}
 
   /** Asks for a signature that needs no log (G9). */

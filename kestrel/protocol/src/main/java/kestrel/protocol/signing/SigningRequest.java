@@ -23,7 +23,7 @@ public sealed interface SigningRequest {
   /** Sign a heartbeat (S7). */
   record SignBeat(Key key, Beat beat) implements SigningRequest {}
 
-  /** Raise the floors to at least these, and mark the log trusted (S2, S5). */
+  /** Raise the floors to at least these, and mark the log trusted (S2, S14). */
   record Trust(Key key, Position floor, long slotFloor) implements SigningRequest {}
 
   /** Record a claim that this process has drawn (S13.2), or one that was withdrawn (S15.1). */

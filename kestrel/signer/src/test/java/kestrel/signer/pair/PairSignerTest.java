@@ -1338,7 +1338,7 @@ class PairSignerTest {
     assertThat(votes()).containsExactly(prevote(29, 2).base());
   }
 
-  /** Neither node sends Rejoined, since no untrusted key votes until F has moved (S5, S8). */
+  /** Neither node sends Rejoined, since no untrusted key votes until F has moved (S14, S8). */
   @Test
   @KnownBug("untrusted-pair-stalls")
   void aLogThatMissedAStandbysVoteComesBackInAStall() throws SignerException {
