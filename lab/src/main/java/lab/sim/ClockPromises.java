@@ -83,7 +83,7 @@ final class ClockPromises {
       if (world.agenda.now() - machine.wrongSinceMillis > world.slots(PATIENCE_SLOTS)) {
         knowing.remove(process);
       }
-      if (currentSlot() - finalized.slot() >= STALL_SLOTS) {
+      if (currentSlot() - finalized.slot() >= world.params.slotsIn(STALL_SLOTS)) {
         stalled.add(process);
       }
       if (machine.wrongByMillis < 0 && stalled.contains(process)) {
@@ -113,9 +113,9 @@ final class ClockPromises {
           Math.max(borneOutSlot, Math.min(header.slot(), world.params.slotAt(confirmedMillis)));
     }
     // Heartbeats of right clocks, which may be 500 ms fast, confirm up to the end of a near slot.
-    long farSlot = world.params.slotAt(world.agenda.now() + 500) + nearSlots() + 1 + AHEAD_SLOTS;
+    long farSlot = world.params.slotAt(world.agenda.now() + 500) + world.nearSlots() + 1 + world.params.slotsIn(AHEAD_SLOTS);
     boolean isLaunching =
-        consensus.checkpoint().header().number() == 0 && header.slot() <= ALONE_SLOTS;
+        consensus.checkpoint().header().number() == 0 && header.slot() <= world.params.slotsIn(ALONE_SLOTS);
     if (header.slot() <= farSlot || isLaunching) {
       return;
     }
@@ -133,7 +133,7 @@ final class ClockPromises {
   /** The one way to seal twice by wrong clocks that the spec does not promise to close. */
   void rejoined(SimulatedNode process) {
     long slot = process.engine.consensus().checkpoint().header().slot();
-    if (hasQuorumBeenWrong && borneOutSlot - slot > MARGIN_SLOTS) {
+    if (hasQuorumBeenWrong && borneOutSlot - slot > world.params.slotsIn(MARGIN_SLOTS)) {
       world.count("rejoins after a quorum's time went back");
       world.promises.excuseForgottenSeals(process.machine);
     }
@@ -164,15 +164,11 @@ final class ClockPromises {
   private boolean holdsAgreeingQuorum(Consensus consensus) {
     long members =
         consensus.heldHeartbeats().stream()
-            .filter(held -> Math.abs(held.beat().slot() - consensus.clock().slot()) <= nearSlots())
+            .filter(held -> Math.abs(held.beat().slot() - consensus.clock().slot()) <= world.nearSlots())
             .map(Heartbeat::member)
             .distinct()
             .count();
     return members >= consensus.checkpoint().set().threshold();
-  }
-
-  private long nearSlots() {
-    return 2 + 1000 / world.params.slotMillis();
   }
 
   private long currentSlot() {

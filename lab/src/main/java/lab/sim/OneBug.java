@@ -41,7 +41,7 @@ final class OneBug {
     run.demandProgress();
     run.await("both nodes of a pair are present", world.machines, OneBug::isInWholePair);
     // Between two blocks, since no bug makes a node reject what it has just consented to.
-    long slot = world.params.slotAt(world.agenda.now()) + dice.between(2, 4);
+    long slot = world.params.slotAt(world.agenda.now()) + world.params.slotsIn(dice.between(2, 4));
     world.agenda.runUntil(world.params.slotStartMillis(slot) - 1);
     strike();
     if (quirk.row == Quirk.Row.MISJUDGES_ALL) {
@@ -96,8 +96,8 @@ final class OneBug {
       world.agenda.runUntil(world.agenda.now() + world.slots(1));
       requireDuePayments();
     }
-    long lost = (long) slots - (world.promises.chain().size() - height);
-    long allowed = 2 + slots / 8 + creditMillis / world.slots(1);
+    long lost = world.params.slotsIn(slots) - (world.promises.chain().size() - height);
+    long allowed = world.params.slotsIn(2 + slots / 8 + creditMillis / world.slots(1));
     Promises.require(
         lost <= allowed,
         "the chain keeps the other client's pace",

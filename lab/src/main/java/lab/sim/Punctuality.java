@@ -9,7 +9,8 @@ import kestrel.protocol.block.Transaction;
 
 /** While only liars act, finality keeps up, and honest transactions get through. */
 final class Punctuality {
-  private static final int MAX_LAG_SLOTS = 2;
+  /** In T, since liars can make rounds wait for their timers. The full preset has two slots so. */
+  private static final int MAX_LAG_GOSSIPS = 12;
 
   /** A transaction may just miss one honest author's block, and be on its way during another. */
   private static final int MAX_BLOCKS_MISSED = 2;
@@ -30,12 +31,12 @@ final class Punctuality {
   void watch() {
     world.agenda.runUntil(Math.max(world.params.genesisMillis(), 1000) + world.slots(3));
     run.await("keys vote again", sound, Run::isBackAtWork);
-    world.agenda.runUntil(world.agenda.now() + world.slots(MAX_LAG_SLOTS));
+    world.agenda.runUntil(world.agenda.now() + maxLagMillis());
     if (world.params.genesisMillis() == 0) {
       // Keys that started silent have left blocks to finalize, perhaps each by another set.
-      long untilMillis = world.agenda.now() + world.slots(MAX_LAG_SLOTS + run.changesPiledUp());
+      long untilMillis = world.agenda.now() + maxLagMillis() + world.slots(run.changesPiledUp());
       while (world.agenda.now() < untilMillis
-          && sound.stream().anyMatch(machine -> lagOf(machine) >= MAX_LAG_SLOTS)) {
+          && sound.stream().anyMatch(machine -> lagOf(machine) >= maxLagSlots())) {
         world.agenda.runUntil(world.agenda.now() + world.params.gossipMillis());
       }
     }
@@ -49,15 +50,23 @@ final class Punctuality {
     }
   }
 
+  private long maxLagMillis() {
+    return MAX_LAG_GOSSIPS * world.params.gossipMillis();
+  }
+
+  private long maxLagSlots() {
+    return maxLagMillis() / world.params.slotMillis();
+  }
+
   private long lagOf(Machine machine) {
     return world.params.slotAt(world.agenda.now()) - machine.chain.checkpoint().header().slot();
   }
 
   private void checkLag(Machine machine) {
     long lag = lagOf(machine);
-    if (lag > MAX_LAG_SLOTS) {
+    if (lag > maxLagSlots()) {
       throw new Violation(
-          "liars delay finality by at most 2 slots", machine + " by " + lag + run.describeAll());
+          "liars delay finality by at most 12T", machine + " by " + lag + run.describeAll());
     }
   }
 
@@ -72,7 +81,7 @@ final class Punctuality {
             .map(Header::unsealed)
             .filter(world.promises::wasSealedByAnEngine)
             .count();
-    Promises.require(missed <= MAX_BLOCKS_MISSED, "liars hold up no transaction", sent.to, sent);
+    Promises.require(missed <= world.params.slotsIn(MAX_BLOCKS_MISSED), "liars hold up no transaction", sent.to, sent);
     return false;
   }
 }

@@ -55,12 +55,12 @@ final class Rollbacks {
   }
 
   private void judge(Signature earlier, SigningRequest order) {
-    long nearSlots = 2 + 1000 / world.params.slotMillis();
+    long restoredMillis = world.slots(AHEAD_SLOTS + 1) + world.nearSlots() * world.params.slotMillis();
     if (earlier.order instanceof SigningRequest.Seal(Key key, UnsealedHeader lost, _)
         && order instanceof SigningRequest.Seal(_, UnsealedHeader header, _)
         && header.slot() == lost.slot()
         && earlier.wasClockAhead
-        && world.agenda.now() - earlier.atMillis < world.slots(AHEAD_SLOTS + nearSlots + 1)) {
+        && world.agenda.now() - earlier.atMillis < restoredMillis) {
       world.count("forgotten seals of a clock that was ahead");
       world.promises.excuse(key, lost.slot());
     }

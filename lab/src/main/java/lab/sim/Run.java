@@ -92,16 +92,16 @@ final class Run {
   /** A key that has forgotten a seal can only repeat it once that slot comes. */
   private void liveThroughForgottenSlots() {
     long slot = world.promises.chain().getLast().slot();
-    Long last = world.promises.forgottenSlots().floor(slot + AFTERMATH_SLOTS);
+    Long last = world.promises.forgottenSlots().floor(slot + world.params.slotsIn(AFTERMATH_SLOTS));
     if (last != null && last > slot) {
       world.count("runs that lived through a forgotten seal");
-      world.agenda.runUntil(world.agenda.now() + world.slots(last - slot + 2) * 16 / 15);
+      world.agenda.runUntil(world.agenda.now() + (last - slot + 2) * world.params.slotMillis() * 16 / 15);
     }
   }
 
   void letFaultsStrike() {
     world.agenda.runUntil(
-        world.params.slotStartMillis(world.scenario.faultySlots()) + world.dice.nextInt(6000));
+        world.params.genesisMillis() + world.slots(world.scenario.faultySlots()) + world.dice.nextInt(6000));
   }
 
   void boot() {
@@ -279,7 +279,7 @@ final class Run {
         broken,
         detail,
         world.digest,
-        world.params.slotMillis(),
+        world.params.unitMillis(),
         recoveryMillis,
         world.counts);
   }

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import kestrel.protocol.block.ChainParams;
 import lab.Dice;
+import lab.ledger.Preset;
 
 /**
  * The shape of one run. Each turns on only some kinds of fault, since some bugs need a quiet spell.
@@ -66,6 +67,15 @@ record Scenario(
     boolean mustFollow() {
       return mustVote() || this == TWIN;
     }
+  }
+
+  /** A run with a negative number has the fast preset, whose sets last as many U. */
+  Scenario forRun(long run) {
+    if (run >= 0) {
+      return this;
+    }
+    ChainParams fast = Preset.FAST.params(Math.min(params.genesisMillis(), 30_000), null);
+    return new Scenario(fast, roles, validators, smallestSet, (int) fast.slotsIn(changeEvery), faultySlots, faults, maxPeers, validatorPeers, discovery, encodes);
   }
 
   boolean has(Fault fault) {

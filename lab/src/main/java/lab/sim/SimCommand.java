@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import kestrel.conformance.Json;
 import lab.AnySeed;
+import lab.ledger.Preset;
 import lab.sim.scale.ScaleCommand;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
@@ -48,6 +49,9 @@ public final class SimCommand implements Callable<Integer> {
 
   @Option(names = "--without", split = ",", paramLabel = "FAULT", description = "No run has these.")
   private List<Fault> without = new ArrayList<>();
+
+  @Option(names = "--preset", description = "Only full, or only fast. Default: every fifth run is fast.")
+  private @Nullable Preset preset;
 
   @Option(names = "--threads", description = "How many runs are played at once.")
   private int threads = Runtime.getRuntime().availableProcessors();
@@ -112,6 +116,14 @@ public final class SimCommand implements Callable<Integer> {
         + (realSignatures ? " --real-signatures" : "");
   }
 
+  /** The full preset's runs are numbered up from 0, and the fast preset's down from -1. */
+  private long numberOf(long index) {
+    if (preset != null) {
+      return preset == Preset.FULL ? index : -1 - index;
+    }
+    return index % 5 == 4 ? -1 - index / 5 : index - index / 5;
+  }
+
   private void playAll(Summary summary) {
     LongFunction<Outcome> simulator = simulator(null);
     AtomicLong next = new AtomicLong();
@@ -128,10 +140,10 @@ public final class SimCommand implements Callable<Integer> {
             for (long run = next.getAndIncrement();
                 run < runs && summary.violations() < maxViolations;
                 run = next.getAndIncrement()) {
-              Outcome outcome = simulator.apply(run);
+              Outcome outcome = simulator.apply(numberOf(run));
               summary.add(outcome);
               if (outcome.broken() != null) {
-                System.err.printf("%nRun %d broke \"%s\"%n", run, outcome.broken());
+                System.err.printf("%nRun %d broke \"%s\"%n", outcome.run(), outcome.broken());
               }
               bar.step();
             }

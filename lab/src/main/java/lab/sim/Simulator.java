@@ -31,7 +31,7 @@ public final class Simulator implements LongFunction<Outcome> {
   @Override
   public Outcome apply(long run) {
     Dice dice = new Dice(seed, run);
-    Scenario scenario = Scenario.draw(dice, only, without);
+    Scenario scenario = Scenario.draw(dice, only, without).forRun(run);
     // Otherwise each call of the program would change threads.
     return SandboxThread.call(() -> new Run(new World(dice, scenario, trace), run).play());
   }

@@ -26,8 +26,8 @@ import lab.ledger.Genesis;
  * by which of their machines are really running, and not by what the program has recorded.
  */
 final class Stakers {
-  /** A set is announced at most this many blocks after those that its members' answers name. */
-  private static final int ROLL_CALL_BLOCKS = 4;
+  /** A set is announced at most a block and this many U after those that its members' answers name. */
+  private static final int ROLL_CALL_UNITS = 3;
 
   /** Five to evict a silent member, one to elect another, one to hand over, and one to spare. */
   private static final long EPOCHS_FOR_A_CHANGE = 8;
@@ -217,7 +217,7 @@ final class Stakers {
     }
     set = block.announcement();
     world.count("handovers");
-    long rollCall = block.number() - ROLL_CALL_BLOCKS;
+    long rollCall = block.number() - 1 - world.params.slotsIn(ROLL_CALL_UNITS);
     int tolerated = (set.size() - 1) / 3;
     List<Machine> members =
         operators.stream().filter(this::isSeated).map(each -> each.machine).toList();

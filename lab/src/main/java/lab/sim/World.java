@@ -174,8 +174,14 @@ final class World {
     return Key.fromBytes(dice.hash().toBytes());
   }
 
+  /** S7's {@code NEAR}. */
+  long nearSlots() {
+    return params.slotsIn(2) + 1000 / params.slotMillis();
+  }
+
+  /** Faults and deadlines are counted in U (B1.0), which is a slot but in the fast preset. */
   long slots(long count) {
-    return count * params.slotMillis();
+    return count * params.unitMillis();
   }
 
   /** How long a piece of work takes: mostly little, but before healing sometimes a slot or more. */
