@@ -152,6 +152,9 @@ public final class Consensus {
                 writes,
                 outbox));
     holdSavedVotes();
+    if (!isConformanceTarget) {
+      authoring.awaitLateParents();
+    }
   }
 
   // Inputs.
