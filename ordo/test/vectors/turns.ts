@@ -331,12 +331,24 @@ function* lags(): Iterable<Vector> {
   }
 }
 
+function splitPrevotes(): Vector {
+  const s = new Story(4, FAST);
+  const [a, b] = s.chain(s.genesis, 1, 2);
+  s.start({ own: [0] })
+    .tick(1)
+    .give(a, "valid", { signed: s.prevotes([0], 1, a) });
+  s.valid(b).votes(s.prevotes([1, 2], 1, b));
+  s.tick(2, -1).tick(2, 0, { signed: s.precommits([0], 1, a) });
+  return s.told("F9: with timings, a key precommits after a slot's time if the prevotes are split");
+}
+
 export function* turns(): Iterable<Vector> {
   for (const [name, write] of Object.entries(STORIES)) {
     const s = new Story(MEMBERS.length, { ranks: 6 });
     const ranked = range(6).map((rank) => s.child(s.genesis, 2, { rank }));
     yield write(s, s.genesis, ...ranked).told(name);
   }
+  yield splitPrevotes();
   yield* widths();
   yield* lags();
   for (const [name, write] of Object.entries(FAST_STORIES)) {
