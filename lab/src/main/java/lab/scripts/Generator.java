@@ -9,6 +9,7 @@ import kestrel.conformance.Json;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.ChainParams.Timings;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.signing.SigningLog;
@@ -55,8 +56,13 @@ final class Generator {
 
   private static ChainParams params(Dice dice) {
     int slotMillis = dice.oneOf(6000, 6000, 6000, 2000, 1003, 600, 61);
+    Timings timings =
+        slotMillis < 6000 && dice.percent(50)
+            ? new Timings(
+                dice.oneOf(50, 500, 1100), dice.oneOf(20, 400, 700), dice.oneOf(1, 1000, 3000))
+            : null;
     return new ChainParams(
-        GENESIS_MILLIS, slotMillis, dice.oneOf(6, 6, 6, 5, 3, 2, 1), 1, 1, 1, 1, 1, 1, null);
+        GENESIS_MILLIS, slotMillis, dice.oneOf(6, 6, 6, 5, 3, 2, 1), 1, 1, 1, 1, 1, 1, timings);
   }
 
   private static ObjectNode opening(Dice dice, Header genesis, List<Key> ownKeys) {
