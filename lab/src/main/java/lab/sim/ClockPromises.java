@@ -113,9 +113,14 @@ final class ClockPromises {
           Math.max(borneOutSlot, Math.min(header.slot(), world.params.slotAt(confirmedMillis)));
     }
     // Heartbeats of right clocks, which may be 500 ms fast, confirm up to the end of a near slot.
-    long farSlot = world.params.slotAt(world.agenda.now() + 500) + world.nearSlots() + 1 + world.params.slotsIn(AHEAD_SLOTS);
+    long farSlot =
+        world.params.slotAt(world.agenda.now() + 500)
+            + world.nearSlots()
+            + 1
+            + world.params.slotsIn(AHEAD_SLOTS);
     boolean isLaunching =
-        consensus.checkpoint().header().number() == 0 && header.slot() <= world.params.slotsIn(ALONE_SLOTS);
+        consensus.checkpoint().header().number() == 0
+            && header.slot() <= world.params.slotsIn(ALONE_SLOTS);
     if (header.slot() <= farSlot || isLaunching) {
       return;
     }
@@ -164,7 +169,8 @@ final class ClockPromises {
   private boolean holdsAgreeingQuorum(Consensus consensus) {
     long members =
         consensus.heldHeartbeats().stream()
-            .filter(held -> Math.abs(held.beat().slot() - consensus.clock().slot()) <= world.nearSlots())
+            .filter(held ->
+                Math.abs(held.beat().slot() - consensus.clock().slot()) <= world.nearSlots())
             .map(Heartbeat::member)
             .distinct()
             .count();

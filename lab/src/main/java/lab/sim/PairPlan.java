@@ -56,7 +56,8 @@ record PairPlan(Scenario scenario, List<Shape> shapes, Quirk quirk, boolean isCa
     // A pair's keys make no reports here, so they could win no election.
     Scenario scenario =
         Scenario.draw(
-            dice, only, Stream.concat(without.stream(), Stream.of(Fault.ELECTIONS)).toList()).forRun(run);
+                dice, only, Stream.concat(without.stream(), Stream.of(Fault.ELECTIONS)).toList())
+            .forRun(run);
     Quirk quirk = Quirk.values()[Math.floorMod(run / 3, Quirk.values().length)];
     return only.isEmpty() && run % 3 == 0 ? calm(dice, scenario, quirk) : stormy(dice, scenario);
   }

@@ -81,7 +81,11 @@ final class Punctuality {
             .map(Header::unsealed)
             .filter(world.promises::wasSealedByAnEngine)
             .count();
-    Promises.require(missed <= world.params.slotsIn(MAX_BLOCKS_MISSED), "liars hold up no transaction", sent.to, sent);
+    Promises.require(
+        missed <= world.params.slotsIn(MAX_BLOCKS_MISSED),
+        "liars hold up no transaction",
+        sent.to,
+        sent);
     return false;
   }
 }

@@ -55,7 +55,8 @@ final class Rollbacks {
   }
 
   private void judge(Signature earlier, SigningRequest order) {
-    long restoredMillis = world.slots(AHEAD_SLOTS + 1) + world.nearSlots() * world.params.slotMillis();
+    long restoredMillis =
+        world.slots(AHEAD_SLOTS + 1) + world.nearSlots() * world.params.slotMillis();
     if (earlier.order instanceof SigningRequest.Seal(Key key, UnsealedHeader lost, _)
         && order instanceof SigningRequest.Seal(_, UnsealedHeader header, _)
         && header.slot() == lost.slot()

@@ -95,13 +95,16 @@ final class Run {
     Long last = world.promises.forgottenSlots().floor(slot + world.params.slotsIn(AFTERMATH_SLOTS));
     if (last != null && last > slot) {
       world.count("runs that lived through a forgotten seal");
-      world.agenda.runUntil(world.agenda.now() + (last - slot + 2) * world.params.slotMillis() * 16 / 15);
+      world.agenda.runUntil(
+          world.agenda.now() + (last - slot + 2) * world.params.slotMillis() * 16 / 15);
     }
   }
 
   void letFaultsStrike() {
     world.agenda.runUntil(
-        world.params.genesisMillis() + world.slots(world.scenario.faultySlots()) + world.dice.nextInt(6000));
+        world.params.genesisMillis()
+            + world.slots(world.scenario.faultySlots())
+            + world.dice.nextInt(6000));
   }
 
   void boot() {

@@ -75,7 +75,18 @@ record Scenario(
       return this;
     }
     ChainParams fast = Preset.FAST.params(Math.min(params.genesisMillis(), 30_000), null);
-    return new Scenario(fast, roles, validators, smallestSet, (int) fast.slotsIn(changeEvery), faultySlots, faults, maxPeers, validatorPeers, discovery, encodes);
+    return new Scenario(
+        fast,
+        roles,
+        validators,
+        smallestSet,
+        (int) fast.slotsIn(changeEvery),
+        faultySlots,
+        faults,
+        maxPeers,
+        validatorPeers,
+        discovery,
+        encodes);
   }
 
   boolean has(Fault fault) {

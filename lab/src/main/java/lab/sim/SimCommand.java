@@ -50,7 +50,9 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--without", split = ",", paramLabel = "FAULT", description = "No run has these.")
   private List<Fault> without = new ArrayList<>();
 
-  @Option(names = "--preset", description = "Only full, or only fast. Default: every fifth run is fast.")
+  @Option(
+      names = "--preset",
+      description = "Only full, or only fast. Default: every fifth run is fast.")
   private @Nullable Preset preset;
 
   @Option(names = "--threads", description = "How many runs are played at once.")

@@ -26,7 +26,9 @@ import lab.ledger.Genesis;
  * by which of their machines are really running, and not by what the program has recorded.
  */
 final class Stakers {
-  /** A set is announced at most a block and this many U after those that its members' answers name. */
+  /**
+   * A set is announced at most a block and this many U after those that its members' answers name.
+   */
   private static final int ROLL_CALL_UNITS = 3;
 
   /** Five to evict a silent member, one to elect another, one to hand over, and one to spare. */

@@ -46,6 +46,15 @@ class SimulatorTest {
   }
 
   @Test
+  void everyPromiseHoldsOnTheFastPreset() {
+    LongFunction<Outcome> simulator =
+        CheapSignatures.create(Simulator.class, 1L, List.of(), List.of(), null);
+
+    assertThat(LongStream.range(-30, 0).parallel().mapToObj(simulator))
+        .allMatch(run -> run.broken() == null);
+  }
+
+  @Test
   void everyPromiseHoldsWithPairs() {
     LongFunction<Outcome> simulator =
         CheapSignatures.create(PairSimulator.class, 1L, List.of(), List.of(), null);
