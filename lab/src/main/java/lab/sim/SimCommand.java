@@ -52,7 +52,8 @@ public final class SimCommand implements Callable<Integer> {
 
   @Option(
       names = "--preset",
-      description = "Only full, or only fast. Default: every fifth run is fast.")
+      description =
+          "Only full, or only fast. Default: every fifth run is fast, but none with --pairs.")
   private @Nullable Preset preset;
 
   @Option(names = "--threads", description = "How many runs are played at once.")
@@ -120,8 +121,8 @@ public final class SimCommand implements Callable<Integer> {
 
   /** The full preset's runs are numbered up from 0, and the fast preset's down from -1. */
   private long numberOf(long index) {
-    if (preset != null) {
-      return preset == Preset.FULL ? index : -1 - index;
+    if (preset != null || pairs) {
+      return preset == Preset.FAST ? -1 - index : index;
     }
     return index % 5 == 4 ? -1 - index / 5 : index - index / 5;
   }
