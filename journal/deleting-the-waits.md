@@ -57,3 +57,22 @@ Its time to vote fell, since a new claim is now sent at once, and an admitted ke
 - A lost log bars 16 slots, not 32. So the chain's time may go back by 10 slots, not 12, before such a key could seal a slot again.
 - A restored machine no longer waits 20 slots on seeing a seal that its log lacks. It waits until six slots past the head.
 - A standby of `25bae47e` makes no claim, so a newer machine notices it only by its votes. Fail over only between machines that both make claims.
+
+## What was seen
+
+| Tried | Result |
+|---|---|
+| Failover to an empty machine, on real processes with slots of 1 s: Ordo to Kestrel, and back | From catching up, each standby voted after 2.9 slots. Their first seals came after 19.8 and 21.8, which includes waiting for a turn |
+| The same to a pair, simulated 40 times | From its start it voted after 4 or 5 slots, and once after 6 |
+| A backup in a stall that needs its key, simulated 400 times | Finality returned within 4 slots of the old machine |
+| The first stall, on real processes, 3 times | Finality returned each time |
+| 3,000 generated scripts on both clients | No difference |
+
+The second stall's recipe, on two real Ordos, no longer stalled while both ran. But the copy had caught up by two old rounds, took that for quiet, and won three of seven keys. Finality then stopped when the copy did.
+So no round counts towards a key's quiet until its node is caught up. With that the recipe passed, in one run. `rolling-upgrade` passed too, with a longest pause of 1.2 slots.
+
+The simulator found no second signature in its fresh runs, which are still far fewer than 20,000. Four failed on progress:
+
+- Seed 7101, run 2566: in a stall of hundreds of change blocks, beside a traitor, one node stopped importing. We suspect the limits on a crowded tree (F10).
+- Seed 7202 with pairs, run 279: a pair that had just been admitted became its set's only member, and waited out its six slots. A pair's node is not told of a launch, so the mend for launched keys does not reach it.
+- Runs 405 and 1119 of that seed: a pair's alarm took over two slots. These are not traced.
