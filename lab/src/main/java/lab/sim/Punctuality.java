@@ -9,8 +9,7 @@ import kestrel.protocol.block.Transaction;
 
 /** While only liars act, finality keeps up, and honest transactions get through. */
 final class Punctuality {
-  /** In T, since liars can make rounds wait for their timers. The full preset has two slots so. */
-  private static final int MAX_LAG_GOSSIPS = 12;
+  private static final int MAX_LAG_SLOTS = 2;
 
   /** A transaction may just miss one honest author's block, and be on its way during another. */
   private static final int MAX_BLOCKS_MISSED = 2;
@@ -31,12 +30,13 @@ final class Punctuality {
   void watch() {
     world.agenda.runUntil(Math.max(world.params.genesisMillis(), 1000) + world.slots(3));
     run.await("keys vote again", sound, Run::isBackAtWork);
-    world.agenda.runUntil(world.agenda.now() + maxLagMillis());
+    world.agenda.runUntil(world.agenda.now() + world.slots(MAX_LAG_SLOTS));
     if (world.params.genesisMillis() == 0) {
       // Keys that started silent have left blocks to finalize, perhaps each by another set.
-      long untilMillis = world.agenda.now() + maxLagMillis() + world.slots(run.changesPiledUp());
+      long untilMillis = world.agenda.now() + world.slots(MAX_LAG_SLOTS + run.changesPiledUp());
       while (world.agenda.now() < untilMillis
-          && sound.stream().anyMatch(machine -> lagOf(machine) >= maxLagSlots())) {
+          && sound.stream()
+              .anyMatch(machine -> lagOf(machine) >= world.params.slotsIn(MAX_LAG_SLOTS))) {
         world.agenda.runUntil(world.agenda.now() + world.params.gossipMillis());
       }
     }
@@ -50,23 +50,15 @@ final class Punctuality {
     }
   }
 
-  private long maxLagMillis() {
-    return MAX_LAG_GOSSIPS * world.params.gossipMillis();
-  }
-
-  private long maxLagSlots() {
-    return maxLagMillis() / world.params.slotMillis();
-  }
-
   private long lagOf(Machine machine) {
     return world.params.slotAt(world.agenda.now()) - machine.chain.checkpoint().header().slot();
   }
 
   private void checkLag(Machine machine) {
     long lag = lagOf(machine);
-    if (lag > maxLagSlots()) {
+    if (lag > world.params.slotsIn(MAX_LAG_SLOTS)) {
       throw new Violation(
-          "liars delay finality by at most 12T", machine + " by " + lag + run.describeAll());
+          "liars delay finality by at most 2 slots", machine + " by " + lag + run.describeAll());
     }
   }
 
