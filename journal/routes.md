@@ -29,6 +29,9 @@ A peer that does not know the message counts as asking, so full nodes begin to r
 In the lab no full node rested at all: each was someone's boot node, and wallets' nodes prefer non-members as keepers. Now a member without discovery is central only if it reaches a quorum directly,
 and a keeper relays only once the owner of its copies has gone.
 
+That second change lost payments. A keeper rested again 20 slots after the owner had gone, and a copy whose account was funded later was then offered to nobody.
+Any ready transaction that has been pooled for two slots now makes a node relay. So keepers also relay while blocks are full.
+
 **What it costs.** A resting node has not pooled what other nodes accepted, so the first next nonce that it gives counts only the chain and its own records. Being asked for one makes it relay.
 Any stranger can make a node relay, and up to three more at each hop. Nine or more validators behind sentries, with discovery on, think themselves central, and ask only after each stall of five slots.
 

@@ -100,7 +100,7 @@ public final class MessageRouter {
     this.heartbeats = new HeartbeatGossip(context);
     this.folding = new ChallengeFolding(context);
     this.claims = new ClaimGossip(context);
-    this.transactionGossip = new TransactionGossip(context, recent);
+    this.transactionGossip = new TransactionGossip(context, recent, routes);
     this.admission = new AdmissionQueue(context, recent);
     this.transactionFetch = new TransactionFetch(context, recent, admission);
     this.sync = new Sync(context, recent);

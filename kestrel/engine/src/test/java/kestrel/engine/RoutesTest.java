@@ -9,6 +9,7 @@ import kestrel.engine.api.Event;
 import kestrel.engine.api.NetworkSettings;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.GetBlocks;
@@ -109,6 +110,22 @@ class RoutesTest {
     story.handle(new Event.Disconnected(owner, "it left", false));
     story.pass(100);
     assertThat(relays()).isTrue();
+    assertThat(routeTo(central).asks()).isTrue();
+  }
+
+  @Test
+  void aRestingNodeFindsAWayOutForAKeptPaymentThatComesToBeAbleToRun() {
+    PeerId central = dialled(0);
+    passSlots(6);
+    assertThat(relays()).isFalse();
+
+    story.handle(new Event.Pooled(RankedTransaction.equally(story.transactions(1)), false));
+    passSlots(1);
+    assertThat(relays()).as("the next block may yet hold it").isFalse();
+
+    passSlots(3);
+    assertThat(routeTo(central).asks()).isTrue();
+    passSlots(30);
     assertThat(routeTo(central).asks()).isTrue();
   }
 

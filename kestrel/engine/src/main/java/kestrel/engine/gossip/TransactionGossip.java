@@ -13,6 +13,7 @@ import kestrel.engine.peers.Batches;
 import kestrel.engine.peers.Budget;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
+import kestrel.engine.peers.Routes;
 import kestrel.engine.peers.Timer;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.HaveTransactions;
@@ -42,6 +43,7 @@ public final class TransactionGossip {
 
   private final PeerContext context;
   private final RecentTransactions recent;
+  private final Routes routes;
   private final Timer offerTimer;
   private final Timer pushTimer;
   private final Timer sweepTimer;
@@ -59,7 +61,8 @@ public final class TransactionGossip {
   /** When blocks, or this node, were last seen to have no room to spare. */
   private long noRoomMillis = Long.MIN_VALUE;
 
-  public TransactionGossip(PeerContext context, RecentTransactions recent) {
+  public TransactionGossip(PeerContext context, RecentTransactions recent, Routes routes) {
+    this.routes = routes;
     this.context = context;
     this.recent = recent;
     this.offerTimer = context.newTimer();
@@ -116,6 +119,9 @@ public final class TransactionGossip {
     if (repeatTimer.fires()) {
       repeatTimer.after(context.units(1));
       recent.forgetUnpooledBefore(context.staleMillis());
+      if (recent.allPooled().stream().anyMatch(this::mayHaveNoWayOut)) {
+        routes.clientCame();
+      }
       repeatWhatIsLeftOver();
     }
     if (sweepTimer.fires()) {
@@ -186,6 +192,11 @@ public final class TransactionGossip {
     if (isAnyDue) {
       context.peers().forEach(this::owe);
     }
+  }
+
+  /** A kept payment can come to be able to run long after its client or owner has gone (N13.1). */
+  private boolean mayHaveNoWayOut(Entry entry) {
+    return entry.rank != null && entry.rank.isReady() && entry.sinceMillis <= context.staleMillis();
   }
 
   private boolean isLeftOut(Entry entry) {
