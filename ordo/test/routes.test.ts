@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { fromHex } from "../src/codec/scale.js";
 import { withFeatures } from "../src/network/features.js";
 import type { Message } from "../src/network/messages.js";
 import { dialler } from "./stranger.js";
@@ -60,4 +61,13 @@ test("it relays once it knows no way to the members", async (context) => {
   const { member, comesTo } = await start(context);
   await member.stop();
   await comesTo(true);
+});
+
+test("it relays for a kept payment that could run, though its owner asks nothing", async (context) => {
+  const { net, full, caller, comesTo } = await start(context);
+  const [alice, bob] = net.users;
+  caller.peer.send({ type: "keep", transactions: [fromHex(net.transfer(alice, bob, 0))] });
+  await comesTo(true);
+  const fate = () => full.call("tessera_nonceFate", alice.key, 0);
+  await until("it is final", async () => (await fate()).status === "used");
 });

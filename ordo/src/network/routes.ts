@@ -8,6 +8,8 @@ import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
 const NEED_UNITS = 20;
+/** A ready transaction that is still here after so long may be known to no other node. */
+const WAITING_UNITS = 2;
 const CENTRAL_PEERS = 8;
 const ASKED_PEERS = 3;
 
@@ -26,6 +28,9 @@ export class Routes {
     node.on("needed", () => this.noteNeed());
     node.accepted.on("owned", () => this.noteNeed());
     peers.on("route", (peer, route) => (peer.route = route));
+    peers.on("unit", () => {
+      if (node.pool.readyFor(WAITING_UNITS * node.consensus.slots.U).length > 0) this.noteNeed();
+    });
     peers.on("joined", () => this.review());
     for (const type of ["keep", "keepFor"] as const)
       peers.on(type, (peer: Peer) => this.owners.add(peer));
