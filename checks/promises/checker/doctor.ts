@@ -302,5 +302,11 @@ function otherLies(runs: Runs): Lie[] {
       fits: answerTo("tessera_nonceFate", ({ result }) => result.status === "used"),
       tell: saying(({ finalized }) => ({ status: "unused", finalized })),
     },
+    {
+      promise: 72,
+      name: "catching up, to a library that connects",
+      fits: answerTo("state_getRuntimeVersion"),
+      tell: (line) => [{ ...line, result: undefined, error: { code: Code.CatchingUp } }],
+    },
   ];
 }

@@ -1,11 +1,17 @@
-// Time: recovery, progress, crashes and hangs (P21, P22, P40 and P50).
+// Time: recovery, progress, crashes and hangs (P21, P22, P40, P50 and P72).
 
+import { Code } from "../common/answers.js";
 import type { Line } from "../common/record.js";
 import type { Evidence } from "./evidence.js";
 
 const RECOVERY_MILLIS = 90_000;
 const PAUSE_MILLIS = 30_000;
 const SILENCE_MILLIS = 30_000;
+const WAITING_METHODS = [
+  "state_getRuntimeVersion",
+  "state_subscribeRuntimeVersion",
+  "state_getMetadata",
+];
 
 export function checkProgress(evidence: Evidence): void {
   checkCrashesAndHangs(evidence);
@@ -29,6 +35,9 @@ function checkCrashesAndHangs({ runs, verdicts }: Evidence): void {
       .reduce((sum, overlap) => sum + Math.max(0, overlap), 0);
     const isInTime = line.time - line.sent - pausedMillis < SILENCE_MILLIS;
     verdicts.hold(22, isInTime, "no-answer", line, () => line.method);
+    if (!WAITING_METHODS.includes(line.method)) continue;
+    const hasWaited = line.error?.code !== Code.CatchingUp;
+    verdicts.hold(72, hasWaited, "refused-an-early-library", line, () => line.method);
   }
 }
 

@@ -7,6 +7,7 @@ import { type Header, readHeader, type Vote } from "./headers.js";
 import { until } from "./time.js";
 
 export interface Listener {
+  mustLeave?(): boolean;
   onHeader?(header: Header): void;
   /** `member` is the voter's index in its set. */
   onVote(vote: Vote, member: number, signature: Hex): void;
@@ -20,7 +21,8 @@ export async function listen(node: Endpoint, genesis: Hex, from: string, listene
     if (message[0] === Tag.Votes) readVotes(fields, listener);
   };
   const peer = await Peer.open(node, genesis, { from, onMessage });
-  await until(() => !peer?.isOpen);
+  await until(() => !peer?.isOpen || listener.mustLeave?.());
+  peer?.close();
 }
 
 function readVotes(fields: Cursor, listener: Listener): void {

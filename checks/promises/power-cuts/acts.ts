@@ -103,6 +103,13 @@ export const ACTS: Record<string, () => Promise<void>> = {
 
   all: () => cutTogether(plan.shuffle(machines)),
 
+  // The calm lets unsynced state pile up.
+  "all-at-finality": async () => {
+    await slots(4, 16);
+    await plan.pick(nodes).next("final");
+    await each(machines, (machine) => cut(machine));
+  },
+
   "all-cut-off": async () => {
     cutOff(plan.shuffle(nodes));
     await slots(1, 4);

@@ -1,9 +1,11 @@
 // No node's finalized block falls below one that it has told of, and finalized hashes and states
 // never differ.
 
+import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { accountKey } from "../../attacks/protocol/transactions.js";
 import type { Hex } from "../../history/scale.js";
+import { provenValue } from "../checker/proofs.js";
 import { Code, progressOf } from "../common/answers.js";
 import { decodeHeader, encodeHeader } from "../common/headers.js";
 import { Link } from "../common/link.js";
@@ -11,8 +13,11 @@ import { getOrAdd } from "../common/maps.js";
 import { until } from "../common/time.js";
 import type { Machine } from "./machine.js";
 import { holderOf, relay } from "./network.js";
-import { count, fail, genesis } from "./run.js";
+import { count, fail, genesis, luck } from "./run.js";
 import { beginAudit, hearHeader } from "./signatures.js";
+
+/** Well within the 256 that every node keeps (spec N11). */
+const AUDITED_STATES = 100;
 
 const accountKeys = genesis.accounts.map(({ key }: { key: Hex }) => accountKey(key));
 /** By number. */
@@ -36,6 +41,35 @@ async function compareState(node: Machine, link: Link, number: number) {
   if (block.state !== state) fail("a finalized state changed", node.name, `at #${number}`);
 }
 
+/** A store may keep values apart from the trie, so the paths to them are walked too. */
+async function proveState(node: Machine, link: Link, number: number): Promise<void> {
+  const { hash } = finals.get(number)!;
+  const replies = await Promise.all([
+    link.call("chain_getHeader", [hash]),
+    link.call("state_getReadProof", [accountKeys, hash]),
+    link.call("state_queryStorageAt", [accountKeys, hash]),
+  ]);
+  if (link.isClosed) return;
+  count("finalized states proved");
+  try {
+    const [header, { proof }, [{ changes }]] = replies.map(({ result, error }) => {
+      if (error) throw new Error(JSON.stringify(error));
+      return result;
+    });
+    const served = decodeHeader(encodeHeader(header));
+    assert.equal(served.hash, hash);
+    for (const [key, value] of changes) assert.equal(provenValue(served.root, proof, key), value);
+  } catch (error) {
+    fail("a finalized state is not proved", node.name, `at #${number}: ${error}`);
+  }
+}
+
+async function auditState(node: Machine, link: Link, number: number): Promise<void> {
+  const error = await compareState(node, link, number);
+  if (!error) return proveState(node, link, number);
+  fail("a finalized state is gone", node.name, `at #${number}: ${JSON.stringify(error)}`);
+}
+
 /** What a node has just after its start. */
 async function audit(node: Machine, link: Link): Promise<void> {
   const { name, told } = node;
@@ -50,8 +84,10 @@ async function audit(node: Machine, link: Link): Promise<void> {
     const { number } = progressOf(status).finalized;
     if (number < told) fail("the finalized height fell", name, `from #${told} to #${number}`);
   }
-  const error = told > 0 && (await compareState(node, link, told));
-  if (error) fail("a finalized state is gone", name, `at #${told}: ${JSON.stringify(error)}`);
+  const numbers = [told, told - 1 - luck.below(8), told - luck.below(AUDITED_STATES)];
+  for (const number of numbers) {
+    if (number > 0 && finals.has(number)) await auditState(node, link, number);
+  }
   if (link.isClosed) return;
   node.isAudited = true;
   node.isHeld = false;

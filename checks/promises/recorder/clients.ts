@@ -11,7 +11,7 @@ import { view } from "./chain-view.js";
 import { genesis, hasty, users, wallets } from "./genesis.js";
 import type { Machine } from "./machine.js";
 import { connected, nodes, SUBNET } from "./network.js";
-import { askEverything, askSomething } from "./questions.js";
+import { askAsLibrary, askEverything, askSomething } from "./questions.js";
 import { ask, askHistory, subscribe } from "./requests.js";
 import { luck, notStaged, record, stage } from "./run.js";
 import { busyUser, payment, submit } from "./traffic.js";
@@ -73,6 +73,7 @@ function keepAsking(node: Machine, link: Link): void {
   };
   const reuseNonce = () => {
     if (!stage.isLoaded || node.status?.caughtUp || node.usedNonce === undefined) return;
+    if (node.hasNoWallets) return;
     return submit(node, users[0], node.usedNonce, payment());
   };
   const askNonce = () =>
@@ -87,6 +88,7 @@ function keepAsking(node: Machine, link: Link): void {
     () => askHistory(node),
   );
   every(pace(60), () => askSomething(node));
+  every(pace(380), () => askAsLibrary(node));
   every(() => luck.between(0, 1500), pay);
   every(pace(800), reuseNonce);
 }
@@ -113,6 +115,8 @@ const heard = new Set<Hex>();
 /** It is never cut off, so it hears what no other node does. */
 export async function overhear(node: Machine): Promise<void> {
   const listener: Listener = {
+    // It lacks the feature Routes, so no node rests beside it (spec N13.1).
+    mustLeave: () => node.hasNoWallets,
     onHeader(header) {
       if (view.blocks.has(header.hash)) return;
       view.see(header, node);
@@ -125,7 +129,7 @@ export async function overhear(node: Machine): Promise<void> {
     },
   };
   while (!stage.isOver) {
-    await until(() => node.connection);
+    await until(() => node.connection && !node.hasNoWallets);
     const from = `${SUBNET}.200.${1 + (node.run % 200)}`;
     await listen({ host: node.host, port: Port.Peers }, genesis.hash, from, listener);
     await sleep(300);

@@ -49,6 +49,8 @@ export class Machine {
   finalized = 0;
   /** Clients send it no new transactions. */
   isAway = false;
+  /** Nor do they ask it for a next nonce, and both last through a restart. */
+  hasNoWallets = false;
   /** One of the busiest user's, which an earlier run had finalized. */
   usedNonce?: number;
   onFinalized?: () => void;
@@ -112,7 +114,8 @@ export class Machine {
     const { name: node, client, plant } = this;
     const run = ++this.run;
     record("start", { node, run, client, plant, lost: this.lost.splice(0) });
-    this.isAway = this.isDoomed = false;
+    this.isAway = this.hasNoWallets;
+    this.isDoomed = false;
     const log = fs.openSync(`${this.home}/node.log`, "a");
     const words = [this.role === "signer" ? "signer" : "run", "--config", this.config];
     const KESTREL_HOOKS = client === "kestrel" && this.hasClock ? "1" : "";

@@ -27,7 +27,7 @@ export const o1 = add("o1", "ordo", "single", 4);
 export const o2 = add("o2", "ordo", "single", 5);
 export const kCandidate = add("kc", "kestrel", "single", validatorKeys.indexOf(candidate));
 export const kFull = add("kf", "kestrel", "single");
-add("of", "ordo", "single");
+export const oFull = add("of", "ordo", "single");
 export const pair = [add("pk", "kestrel", "paired", 6), add("po", "ordo", "paired", 6)];
 export const signer = add("signer", "kestrel", "signer", 6);
 

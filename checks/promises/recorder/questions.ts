@@ -23,11 +23,15 @@ const QUESTIONS: Question[] = [
   (at) => ["state_queryStorageAt", [NUMBER_KEY, someKey(), someKey()], at],
   (at) => ["state_getReadProof", [someKey()], at],
   (at) => ["state_getKeysPaged", itemPrefix(busyUser().id), 5, null, at],
-  (at) => ["state_getRuntimeVersion", at],
   (at) => ["chain_getBlockHash", at && (view.blocks.get(at)?.number ?? FAR_NUMBER)],
   (at) => [luck.chance(0.3) ? "chain_getBlock" : "chain_getHeader", at],
   (at) => (at ? ["tessera_justification", at] : ["system_accountNextIndex", busyUser().id]),
   () => ["tessera_nonceFate", ...someNonce()],
+];
+
+/** These wait while the node catches up (spec R3.2), so they must not hold up the others. */
+const LIBRARY_QUESTIONS: Question[] = [
+  (at) => ["state_getRuntimeVersion", at],
   (at) => [luck.chance(0.05) ? "state_getMetadata" : "state_getRuntimeVersion", at],
 ];
 
@@ -70,9 +74,13 @@ export function askSomething(node: Machine): Promise<unknown> {
   return put(node, luck.pick(QUESTIONS), someBlock(node));
 }
 
+export function askAsLibrary(node: Machine): Promise<unknown> {
+  return put(node, luck.pick(LIBRARY_QUESTIONS), someBlock(node));
+}
+
 /** Each question, for the head and for the last block that the node had finalized. */
 export function askEverything(node: Machine): void {
-  for (const question of QUESTIONS) {
+  for (const question of [...QUESTIONS, ...LIBRARY_QUESTIONS]) {
     put(node, question);
     put(node, question, view.chain[node.finalized] ?? view.chain.at(-1));
   }

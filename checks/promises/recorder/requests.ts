@@ -30,7 +30,8 @@ export async function send(
   return reply.result;
 }
 
-export function ask(node: Machine, method: string, ...params: unknown[]): Promise<any> {
+export async function ask(node: Machine, method: string, ...params: unknown[]): Promise<any> {
+  if (node.hasNoWallets && method === "system_accountNextIndex") return undefined;
   return send(node, method, params, (asked, { result, error }) => {
     record("ask", { ...asked, params, error, result: shortened(method, params, result) });
     if (!result) return;

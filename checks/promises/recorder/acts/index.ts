@@ -6,8 +6,9 @@ import { CHANGES } from "./changes.js";
 import { chaos } from "./chaos.js";
 import { LOST_DISKS } from "./disks.js";
 import { LONG_OUTAGES, OUTAGES } from "./outages.js";
+import { ROUTES } from "./routes.js";
 
-const USUAL: Record<string, Act> = { ...OUTAGES, ...LOST_DISKS, ...CHANGES, chaos };
+const USUAL: Record<string, Act> = { ...OUTAGES, ...LOST_DISKS, ...CHANGES, ...ROUTES, chaos };
 const SHORT = [
   "calm",
   "kill-one",

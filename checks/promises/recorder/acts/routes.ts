@@ -1,0 +1,97 @@
+// Full nodes that carry a validator's votes, and full nodes that rest (spec N5.1, N13.1).
+
+import { Peer } from "../../../attacks/harness/peer.js";
+import { Tag } from "../../../attacks/protocol/wire.js";
+import { Port, relayedNode } from "../../common/layout.js";
+import { until } from "../../common/time.js";
+import { view } from "../chain-view.js";
+import { type Act, bounce, next, oneOfEach, overAThird, start, stop } from "../faults.js";
+import { START_MILLIS, withQuorum } from "../faults.js";
+import { genesis } from "../genesis.js";
+import type { Machine } from "../machine.js";
+import { hosts, kFull, oFull, singles, SUBNET } from "../network.js";
+import { need, notStaged, plan, slots } from "../run.js";
+
+const fullNodes = [kFull, oFull];
+/** A need lasts 20U, and a node may relay for 5U more. */
+const SLOTS_UNTIL_REST = 25;
+const ROUND_IN_STATUS = 81;
+
+function caughtUp(list: Machine[]): Promise<void> {
+  const haveAll = () => list.every(({ status }) => status?.caughtUp);
+  return need(`${list.map(({ name }) => name)} did not catch up`, haveAll, START_MILLIS);
+}
+
+/** It outwaits the longest pause that the checker allows. */
+async function someFinality(): Promise<void> {
+  const from = view.height;
+  await until(() => view.height > from + 6, START_MILLIS);
+}
+
+/** A node that rests gives round 0 in its first Status (spec N3). */
+async function mustRest({ name, host }: Machine): Promise<void> {
+  let round: bigint | undefined;
+  const onMessage = (message: Buffer) => {
+    if (message[0] === Tag.Status) round ??= message.readBigUInt64LE(ROUND_IN_STATUS);
+  };
+  const from = `${SUBNET}.201.1`;
+  (await Peer.open({ host, port: Port.Peers }, genesis.hash, { from, onMessage }))?.close();
+  if (round !== 0n) notStaged(`${name} did not rest: its round is ${round}`);
+}
+
+async function hide(list: Machine[]): Promise<void> {
+  const pinOf = async (node: Machine) => `${await node.identity()}@${node.host}:${Port.Relay}`;
+  const sentries = await Promise.all(fullNodes.map(pinOf));
+  const hidden = await Promise.all(list.map((node) => node.identity()));
+  for (const node of fullNodes) node.configure({ "network.pinned": hidden });
+  for (const node of list) {
+    node.configure({
+      "network.pinned": sentries,
+      "network.pinned_only": true,
+      "network.boot_nodes": undefined,
+      "network.advertise": undefined,
+    });
+  }
+}
+
+function unpin(node: Machine): void {
+  const noPins = { "network.pinned": undefined, "network.pinned_only": undefined };
+  node.configure({ ...relayedNode(node.host, hosts), ...noPins });
+}
+
+export const ROUTES: Record<string, Act> = {
+  // Two other validators are down, so that finality needs both hidden ones.
+  sentries: async () => {
+    const hidden = oneOfEach();
+    const changed = [...hidden, ...fullNodes];
+    await hide(hidden);
+    await bounce(changed);
+    await caughtUp(changed);
+    await stop(overAThird(...hidden).slice(0, 2));
+    await withQuorum(async () => {
+      for (const sentry of plan.shuffle(fullNodes)) {
+        await next(plan.pick(hidden), "onAccepted");
+        await stop([sentry]);
+        await someFinality();
+        start([sentry]);
+        await caughtUp([sentry]);
+      }
+    }, 70)();
+    await stop(changed);
+    changed.forEach(unpin);
+  },
+
+  // A key with no seat would have every peer relay, so its node is down.
+  "rest-then-pay": withQuorum(async () => {
+    await stop(singles.filter(({ key }) => key && !view.isSeated(key)));
+    for (const node of fullNodes) node.isAway = node.hasNoWallets = true;
+    await slots(SLOTS_UNTIL_REST + 6);
+    await Promise.all(fullNodes.map((it) => next(it, "onFinalized").then(() => bounce([it]))));
+    await caughtUp(fullNodes);
+    await slots(10);
+    await Promise.all(fullNodes.map(mustRest));
+    for (const node of fullNodes) node.isAway = node.hasNoWallets = false;
+    await Promise.all(fullNodes.map((it) => next(it, "onAccepted").then(() => stop([it]))));
+    await slots(4);
+  }, 71),
+};
