@@ -9,7 +9,7 @@ import { type Act, bounce, next, oneOfEach, overAThird, start, stop } from "../f
 import { START_MILLIS, withQuorum } from "../faults.js";
 import { genesis } from "../genesis.js";
 import type { Machine } from "../machine.js";
-import { hosts, kFull, oFull, singles, SUBNET } from "../network.js";
+import { hosts, kFull, nodes, oFull, others, SUBNET } from "../network.js";
 import { need, notStaged, plan, slots } from "../run.js";
 
 const fullNodes = [kFull, oFull];
@@ -54,9 +54,21 @@ async function hide(list: Machine[]): Promise<void> {
   }
 }
 
-function unpin(node: Machine): void {
+function meetEveryone(node: Machine): void {
   const noPins = { "network.pinned": undefined, "network.pinned_only": undefined };
   node.configure({ ...relayedNode(node.host, hosts), ...noPins });
+}
+
+async function restThenPay(): Promise<void> {
+  await slots(SLOTS_UNTIL_REST);
+  await Promise.all(fullNodes.map(mustRest));
+  await stop(fullNodes);
+  start(fullNodes);
+  await caughtUp(fullNodes);
+  await slots(8);
+  for (const node of fullNodes) node.isAway = node.hasNoWallets = false;
+  await Promise.all(fullNodes.map((it) => next(it, "onAccepted").then(() => stop([it]))));
+  await slots(4);
 }
 
 export const ROUTES: Record<string, Act> = {
@@ -78,20 +90,20 @@ export const ROUTES: Record<string, Act> = {
       }
     }, 70)();
     await stop(changed);
-    changed.forEach(unpin);
+    changed.forEach(meetEveryone);
   },
 
-  // A key with no seat would have every peer relay, so its node is down.
-  "rest-then-pay": withQuorum(async () => {
-    await stop(singles.filter(({ key }) => key && !view.isSeated(key)));
-    for (const node of fullNodes) node.isAway = node.hasNoWallets = true;
-    await slots(SLOTS_UNTIL_REST + 6);
-    await Promise.all(fullNodes.map((it) => next(it, "onFinalized").then(() => bounce([it]))));
-    await caughtUp(fullNodes);
-    await slots(10);
-    await Promise.all(fullNodes.map(mustRest));
-    for (const node of fullNodes) node.isAway = node.hasNoWallets = false;
-    await Promise.all(fullNodes.map((it) => next(it, "onAccepted").then(() => stop([it]))));
-    await slots(4);
-  }, 71),
+  // A member may ask its boot nodes to relay, and a key with no seat asks every peer.
+  "rest-then-pay": async () => {
+    const keyed = others(fullNodes);
+    const keyedHosts = keyed.map(({ host }) => host);
+    await stop(nodes);
+    for (const node of nodes) node.configure(relayedNode(node.host, keyedHosts));
+    for (const node of fullNodes) node.hasNoWallets = true;
+    const running = nodes.filter(({ key }) => !key || view.isSeated(key));
+    start(running);
+    await caughtUp(running);
+    await withQuorum(restThenPay, 71)();
+    nodes.forEach(meetEveryone);
+  },
 };
