@@ -49,7 +49,7 @@ export class Machine {
   finalized = 0;
   /** Clients send it no new transactions. */
   isAway = false;
-  /** Nor do they ask it for a next nonce, and both last through a restart. */
+  /** Nor do they ask it about nonces, and both last through a restart. */
   hasNoWallets = false;
   /** One of the busiest user's, which an earlier run had finalized. */
   usedNonce?: number;

@@ -8,6 +8,8 @@ import { view } from "./chain-view.js";
 import type { Connection, Machine } from "./machine.js";
 import { record } from "./run.js";
 
+const ABOUT_NONCES = ["system_accountNextIndex", "tessera_nonceFate"];
+
 /** The fields that begin each line about a request. */
 interface Asked {
   node: string;
@@ -31,7 +33,7 @@ export async function send(
 }
 
 export async function ask(node: Machine, method: string, ...params: unknown[]): Promise<any> {
-  if (node.hasNoWallets && method === "system_accountNextIndex") return undefined;
+  if (node.hasNoWallets && ABOUT_NONCES.includes(method)) return undefined;
   return send(node, method, params, (asked, { result, error }) => {
     record("ask", { ...asked, params, error, result: shortened(method, params, result) });
     if (!result) return;

@@ -13,8 +13,8 @@ import { hosts, kFull, nodes, oFull, others, SUBNET } from "../network.js";
 import { need, notStaged, plan, slots } from "../run.js";
 
 const fullNodes = [kFull, oFull];
-/** A need lasts 20U, and a node may relay for 5U more. */
-const SLOTS_UNTIL_REST = 25;
+/** A need lasts 20U, and a node may relay for 5U more. Payments from before the start still count. */
+const SLOTS_UNTIL_REST = 32;
 const ROUND_IN_STATUS = 81;
 
 function caughtUp(list: Machine[]): Promise<void> {
