@@ -51,6 +51,11 @@ So with 250 ms slots every block waits for the last block's round. We had expect
 
 We chose 400 ms for the calm figure and the CPU. The last two rows do not favour it, and we did not find the cause of its two slow spells.
 
+We then ran 400 against 500 ms on the mixed network. The medians were 0.65 and 0.70 s. The p99 was 1.10, 1.72 and 0.96 s against 1.00, 1.03 and 1.03.
+So **500 ms was the steadier, and alone met 1.2 s on every seed,** though it cannot get under 1 s. The preset is still 400: windows of 22 s, so soon after a cold start, cannot settle this, and longer runs should.
+
+Earlier mixed runs gave 2.1 to 2.9 s, with Ordo's one thread full. It wrote a mirror file for each of its keys at every vote, which it no longer does.
+
 ## Split prevotes
 
 With short slots a block often arrives while members prevote, so that some name it and some its parent. With all members up, the remaining votes settle that.
@@ -70,9 +75,14 @@ With 180 down, any count from 221 to 400 for the block is neither a quorum nor o
 ## The simulator
 
 Its fast runs have negative numbers, so that every earlier run is as it was. Its bounds were in slots, and we first read them all as U. Seven of 300 runs then broke "liars delay finality by at most 2 slots".
-That reading was wrong: liars can make a round wait 4T, which is already 2U. The bound is now 12T, which is the same two slots without timings.
+Liars can make a round wait 4T, which is already 2U. We raised the bound to 12T, which was wrong, since a limit is not to be raised because it failed. It is 2U again.
+Those runs had 250 ms slots. With 400 ms it is still missed: in 1 of 1,498 runs, and in 4 of 150 that have only liars.
+
+At 250 ms two more promises broke, once each in 1,500 runs, and neither is mended. Twins whose clocks were 600 ms apart both signed a pass in a stall. And finality took 12.5 s to return after wrong clocks, where 11 are allowed.
+
+Pairs miss their bounds on time: the signer's alarm waits 7T, which is 3.5U, and one client's bug costs more slots than is allowed. `--pairs` plays the fast preset only with `--preset fast`.
 
 ## The history checker
 
 Short slots record twenty times as many votes. In a profile, signatures were half of the model's time, and decoding all votes anew for each check was a third of the rest.
-Signatures are now verified ahead on other threads, which nobody waits for, and the votes are gathered once.
+Signatures are now verified ahead on other threads, which nobody waits for, and the votes are gathered once. We have not timed it against the old one on idle cores.
