@@ -72,3 +72,23 @@ That search grows with the backlog, so it is the first thing to remove.
 
 An import takes about 80 µs of the thread for each transfer, of which the trie's reads have a fifth, its writes a third, and the collector a tenth. To go much further, a block must run before it arrives, or on several threads.
 Votes beyond the quorum are still checked.
+
+## A second reader on the restated tests
+
+Compared with `82e20c19`, by one who did not write them.
+
+| Test | Verdict |
+|---|---|
+| disk, a flipped balance | As strict, same harm. A whole page is now damaged, so the node might have stopped before it was asked. It does not: left alone, it ran for 8 s, past block 100. That rests on the layout of the genesis, not on speed |
+| losers, nothing left on disk | As strict, with pages for entries. A leaked `state/` record, which is new, would not be seen |
+| losers, a state stays whole | Same harm, and it now checks that the other block is gone. Pages are read through the cache, but each must be in the database |
+| wants, an author takes fewer | As strict at the new bound of 2U. It sets `lateMillis` by hand, so nothing tests that late jobs add up, or that a prompt one resets the sum |
+| features | As strict. Bit 2 is now known |
+
+The other added and changed tests were read for races, apart from the vector generators and what was only deleted.
+
+- **routes, "a node that rests"** asserted distance 1 as soon as the node rested. But while a starved member's round stands still, the two can count their distances up, and the node rests at a greater one.
+  It now waits for the same Route. This was found by reading, and never seen to fail. The change has had no second reader.
+- **fast, a payment** submits once, so a stall as long as the deadline for a keeper's copy would fail it. Left as it is.
+- **fast, what a library asks** accepts a closed socket, as R3.2 allows. So a slow machine cannot fail it, but a node that never answered the waiting call would pass.
+- **checks, another thread's verdict** needs a thread of the lowest priority to run once in 90 s. Left as it is.

@@ -1,6 +1,5 @@
 /** A full node rests, unless a wallet or a peer needs it (N13.1). */
 
-import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { fromHex } from "../src/codec/scale.js";
 import { withFeatures } from "../src/network/features.js";
@@ -37,7 +36,9 @@ async function start(context: TestContext) {
 
 test("a node that rests follows finality, and relays while it is asked", async (context) => {
   const { full, caller, comesTo } = await start(context);
-  assert.ok(caller.all("route").some(({ distance, asks }) => distance === 1 && !asks));
+  await until("it tells its distance", () =>
+    caller.all("route").some(({ distance, asks }) => distance === 1 && !asks),
+  );
   await full.finalizesMore(3);
   for (const asks of [true, false]) {
     caller.peer.send({ type: "route", distance: 2, asks });
