@@ -59,7 +59,21 @@ A reader who wrote none of them compared the restated tests with 82e20c19. This 
 | Keepers and copies | As strict, where N15.2 has not changed the answer |
 | The simulator's `TwinPromises` | Weaker: it excuses an admitted twin, and counts only the last listening. `TermPromises` has to cover the first |
 | `swap`, in `rolling-upgrade.toml` | **Weaker.** A pair's three processes went over in any order, and each node had to vote after its swap. Now only the guide's order is tried, and the first node need not vote until the signer has gone over |
-| `Punctuality` | Equal on the full preset. On the fast one its bound was first 2U, and became 12T after 7 runs of 300 broke that. Both are readings of "2 slots", but the looser was chosen by its result |
+| `Punctuality` | Equal on the full preset. On the fast one its bound is 2U. For five minutes it was the looser 12T, chosen after 7 runs of 300 broke 2U, and that was taken back |
 | `CatchingUpTest` | Weaker, on purpose: under 16 requests for 32 bodies, where it was 2. It is no fault test |
 
 No test now has a signer in fail-over mode beside a standby.
+
+## The last restatements
+
+Another reader, who wrote none of them, compared these with 82e20c19. This too was by reading alone.
+
+| Tests | Verdict |
+|---|---|
+| `LoadTest`, three tests | As strict under the new rule, by which one late slot shrinks nothing. Each stalls one slot more before the same assertions, and a new assertion pins that first slot |
+| `bodiesAreAskedForNoFurtherThanEightyBlocksAheadOfExecution` | As strict on the bound: of 100 blocks, 80 are stored and none is above the 80th. It now counts what is stored and not what is asked for, and no longer demands five requests of 16 at once |
+| `libraries.test.ts` | The same wait by default, and stricter by an ECDSA sender with an exact fee. On the fast preset, which is new, it waits 8 paces for the old fees to end. That was changed after 8 blocks had failed there |
+| `Punctuality` | Equal on the full preset, where U is a slot. Both bounds, on finality's lag and on the blocks that a transaction misses, are the slots in 2U |
+| `TwoCopiesTest` | As strict. The assertions are the same, and the refusal is now of a ninth name, since N15.2 keeps an equal rival |
+| `KeepersTest` | Stricter. The node itself no longer answers for a keeper that was once reached, nor a repeated page for another name, and each has a test |
+| `KeptTest` | As strict under N15.2, which reverses one answer: another node's name is now taken. A copy with no name is still refused, and only the replacement is offered. This case no longer has both payments under one name |
