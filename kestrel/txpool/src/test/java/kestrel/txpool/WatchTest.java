@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import kestrel.crypto.KnownBug;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
@@ -18,6 +19,17 @@ class WatchTest extends PoolFixture {
 
   WatchTest() {
     super(new PoolLimits(8, 1 << 20, 4));
+  }
+
+  @Test
+  @KnownBug("late-usurped")
+  void aWatchEndsThoughFinalityStallsJustAfterAnUnknownRivalIsFinal() {
+    List<TransactionStatus> fates = watch(sentBy(1, 0, 0));
+    finalize(extend(sentBy(1, 0, 1)));
+    for (int i = 0; i < 8; i++) {
+      extend();
+    }
+    assertThat(fates).endsWith(new TransactionStatus.Usurped(sentBy(1, 0, 1).hash()));
   }
 
   @Test
