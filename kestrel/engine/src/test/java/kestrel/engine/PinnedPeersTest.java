@@ -8,9 +8,11 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
+import kestrel.engine.api.ListedKeeper;
 import kestrel.engine.api.PeerSummary;
 import kestrel.engine.api.Unreached;
 import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.CopyName;
 import kestrel.protocol.wire.GetPeers;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.PeerId;
@@ -62,6 +64,20 @@ class PinnedPeersTest {
         .containsExactlyInAnyOrder(BOOT.toString(), "asker:1");
     assertThat(story.engine.addresses().entries())
         .noneMatch(entry -> !entry.address().equals("asker:1"));
+  }
+
+  @Test
+  void norOnceARecallLooksForItOrAStrangerClaimsItsAddress() {
+    pin(new PinnedPeer(FRIEND, null), false);
+    CopyName name = new CopyName(7, 7);
+    List<ListedKeeper> listed = List.of(new ListedKeeper(FRIEND, HOME, true, name));
+    story.handle(new Event.CopiesBegun(name, List.of(), listed, listed, Long.MAX_VALUE));
+    greetWithAddress(FRIEND, "other-door:1");
+    PeerId asker = greetWithAddress(identity(2), "other-door:1");
+    story.hear(asker, new GetPeers());
+    assertThat(story.sentTo(asker, Peers.class).getLast().entries())
+        .extracting(Peers.Entry::address)
+        .containsExactly(BOOT.toString());
   }
 
   @Test

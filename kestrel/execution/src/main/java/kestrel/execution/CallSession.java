@@ -6,7 +6,7 @@ import kestrel.execution.host.CallTrace;
 import kestrel.execution.host.CallTrace.Detail;
 import kestrel.execution.host.HostFunctions;
 import kestrel.execution.host.ProgramCache;
-import kestrel.execution.host.SignatureCheck;
+import kestrel.execution.host.SignatureJudge;
 import kestrel.execution.host.StorageOverlay;
 import kestrel.execution.speculation.CallRecording;
 import kestrel.execution.speculation.Speculator;
@@ -33,13 +33,13 @@ public final class CallSession {
   public final StorageOverlay storage;
 
   private final Program program;
-  private final SignatureCheck signatures;
+  private final SignatureJudge signatures;
   private final Detail detail;
   private final @Nullable Speculator scout;
   private final List<CallTrace> calls = new ArrayList<>();
 
   public CallSession(
-      Program program, SignatureCheck signatures, StorageOverlay storage, Detail detail) {
+      Program program, SignatureJudge signatures, StorageOverlay storage, Detail detail) {
     this(program, signatures, storage, detail, null);
   }
 
@@ -55,7 +55,7 @@ public final class CallSession {
 
   private CallSession(
       Program program,
-      SignatureCheck signatures,
+      SignatureJudge signatures,
       StorageOverlay storage,
       Detail detail,
       @Nullable Speculator scout) {

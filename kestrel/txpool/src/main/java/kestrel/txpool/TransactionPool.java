@@ -83,7 +83,7 @@ public final class TransactionPool {
   private final PoolLimits limits;
   private final Listener listener;
   private final Acceptance acceptance;
-  private final Answers answers;
+  private final ProgramAnswers answers;
   private final Doubts doubts;
 
   private volatile Header head;
@@ -104,7 +104,7 @@ public final class TransactionPool {
     this.head = finalized;
     this.queues = new SenderQueues(limits, this::ranked, this::gone);
     this.recent = new IncludedTransactions(limits);
-    this.answers = new Answers(validator);
+    this.answers = new ProgramAnswers(validator);
     this.doubts = new Doubts(limits);
     this.records = new Records(finalized, hash -> queues.get(hash) != null, listener);
     this.acceptance = new Acceptance(this, limits);

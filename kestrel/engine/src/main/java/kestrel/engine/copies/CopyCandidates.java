@@ -45,7 +45,7 @@ final class CopyCandidates {
   void begin(CopyName ownName, List<Address> namedKeepers) {
     name = ownName;
     named = namedKeepers;
-    named.forEach(address -> roster.want(address, true));
+    named.forEach(address -> roster.want(address, null, true));
   }
 
   boolean includes(Peer peer) {

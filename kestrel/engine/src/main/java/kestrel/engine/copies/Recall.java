@@ -63,7 +63,7 @@ final class Recall {
     for (ListedKeeper keeper : keepers) {
       unfinished.add(new Reading(keeper));
       if (keeper.address() instanceof Address address) {
-        roster.want(address, keeper.mayBePrivate());
+        roster.want(address, keeper.identity(), keeper.mayBePrivate());
       }
     }
     lookAgain();

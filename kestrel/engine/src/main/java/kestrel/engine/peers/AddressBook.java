@@ -96,8 +96,15 @@ public final class AddressBook {
     Entry entry = entryOf(address);
     entry.mayBePrivate |= mayBePrivate;
     if (!entry.isProved) {
-      entry.identity = identity == null ? entry.identity : identity;
+      attribute(entry, identity);
       entry.validator = validator == null ? entry.validator : validator;
+    }
+  }
+
+  /** Hearsay. Another's claim to a pinned peer's address must not make that public (N5.1). */
+  void attribute(Entry entry, @Nullable Key identity) {
+    if (identity != null && !entry.isProved && !pins.has(entry.identity)) {
+      entry.identity = identity;
     }
   }
 

@@ -107,8 +107,9 @@ public final class PeerConnections {
   }
 
   /** Keeps whoever is at this address connected, room or not, until {@link #stopWanting}. */
-  public void want(Address address, boolean mayBePrivate) {
+  public void want(Address address, @Nullable Key expected, boolean mayBePrivate) {
     book.want(address, mayBePrivate);
+    book.attribute(book.entryOf(address), expected);
     dialler.reconsider();
   }
 

@@ -25,7 +25,7 @@ public final class DeferredSignatures {
     this.cache = cache;
   }
 
-  public SignatureCheck forCaller(int caller) {
+  public SignatureJudge forCaller(int caller) {
     return (scheme, key, message, signature) -> {
       if (message.length > MAX_MESSAGE_BYTES || cache.answers() == null) {
         return cache.verify(scheme, key, message, signature);

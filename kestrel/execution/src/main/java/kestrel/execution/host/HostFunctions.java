@@ -39,10 +39,10 @@ public final class HostFunctions implements Host {
   }
 
   private final Storage storage;
-  private final SignatureCheck signatures;
+  private final SignatureJudge signatures;
   private final @Nullable List<HostCall> trace;
 
-  public HostFunctions(Storage storage, SignatureCheck signatures, boolean traced) {
+  public HostFunctions(Storage storage, SignatureJudge signatures, boolean traced) {
     this.storage = storage;
     this.signatures = signatures;
     this.trace = traced ? new ArrayList<>() : null;

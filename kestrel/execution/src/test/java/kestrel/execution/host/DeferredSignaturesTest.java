@@ -21,7 +21,7 @@ class DeferredSignaturesTest {
     assertThat(cache.verify(ED25519, key, new byte[2], signature)).isFalse();
     assertThat(deferred.settle().stream()).containsExactly(5);
 
-    SignatureCheck later = new DeferredSignatures(cache).forCaller(0);
+    SignatureJudge later = new DeferredSignatures(cache).forCaller(0);
     assertThat(later.verify(ED25519, key, new byte[1], signature)).isTrue();
     assertThat(later.verify(ED25519, key, new byte[2], signature)).isFalse();
   }

@@ -13,7 +13,7 @@ import kestrel.txpool.TransactionPool.Answer;
  * What the program says of transactions that are about to be decided. Asking about many at once
  * lets their signatures be checked together. Any thread may call.
  */
-final class Answers {
+final class ProgramAnswers {
   /** Some are never taken, as when a client leaves. */
   private static final int MAX_HELD = 8_192;
 
@@ -22,7 +22,7 @@ final class Answers {
   private final TransactionValidator validator;
   private final Map<Hash, Held> held = new ConcurrentHashMap<>();
 
-  Answers(TransactionValidator validator) {
+  ProgramAnswers(TransactionValidator validator) {
     this.validator = validator;
   }
 

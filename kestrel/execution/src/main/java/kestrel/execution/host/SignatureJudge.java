@@ -3,6 +3,6 @@ package kestrel.execution.host;
 import kestrel.crypto.SignatureScheme;
 
 /** Answers a program's questions about signatures. */
-public interface SignatureCheck {
+public interface SignatureJudge {
   boolean verify(SignatureScheme scheme, byte[] key, byte[] message, byte[] signature);
 }
