@@ -35,6 +35,7 @@ The store alone, with changes drawn as the benchmark's traffic draws them, on 10
 | 2,500 to 3,000 | | 3,310; 3.5 GiB | 2,160; 4.8 GiB |
 | 4,000 to 5,000, with a twelfth more accounts | | | 2,410 to 2,460; 5.3 GiB |
 
+With blocks of 1,000, as on the fast preset, but only a quarter of its history, it wrote 1,670 at first and 2,320 by block 6,000.
 A node also writes about 0.55 kB that is not state: each body twice, and two indexes with their compaction.
 
 A process that made blocks and forks on small files was also killed 60 times, at random moments. After each, every kept state matched its hashes, and the disk held exactly the rows that they need. No power was cut.
