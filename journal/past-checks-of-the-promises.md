@@ -4,6 +4,11 @@ This was the page of results until 8 January 2027, and "current" and "latest" sp
 
 [The list of promises](../docs/promises.md) is checked in two ways: by `bin/promises`, and by the lab's scenarios.
 
+## 8 January 2027, at `84d9bf92` and `cda06679`
+
+Six records, which played all 40 usual acts, broke only P11, by `unseen-rollback`. A seventh failed through the checker's own fault. Nothing broke in 435 power cuts under load, or in 258 cuts of a first start.
+`git show 3d8534d4:docs/results/promises.md` gives the counts and the seeds.
+
 ## The current check: `e5f7a0cb` and `82aa150d`
 
 These runs were made on 6 January 2027, on new seeds, by someone who wrote none of the code or its fixes. Several networks at once shared 16 cores with other jobs, at a load of up to 196 on 32 cores.
