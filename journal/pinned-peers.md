@@ -16,6 +16,6 @@
 - "It misbehaved a moment ago" replaced the real reason before the once-a-second look had logged it. A ban now keeps its reason.
 - A node on another chain often hangs up before its Hello is read, so all that can be said then is that it may be.
 
-**A shared identity.** Every node dials itself once, so meeting one's own identity proves nothing. But a node that dials itself sees both ends. One that has seen only one end for 10 s has met a copy. Making a new identity by itself would break pins and a signer's list, so it only warns.
+**A shared identity.** Every node dials itself once, so meeting one's own identity proves nothing. But a node that dials itself sees both ends. One that has seen only one end for 10 s has met a copy. At first ordinary nodes gave that warning too, which only a look at the status page showed: the dialler hung up before the listener's handshake had ended. It now leaves the hanging up to that end. Making a new identity by itself would break pins and a signer's list, so it only warns.
 
 **Stake on the status page.** Reading it in the node broke the rule that a node knows the program only through the spec. The command that starts the node now hands it a reader.

@@ -188,6 +188,10 @@ describe("a network from bin/lab up", () => {
     },
   );
 
+  test("a node that has dialled itself does not take itself for a copy", async () => {
+    assert.match(await (await get("/metrics")).text(), /^kestrel_shared_identity 0/m);
+  });
+
   test("no node outlives it", async () => {
     assert.ok(nodes.every((node) => isAlive(node.pid)));
     lab.kill("SIGTERM");

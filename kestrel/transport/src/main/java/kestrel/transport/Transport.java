@@ -20,7 +20,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -61,6 +63,8 @@ public final class Transport implements PeerNetwork, AutoCloseable {
   private final Share vetted = Share.ofVetted(loop, vettedWorker);
   private final Share strangers = Share.ofStrangers(loop, strangersWorker);
   private final Map<PeerId, PeerConnection> connections = new ConcurrentHashMap<>();
+  private final Set<PeerId> dialsOfSelf = new HashSet<>();
+  private final Key ownIdentity;
   private final HandshakeLimiter handshakes = new HandshakeLimiter();
   private final Traffic traffic = new Traffic();
   private final Consumer<Event> events;
@@ -78,6 +82,7 @@ public final class Transport implements PeerNetwork, AutoCloseable {
    */
   public Transport(Identity identity, Address listen, Consumer<Event> events) throws IOException {
     this.events = events;
+    this.ownIdentity = identity.key();
     this.listenerTls = identity.listenerTls();
     this.diallerTls = identity.diallerTls();
     ChannelFuture binding =
@@ -172,7 +177,20 @@ public final class Transport implements PeerNetwork, AutoCloseable {
 
   @Override
   public void disconnect(PeerId peer, String reason) {
-    with(peer, connection -> connection.close(reason));
+    with(
+        peer,
+        connection -> {
+          if (dialsOfSelf.contains(peer)) {
+            // The listener's handshake ends later. A node that never saw that end would think it a
+            // copy's.
+            loop.schedule(
+                () -> with(peer, open -> open.close(reason)),
+                HANDSHAKE_MILLIS,
+                TimeUnit.MILLISECONDS);
+          } else {
+            connection.close(reason);
+          }
+        });
   }
 
   @Override
@@ -270,6 +288,10 @@ public final class Transport implements PeerNetwork, AutoCloseable {
     channel.pipeline().remove(CloseOnError.class);
     connections.put(peer, new PeerConnection(peer, channel, inflow, events, traffic));
     channel.closeFuture().addListener(_ -> connections.remove(peer));
+    if (dialled != null && identity.equals(ownIdentity)) {
+      dialsOfSelf.add(peer);
+      channel.closeFuture().addListener(_ -> dialsOfSelf.remove(peer));
+    }
     Address local = new Address(channel.localAddress().getAddress().getHostAddress(), port());
     events.accept(new Event.Connected(peer, identity, inflow.origin(), dialled, local));
   }
