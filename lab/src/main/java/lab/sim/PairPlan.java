@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import lab.Dice;
+import org.jspecify.annotations.Nullable;
 import lab.sim.Scenario.Role;
 
 /**
@@ -52,12 +53,12 @@ record PairPlan(Scenario scenario, List<Shape> shapes, Quirk quirk, boolean isCa
   }
 
   /** Every third run is calm, and those take the quirks in turn, so a short batch has them all. */
-  static PairPlan draw(Dice dice, long run, List<Fault> only, List<Fault> without) {
+  static PairPlan draw(Dice dice, long run, List<Fault> only, List<Fault> without, @Nullable Long fastSlotMillis) {
     // A pair's keys make no reports here, so they could win no election.
     Scenario scenario =
         Scenario.draw(
                 dice, only, Stream.concat(without.stream(), Stream.of(Fault.ELECTIONS)).toList())
-            .forRun(run);
+            .forRun(run, fastSlotMillis);
     Quirk quirk = Quirk.values()[Math.floorMod(run / 3, Quirk.values().length)];
     return only.isEmpty() && run % 3 == 0 ? calm(dice, scenario, quirk) : stormy(dice, scenario);
   }

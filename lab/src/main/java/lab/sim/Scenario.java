@@ -7,6 +7,7 @@ import java.util.List;
 import kestrel.protocol.block.ChainParams;
 import lab.Dice;
 import lab.ledger.Preset;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shape of one run. Each turns on only some kinds of fault, since some bugs need a quiet spell.
@@ -70,11 +71,11 @@ record Scenario(
   }
 
   /** A run with a negative number has the fast preset, whose sets last as many U. */
-  Scenario forRun(long run) {
+  Scenario forRun(long run, @Nullable Long fastSlotMillis) {
     if (run >= 0) {
       return this;
     }
-    ChainParams fast = Preset.FAST.params(Math.min(params.genesisMillis(), 30_000), null);
+    ChainParams fast = Preset.FAST.params(Math.min(params.genesisMillis(), 30_000), fastSlotMillis);
     return new Scenario(
         fast,
         roles,

@@ -56,6 +56,12 @@ public final class SimCommand implements Callable<Integer> {
           "Only full, or only fast. Default: every fifth run is fast, but none with --pairs.")
   private @Nullable Preset preset;
 
+  @Option(
+      names = "--fast-slot-millis",
+      paramLabel = "MS",
+      description = "The slot of the fast runs. Default: the preset's.")
+  private @Nullable Long fastSlotMillis;
+
   @Option(names = "--threads", description = "How many runs are played at once.")
   private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -82,6 +88,10 @@ public final class SimCommand implements Callable<Integer> {
       System.err.println("lab sim: --runs, --threads and --max-violations must be 1 or more.");
       return 2;
     }
+    if (fastSlotMillis != null && (fastSlotMillis < 60 || fastSlotMillis > 6000)) {
+      System.err.println("lab sim: --fast-slot-millis must be from 60 to 6000.");
+      return 2;
+    }
     Summary summary = new Summary();
     if (replay != null) {
       summary.add(simulator(System.out::println).apply(replay));
@@ -99,12 +109,12 @@ public final class SimCommand implements Callable<Integer> {
   private LongFunction<Outcome> simulator(@Nullable Consumer<String> trace) {
     if (pairs) {
       return realSignatures
-          ? new PairSimulator(seed, names(only), names(without), trace)
-          : CheapSignatures.create(PairSimulator.class, seed, names(only), names(without), trace);
+          ? new PairSimulator(seed, names(only), names(without), fastSlotMillis, trace)
+          : CheapSignatures.create(PairSimulator.class, seed, names(only), names(without), fastSlotMillis, trace);
     }
     return realSignatures
-        ? new Simulator(seed, names(only), names(without), trace)
-        : CheapSignatures.create(Simulator.class, seed, names(only), names(without), trace);
+        ? new Simulator(seed, names(only), names(without), fastSlotMillis, trace)
+        : CheapSignatures.create(Simulator.class, seed, names(only), names(without), fastSlotMillis, trace);
   }
 
   private static List<String> names(List<Fault> faults) {
@@ -115,6 +125,7 @@ public final class SimCommand implements Callable<Integer> {
   private String options() {
     return (only.isEmpty() ? "" : " --only " + String.join(",", names(only)))
         + (without.isEmpty() ? "" : " --without " + String.join(",", names(without)))
+        + (fastSlotMillis == null ? "" : " --fast-slot-millis " + fastSlotMillis)
         + (pairs ? " --pairs" : "")
         + (realSignatures ? " --real-signatures" : "");
   }

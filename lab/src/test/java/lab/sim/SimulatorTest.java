@@ -18,7 +18,7 @@ class SimulatorTest {
   @Test
   void everyPromiseHoldsUnderEveryKindOfFault() {
     LongFunction<Outcome> simulator =
-        CheapSignatures.create(Simulator.class, 1L, List.of(), List.of(), null);
+        CheapSignatures.create(Simulator.class, 1L, List.of(), List.of(), null, null);
     Summary summary = new Summary();
     LongStream.range(0, 300).parallel().mapToObj(simulator).forEach(summary::add);
 
@@ -49,7 +49,7 @@ class SimulatorTest {
   @Test
   void everyPromiseHoldsOnTheFastPreset() {
     LongFunction<Outcome> simulator =
-        CheapSignatures.create(Simulator.class, 1L, List.of(), List.of(), null);
+        CheapSignatures.create(Simulator.class, 1L, List.of(), List.of(), null, null);
 
     assertThat(LongStream.range(-30, 0).parallel().mapToObj(simulator))
         .allMatch(run -> run.broken() == null);
@@ -58,7 +58,7 @@ class SimulatorTest {
   @Test
   void everyPromiseHoldsWithPairs() {
     LongFunction<Outcome> simulator =
-        CheapSignatures.create(PairSimulator.class, 1L, List.of(), List.of(), null);
+        CheapSignatures.create(PairSimulator.class, 1L, List.of(), List.of(), null, null);
     Summary summary = new Summary();
     LongStream.range(0, 120).parallel().mapToObj(simulator).forEach(summary::add);
 
@@ -84,7 +84,7 @@ class SimulatorTest {
 
   @Test
   void thePromisesHoldWithRealSignaturesToo() {
-    Simulator simulator = new Simulator(1, List.of(), List.of(), null);
+    Simulator simulator = new Simulator(1, List.of(), List.of(), null, null);
 
     assertThat(LongStream.range(0, 5).mapToObj(simulator)).allMatch(run -> run.broken() == null);
   }
@@ -119,7 +119,7 @@ class SimulatorTest {
     List<String> lines = new ArrayList<>();
     Consumer<String> trace = lines::add;
     LongFunction<Outcome> simulator =
-        CheapSignatures.create(Simulator.class, 7L, List.of(), List.of(), trace);
+        CheapSignatures.create(Simulator.class, 7L, List.of(), List.of(), null, trace);
     lines.add(simulator.apply(run).toString());
     return lines;
   }
