@@ -26,7 +26,8 @@ export class Payments {
   /** A few senders are far busier than the rest. Each keeps to one node. */
   async send(dueMillis: number): Promise<void> {
     const index = this.random.below(1 + this.random.below(this.senders.length));
-    const [sender, session] = [this.senders[index], this.sessions[index % this.sessions.length]];
+    const node = index % this.sessions.length;
+    const [sender, session] = [this.senders[index], this.sessions[node]];
     const nonce = this.nonces.get(sender) ?? 0;
     this.nonces.set(sender, nonce + 1);
     const [recipient, value] = [this.random.bytes(32), TSR + BigInt(this.sent.length)];
@@ -47,7 +48,7 @@ export class Payments {
       else Object.assign(payment, { millis: Date.now() - dueMillis, fate: PAID });
     };
     const { error } = await session.call("author_submitAndWatchExtrinsic", [transaction], follow);
-    if (error) payment.fate = `refused (${error.message})`;
+    if (error) payment.fate = `refused by node ${node} (${error.message})`;
   }
 
   get isSettled(): boolean {

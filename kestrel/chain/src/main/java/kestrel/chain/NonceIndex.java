@@ -37,7 +37,9 @@ public final class NonceIndex {
   public Use find(Key sender, long nonce, Header finalized) {
     TransactionSearch search = chain.store().findNonce(keyOf(sender, nonce));
     if (!(search.place() instanceof TransactionSearch.Place(long number, int index))) {
-      return search.last() < finalized.number() ? new NotYetRead() : new Forgotten();
+      boolean isUnread =
+          search.last() < finalized.number() || chain.store().willIndexBelow(search.first());
+      return isUnread ? new NotYetRead() : new Forgotten();
     }
     Hash hash = chain.store().blocks().finalizedHash(number);
     return hash != null && chain.blocks().block(hash) instanceof Block block

@@ -153,6 +153,12 @@ final class TestNetwork implements AutoCloseable {
     running().forEach(node -> node.threads().advance(STEP_MILLIS));
   }
 
+  /** Time passes, and no node runs. */
+  void freezeFor(long millis) {
+    nowMillis += millis;
+    running().forEach(node -> node.threads().advance(millis));
+  }
+
   void runSlots(int slots) {
     long endMillis = nowMillis + slots * SLOT_MILLIS;
     runUntil(() -> nowMillis >= endMillis);

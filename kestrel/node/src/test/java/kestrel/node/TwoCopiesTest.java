@@ -116,6 +116,20 @@ class TwoCopiesTest {
   }
 
   @Test
+  void timeForWhichTheNodeWasFrozenDoesNotUseUpItsPatience() {
+    full.wires().pull();
+    var answer = full.rpc().begin(SUBMIT, HEX);
+    network.runSlots(1);
+    network.freezeFor(PATIENCE_MILLIS);
+    network.settle();
+    full.wires().cut();
+    full.wires().heal();
+
+    network.runUntil(answer::isDone);
+    assertThat(answer.join().get("error")).isNull();
+  }
+
+  @Test
   void finalityAnswersAClientWhoseKeepersAreSilent() {
     validator.wires().lose(KeepFor.class::isInstance);
     var fates = full.rpc().subscribe(WATCH, HEX);

@@ -216,6 +216,11 @@ public final class Store implements AutoCloseable {
     return upkeep.findNonce(key);
   }
 
+  /** Whether an index that begins at this block has older ones still to read. */
+  public boolean willIndexBelow(long number) {
+    return upkeep.willIndexBelow(number);
+  }
+
   /** Every stored block above F, parents before children. */
   public List<StoredBlock> unfinalized() {
     return blocks.unfinalized().stream()

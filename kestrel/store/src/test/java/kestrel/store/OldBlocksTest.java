@@ -124,6 +124,7 @@ class OldBlocksTest {
     assertThat(find(1000)).isEqualTo(new TransactionSearch(800, 1100, new Place(1000, 0)));
     assertThat(find(1100).place()).isEqualTo(new Place(1100, 0));
     assertThat(find(799).place()).isNull();
+    assertThat(chain.store.willIndexBelow(800)).isFalse();
 
     chain.reopen();
     growTo(1400, Changes.builder().build());
@@ -141,6 +142,8 @@ class OldBlocksTest {
     assertThat(find(1)).isEqualTo(new TransactionSearch(1, 1100, new Place(1, 0)));
     assertThat(chain.store.findTransaction(Hash.ZERO))
         .isEqualTo(new TransactionSearch(1, 1100, null));
+    assertThat(chain.store.willIndexBelow(1)).isFalse();
+    assertThat(chain.store.willIndexBelow(800)).isTrue();
   }
 
   private TransactionSearch find(int number) {

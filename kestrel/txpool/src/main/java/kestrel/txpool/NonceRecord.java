@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All that this node has taken for one sender and nonce. Only finality closes it (R5). */
 final class NonceRecord {
+  static final long NEVER = -1;
+
   final Claim claim;
 
   /** Oldest first. */
@@ -14,6 +16,9 @@ final class NonceRecord {
 
   /** The one that an unfinalized block of the head's chain holds. */
   @Nullable KeptTransaction included;
+
+  /** The F at which it was last judged. Only {@link Resubmitter} uses it. */
+  long judgedAt = NEVER;
 
   NonceRecord(Claim claim) {
     this.claim = claim;

@@ -30,7 +30,6 @@ public final class Resubmitter {
   private final TransactionPool pool;
   private final Records records;
   private final BiFunction<Claim, Header, NonceIndex.Use> uses;
-  private long judgedNumber = -1;
 
   /**
    * @param uses tells what used a nonce that is used at that finalized block
@@ -45,12 +44,13 @@ public final class Resubmitter {
   public void run() {
     offerAll();
     Header finalized = pool.locked(records::finalized);
-    if (finalized.number() == judgedNumber) {
-      return;
-    }
-    judgedNumber = finalized.number();
     try {
-      pool.locked(() -> List.copyOf(records.doubted())).forEach(each -> judge(each, finalized));
+      for (NonceRecord record : pool.locked(() -> List.copyOf(records.doubted()))) {
+        if (record.judgedAt != finalized.number()) {
+          record.judgedAt = finalized.number();
+          judge(record, finalized);
+        }
+      }
     } catch (StateGone finalityLeapt) {
       Setback.STATE_GONE.note(finalityLeapt);
     }
@@ -129,6 +129,7 @@ public final class Resubmitter {
         return record.leader();
       }
       records.doubted().remove(record);
+      record.judgedAt = NonceRecord.NEVER;
       return null;
     }
   }
@@ -163,7 +164,7 @@ public final class Resubmitter {
       switch (use) {
         case NonceIndex.By by -> records.closeUsed(record, by.transaction(), by.block());
         case NonceIndex.Forgotten _ -> records.close(record, _ -> new TransactionStatus.Dropped());
-        case NonceIndex.NotYetRead _ -> {}
+        case NonceIndex.NotYetRead _ -> record.judgedAt = NonceRecord.NEVER;
       }
     }
   }

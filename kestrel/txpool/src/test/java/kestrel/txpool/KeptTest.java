@@ -46,6 +46,7 @@ class KeptTest extends PoolFixture {
 
   @Test
   void theNextNonceCountsARefusedTransactionAsSoonAsItCanRun() {
+    extend(); // So F is too old to call it dead (R5).
     watch(first);
     chain.orphaned.add(first);
     IntStream.range(0, 4).forEach(_ -> extend());

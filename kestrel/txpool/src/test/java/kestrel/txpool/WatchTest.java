@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import kestrel.crypto.KnownBug;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
@@ -22,7 +21,6 @@ class WatchTest extends PoolFixture {
   }
 
   @Test
-  @KnownBug("late-usurped")
   void aWatchEndsThoughFinalityStallsJustAfterAnUnknownRivalIsFinal() {
     List<TransactionStatus> fates = watch(sentBy(1, 0, 0));
     finalize(extend(sentBy(1, 0, 1)));

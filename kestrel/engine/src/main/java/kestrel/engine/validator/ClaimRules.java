@@ -77,9 +77,9 @@ public final class ClaimRules {
     boolean mustWrite = false;
     for (LocalValidator own : keys.active()) {
       if (!(own instanceof SharedValidator) && own.claimant.isOvertakenBy(next, own.log.term())) {
+        own.isOvertaken |= own.log.trusted() || own.claimant.hasBeenVoting();
         if (own.log.trusted()) {
           keys.order(own, new SigningRequest.Distrust(own.key, null));
-          own.isOvertaken = true;
           own.mayRegainTrust = true;
           mustWrite = true;
         }

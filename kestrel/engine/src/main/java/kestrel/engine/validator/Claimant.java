@@ -138,6 +138,10 @@ final class Claimant {
     quiet.noteAdmitted();
   }
 
+  boolean hasBeenVoting() {
+    return hasBeenVoting;
+  }
+
   void noteVoting() {
     hasBeenVoting = true;
   }

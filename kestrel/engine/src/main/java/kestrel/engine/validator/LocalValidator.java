@@ -22,7 +22,7 @@ public sealed class LocalValidator permits SharedValidator {
   SigningLog log;
   boolean voting;
 
-  /** S15: another process's claim has cost the log its trust, which it has yet to regain. */
+  /** S15: another process's claim has taken the key, and the log has yet to regain its trust. */
   boolean isOvertaken;
 
   /** S15.1: nothing but that claim speaks against the log. */

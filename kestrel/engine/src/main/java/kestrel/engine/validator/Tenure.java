@@ -10,6 +10,6 @@ public enum Tenure {
   /** Another process's claim is about to be final, so this one has stopped. */
   FENCED,
 
-  /** Another process's claim is final, and cost the log its trust. */
+  /** Another process's claim is final, and has taken the key from this one. */
   OVERTAKEN
 }

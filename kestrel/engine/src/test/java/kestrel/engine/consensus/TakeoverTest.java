@@ -99,6 +99,19 @@ class TakeoverTest {
   }
 
   @Test
+  void aProcessThatHeardItsStandbysVoteFirstIsStillOvertaken() {
+    List<Header> missed = original.startAnother(Disk.COPY).work(3);
+    old.slowDown(Effect.Build.class::isInstance);
+    old.precommit(old.finalized(), 0);
+    assertThat(old.keyState().trusted()).isFalse();
+
+    old.atSlot(missed.getLast().slot() + 1);
+    missed.forEach(block -> old.finalizeBy(old.valid(block), 1, 2, 3));
+
+    assertThat(old.keyState().tenure()).isEqualTo(Tenure.OVERTAKEN);
+  }
+
+  @Test
   void theOldProcessTakesTheKeyBackOnceTheStandbyHasLongBeenSilent() {
     List<Header> missed = original.startAnother(Disk.COPY).work(3);
     old.slowDown(Effect.Build.class::isInstance);

@@ -55,7 +55,7 @@ public final class Warnings {
     if (event instanceof Event.WallClockMoved(long offsetMillis)) {
       noteMove(offsetMillis);
     }
-    if (clock.timerMillis() - LOOK_EVERY_MILLIS >= lookedMillis) {
+    if (clock.timerMillis() - LOOK_EVERY_MILLIS >= lookedMillis || hasJustLostAKey(event, engine)) {
       lookedMillis = clock.timerMillis();
       ConsensusStatus status = engine.consensus().status();
       note(
@@ -69,6 +69,13 @@ public final class Warnings {
       note(conditionOf.apply(status));
       peerWarnings.look(engine);
     }
+  }
+
+  /** S15: the operator is told, though the key may be taken back before the next look. */
+  private boolean hasJustLostAKey(Event event, Engine engine) {
+    return (event instanceof Event.Signed || event instanceof Event.Finalized)
+        && engine.consensus().keyStates().stream()
+            .anyMatch(key -> key.tenure() == Tenure.OVERTAKEN && !overtaken.contains(key.key()));
   }
 
   private void noteGap(ConsensusStatus status, long awaitedNumber, List<PeerSummary> peers) {

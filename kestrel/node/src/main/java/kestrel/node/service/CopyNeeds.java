@@ -29,6 +29,7 @@ import kestrel.protocol.block.Transaction;
 public final class CopyNeeds {
   private static final int PATIENCE_UNITS = 3;
   private static final long PATIENCE_EXTRA_MILLIS = 5000;
+  private static final long STEP_MILLIS = 1000;
 
   /** A client that has left still waits here, so its connection's bounds are not enough. */
   private static final int MAX_WAITS = 262_144;
@@ -118,14 +119,23 @@ public final class CopyNeeds {
       task.run();
     }
     if (!untimed.isEmpty()) {
-      List<Wait> together = List.copyOf(untimed);
+      failAfter(patienceMillis, List.copyOf(untimed));
       untimed.clear();
-      threads.after(
-          NodeThread.COPIES,
-          patienceMillis,
-          () -> thread.execute(() -> together.forEach(this::fail)));
     }
     report();
+  }
+
+  /** In steps, so that a node that was frozen still gets to hear from its keepers. */
+  private void failAfter(long leftMillis, List<Wait> together) {
+    if (leftMillis <= 0) {
+      together.forEach(this::fail);
+    } else if (together.stream().anyMatch(wait -> !wait.answer.isDone())) {
+      long step = Math.min(leftMillis, STEP_MILLIS);
+      threads.after(
+          NodeThread.COPIES,
+          step,
+          () -> thread.execute(() -> failAfter(leftMillis - step, together)));
+    }
   }
 
   private void begin(Wait wait) {

@@ -107,6 +107,10 @@ public final class BlockUpkeep implements AutoCloseable {
     return requireNonNull(nonces).find(key);
   }
 
+  public boolean willIndexBelow(long number) {
+    return isArchive && number > Math.max(1, blocks.oldest());
+  }
+
   private void work() {
     scheduled.set(false);
     boolean hasMore = true;
