@@ -21,9 +21,10 @@ import type { ChainStore } from "../src/chain/store.js";
 import type { Consensus } from "../src/consensus/consensus.js";
 import { ifIntact, withChecksum } from "../src/disk.js";
 import { RoundsStore } from "../src/signing/rounds.js";
-import { SigningFolder, type FolderOptions } from "../src/signing/folder.js";
+import { SigningFolder } from "../src/signing/folder.js";
 import type { SigningLog } from "../src/signing/log.js";
 import { member } from "./testnet.js";
+import type { FolderOptions } from "../src/signing/mirrors.js";
 
 const { key } = member(0);
 const ballot = (kind: number, round: number, targetNumber = 1) => {

@@ -5,7 +5,7 @@ import { UNTRUSTED, type Beat } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
 import { CLOCK_SPREAD_MILLIS } from "./clock.js";
 import type { Consensus } from "./consensus.js";
-import type { Firing } from "./rules.js";
+import type { Firing } from "./effects.js";
 
 /** How far past F every key beats, which lets the others go on sealing (S4). */
 const RENEW_UNITS = 4;

@@ -4,15 +4,16 @@
  * What takes the claim secret is left to a subclass, since a pair's node must ask its signer.
  */
 
-import type { Challenge } from "../codec/block.js";
+import type { Challenge, Key } from "../codec/block.js";
+import type { KeyPair } from "../crypto.js";
 import { compareClaims, runOf } from "../signing/claim.js";
-import type { Signer } from "../signing/signer.js";
-import type { Consensus } from "./consensus.js";
+import type { SigningLog } from "../signing/log.js";
+import type { Clock } from "./clock.js";
 import { isInWindow, type Counted, type Move } from "./counting.js";
-import { countBackers } from "./seals.js";
 import { comparePositions, type Position } from "./set.js";
 import { ABSENCE_UNITS, LEASE_UNITS } from "./slots.js";
 import type { TreeBlock } from "./tree.js";
+import { countBackers, type View } from "./view.js";
 
 /** How far past the confirmed clock a key that has lost its log seals nothing. */
 const LOST_LOG_UNITS = 16;
@@ -21,6 +22,22 @@ const QUIET_MOVES = 2;
 
 /** One of the steps of F9's rule 6, ready to be taken. */
 export type Step = () => void;
+
+/** The key that it claims for. */
+interface Holder {
+  readonly key: Key;
+  readonly pair: KeyPair | undefined;
+  readonly log: SigningLog;
+  readonly voting: boolean;
+  readonly admitted: boolean;
+  readonly wasVoting: boolean;
+  readonly wasAdmitted: boolean;
+  mayRegainTrust: boolean;
+  yields(clock: Clock): boolean;
+  admit(): void;
+  fallSilent(): void;
+  doubt(): void;
+}
 
 export abstract class Claimant {
   claim?: Challenge;
@@ -36,8 +53,8 @@ export abstract class Claimant {
   private readonly ownByChain = new WeakMap<Counted[], Challenge[]>();
 
   constructor(
-    protected readonly node: Consensus,
-    public signer: Signer,
+    protected readonly node: View,
+    public signer: Holder,
   ) {}
 
   /** The base of the greatest claim of this run that it has drawn, or -1. */

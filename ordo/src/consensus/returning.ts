@@ -2,7 +2,7 @@
 
 import { UNTRUSTED, type Heartbeat } from "../codec/votes.js";
 import type { Consensus } from "./consensus.js";
-import type { Firing } from "./rules.js";
+import type { Firing } from "./effects.js";
 import { comparePositions } from "./set.js";
 
 /** F9's rule 6, which takes one step with each key (S16). */

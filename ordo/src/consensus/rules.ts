@@ -4,10 +4,10 @@
  * not. Inputs may arrive during such a wait (F10), but only rules move F and the position.
  */
 
-import { sealHeader, type Header, type Key } from "../codec/block.js";
+import { sealHeader, type Key } from "../codec/block.js";
 import { passOf, PRECOMMIT, PREVOTE, PROPOSAL } from "../codec/votes.js";
 import type { UnsealedHeader } from "../codec/block.js";
-import type { Ballot, Beat, Heartbeat, Justification, Vote } from "../codec/votes.js";
+import type { Ballot } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
 import { beat } from "./beating.js";
 import type { Consensus, Duty } from "./consensus.js";
@@ -16,27 +16,8 @@ import { claim, clear, resume, tellRejoined } from "./returning.js";
 import { maySeal } from "./seals.js";
 import { comparePositions } from "./set.js";
 import type { TreeBlock } from "./tree.js";
+import type { Effect, Firing } from "./effects.js";
 
-export type Effect =
-  /** S3.2, with the vote that is about to be signed. */
-  | { type: "saveRounds"; ballot?: Ballot }
-  /** Steps 2 and 3 of S3.1. */
-  | { type: "saveLogs" }
-  /** F11. F moves only afterwards. */
-  | { type: "saveFinalized"; block: TreeBlock; justification: Justification }
-  | { type: "diverged"; rejected: TreeBlock; justification: Justification }
-  /** The caller sets `duty.built`, now or later. */
-  | { type: "build"; duty: Duty }
-  | { type: "sealed"; header: Header }
-  | { type: "voted"; vote: Vote }
-  | { type: "beat"; heartbeat: Heartbeat }
-  /** In place of the last three, when a signer holds the keys (G2, G9). */
-  | { type: "wishSeal"; key: Key; header: UnsealedHeader }
-  | { type: "wishVote"; keys: Key[]; ballot: Ballot }
-  | { type: "wishBeat"; key: Key; beat: Beat }
-  | { type: "rejoined" };
-
-export type Firing = Iterable<Effect>;
 type Cast = { signer: Signer; ballot: Ballot };
 type Rule = (node: Consensus) => Firing | undefined;
 

@@ -1,18 +1,9 @@
 /** Whether a key may seal (S4). A process that has been replaced stops before the next one starts. */
 
-import { UNTRUSTED, type Heartbeat } from "../codec/votes.js";
-import type { Signer } from "../signing/signer.js";
+import { UNTRUSTED } from "../codec/votes.js";
 import type { Consensus, Duty } from "./consensus.js";
-import { comparePositions } from "./set.js";
 import { LEASE_UNITS } from "./slots.js";
-
-export function countBackers({ heartbeats, position, set, isLeftOut }: Consensus, { key }: Signer) {
-  const isLevel = (beat: Heartbeat) =>
-    set.has(key) && !isLeftOut ? comparePositions(beat, position) <= 0 : beat.setId <= set.id;
-  return heartbeats.members(
-    (beat) => heartbeats.agrees(beat) && beat.standing !== UNTRUSTED && isLevel(beat),
-  );
-}
+import { countBackers } from "./view.js";
 
 export function maySeal(node: Consensus, { signer, parent, slot }: Duty): boolean {
   const { clock, rounds, set, slots, tree } = node;

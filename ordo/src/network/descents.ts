@@ -9,7 +9,7 @@ import type { ValidatorSet } from "../consensus/set.js";
 import type { Node } from "../node/node.js";
 import { MAX_BLOCKS } from "./messages.js";
 import type { Peer } from "./peer.js";
-import type { Need } from "./sync.js";
+import type { Need } from "./inquiry.js";
 
 interface Search {
   justification: Justification;

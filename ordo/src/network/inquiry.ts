@@ -10,6 +10,19 @@ import type { Peer } from "./peer.js";
 
 export type Claimant = Pick<Peer, "credit" | "isMember" | "isVetted" | "closedBy" | "noteMiss">;
 
+export interface Need {
+  key: string;
+  /** The peers that say they have it. Without this, any peer may be asked. */
+  claims?(peer: Peer): boolean;
+  ask(peer: Peer): Promise<unknown>;
+  /** Before the first request: what is about to arrive by gossip need not be fetched. */
+  graceMillis?: number;
+  /** After a request, before the next. */
+  patienceMillis?: number;
+  /** Bodies can fill a slow link, so each peer is asked for them at its own pace. */
+  isLarge?: boolean;
+}
+
 interface Turn {
   readonly peer: Claimant;
   /** The lap in which it is next asked. */

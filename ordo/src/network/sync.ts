@@ -16,7 +16,7 @@ import type { Node } from "../node/node.js";
 import { attentiveMillis } from "../steps.js";
 import { sample } from "./addresses.js";
 import { Descents } from "./descents.js";
-import { Inquiry } from "./inquiry.js";
+import { Inquiry, type Need } from "./inquiry.js";
 import { MAX_BLOCKS } from "./messages.js";
 import type { Peer } from "./peer.js";
 
@@ -35,19 +35,6 @@ const SPARE_BYTES = 2 ** 14;
 const UNPLACED_BYTES = 2 ** 25;
 
 type Place = Pick<Header, "hash" | "number">;
-
-export interface Need {
-  key: string;
-  /** The peers that say they have it. Without this, any peer may be asked. */
-  claims?(peer: Peer): boolean;
-  ask(peer: Peer): Promise<unknown>;
-  /** Before the first request: what is about to arrive by gossip need not be fetched. */
-  graceMillis?: number;
-  /** After a request, before the next. */
-  patienceMillis?: number;
-  /** Bodies can fill a slow link, so each peer is asked for them at its own pace. */
-  isLarge?: boolean;
-}
 
 /** A block that is sought, with its ancestors. */
 interface Named {

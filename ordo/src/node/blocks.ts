@@ -10,7 +10,7 @@ import { surplus } from "../consensus/surplus.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { Recent } from "../recent.js";
 import { LeftOut } from "./left-out.js";
-import type { Node } from "./node.js";
+import type { Core } from "./core.js";
 
 /** Of one author, slot and rank. Each further one needs a sponsor. */
 const MAX_RIVALS = 2;
@@ -42,7 +42,7 @@ export class Blocks {
   private readonly leftOut = new LeftOut();
   private trimmedVersion = 0;
 
-  constructor(private readonly node: Node) {}
+  constructor(private readonly node: Core) {}
 
   header(hash: Hash): Header | undefined {
     return this.node.tree.header(hash) ?? this.node.store.header(hash);

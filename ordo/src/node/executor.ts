@@ -1,13 +1,14 @@
 /** Executes and builds blocks, one at a time and in slices, so that votes keep flowing. */
 
-import type { Draft } from "../chain/execution.js";
+import type { Draft, Verdict } from "../chain/execution.js";
 import { drawMessages, drawOf } from "../chain/stake.js";
 import { ZERO_HASH, type Draw, type Header } from "../codec/block.js";
 import type { Duty } from "../consensus/consensus.js";
 import { isUndoubted, nextToExecute } from "../consensus/rationing.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { inSlices } from "../steps.js";
-import type { Node } from "./node.js";
+import type { Blocks } from "./blocks.js";
+import type { Core } from "./core.js";
 import type { Divergence } from "./records.js";
 import { describe, report } from "../report.js";
 
@@ -16,6 +17,11 @@ const LAGGING_UNITS = 2;
 const LOADED_BLOCKS = 1024;
 /** V8 compiles only what has run, so a first block takes four times as long as a later one. */
 const WARMING_TRANSACTIONS = 400;
+
+type Host = Core & {
+  blocks: Blocks;
+  pairing?: { drafts: { verdictFor(sealed: Header): Promise<Verdict | undefined> } };
+};
 
 export class Executor {
   /** Why each rejected block was, in case it is later justified (D3). */
@@ -31,7 +37,7 @@ export class Executor {
   private readonly draws = new WeakMap<Duty, Draw | undefined>();
   built?: { draft: Draft; startMillis: number; endMillis: number };
 
-  constructor(private readonly node: Node) {}
+  constructor(private readonly node: Host) {}
 
   /** The blocks that could be executed now. */
   get ready(): TreeBlock[] {

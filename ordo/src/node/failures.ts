@@ -7,11 +7,12 @@ import { encode, tryDecode } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
 import { TreeBlock } from "../consensus/tree.js";
 import { describe, report } from "../report.js";
-import type { Node } from "./node.js";
+import type { Core } from "./core.js";
+import type { Executor } from "./executor.js";
 import type { Divergence } from "./records.js";
 
 export class Failures {
-  constructor(private readonly node: Node) {}
+  constructor(private readonly node: Core & { executor: Executor }) {}
 
   /** B3, for a header with no change block between F and itself. */
   passes(header: Header, parent: Header): boolean {

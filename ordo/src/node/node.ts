@@ -3,42 +3,27 @@
  * RPC server sit outside it. They give inputs, call `wake`, and listen to its events.
  */
 
-import { randomBytes } from "node:crypto";
-import { EventEmitter } from "node:events";
-import { Chain } from "../chain/chain.js";
-import { lockIn } from "../chain/stake.js";
+import type { Draft, Verdict } from "../chain/execution.js";
 import type { ChainStore } from "../chain/store.js";
-import type { Body, Hash, Header, Key } from "../codec/block.js";
+import type { Body, Hash, Header, Key, UnsealedHeader } from "../codec/block.js";
 import { encode, toHex } from "../codec/scale.js";
-import {
-  heartbeatMessage,
-  Justification,
-  type Beat,
-  type Heartbeat,
-  type Vote,
-} from "../codec/votes.js";
-import { Consensus } from "../consensus/consensus.js";
+import { heartbeatMessage, Justification, type Ballot, type Beat } from "../codec/votes.js";
 import { isValidJustification } from "../consensus/justification.js";
-import { fire, type Effect } from "../consensus/rules.js";
-import type { BlockTree } from "../consensus/tree.js";
-import type { Recall } from "../network/recall.js";
-import type { Seeking } from "../network/seeking.js";
-import type { Pairing } from "../pairing/pairing.js";
+import type { Effect } from "../consensus/effects.js";
+import { fire } from "../consensus/rules.js";
 import { Accepted } from "../pool/accepted.js";
 import type { Journal } from "../pool/journal.js";
 import type { KeeperList } from "../pool/keepers.js";
-import { Pool } from "../pool/pool.js";
 import type { SigningFolder } from "../signing/folder.js";
 import type { RoundsStore } from "../signing/rounds.js";
-import { Signer } from "../signing/signer.js";
 import { SHARES } from "../steps.js";
 import { Blocks } from "./blocks.js";
 import type { Config } from "./config.js";
+import { Core } from "./core.js";
 import { Executor } from "./executor.js";
 import { Failures } from "./failures.js";
-import { Records, type Divergence } from "./records.js";
+import type { Divergence } from "./records.js";
 import { Reports } from "./reports.js";
-import { Time } from "./time.js";
 import { describe, report } from "../report.js";
 
 export const CLIENT = { name: "ordo", version: "1.0.0" };
@@ -47,48 +32,44 @@ export const CLIENT = { name: "ordo", version: "1.0.0" };
 const LONGEST_REST_MILLIS = 50;
 const WARN_EVERY_MILLIS = 60_000;
 
-interface Events {
-  /** A block is live and whole, and not yet executed unless it is the node's own. */
-  whole: [Header, Body];
-  head: [{ head: Header; retracted: Header[]; enacted: Header[] }];
-  /** Each newly final header, ascending, and the justification of the last. */
-  finalized: [Header[], Justification];
-  voted: [Vote];
-  beat: [Heartbeat];
-  diverged: [];
-  /** A client is about to pay (N13.1). */
-  needed: [];
-  /** A signer has connected, and may hold other keys than before. */
-  keys: [];
-  /** Anything else may have changed. */
-  changed: [];
-  /** No rule is left to fire. */
-  settled: [];
+/** The node's side of a signer that holds its keys (G2). */
+interface Pairing {
+  readonly pair: { dispute: string };
+  readonly line: Pick<Core, "sign">;
+  readonly judge: { bases: Iterable<Pick<Header, "hash" | "number">> };
+  readonly twins: { noteAsked(beat: Beat): void };
+  readonly drafts: {
+    wish(key: Key, header: UnsealedHeader, built: Draft): void;
+    verdictFor(sealed: Header): Promise<Verdict | undefined>;
+  };
+  start(): void;
+  stop(): Promise<void>;
+  wishVote(ballot: Ballot, keys: Key[]): void;
+  tellRejoined(): void;
 }
 
-export class Node extends EventEmitter<Events> {
-  readonly chain: Chain;
-  readonly records: Records;
-  readonly time: Time;
-  readonly consensus: Consensus;
-  readonly tree: BlockTree;
-  readonly pool: Pool;
+/** Has a peer keep a copy of each transaction that the node accepts (R5.3). */
+interface Seeking {
+  readonly isSufficient: boolean;
+  readonly candidates: unknown[];
+  askOthers(): void;
+  confirm(hash: Hash, origin: string): Promise<boolean>;
+}
+
+export class Node extends Core {
   readonly accepted: Accepted;
-  readonly blocks = new Blocks(this);
-  readonly executor = new Executor(this);
-  readonly failures = new Failures(this);
-  private readonly reports = new Reports(this);
+  readonly blocks: Blocks = new Blocks(this);
+  readonly executor: Executor = new Executor(this);
+  readonly failures: Failures = new Failures(this);
+  private readonly reports: Reports = new Reports(this);
   divergence?: Divergence;
   /** Set if a signer holds the keys. */
   pairing?: Pairing;
-  /** The network sets these four. A node that does not relay rests (N13.1). */
+  /** The network sets these three. A node that does not relay rests (N13.1). */
   relays = true;
-  peers: { readonly size: number } = new Set();
   seeking!: Seeking;
-  recall!: Recall;
+  recall!: { readonly obstacle: string | undefined };
 
-  /** What listeners were last told. */
-  readonly told: { head: Header; finalized: Header; voting: number; alarm: boolean };
   private readonly warnedAtTimer = new Map<Key, number>();
   private state: "new" | "running" | "stopped" = "new";
   private firing?: Promise<void>;
@@ -98,41 +79,14 @@ export class Node extends EventEmitter<Events> {
 
   /** The logs are already locked, as they must be before the challenge is drawn (S2). */
   constructor(
-    readonly config: Config,
-    readonly store: ChainStore,
+    config: Config,
+    store: ChainStore,
     readonly signing: SigningFolder | undefined,
     private readonly rounds: RoundsStore | undefined,
     journal: Journal,
     readonly keepers: KeeperList,
   ) {
-    super();
-    this.chain = new Chain(store);
-    this.records = new Records(store);
-    this.time = new Time(config);
-    const signers = config.pairs.map((pair) => new Signer(pair, signing!.log(pair.key)));
-    for (const { key, log } of signers) {
-      if (log.retired) report(`key ${key} was exported, and signs nothing here`);
-    }
-    const active = signers.filter(({ log }) => !log.retired);
-    // Whether this is a launch is settled last, once nothing else can fail.
-    const start = {
-      wallMillis: this.time.wall,
-      challenge: toHex(randomBytes(16)),
-      isLaunch: false,
-    };
-    const trust = {
-      lockOf: (header: Header) => lockIn(store.state(header)),
-      isFinal: (hash: Hash) => store.finalizedHash(store.header(hash)?.number ?? 0) === hash,
-      checkpoint: config.checkpoint,
-    };
-    this.consensus = new Consensus(
-      store.genesis,
-      this.records.load(),
-      active,
-      { ...start, trust },
-      rounds?.loaded,
-    );
-    this.tree = this.consensus.tree;
+    super(config, store, signing, rounds?.loaded);
     for (const block of this.tree.live.values()) this.blocks.countRivals(block);
     this.tree.admits = (block, parent) => {
       if (!this.blocks.admits(block, parent)) return false;
@@ -140,22 +94,12 @@ export class Node extends EventEmitter<Events> {
       this.reports.noteSeal(block);
       return true;
     };
-    const { head, finalized } = this.tree;
-    this.told = { head: head.header, finalized: finalized.header, voting: 0, alarm: false };
-    this.pool = new Pool(this.chain, head.header);
     this.accepted = new Accepted(this, journal);
   }
 
   /** G3: it has a block to execute, or its rules wait for the disk or the signer. */
   get isBusy(): boolean {
     return this.isInEffect || this.executor.ready.length > 0 || this.consensus.isReading();
-  }
-
-  /** Reads the clocks into the state machine, and gives the wall clock's time. */
-  now(): number {
-    const { clock } = this.consensus;
-    this.time.readInto(clock);
-    return clock.wall;
   }
 
   /** Until now it has signed nothing, and written nothing to its logs. */

@@ -8,7 +8,8 @@ import type { TreeBlock } from "../consensus/tree.js";
 import { Recent } from "../recent.js";
 import { report } from "../report.js";
 import type { Signer } from "../signing/signer.js";
-import type { Node } from "./node.js";
+import type { Blocks } from "./blocks.js";
+import type { Core } from "./core.js";
 
 export class Reports {
   /** The first header that passed, for each author and slot. */
@@ -19,7 +20,7 @@ export class Reports {
   private voting: Signer[] = [];
   private finalized?: { header: Header; period: number | undefined };
 
-  constructor(private readonly node: Node) {}
+  constructor(private readonly node: Core & { blocks: Blocks }) {}
 
   noteSeal({ author: key, header: second }: TreeBlock): void {
     const first = this.sealed.obtain(`${key}/${second.slot}`, () => second);

@@ -6,12 +6,11 @@
 import { EventEmitter } from "node:events";
 import type { Hash, Header, Key, Transaction } from "../codec/block.js";
 import { hashOf } from "../crypto.js";
-import type { Node } from "../node/node.js";
 import type { Steps } from "../steps.js";
 import { Fates } from "./fates.js";
 import { factsOf, nextOrder, restored, type Disk, type Kept, type Saved } from "./kept.js";
 import type { Refusal } from "./pool.js";
-import { isForLackOfFunds, Review } from "./review.js";
+import { isForLackOfFunds, Review, type Host, type KeptEvents } from "./review.js";
 import { LIFETIME_BLOCKS } from "./rooms.js";
 import { Table } from "./table.js";
 
@@ -27,15 +26,6 @@ const TOO_MANY_LASTING = full(
   "too many transactions that never expire are waiting: sign it with an era",
 );
 
-export type Host = Pick<Node, "on" | "pool" | "chain" | "store" | "told"> & {
-  consensus: {
-    answersClients: boolean;
-    diverged: boolean;
-    slot: number;
-    slots: { perUnit: number };
-  };
-};
-
 /** A client, or a peer that asks for a copy, perhaps under its name. */
 export type Source = { origin: string } & (
   | { isOwn: true; isAlone?: boolean; owner?: undefined }
@@ -45,16 +35,7 @@ export type Source = { origin: string } & (
 /** It is kept, or else final. */
 export type Taken = { hash: Hash; finalIn?: Hash };
 
-export type Progress = "future" | "ready" | { inBlock: Hash } | { retracted: Hash };
-/** For the transaction itself, or for a rival, or because it is dead (R2.1). */
-export type Closing = { finalized: Hash } | "used" | "invalid" | "dropped";
-
-export class Accepted extends EventEmitter<{
-  /** It has become one of the node's own. */
-  owned: [Kept];
-  progress: [Hash, Progress];
-  closed: [Kept, Closing];
-}> {
+export class Accepted extends EventEmitter<KeptEvents> {
   readonly table: Table;
   readonly fates: Fates;
   readonly review: Review;

@@ -5,7 +5,7 @@
 
 import type { Hash, Header, Key, Transaction } from "../codec/block.js";
 import { hashOf } from "../crypto.js";
-import type { Node } from "../node/node.js";
+import type { Core } from "../node/core.js";
 import { Recent } from "../recent.js";
 import type { Steps } from "../steps.js";
 
@@ -15,7 +15,7 @@ export class Fates {
   /** For each block, the index of each sender and nonce. */
   private readonly places = new Recent<Map<string, number>>(2 ** 15, ({ size }) => size + 1);
 
-  constructor(private readonly node: Pick<Node, "chain" | "store" | "told">) {}
+  constructor(private readonly node: Pick<Core, "chain" | "store" | "told">) {}
 
   /** The block of the head's chain that holds these very bytes. */
   blockHolding(transaction: Transaction): Header | undefined {

@@ -1,9 +1,10 @@
 /** Following the chain for the kept transactions: offering leaders, and closing records (R5). */
 
+import type { EventEmitter } from "node:events";
 import { hashesOf, type Hash, type Header, type Key } from "../codec/block.js";
+import type { Core } from "../node/core.js";
 import { report } from "../report.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
-import type { Accepted, Closing, Host } from "./accepted.js";
 import { factsOf, NEVER, type Kept } from "./kept.js";
 import type { Refusal } from "./pool.js";
 import { LIFETIME_BLOCKS, NO_PLACE } from "./rooms.js";
@@ -16,6 +17,26 @@ const LASTING_REASONS = ["era", "signature"];
 
 const hasExpired = ({ facts }: Kept, at: Header) => (facts?.lastBlock ?? NEVER) <= at.number;
 
+export type Host = Pick<Core, "on" | "pool" | "chain" | "store" | "told"> & {
+  consensus: {
+    answersClients: boolean;
+    diverged: boolean;
+    slot: number;
+    slots: { perUnit: number };
+  };
+};
+
+export type Progress = "future" | "ready" | { inBlock: Hash } | { retracted: Hash };
+/** For the transaction itself, or for a rival, or because it is dead (R2.1). */
+export type Closing = { finalized: Hash } | "used" | "invalid" | "dropped";
+
+export interface KeptEvents {
+  /** It has become one of the node's own. */
+  owned: [Kept];
+  progress: [Hash, Progress];
+  closed: [Kept, Closing];
+}
+
 export class Review {
   private isDue = false;
   private isStopped = false;
@@ -25,7 +46,7 @@ export class Review {
   constructor(
     private readonly node: Host,
     private readonly table: Table,
-    private readonly events: Pick<Accepted, "emit">,
+    private readonly events: EventEmitter<KeptEvents>,
   ) {
     node.pool.leaderAt = (name) => {
       const leader = this.leaderOf(table.record(name));

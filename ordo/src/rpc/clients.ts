@@ -9,7 +9,7 @@ import { Intake } from "../intake.js";
 import { originOf } from "../network/addresses.js";
 import { report } from "../report.js";
 import { FairQueue, inSlices, SHARES, type Steps } from "../steps.js";
-import type { Connection } from "./payments.js";
+import type { Hash } from "../codec/block.js";
 
 const MAX_CONNECTIONS = 1024;
 const BUDGET_BYTES = 2 ** 27;
@@ -55,7 +55,7 @@ export class Client {
   /** Of HTTP answers that wait behind an unread one, where the socket cannot count them. */
   queuedBytes = 0;
   /** If it is a WebSocket's. */
-  submitted?: Connection["submitted"];
+  submitted?: Set<Hash>;
   /** Set while it is behind with its reading. */
   readByMillis?: number;
   /** How much had been read when its last whole request came. */

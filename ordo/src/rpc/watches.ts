@@ -2,7 +2,8 @@
 
 import type { Hash } from "../codec/block.js";
 import type { Node } from "../node/node.js";
-import type { Progress, Taken } from "../pool/accepted.js";
+import type { Taken } from "../pool/accepted.js";
+import type { Progress } from "../pool/review.js";
 import type { Kept } from "../pool/kept.js";
 import { asWork } from "./clients.js";
 import type { Subscriber } from "./session.js";

@@ -2,7 +2,14 @@
 
 import { ensure } from "../codec/scale.js";
 import { functionType, I32, I64, NO_RESULT, Op, WasmReader, type FunctionType } from "./binary.js";
-import type { Module } from "./module.js";
+
+/** What a body may refer to. */
+interface Module {
+  types: FunctionType[];
+  functions: FunctionType[];
+  globals: { type: number; mutable: boolean }[];
+  tableSize: number | undefined;
+}
 
 export interface Instruction {
   opcode: number;

@@ -5,12 +5,9 @@ import { bytes, encode, option } from "../codec/scale.js";
 import { blake2b, SCHEMES, SIGNATURE_BYTES } from "../crypto.js";
 import { Recent } from "../recent.js";
 import { digest, type Nibbles } from "../trie/node.js";
-import type { Machine } from "./machine.js";
-import { flawIn, type HostName } from "./module.js";
+import { Abort, type HostFunctions, type Machine } from "./machine.js";
+import { flawIn } from "./module.js";
 import { CODE, MAX_KEY_BYTES, MAX_VALUE_BYTES, NEXT_CODE } from "./overlay.js";
-
-/** Thrown to abort a call (P8). It is no Error, since it is no failure of the node. */
-export class Abort {}
 
 const OptionalBytes = option(bytes());
 
@@ -45,7 +42,7 @@ function takeKey(machine: Machine, span: bigint, fuel: number, fuelPerByte: numb
   return bytes.toString("hex");
 }
 
-export const HOST_FUNCTIONS: Record<HostName, (machine: Machine, ...args: never[]) => unknown> = {
+export const HOST_FUNCTIONS: HostFunctions = {
   ext_allocator_malloc_version_1(machine, size: number) {
     machine.charge(50);
     return machine.allocate(size >>> 0);

@@ -1,7 +1,6 @@
 /** One instance of a program: its fuel, memory and allocator (P7, P11). */
 
 import { EMPTY, toHex, type Hex } from "../codec/scale.js";
-import { Abort, HOST_FUNCTIONS } from "./host.js";
 import type { Controls } from "./meter.js";
 import { PAGE_BYTES, type HostName, type Module } from "./module.js";
 import type { Overlay } from "./overlay.js";
@@ -36,6 +35,11 @@ export interface Call {
 const span = new BigUint64Array(1);
 const spanHalves = new Uint32Array(span.buffer);
 
+/** Thrown to abort a call (P8). It is no Error, since it is no failure of the node. */
+export class Abort {}
+
+export type HostFunctions = Record<HostName, (machine: Machine, ...args: never[]) => unknown>;
+
 export class Machine {
   private readonly memory: WebAssembly.Memory;
   private readonly controls: Controls;
@@ -47,6 +51,7 @@ export class Machine {
   constructor(
     private readonly module: Module,
     compiled: WebAssembly.Module,
+    private readonly hostFunctions: HostFunctions,
   ) {
     this.memory = new WebAssembly.Memory({ initial: module.pages, maximum: MAX_PAGES });
     this.bytes = Buffer.from(this.memory.buffer);
@@ -150,7 +155,7 @@ export class Machine {
   }
 
   private bind(name: HostName) {
-    const host = HOST_FUNCTIONS[name];
+    const host = this.hostFunctions[name];
     return (first: never, second: never, third: never) => {
       if (!this.call.trace) return host(this, first, second, third);
       this.tracedArguments = [];

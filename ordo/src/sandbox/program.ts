@@ -4,8 +4,8 @@ import { EMPTY } from "../codec/scale.js";
 import { Recent } from "../recent.js";
 import { digest } from "../trie/node.js";
 import type { Trie } from "../trie/trie.js";
-import { Abort } from "./host.js";
-import { Machine, type Call } from "./machine.js";
+import { HOST_FUNCTIONS } from "./host.js";
+import { Abort, Machine, type Call } from "./machine.js";
 import { Meter } from "./meter.js";
 import { Module } from "./module.js";
 import { CODE } from "./overlay.js";
@@ -49,7 +49,7 @@ export class Program {
   call(call: Call): Outcome {
     const entry = this.module.entries.get(call.entry);
     if (entry === undefined) throw new Error(`the program has no entry ${call.entry}`);
-    const machine = (this.machine ??= new Machine(this.module, this.compiled));
+    const machine = (this.machine ??= new Machine(this.module, this.compiled, HOST_FUNCTIONS));
     const checkpoint = call.state.checkpoint();
     try {
       const output = machine.run(call, entry);

@@ -10,7 +10,7 @@ import { replaceFile, withChecksum } from "../disk.js";
 import { migrateMirror } from "../migrate.js";
 import { report } from "../report.js";
 import { SigningLog, type LogJson } from "./log.js";
-import { Mirrors, type Mirror } from "./mirrors.js";
+import { Mirrors, type FolderOptions, type Mirror } from "./mirrors.js";
 
 const FORMAT = "tessera-history-1";
 
@@ -41,14 +41,6 @@ function doubtOf(log: SigningLog, mirror: Mirror | undefined): string | undefine
   if (!mirror.log.trusted) return "is untrusted, or lacks a part";
   if (log.conflictWith(mirror.log)) return "has another vote in the place of one of its own";
   if (mirror.isTorn && !log.accountsFor(mirror.log)) return "is damaged, and the log is old";
-}
-
-export interface FolderOptions {
-  folder: string;
-  mirror: string;
-  genesis: Hash;
-  keys: Key[];
-  autoResume: boolean;
 }
 
 export class SigningFolder {

@@ -7,7 +7,6 @@ import { EMPTY } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
 import { ifIntact, replaceFile, withChecksum } from "../disk.js";
 import { Bundle } from "./bundle.js";
-import type { FolderOptions } from "./folder.js";
 import { SigningLog, type LogJson } from "./log.js";
 
 /** The rest of the mirror is in the bundles that it names. Only this says what is trusted or retired. */
@@ -19,6 +18,14 @@ export interface Mirror {
   readonly bundles: string[];
   /** Its last change may be lost. */
   isTorn: boolean;
+}
+
+export interface FolderOptions {
+  folder: string;
+  mirror: string;
+  genesis: Hash;
+  keys: Key[];
+  autoResume: boolean;
 }
 
 export class Mirrors {

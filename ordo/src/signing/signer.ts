@@ -12,7 +12,7 @@ import {
 import type { Ballot, Beat, Heartbeat, Vote } from "../codec/votes.js";
 import type { Claimant } from "../consensus/claimant.js";
 import type { Clock } from "../consensus/clock.js";
-import type { Consensus } from "../consensus/consensus.js";
+import type { View } from "../consensus/view.js";
 import type { Position } from "../consensus/set.js";
 import type { KeyPair } from "../crypto.js";
 import type { SigningLog } from "./log.js";
@@ -65,7 +65,7 @@ export class Signer {
   }
 
   /** S7: `untrusted` tells the others not to count on this key's position, or on its log. */
-  standingAt({ clock, position, rounds }: Consensus): number {
+  standingAt({ clock, position, rounds }: View): number {
     if (!this.log.trusted || this.log.isAheadOf(position) || this.yields(clock)) return UNTRUSTED;
     if (this.claimant!.isFenced(rounds.estimate(position.round - 1))) return UNTRUSTED;
     return this.voting ? VOTING : TRUSTED;
@@ -108,7 +108,7 @@ export class Signer {
   }
 
   /** S6.2: it gives a twin the time to answer, and signs nothing while it hears one. */
-  isListening({ clock: { timer }, set, slots }: Consensus): boolean {
+  isListening({ clock: { timer }, set, slots }: View): boolean {
     if (this.admitted) return false;
     const answerMillis = 2 * (set.has(this.key) ? slots.T : slots.U);
     return (
@@ -123,7 +123,7 @@ export class Signer {
   }
 
   /** For a heartbeat of this key that has just come to be held (S6.2), or to be a stranger's (G8.1). */
-  hear(beat: Heartbeat, { clock, heartbeats, tree }: Consensus): void {
+  hear(beat: Heartbeat, { clock, heartbeats, tree }: View): void {
     if (beat.standing === UNTRUSTED || !heartbeats.agrees(beat) || !this.isOthers(beat)) return;
     this.heardTwinAtTimer = clock.timer;
     if (this.admitted) return;

@@ -1,0 +1,100 @@
+/** What every part of a running node may use: its state, its clock and its events. It knows of no part. */
+
+import { randomBytes } from "node:crypto";
+import { EventEmitter } from "node:events";
+import { Chain } from "../chain/chain.js";
+import { lockIn } from "../chain/stake.js";
+import type { ChainStore } from "../chain/store.js";
+import type { Body, Hash, Header, Key } from "../codec/block.js";
+import { toHex } from "../codec/scale.js";
+import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
+import { Consensus, type SavedRounds } from "../consensus/consensus.js";
+import type { BlockTree } from "../consensus/tree.js";
+import { Pool } from "../pool/pool.js";
+import type { SigningFolder } from "../signing/folder.js";
+import { Signer } from "../signing/signer.js";
+import { report } from "../report.js";
+import type { Config } from "./config.js";
+import { Records } from "./records.js";
+import { Time } from "./time.js";
+
+interface Events {
+  /** A block is live and whole, and not yet executed unless it is the node's own. */
+  whole: [Header, Body];
+  head: [{ head: Header; retracted: Header[]; enacted: Header[] }];
+  /** Each newly final header, ascending, and the justification of the last. */
+  finalized: [Header[], Justification];
+  voted: [Vote];
+  beat: [Heartbeat];
+  diverged: [];
+  /** A client is about to pay (N13.1). */
+  needed: [];
+  /** A signer has connected, and may hold other keys than before. */
+  keys: [];
+  /** Anything else may have changed. */
+  changed: [];
+  /** No rule is left to fire. */
+  settled: [];
+}
+
+export abstract class Core extends EventEmitter<Events> {
+  readonly chain: Chain;
+  readonly records: Records;
+  readonly time: Time;
+  readonly consensus: Consensus;
+  readonly tree: BlockTree;
+  readonly pool: Pool;
+  /** What listeners were last told. */
+  readonly told: { head: Header; finalized: Header; voting: number; alarm: boolean };
+  /** The network sets this. */
+  peers: { readonly size: number } = new Set();
+
+  constructor(
+    readonly config: Config,
+    readonly store: ChainStore,
+    signing?: SigningFolder,
+    savedRounds?: SavedRounds,
+  ) {
+    super();
+    this.chain = new Chain(store);
+    this.records = new Records(store);
+    this.time = new Time(config);
+    const signers = config.pairs.map((pair) => new Signer(pair, signing!.log(pair.key)));
+    for (const { key, log } of signers) {
+      if (log.retired) report(`key ${key} was exported, and signs nothing here`);
+    }
+    const active = signers.filter(({ log }) => !log.retired);
+    // Whether this is a launch is settled last, once nothing else can fail.
+    const start = {
+      wallMillis: this.time.wall,
+      challenge: toHex(randomBytes(16)),
+      isLaunch: false,
+    };
+    const trust = {
+      lockOf: (header: Header) => lockIn(store.state(header)),
+      isFinal: (hash: Hash) => store.finalizedHash(store.header(hash)?.number ?? 0) === hash,
+      checkpoint: config.checkpoint,
+    };
+    this.consensus = new Consensus(
+      store.genesis,
+      this.records.load(),
+      active,
+      { ...start, trust },
+      savedRounds,
+    );
+    this.tree = this.consensus.tree;
+    const { head, finalized } = this.tree;
+    this.told = { head: head.header, finalized: finalized.header, voting: 0, alarm: false };
+    this.pool = new Pool(this.chain, head.header);
+  }
+
+  abstract wake(): void;
+  abstract sign(key: Key, message: Buffer): Promise<Buffer | null>;
+
+  /** Reads the clocks into the state machine, and gives the wall clock's time. */
+  now(): number {
+    const { clock } = this.consensus;
+    this.time.readInto(clock);
+    return clock.wall;
+  }
+}
