@@ -31,7 +31,7 @@ help_if_asked() {
 
 # locked NAME COMMAND...: runs a build step, one at a time for each name.
 locked() {
-  local name=$1
+  local name=${1//\//-}
   shift
   mkdir -p "$ROOT/target/locks"
   (
@@ -146,7 +146,7 @@ install_npm() {
 }
 
 build_npm() {
-  local started=$ROOT/target/locks/$1.started stamp
+  local started=$ROOT/target/locks/${1//\//-}.started stamp
   npm_is_stale "$1" || return 0
   echo "Building $1..."
   touch "$started"
@@ -161,7 +161,7 @@ is_npm_package() {
   [[ -f $ROOT/$1/package.json ]]
 }
 
-# ensure_npm runtime|ordo|checks|runner|light
+# ensure_npm runtime|ordo|checks|runner|light|spec/generators
 ensure_npm() {
   if [[ ${TESSERA_NO_BUILD:-} != 1 ]] && npm_is_stale "$1"; then
     locked "$1" build_npm "$1"

@@ -14,7 +14,7 @@ import { SCHEMES } from "../src/crypto.js";
 import { readConfig } from "../src/node/config.js";
 import { finish } from "../src/steps.js";
 import { member, Testnet, until } from "./testnet.js";
-import { signatures } from "./vectors/signatures.js";
+import { signatures } from "#generators/signatures.js";
 
 startThreads(2);
 

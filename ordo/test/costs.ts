@@ -12,9 +12,9 @@ import { join as joinPath } from "node:path";
 import { toHex } from "../src/codec/scale.js";
 import { TargetProcess, type Json } from "./process.js";
 import { accountKey, accountWith, FULL_PRESET, writeGenesis } from "./program.js";
-import { HEAP_BASE, program, span } from "./vectors/assembler.js";
-import { SR25519 } from "./vectors/signatures.js";
-import { address, signed, User, type Wallet } from "./vectors/wallet.js";
+import { HEAP_BASE, program, span } from "#generators/assembler.js";
+import { SR25519 } from "#generators/signatures.js";
+import { address, signed, User, type Wallet } from "#generators/wallet.js";
 import {
   bytes,
   compact,
@@ -26,7 +26,7 @@ import {
   uint,
   vec,
   type Part,
-} from "./vectors/vector.js";
+} from "#generators/vector.js";
 
 const KEYS = 300_000;
 const [SIGNATURE, KEY, CODE_KEY, DEEP, ZERO] = [64, 128, 160, 512, 511];

@@ -14,7 +14,7 @@ import { finish } from "../src/steps.js";
 import { digest } from "../src/trie/node.js";
 import { provingRange } from "../src/trie/proof.js";
 import { Testnet, until } from "./testnet.js";
-import * as vector from "./vectors/vector.js";
+import * as vector from "#generators/vector.js";
 
 const Raw: Codec<Buffer> = { read: (reader) => reader.take(reader.remaining), write: (it) => it };
 

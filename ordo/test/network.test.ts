@@ -12,8 +12,8 @@ import { parseAddress } from "../src/network/addresses.js";
 import type { Json } from "./process.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until, type TestNode } from "./testnet.js";
-import { vec } from "./vectors/vector.js";
-import { item } from "./vectors/wallet.js";
+import { vec } from "#generators/vector.js";
+import { item } from "#generators/wallet.js";
 
 const stored = (node: TestNode, name: string) => node.call("state_getStorage", toHex(item(name)));
 

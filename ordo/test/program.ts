@@ -18,7 +18,7 @@ import { CODE } from "../src/sandbox/overlay.js";
 import { trieInMemory } from "../src/trie/edit.js";
 import type { Nibbles } from "../src/trie/node.js";
 import { REPOSITORY } from "./process.js";
-import * as vector from "./vectors/vector.js";
+import * as vector from "#generators/vector.js";
 
 const ACCOUNT_PREFIX = "26aa394eea5630e07c48ae0c9558cef7b99d880ec681799c0cf30e8886371da9";
 

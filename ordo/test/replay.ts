@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { REPOSITORY, TargetProcess, type Json } from "./process.js";
 
-export const VECTORS = join(REPOSITORY, "spec/vectors");
+const VECTORS = join(REPOSITORY, "spec/vectors");
 
 export const stored = (file: string) => readFileSync(join(VECTORS, `${file}.jsonl`), "utf8");
 

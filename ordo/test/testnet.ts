@@ -12,7 +12,7 @@ import { fromHex, toHex } from "../src/codec/scale.js";
 import { blake2b, KeyPair } from "../src/crypto.js";
 import { MAIN, type Json } from "./process.js";
 import { accountKey, accountWith, FULL_PRESET, transfer, writeGenesis } from "./program.js";
-import { stakingPairs } from "./vectors/wallet.js";
+import { stakingPairs } from "#generators/wallet.js";
 
 const PERIOD = 8;
 /** No other process has this loopback address, so a node's ports stay free while it is down. */

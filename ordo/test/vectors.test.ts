@@ -3,16 +3,19 @@ import { test } from "node:test";
 import { fromHex, toHex } from "../src/codec/scale.js";
 import { flawIn } from "../src/sandbox/module.js";
 import { Program } from "../src/sandbox/program.js";
-import { TargetProcess } from "./process.js";
+import { MAIN, TargetProcess } from "./process.js";
 import { Random } from "./random.js";
 import { replay, stored } from "./replay.js";
-import { contentOf, FILES } from "./vectors/files.js";
-import { toLine } from "./vectors/vector.js";
-import { starvedGet } from "./vectors/witnesses.js";
+import { contentOf, FILES } from "#generators/files.js";
+import { toLine } from "#generators/vector.js";
+import { starvedGet } from "#generators/witnesses.js";
 
 for (const file of Object.keys(FILES)) {
-  test(`${file}.jsonl is what bin/vectors writes`, () => {
-    assert.ok(stored(file) === contentOf(file), "run bin/vectors");
+  test(`${file}.jsonl is what bin/vectors writes`, async () => {
+    assert.ok(
+      stored(file) === (await contentOf(file, [process.execPath, MAIN, "conform"])),
+      "run bin/vectors",
+    );
   });
 
   test(`Ordo passes ${file}.jsonl`, async () => assert.deepEqual(await replay(file), []));

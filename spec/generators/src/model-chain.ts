@@ -1,6 +1,6 @@
 /** B2 and X1 to X10 for chains of the puppet program, and the requests of C4 that go with them. */
 
-import { KeyPair } from "../../src/crypto.js";
+import { KeyPair } from "./crypto.js";
 import { ModelTrie, type State } from "./model-trie.js";
 import { CODE, Puppet, PUPPETS, transactionFor, type Orders } from "./puppet.js";
 import { announcement, bytes, filled, FULL_PRESET, H, header, hex, join, noise } from "./vector.js";
@@ -22,7 +22,7 @@ import {
 
 export const SEEDS = range(5).map((i) => noise(`validator ${i}`, 32));
 const PAIRS = SEEDS.map((seed) => new KeyPair(seed));
-export const KEYS = PAIRS.map(({ key }) => hex(key.slice(2)));
+export const KEYS = PAIRS.map(({ key }) => key);
 
 export interface ModelBlock {
   number: number;

@@ -1,31 +1,31 @@
 /**
  * Whole chains of the shipped program. Outcomes and stored values are worked out from its two pages.
- * Only the blocks' hashes come from running Ordo, since nobody can count that fuel by hand.
+ * Only the blocks' hashes come from a conformance target, since nobody can count that fuel by hand.
  */
 
 import { readFileSync } from "node:fs";
-import { Execution } from "../../src/chain/execution.js";
-import { authors } from "../../src/chain/schedule.js";
-import { drawFor } from "../../src/chain/stake.js";
-import { Header, sealHeader } from "../../src/codec/block.js";
-import { decode, fromHex, toHex } from "../../src/codec/scale.js";
-import { KeyPair } from "../../src/crypto.js";
-import { Overlay } from "../../src/sandbox/overlay.js";
-import { Program } from "../../src/sandbox/program.js";
-import { finish } from "../../src/steps.js";
-import { Edit, type Update } from "../../src/trie/edit.js";
-import { emptyTrie, entriesInMemory, Trie } from "../../src/trie/trie.js";
-import { REPOSITORY } from "../process.js";
 import { program, section, sized } from "./assembler.js";
 import { genesisFile, sorted } from "./model-chain.js";
+import { ModelTrie } from "./model-trie.js";
 import { SR25519 } from "./signatures.js";
+import { withTarget, type Ask } from "./target.js";
 import { announcement, bytes, filled, FULL_PRESET, H, header, join, paramsItem } from "./vector.js";
-import { range, uint, vec, type Part, type Vector } from "./vector.js";
+import {
+  compact,
+  hex,
+  preDigest,
+  range,
+  seal,
+  uint,
+  vec,
+  type Part,
+  type Vector,
+} from "./vector.js";
 import { account, address, amount, hashed, item, keyRecord, SERVING, signed } from "./wallet.js";
 import { STAKE, staker, stakingPairs, User, type Wallet } from "./wallet.js";
 
 const code = (version: number) =>
-  readFileSync(`${REPOSITORY}/runtime/build/tessera-v${version}.wasm`);
+  readFileSync(new URL(`../../../runtime/build/tessera-v${version}.wasm`, import.meta.url));
 const users = (label: string, count: number) => range(count).map((i) => new User(`${label} ${i}`));
 const keysOf = (...some: Wallet[]) => some.map(({ key }) => key);
 const funded = ({ key }: Wallet) => [item("System.Account", hashed(key)), account(10n * STAKE)];
@@ -35,19 +35,34 @@ const SUCCEEDED = { outcome: 0 };
 /** A candidate and its receipt, which is null if it must be left out. */
 type Offer = [transaction: Buffer, receipt: object | null];
 
+type Header = { bytes: Buffer; hash: Buffer; number: number; slot: number };
+const SEAL = seal(filled(64));
+
+/** The same header under another seal, with another slot, rank, or genesis in its seed. */
+function resealed(
+  { bytes: old, number, slot: own }: Header,
+  by: User,
+  odd: { slot?: number; rank?: number; genesis?: Buffer },
+) {
+  const unsealed = Buffer.from(old.subarray(0, -SEAL.length));
+  const countAt = 96 + compact(number).length;
+  preDigest(odd.slot ?? own, odd.rank ?? 0).copy(unsealed, countAt + 1);
+  odd.genesis?.copy(unsealed, unsealed.indexOf("TSRS") + 6);
+  const withItems = (count: number) =>
+    join(unsealed.subarray(0, countAt), compact(count), unsealed.subarray(countAt + 1));
+  return join(unsealed, seal(by.sign("tessera/seal", H(withItems(old[countAt] / 4 - 1)))));
+}
+
 class Ledger {
   readonly vectors: Vector[] = [];
-  readonly genesis: Header;
   readonly hash: Buffer;
   head: Header;
-  private set: string[];
-  private readonly entries = entriesInMemory();
-  private state = emptyTrie(this.entries);
   private readonly nonces = new Map<Wallet, number>();
 
   constructor(
+    private readonly ask: Ask,
     name: string,
-    private readonly voters: User[],
+    voters: User[],
     set: User[],
     pairs: Buffer[][],
     params = FULL_PRESET,
@@ -55,20 +70,13 @@ class Ledger {
     const state = new Map(
       [...pairs, [join(":code"), code(1)]].map(([key, value]) => [key.toString("hex"), value]),
     );
-    this.apply(finish(new Edit(this.state).applying(state)));
-    const { root } = this.state;
     const items = [paramsItem(params), announcement(keysOf(...set))];
-    this.head = this.genesis = decode(Header, header(filled(32), 0, fromHex(root), [], items));
-    this.hash = fromHex(this.genesis.hash);
-    this.set = this.genesis.announcement!;
-    const genesis = genesisFile(this.genesis.bytes, sorted(state));
+    const first = header(filled(32), 0, new ModelTrie(state).root, [], items);
+    this.hash = H(first);
+    this.head = { bytes: first, hash: this.hash, number: 0, slot: 0 };
+    const genesis = genesisFile(first, sorted(state));
     const request = { op: "init", genesis, seeds: voters.map(({ seed }) => seed) };
     this.vectors.push({ name, request, expect: { hash: this.hash } });
-  }
-
-  private apply({ root, address, pages }: Update): void {
-    for (const page of pages) this.entries.pages.set(...page);
-    this.state = new Trie(root, address, this.entries);
   }
 
   call(sender: Wallet, call: Part, receipt: object = SUCCEEDED): Offer {
@@ -80,34 +88,23 @@ class Ledger {
   /** Of the head. */
   presence(voter: User, receipt: object | null = SUCCEEDED): Offer {
     const number = uint(this.head.number, 4);
-    const signature = voter.sign("tessera/here", this.hash, number, fromHex(this.head.hash));
+    const signature = voter.sign("tessera/here", this.hash, number, this.head.hash);
     return [bytes(4, 8, 0, voter.key, number, signature), receipt];
   }
 
-  builds(name: string, offers: Offer[] = [], slot = this.head.slot + 1): void {
-    const { genesis, head: parent } = this;
-    const [author] = authors(genesis, this.set, parent, slot);
-    const pair = new KeyPair(this.voters.find(({ key }) => toHex(key) === author)!.seed);
-    const state = new Overlay(this.state);
-    const draw = drawFor(state.parent, genesis.hash, slot, pair);
-    const setting = {
-      genesis,
-      parent,
-      slot,
-      author,
-      draw,
-      state,
-      program: Program.inState(state.parent),
-    };
+  async builds(name: string, offers: Offer[] = [], slot = this.head.slot + 1): Promise<void> {
+    const parent = this.head;
+    if (parent.number === 0) await this.ask(this.vectors[0].request);
     const transactions = offers.map(([transaction]) => transaction);
-    const draft = finish(new Execution(setting).building(0, transactions));
-    if (draft.verdict !== "valid") throw new Error(`${name}: ${draft.reason}`);
-    this.apply(draft);
-    this.head = sealHeader(draft.header, pair);
-    this.set = this.head.announcement ?? this.set;
+    const request = { op: "build", parent: parent.hash, slot, rank: 0, transactions };
+    const answer = await this.ask(request);
+    if (answer.verdict !== "valid") throw new Error(`${name}: ${JSON.stringify(answer)}`);
+    const block = hex(answer.block.slice(2));
+    const sealed = block.subarray(0, block.indexOf(SEAL.subarray(0, -64)) + SEAL.length);
+    this.head = { bytes: sealed, hash: H(sealed), number: parent.number + 1, slot };
     this.vectors.push({
       name: `block ${this.head.number}: ${name}`,
-      request: { op: "build", parent: parent.hash, slot, rank: 0, transactions },
+      request,
       expect: {
         verdict: "valid",
         receipts: offers.flatMap(([, it]) => it ?? []),
@@ -116,8 +113,8 @@ class Ledger {
     });
   }
 
-  waitsUntil(number: number): void {
-    while (this.head.number < number) this.builds("empty");
+  async waitsUntil(number: number): Promise<void> {
+    while (this.head.number < number) await this.builds("empty");
   }
 
   holds(name: string, ...pairs: [key: Buffer, value: Buffer | null][]): void {
@@ -128,11 +125,11 @@ class Ledger {
 }
 
 /** A period of 8 and a lock of 20. Keys 0 to 3 serve, 4 is a newcomer's, and 5 replaces 0. */
-function elections(): Vector[] {
+async function elections(ask: Ask): Promise<Vector[]> {
   const [voters, owners] = [users("voter", 6), users("owner", 5)];
   const members = range(4).map((i) => ({ owner: owners[i].key, key: voters[i].key }));
   const pairs = [...stakingPairs(members, 4, { period: 8, lock: 20, seats: 5 }), funded(owners[4])];
-  const ledger = new Ledger("a chain with elections", voters, voters.slice(0, 4), pairs);
+  const ledger = new Ledger(ask, "a chain with elections", voters, voters.slice(0, 4), pairs);
   const list = (name: string, ...indices: number[]): [Buffer, Buffer] => [
     item(`Staking.${name}`),
     vec(indices.map((i) => voters[i].key)),
@@ -145,15 +142,15 @@ function elections(): Vector[] {
     voters[i].key,
     voters[i].sign("tessera/owns", ledger.hash, owner.key),
   ];
-  function report(number: number, ...indices: number[]): void {
-    ledger.waitsUntil(number);
-    ledger.builds(
+  async function report(number: number, ...indices: number[]): Promise<void> {
+    await ledger.waitsUntil(number);
+    await ledger.builds(
       "X12 reports of presence",
       indices.map((i) => ledger.presence(voters[i])),
     );
   }
 
-  ledger.builds("a bond, a registration and a rotation", [
+  await ledger.builds("a bond, a registration and a rotation", [
     ledger.call(owners[4], register(4, owners[4]), failed(6, 1)),
     ledger.call(owners[4], [6, 0, amount(2n * STAKE)]),
     ledger.call(owners[4], register(4, owners[0]), failed(6, 3)),
@@ -162,12 +159,12 @@ function elections(): Vector[] {
     ledger.call(owners[0], register(5, owners[0])),
     ledger.call(owners[1], [6, 1, amount(STAKE)], failed(6, 0)),
   ]);
-  report(2, 0, 1, 2, 3, 4, 5);
-  ledger.builds("too soon, and from a stranger", [
+  await report(2, 0, 1, 2, 3, 4, 5);
+  await ledger.builds("too soon, and from a stranger", [
     ledger.presence(voters[1], null),
     ledger.presence(owners[1], null),
   ]);
-  ledger.waitsUntil(8);
+  await ledger.waitsUntil(8);
   ledger.holds(
     "the newcomer is admitted, and the rotated seat goes last",
     list("Validators", 0, 1, 2, 3),
@@ -175,39 +172,35 @@ function elections(): Vector[] {
     [recordOf(4), keyRecord(owners[4].key, 2, 8, SERVING)],
     [recordOf(5), keyRecord(owners[0].key, 2, 0, SERVING)],
   );
-  report(10, 0, 1, 2, 3, 4, 5);
-  ledger.waitsUntil(16);
+  await report(10, 0, 1, 2, 3, 4, 5);
+  await ledger.waitsUntil(16);
   ledger.holds(
     "both new keys serve, and the old one's lock starts",
     list("Validators", 1, 2, 3, 4, 5),
     list("Elected", 1, 2, 3, 4, 5),
     [recordOf(0), keyRecord(owners[0].key, 10, 0, 36)],
   );
-  report(18, 1, 2, 3, 4, 5);
-  ledger.builds("the old key reports no more", [ledger.presence(voters[0], null)]);
-  report(26, 1, 2, 3, 4, 5);
+  await report(18, 1, 2, 3, 4, 5);
+  await ledger.builds("the old key reports no more", [ledger.presence(voters[0], null)]);
+  await report(26, 1, 2, 3, 4, 5);
   const earlier = ledger.head;
-  ledger.waitsUntil(32);
+  await ledger.waitsUntil(32);
 
   const { head } = ledger;
-  const twoSeals = (other: object) => {
-    const sealed = [head, { ...head, ...other }].map((it) =>
-      sealHeader(it, new KeyPair(voters[1].seed)),
-    );
-    return bytes(
+  const twoSeals = (other: object) =>
+    bytes(
       4,
       8,
       2,
       voters[1].key,
-      sealed.map((it) => bytes(it.bytes)),
+      [{}, other].map((odd) => bytes(resealed(head, voters[1], odd))),
     );
-  };
   const voted = ({ hash, number, bytes: target }: Header, round: number) => {
-    const ballot = join(1, fromHex(hash), uint(number, 4), uint(round, 8), uint(7, 8));
+    const ballot = join(1, hash, uint(number, 4), uint(round, 8), uint(7, 8));
     return [ballot, voters[2].key, voters[2].sign(ballot), bytes(target)];
   };
-  const foreign = { rank: 1, seed: { ...head.seed, genesisHash: head.hash } };
-  ledger.builds("X12 two seals, after three reports that show nothing", [
+  const foreign = { rank: 1, genesis: head.hash };
+  await ledger.builds("X12 two seals, after three reports that show nothing", [
     [twoSeals({}), null],
     [twoSeals({ slot: 33 }), null],
     [twoSeals(foreign), null],
@@ -217,7 +210,7 @@ function elections(): Vector[] {
   const slashed = (share: bigint, freeAt: bigint | number, seated: boolean) =>
     staker(STAKE - (share * STAKE) / 25n, filled(32), freeAt, seated, (share * STAKE) / 25n, 1);
   ledger.holds("one of five loses 1/25", [stakerOf(1), slashed(1n, SERVING, true)]);
-  ledger.builds("X12 two votes of one round", [
+  await ledger.builds("X12 two votes of one round", [
     [bytes(4, 8, 1, voted(head, 3), voted(earlier, 4)), null],
     [bytes(4, 8, 1, voted(head, 3), voted(earlier, 3)), SUCCEEDED],
   ]);
@@ -229,18 +222,18 @@ function elections(): Vector[] {
       join(uint(33, 8), uint(2, 4), uint(5, 4), uint(2n * STAKE, 16)),
     ],
   );
-  report(34, 2, 3, 4, 5);
-  report(42, 2, 3, 4, 5);
-  ledger.waitsUntil(48);
+  await report(34, 2, 3, 4, 5);
+  await report(42, 2, 3, 4, 5);
+  await ledger.waitsUntil(48);
   ledger.holds(
     "the offenders go, one at each election",
     list("Validators", 2, 3, 4, 5),
     list("Elected", 3, 4, 5),
     [stakerOf(1), slashed(1n, 68, false)],
   );
-  ledger.builds("a long gap", [], 67);
-  ledger.builds("still locked", [ledger.call(owners[1], [6, 1, amount(0n)], failed(6, 0))]);
-  ledger.builds("the lock is over", [ledger.call(owners[1], [6, 1, amount(0n)])]);
+  await ledger.builds("a long gap", [], 67);
+  await ledger.builds("still locked", [ledger.call(owners[1], [6, 1, amount(0n)], failed(6, 0))]);
+  await ledger.builds("the lock is over", [ledger.call(owners[1], [6, 1, amount(0n)])]);
   const settled = staker(
     (9n * STAKE) / 25n,
     filled(32),
@@ -253,10 +246,10 @@ function elections(): Vector[] {
   return ledger.vectors;
 }
 
-function depositsAndCouncil(): Vector[] {
+async function depositsAndCouncil(ask: Ask): Promise<Vector[]> {
   const [voters, council, [saver]] = [users("voter", 1), users("councillor", 3), users("saver", 1)];
   const other: Wallet = { ...SR25519, scheme: 1 };
-  const ledger = new Ledger("a chain with deposits and a council", voters, voters, [
+  const ledger = new Ledger(ask, "a chain with deposits and a council", voters, voters, [
     ...[...council, saver, other].map(funded),
     [item("Upgrade.Council"), join(uint(2, 4), vec(keysOf(...council)))],
     [item("Upgrade.Notice"), uint(2, 4)],
@@ -269,28 +262,28 @@ function depositsAndCouncil(): Vector[] {
   const transfer = ledger.call(other, [1, 3, address(H("new")), amount(STAKE)]);
   const [deposit, afterPut] = [1_000_000n * (64n + 2n + 11n), 10n * STAKE - fee(put, 2_001_200)];
   const misnamed = signed({ ...other, scheme: 0 }, ledger.hash, 1, [1, 3, address(H("new")), 0]);
-  ledger.builds("an item, and a transfer under sr25519", [put, transfer, [misnamed, null]]);
+  await ledger.builds("an item, and a transfer under sr25519", [put, transfer, [misnamed, null]]);
   ledger.holds(
     "the deposit is reserved",
     [accountOf(saver), account(afterPut - deposit, deposit, 1)],
     [accountOf(other), account(9n * STAKE - fee(transfer, 800_000), 0n, 1)],
   );
   const deletion = ledger.call(saver, [3, 1, bytes("k")]);
-  ledger.builds("the item is deleted", [deletion]);
+  await ledger.builds("the item is deleted", [deletion]);
   ledger.holds("the deposit is back", [
     accountOf(saver),
     account(afterPut - fee(deletion, 2_000_600), 0n, 2),
   ]);
 
   const smaller = join(uint(2, 4), vec(keysOf(council[0], council[1])));
-  ledger.builds("two of three change the council", [
+  await ledger.builds("two of three change the council", [
     ledger.call(council[0], [7, 3, smaller], failed(7, 0)),
     ledger.call(saver, [7, 1, H(smaller)], failed(7, 0)),
     ledger.call(council[2], [7, 1, H(smaller)]),
     ledger.call(council[0], [7, 3, smaller]),
     ledger.call(council[2], [7, 1, H(code(2))], failed(7, 0)),
   ]);
-  ledger.builds("an upgrade needs its notice", [
+  await ledger.builds("an upgrade needs its notice", [
     ledger.call(council[1], [7, 1, H(code(2))]),
     ledger.call(council[0], [7, 0, bytes(code(2)), uint(5, 4)], failed(7, 1)),
     ledger.call(council[0], [7, 0, bytes(code(2)), uint(6, 4)]),
@@ -300,7 +293,7 @@ function depositsAndCouncil(): Vector[] {
     [item("Upgrade.Council"), smaller],
     [item("Upgrade.At"), uint(6, 4)],
   );
-  ledger.waitsUntil(7);
+  await ledger.waitsUntil(7);
   ledger.holds(
     "version 2 has migrated",
     [item("Upgrade.At"), null],
@@ -313,12 +306,12 @@ function depositsAndCouncil(): Vector[] {
     section(0, sized("runtime_version"), version),
     section(0, sized("tessera_metadata"), "meta", 14),
   );
-  ledger.builds("an upgrade to code that always aborts", [
+  await ledger.builds("an upgrade to code that always aborts", [
     ledger.call(council[1], [7, 1, H(broken)]),
     ledger.call(council[0], [7, 0, bytes(broken), uint(10, 4)]),
   ]);
   ledger.holds("it is scheduled", [join(":code:next"), broken]);
-  ledger.waitsUntil(11);
+  await ledger.waitsUntil(11);
   ledger.holds(
     "X2.1 it was given up, and the chain goes on",
     [item("Upgrade.At"), null],
@@ -328,11 +321,12 @@ function depositsAndCouncil(): Vector[] {
 }
 
 /** A block is full with one transaction. Ten such blocks fill the pressure, and more raise the price. */
-function prices(): Vector[] {
+async function prices(ask: Ask): Promise<Vector[]> {
   const [voters, [payer]] = [users("voter", 1), users("payer", 1)];
   const params = { ...FULL_PRESET, max_transactions: 1 };
   const stored = [item("System.Params"), paramsItem(params).subarray(-53)];
   const ledger = new Ledger(
+    ask,
     "a chain whose price moves",
     voters,
     voters,
@@ -341,10 +335,13 @@ function prices(): Vector[] {
   );
   let [nonce, balance] = [0, 10n * STAKE];
   /** The price is in eighths of the base fee. */
-  function pays(name: string, eighths: number, isMortal = true, slot?: number): void {
-    const birth = isMortal
-      ? { hash: fromHex(ledger.head.hash), number: ledger.head.number }
-      : undefined;
+  async function pays(
+    name: string,
+    eighths: number,
+    isMortal = true,
+    slot?: number,
+  ): Promise<void> {
+    const birth = isMortal ? { hash: ledger.head.hash, number: ledger.head.number } : undefined;
     const transfer = signed(
       payer,
       ledger.hash,
@@ -353,7 +350,7 @@ function prices(): Vector[] {
       birth,
     );
     balance -= (BigInt(180e6 + 100_000 * transfer.length) * BigInt(eighths)) / 8n;
-    ledger.builds(name, [[transfer, SUCCEEDED]], slot);
+    await ledger.builds(name, [[transfer, SUCCEEDED]], slot);
   }
   function stands(name: string, pressure: number, eighths: number): void {
     ledger.holds(
@@ -364,19 +361,23 @@ function prices(): Vector[] {
     );
   }
 
-  while (ledger.head.number < 10) pays("full", 8);
+  while (ledger.head.number < 10) await pays("full", 8);
   stands("ten full blocks leave the price as it was", 10, 8);
-  for (const eighths of range(8).map((step) => 8 + step)) pays("full, and dearer", eighths);
+  for (const eighths of range(8).map((step) => 8 + step)) await pays("full, and dearer", eighths);
   stands("eight more double it", 18, 16);
-  pays("an immortal transfer pays the base fee, and fills nothing", 8, false);
+  await pays("an immortal transfer pays the base fee, and fills nothing", 8, false);
   stands("the price falls", 10, 8);
-  pays("after two lost slots", 8, true, 22);
+  await pays("after two lost slots", 8, true, 22);
   stands("lost slots take the pressure away", -9, 8);
-  ledger.builds("empty");
+  await ledger.builds("empty");
   stands("it returns toward zero", -1, 8);
   return ledger.vectors;
 }
 
-export function stake(): Vector[] {
-  return [...elections(), ...depositsAndCouncil(), ...prices()];
+export function stake(target: string[]): Promise<Vector[]> {
+  return withTarget(target, async (ask) => [
+    ...(await elections(ask)),
+    ...(await depositsAndCouncil(ask)),
+    ...(await prices(ask)),
+  ]);
 }

@@ -19,7 +19,7 @@ import { turns } from "./turns.js";
 import { toLine, type Vector } from "./vector.js";
 import { witnesses } from "./witnesses.js";
 
-export const FILES: Record<string, () => Iterable<Vector>> = {
+export const FILES: Record<string, (target: string[]) => Iterable<Vector> | Promise<Vector[]>> = {
   encodings,
   signatures,
   tries,
@@ -40,6 +40,7 @@ export const FILES: Record<string, () => Iterable<Vector>> = {
   messages,
 };
 
-export function contentOf(file: string): string {
-  return [...FILES[file]()].map((vector) => toLine(vector) + "\n").join("");
+/** `target` is the command of a conformance target. */
+export async function contentOf(file: string, target: string[]): Promise<string> {
+  return [...(await FILES[file](target))].map((vector) => toLine(vector) + "\n").join("");
 }

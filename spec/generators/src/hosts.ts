@@ -1,6 +1,6 @@
 /** H1 to H7, and the trace of C2. */
 
-import { blake2b, KeyPair } from "../../src/crypto.js";
+import { blake2b, KeyPair } from "./crypto.js";
 import { HEAP_BASE, HOSTS, program, span } from "./assembler.js";
 import {
   aborts,
@@ -82,7 +82,7 @@ function* hashing() {
 
 function* verifying() {
   const pair = new KeyPair(noise("seed", 32));
-  const key = hex(pair.key.slice(2));
+  const { key } = pair;
   const verify = (signatureAt: number, keyAt: number, host = "verify") =>
     `i32.const 0 i32.const ${signatureAt} i64.const ${span(HEAP_BASE + 96, 5)} i32.const ${keyAt} call ${host} i32.store 2 0 i64.const ${span(0, 4)}`;
   const cases = [

@@ -1,6 +1,6 @@
-/** What the generators share. These encoders are written from E1, apart from Ordo's own. */
+/** What the generators share. These encoders are written from E1, apart from either node's. */
 
-import { blake2b } from "../../src/crypto.js";
+import { blake2b } from "./crypto.js";
 
 /** C7. Buffers are written as hex. */
 export interface Vector {
@@ -11,9 +11,9 @@ export interface Vector {
 
 export const ERROR = { error: true };
 
-export function toLine(vector: Vector): string {
+export function toLine(vector: Vector | Vector["request"]): string {
   return JSON.stringify(vector, function (key, value) {
-    return Buffer.isBuffer(this[key]) ? "0x" + this[key].toString("hex") : value;
+    return Buffer.isBuffer(this[key]) ? toHex(this[key]) : value;
   });
 }
 
@@ -30,6 +30,7 @@ export function join(...parts: Part[]): Buffer {
 }
 
 export const hex = (digits: string) => Buffer.from(digits, "hex");
+export const toHex = (value: Buffer) => `0x${value.toString("hex")}`;
 export const filled = (length: number, byte = 0) => Buffer.alloc(length, byte);
 export const H = (...parts: Part[]) => blake2b(join(parts));
 export const range = (count: number) => Array.from({ length: count }, (_, index) => index);

@@ -5,8 +5,7 @@
 
 import { createHash } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { toHex } from "../../src/codec/scale.js";
-import { KeyPair } from "../../src/crypto.js";
+import { KeyPair } from "./crypto.js";
 import { announcement, compact, FAST, FULL_PRESET, H, header, join, paramsItem } from "./vector.js";
 import {
   echo,
@@ -15,6 +14,7 @@ import {
   range,
   seal,
   seedItem,
+  toHex,
   uint,
   vec,
   type Params,
@@ -39,7 +39,7 @@ export const NO_TERM = filled(16);
 const seedOf = (member: number) => H("member", uint(member, 2));
 const pairs: KeyPair[] = [];
 const pairOf = (member: number) => (pairs[member] ??= new KeyPair(seedOf(member)));
-const keyOf = (member: number) => Buffer.from(pairOf(member).key.slice(2), "hex");
+const keyOf = (member: number) => pairOf(member).key;
 
 export const byKey = (members: number[]) => members.toSorted((a, b) => keyOf(a).compare(keyOf(b)));
 export const timeOf = (slot: number, millis = 0) =>

@@ -3,9 +3,9 @@
 import { createHash } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { sr25519KeypairFromSeed, sr25519Sign, twox } from "@polkadot/wasm-crypto";
-import { blake2b, KeyPair } from "../../src/crypto.js";
+import { blake2b, KeyPair } from "./crypto.js";
 import { L, scalar } from "./signatures.js";
-import { bytes, compact, filled, H, hex, join, uint, vec, type Part } from "./vector.js";
+import { bytes, compact, filled, H, join, uint, vec, type Part } from "./vector.js";
 
 export interface Wallet {
   key: Buffer;
@@ -22,7 +22,7 @@ export class User implements Wallet {
   constructor(label: string) {
     this.seed = H(label);
     this.pair = new KeyPair(this.seed);
-    this.key = hex(this.pair.key.slice(2));
+    this.key = this.pair.key;
   }
 
   sign(...message: Part[]): Buffer {
