@@ -11,9 +11,9 @@ public enum Preset {
   FULL(6_000),
 
   /** For payments at a till. Its timings suit regions that are up to 200 ms apart. */
-  FAST(400);
+  FAST(500);
 
-  private static final Timings LEAST = new Timings(500, 200, 1_000);
+  private static final Timings LEAST = new Timings(500, 250, 1_000);
 
   /** A sixth of a shorter slot is too little for a block to be built and cross between regions. */
   private static final long SHORTEST_FULL_SLOT_MILLIS = 1_000;
@@ -35,7 +35,7 @@ public enum Preset {
     if (this == FULL) {
       return full;
     }
-    // Room for 10,000 transactions a second, so that bursts of twice the target leave no queue.
+    // Room for 8,000 transactions a second, which is twice the target.
     return new ChainParams(
         genesisMillis,
         full.slotMillis(),
