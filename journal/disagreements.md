@@ -1,7 +1,7 @@
 # Disagreements between the nodes
 
 Each time a differential run stopped, and whose fault it was: the spec's, Ordo's, Kestrel's or the harness's.
-Cases where the spec was silent are also in [spec/amendments.md](../spec/amendments.md).
+Cases where the spec was silent are also in [spec-amendments.md](spec-amendments.md).
 
 ## Execution (`bin/lab diff`)
 

@@ -9,7 +9,7 @@ It needs no backlog: one payment that waits for funds is offered by no pool, so 
 
 ## The design
 
-It is in [spec/copies.md](../spec/copies.md). Each transaction still has one keeper. Before the answer, the node writes that keeper's name in a list outside its data folder, with a new random stamp that it has first saved beside the journal.
+It is in [spec/interfaces/copies.md](../spec/interfaces/copies.md). Each transaction still has one keeper. Before the answer, the node writes that keeper's name in a list outside its data folder, with a new random stamp that it has first saved beside the journal.
 Data that lacks the list's stamp is old, and only then does the node ask its listed keepers, all of them. A keeper leaves the list when nothing open relies on it. When a keeper's connection ends, all that it held is sent to a keeper again, which covers a restart, a lost disk and a keeper that is gone for good with one rule.
 
 ## What else was considered

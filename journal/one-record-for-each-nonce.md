@@ -12,7 +12,7 @@ Each guess at the head had needed a flag: `isDead`, `mayBeFinal`, `isRevived`, `
 | `watched-block-null` (by reading) | After a fork of over 16 blocks, a block that a watch had named was null | 32 MiB of such blocks are kept, and then the answer is 4002 |
 | `journal-in-one-array` (by arithmetic) | With `pool.mib` from about 160, a full journal passed the largest array | It is read and written in pieces |
 
-**The design** is [spec R5](../spec/rpc.md). A record holds every rival that the node has taken, offers the one with the highest tip, and closes only on what F says.
+**The design** is [spec R5](../spec/interfaces/rpc.md). A record holds every rival that the node has taken, offers the one with the highest tip, and closes only on what F says.
 Since F says the same again after a restart, the journal no longer records that anything was let go. `tessera_nonceFate` reads a second index of finalized blocks, by sender and nonce.
 
 ## Options

@@ -1,6 +1,6 @@
 # Ordo behind a signer
 
-The node's side of [the signer's protocol](../spec/signer.md) was written for Ordo from the text alone, and tested
+The node's side of [the signer's protocol](../spec/interfaces/signer.md) was written for Ordo from the text alone, and tested
 against `kestrel signer` as a closed box. It worked at the first attempt, and the text needed three small amendments.
 
 ## One state machine for both ways of signing

@@ -4,7 +4,7 @@
 
 Ordo tracked bytes, and judged them at the head. It ended a replaced transaction's watch while that could still run, let an untipped
 rival replace by rank, offered nothing behind a gap, and forgot its nonces with its disk. The spec's answer is R5 and
-[copies](../spec/copies.md). This supersedes what [the earlier entry](ordo-accepted.md) says about letting go.
+[copies](../spec/interfaces/copies.md). This supersedes what [the earlier entry](ordo-accepted.md) says about letting go.
 
 Gone are the contested slot, the count of refusals, timely blocks, the list of the replaced, the separate queue of imports, and the cache of recent blocks' hashes.
 It did not come out shorter. `pool/` went from 1,956 lines to 1,939, and the list of keepers, the recall and the making of lost copies add about 410.

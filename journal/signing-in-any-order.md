@@ -13,7 +13,7 @@ A signer has two nodes, which may be rounds apart, and one of which may be mad. 
 | Keep S3, and limit how fast the position may rise | Set ids jump, and an honest node that is catching up looks just like a mad one |
 | **Remember every place that was signed, and sign in any order** | Chosen. The log grows until both nodes have claimed, for 1,024 slots, to be past a place |
 
-Order plays no part in the argument for safety in `spec/finality.md`, which needs only one vote for each round and kind, each from a completable view.
+Order plays no part in the argument for safety in `spec/safety.md`, which needs only one vote for each round and kind, each from a completable view.
 
 **What broke on paper.** The spec first gave the signer a node's mirror, which holds the highest vote (S10). With any order that is unsound. A log signs round 9, is backed up,
 signs round 5, and is restored: the mirror still says 9, so the old copy is trusted, and round 5 can be signed again. The signer's mirror now counts the log's records instead.

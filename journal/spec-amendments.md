@@ -1,6 +1,6 @@
 # Why the spec was amended
 
-Each case behind [the spec's log](../spec/amendments.md), as it was written at the time. The rules have moved on since the older ones.
+The older cases, as they were written at the time. The rules have moved on since. The spec once listed every case in a line, which `git show 4c4be946:spec/amendments.md` prints.
 
 | Rule | Case | Found by | Decision |
 |---|---|---|---|

@@ -29,7 +29,7 @@ state machine both ways.
 
 **How it went.** Three cold readings before any node existed gave 42 findings, of which four changed behaviour; the
 worst was that a healed partition would never reconnect. After that, the first mixed network finalized on its first
-start. What was still wrong is in [the amendments](../spec/amendments.md) and [disagreements.md](disagreements.md).
+start. What was still wrong is in [the amendments](spec-amendments.md) and [disagreements.md](disagreements.md).
 
 **Wrong guesses.** That a page of memory growth cost about 8,000 fuel of time (measured: four times that), and that
 one slot of tolerance on heartbeats was generous (it is less than the clock error once slots are short).

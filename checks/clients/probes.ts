@@ -196,9 +196,9 @@ export const PROBES: Record<string, (node: Subject) => Promise<void>> = {
 };
 
 function documentedMethods(): string[] {
-  const spec = readFileSync(`${ROOT}spec/rpc.md`, "utf8");
+  const spec = readFileSync(`${ROOT}spec/interfaces/rpc.md`, "utf8");
   const names = [...spec.matchAll(/^\| `([a-z]\w+)/gm)].map(([, name]) => name);
-  if (names.length === 0) throw new Error("spec/rpc.md has no table of methods");
+  if (names.length === 0) throw new Error("spec/interfaces/rpc.md has no table of methods");
   const opposites = names.map((name) => name.replace("_subscribe", "_unsubscribe"));
   return [...new Set([...names, ...opposites, "author_unwatchExtrinsic"])];
 }

@@ -23,7 +23,7 @@ export function mayBeRecalling({ timeline, lines, manifest }: History, line: Ans
 
 /**
  * Whether its list of keepers, or a keeper's copies, were lost as well as its own, between those
- * times. Only that lets it forget a nonce (spec/copies.md, "What this promises").
+ * times. Only that lets it forget a nonce (spec/interfaces/copies.md, "What this promises").
  */
 export function mayHaveForgotten(history: History, node: string, from: number, to: number) {
   const { timeline, manifest } = history;

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 /** Serves a {@link ConformanceTarget} on standard input and output. */
 @Command(
     name = "conform",
-    description = "Answers the requests of spec/conformance.md, one line of JSON each.")
+    description = "Answers the requests of spec/interfaces/conformance.md, one line of JSON each.")
 public final class ConformCommand implements Callable<Integer> {
   private static final int BUFFER_CHARS = 1 << 16;
 
