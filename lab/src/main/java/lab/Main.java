@@ -9,6 +9,7 @@ import lab.ledger.GenesisCommand;
 import lab.mutants.MutantsCommand;
 import lab.samples.SampleCommand;
 import lab.scripts.ScriptsCommand;
+import lab.scripts.VectorsCommand;
 import lab.sim.SimCommand;
 import lab.up.UpCommand;
 import picocli.CommandLine;
@@ -35,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       UpCommand.class,
       ScriptsCommand.class,
       SimCommand.class,
+      VectorsCommand.class,
     })
 public final class Main {
   static final class VersionLine implements CommandLine.IVersionProvider {

@@ -13,7 +13,17 @@ import tools.jackson.databind.node.ObjectNode;
 final class Pair implements AutoCloseable {
   /** C6. A target may give more fields. */
   private static final List<String> FIELDS =
-      List.of("head", "finalized", "set", "round", "caught_up", "diverged", "voting", "signed");
+      List.of(
+          "head",
+          "finalized",
+          "set",
+          "round",
+          "caught_up",
+          "diverged",
+          "voting",
+          "admitted",
+          "claims",
+          "signed");
 
   /** Both answers to one script. */
   record Answers(JsonNode first, JsonNode second) {

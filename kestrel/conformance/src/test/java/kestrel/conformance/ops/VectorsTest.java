@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import kestrel.conformance.compare.SpecVector;
 import kestrel.execution.ExecutionOptions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -41,33 +42,11 @@ class VectorsTest {
     List<String> failures = new ArrayList<>();
     try (ConformanceTarget target = new ConformanceTarget(options)) {
       for (String line : lines) {
-        JsonNode vector = JsonMapper.shared().readTree(line);
-        JsonNode expected = vector.get("expect");
-        JsonNode answer =
-            JsonMapper.shared().readTree(target.answer(vector.get("request").toString()));
-        if (expected.has("error") ? !answer.has("error") : !matches(expected, answer)) {
-          failures.add(
-              "%s: expected %.300s, got %.300s%n".formatted(vector.get("name"), expected, answer));
-        }
+        SpecVector vector = SpecVector.parse(line);
+        JsonNode answer = JsonMapper.shared().readTree(target.answer(vector.request().toString()));
+        vector.faultIn(answer).ifPresent(failures::add);
       }
     }
     return failures;
-  }
-
-  private static boolean matches(JsonNode expected, JsonNode actual) {
-    if (expected.isObject()) {
-      return actual.isObject()
-          && expected
-              .propertyStream()
-              .allMatch(f -> matches(f.getValue(), actual.path(f.getKey())));
-    }
-    if (expected.isArray()) {
-      boolean same = actual.isArray() && actual.size() == expected.size();
-      for (int i = 0; same && i < expected.size(); i++) {
-        same = matches(expected.get(i), actual.get(i));
-      }
-      return same;
-    }
-    return expected.equals(actual);
   }
 }
