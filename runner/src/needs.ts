@@ -32,6 +32,7 @@ const ROWS: [RegExp, Partial<Needs>][] = [
   [/^kestrel\/execution\/|\/VectorsTest/, { cores: 4, seconds: 15 }],
 
   [/^checks\//, { seconds: 20, uses: ["programs"] }],
+  [/^checks\/spec\//, { cores: 1, seconds: 5, uses: [] }],
   [/^checks\/history\/(doctored|model)\./, { cores: 1, seconds: 120 }],
   [/^checks\/clients\/rivals\./, { seconds: 70 }],
   [/^checks\/bugs\/suite/, { seconds: 60, isSplit: true }],

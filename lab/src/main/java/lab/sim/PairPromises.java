@@ -66,7 +66,7 @@ final class PairPromises {
   /** By seat, the furthest position that each node had saved when it sent Rejoined. */
   private final Position[] rejoinedAt = {Position.ZERO, Position.ZERO};
 
-  /** By seat, the furthest position that each node had reached while nobody heard it (G8.6). */
+  /** By seat, the furthest position that each node had reached while nobody heard it (G8). */
   private final Position[] followedTo = {Position.ZERO, Position.ZERO};
 
   /** By seat, each node's last F's slot, and how often that has risen since it sent Rejoined. */

@@ -62,7 +62,8 @@ public final class ExplainCommand implements Callable<Integer> {
       replay.against(other::ask).forEach(out::println);
       return ExitCode.OK;
     } catch (TargetProcess.Failure e) {
-      throw new OperatorError(e.getMessage() + ". It must speak spec/interfaces/conformance.md.", e);
+      throw new OperatorError(
+          e.getMessage() + ". It must speak spec/interfaces/conformance.md.", e);
     }
   }
 }

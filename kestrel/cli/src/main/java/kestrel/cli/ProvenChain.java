@@ -21,7 +21,9 @@ import kestrel.protocol.wire.Justifications;
 import kestrel.wallet.StorageItem;
 import tools.jackson.databind.JsonNode;
 
-/** What one node proves of the chain, which is believed in nothing else (spec/interfaces/light.md). */
+/**
+ * What one node proves of the chain, which is believed in nothing else (spec/interfaces/light.md).
+ */
 record ProvenChain(RunningNode node, Header finalized) {
   /** L2 and L3. */
   static ProvenChain follow(

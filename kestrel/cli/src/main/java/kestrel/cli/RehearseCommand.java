@@ -63,7 +63,8 @@ public final class RehearseCommand implements Callable<Integer> {
         failed += passes(RemoteBlock.numbered(node, number), code, other) ? 0 : 1;
       }
     } catch (TargetProcess.Failure e) {
-      throw new OperatorError(e.getMessage() + ". It must speak spec/interfaces/conformance.md.", e);
+      throw new OperatorError(
+          e.getMessage() + ". It must speak spec/interfaces/conformance.md.", e);
     }
     long epoch = last.epochBlocks();
     if (epoch > 0 && last.number() / epoch * epoch < first) {

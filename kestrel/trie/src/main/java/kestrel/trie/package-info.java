@@ -1,5 +1,6 @@
 /**
- * The state trie (spec/protocol/trie.md): a map from keys to values whose every part is named by a hash.
+ * The state trie (spec/protocol/trie.md): a map from keys to values whose every part is named by a
+ * hash.
  *
  * <p>Start at {@link kestrel.trie.State}. A state is only a {@link kestrel.trie.Subtree}: a
  * reference, and a way to open the {@link kestrel.trie.TrieNode} behind it. Opening may follow a

@@ -103,7 +103,7 @@ public final class ClaimRules {
     }
   }
 
-  /** F9's Claim. */
+  /** F9's Claim, in the order of S16. */
   public boolean fire() {
     noteQuorumHeard();
     boolean any = false;
