@@ -48,12 +48,10 @@ import kestrel.protocol.wire.AskEcho;
 import kestrel.protocol.wire.Claims;
 import kestrel.protocol.wire.CopyMessage;
 import kestrel.protocol.wire.Folded;
-import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.GetPeers;
 import kestrel.protocol.wire.HaveTransactions;
 import kestrel.protocol.wire.Heartbeats;
 import kestrel.protocol.wire.Hello;
-import kestrel.protocol.wire.Justifications;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Peers;
@@ -222,19 +220,8 @@ public final class MessageRouter {
     context.settle();
   }
 
-  /** Only the driver, which has the chain below F, can judge the answer. */
   public void doubted(Event.Doubted doubt) {
-    withPeer(
-        doubt.peer(),
-        peer -> {
-          if (peer.isActive() && sync.requests.canAsk(peer)) {
-            sync.requests.ask(
-                peer,
-                id -> new GetJustifications(id, doubt.setId()),
-                Justifications.class,
-                _ -> {});
-          }
-        });
+    withPeer(doubt.peer(), peer -> sync.askForRivalFinality(peer, doubt.setId()));
   }
 
   /** This node has sealed the block, which consensus is about to hear. */
@@ -298,7 +285,7 @@ public final class MessageRouter {
         || (peer.hello != null && !peer.hasStatus() && !(message instanceof Status))) {
       throw new Misbehaviour("it did not begin with one Hello and then Status");
     }
-    if (message instanceof Answer answer && sync.requests.receive(peer, answer)) {
+    if (message instanceof Answer answer && sync.receive(peer, answer)) {
       settle();
       return;
     }

@@ -7,6 +7,7 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import kestrel.engine.consensus.Consensus;
 import org.junit.jupiter.api.Test;
 
 /** The same inputs must give the same effects, or a seed could not replay a simulated run. */
@@ -42,6 +43,17 @@ class PurityTest {
     noClasses()
         .should()
         .accessTargetWhere(describe("differs from run to run", PurityTest::differs))
+        .check(MODULE);
+  }
+
+  @Test
+  void syncSeesConsensusOnlyThroughItsViewAndItsInputs() {
+    noClasses()
+        .that()
+        .resideInAPackage("kestrel.engine.sync")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(Consensus.class)
         .check(MODULE);
   }
 

@@ -85,7 +85,7 @@ final class ScriptedNode {
     install(logs);
     signer = Signer.open(genesis.hash(), seeds, logDisk, mirrorDisk, autoResume);
     consensus = start(Checkpoint.genesis(genesis), FinalityProof.GENESIS, birth);
-    justifications = new JustificationQueue(consensus);
+    justifications = new JustificationQueue(consensus, consensus);
   }
 
   ConsensusStatus status() {
@@ -167,7 +167,7 @@ final class ScriptedNode {
         keepsChain
             ? start(before.checkpoint(), before.allHeldRounds().proof(), birth)
             : start(Checkpoint.genesis(genesis), FinalityProof.GENESIS, birth);
-    justifications = new JustificationQueue(consensus);
+    justifications = new JustificationQueue(consensus, consensus);
     verdicts.clear();
     if (keepsChain) {
       inChain.forEach(held -> reload(held, held.status == BlockStatus.VALID));

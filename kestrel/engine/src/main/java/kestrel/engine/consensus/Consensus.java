@@ -71,7 +71,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Signatures on votes and heartbeats must have been checked. Bodies stay with the driver. One
  * thread owns all of it.
  */
-public final class Consensus {
+public final class Consensus implements SyncView, SyncInputs {
   private final Header genesis;
   private final SlotClock clock;
   private final Freshness freshness;
@@ -219,10 +219,17 @@ public final class Consensus {
     beating.carryFrom(peersClaims);
   }
 
+  @Override
   public void header(Header header) {
     if (!isDiverged()) {
       placement.receive(header);
     }
+  }
+
+  /** F13: any header but the one that is sought is ignored. */
+  @Override
+  public void headerBelowCheckpoint(Header header) {
+    expiry.found(header);
   }
 
   /** A header that an earlier run saved. */
@@ -238,6 +245,7 @@ public final class Consensus {
   }
 
   /** The driver holds the body of a header that it has given. */
+  @Override
   public void body(Hash hash) {
     BlockStatus status = placement.statusOf(hash);
     if (status == BlockStatus.WAITING || status == BlockStatus.HEADER) {
@@ -247,6 +255,7 @@ public final class Consensus {
   }
 
   /** D3.1: the body has its header's root, but does not decode. */
+  @Override
   public void malformedBody(Block block) {
     finalizing.noteMalformed(block);
   }
@@ -265,6 +274,7 @@ public final class Consensus {
   }
 
   /** F8: it is ignored unless its target is live, so give it again once that is so. */
+  @Override
   public void justification(ValidJustification justification) {
     finalizing.receive(justification, genesis().hash());
   }
@@ -278,6 +288,7 @@ public final class Consensus {
   }
 
   /** The same, for a justification of the current set whose target is not live yet. */
+  @Override
   public void await(ValidJustification valid) {
     want(valid.justification().target());
     if (!isConformanceTarget) {
@@ -560,6 +571,22 @@ public final class Consensus {
     return expiry;
   }
 
+  @Override
+  public Expiry.Standing standing() {
+    return expiry.standing();
+  }
+
+  /** F13: the next block on the way down from the operator's checkpoint, if one is sought. */
+  @Override
+  public @Nullable Hash soughtBelowCheckpoint() {
+    return expiry.sought();
+  }
+
+  @Override
+  public boolean isRecent(Header header) {
+    return clock.isRecent(header);
+  }
+
   public Freshness freshness() {
     return freshness;
   }
@@ -591,11 +618,13 @@ public final class Consensus {
   }
 
   /** F and the current set. It is always durable. */
+  @Override
   public Checkpoint checkpoint() {
     return finalizing.checkpoint();
   }
 
   /** F8: the best block that the current set is known to have decided, or else F. */
+  @Override
   public Header bestMarked() {
     return finalizing.bestMarked();
   }
@@ -606,6 +635,7 @@ public final class Consensus {
   }
 
   /** Once the node has diverged, no clock moves it (D3). */
+  @Override
   public Header head() {
     return headBlock().header;
   }
@@ -623,20 +653,24 @@ public final class Consensus {
     return progress.isCaughtUp();
   }
 
+  @Override
   public boolean isDiverged() {
     return finalizing.hasDiverged();
   }
 
   /** F's header, or a live, dead or waiting one. */
+  @Override
   public @Nullable Header findHeader(Hash hash) {
     return placement.findHeader(hash);
   }
 
+  @Override
   public BlockStatus statusOf(Hash hash) {
     return placement.statusOf(hash);
   }
 
   /** The block of this number from F to the head. */
+  @Override
   public @Nullable Header headChainAt(long number) {
     LiveBlock block = headBlock().ancestorAt(number);
     return block.number() == number ? block.header : null;
@@ -649,6 +683,7 @@ public final class Consensus {
   }
 
   /** F8: whether this is F or a live block, and its children are the current set's to finalize. */
+  @Override
   public boolean areChildrenInCurrentSet(Hash hash) {
     return tree.find(hash) instanceof LiveBlock block && block.areChildrenInCurrentSet();
   }
@@ -689,25 +724,30 @@ public final class Consensus {
   }
 
   /** N6: the targets of held votes, and the parents of waiting headers, that are not held. */
+  @Override
   public List<BlockId> missingHeaders() {
     return placement.missingHeaders();
   }
 
   /** Whether a vote, a justification or the saved rounds need this header (F10). */
+  @Override
   public boolean needs(BlockId block) {
     return placement.needed().contains(block);
   }
 
   /** N6: live blocks whose bodies are wanted, parents first. */
+  @Override
   public List<Header> missingBodies() {
     return bodies.all().stream().map(block -> block.header).toList();
   }
 
+  @Override
   public boolean wantsBody(Hash hash) {
     return tree.find(hash) instanceof LiveBlock block && bodies.contains(block);
   }
 
   /** Whether a mark, or more than f members' votes, are on this live block or above it. */
+  @Override
   public boolean isBacked(Hash hash) {
     return tree.find(hash) instanceof LiveBlock block && isBacked(block);
   }

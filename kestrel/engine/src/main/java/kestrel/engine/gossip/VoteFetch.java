@@ -167,7 +167,7 @@ public final class VoteFetch {
     timer.after(context.params.gossipMillis() / 10);
   }
 
-  /** As a {@link kestrel.engine.peers.Lookup} would, but for a thousand votes at a time. */
+  /** As sync's {@code Lookup} would, but for a thousand votes at a time. */
   private void askForOverdue(Stage stage, Search search) {
     Map<Ballot, BitSet> held = new HashMap<>();
     consensus

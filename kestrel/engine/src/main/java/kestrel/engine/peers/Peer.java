@@ -169,6 +169,10 @@ public final class Peer {
     return misses + (isVetted() ? 0 : WorkLedger.MAX_MISSES + 1);
   }
 
+  public boolean hasProvedKey() {
+    return payer != null;
+  }
+
   public boolean isMemberOf(ValidatorSet set) {
     return keyIn(set) != null;
   }

@@ -10,6 +10,8 @@ import java.util.random.RandomGenerator;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.NetworkSettings;
 import kestrel.engine.consensus.Consensus;
+import kestrel.engine.consensus.SyncInputs;
+import kestrel.engine.consensus.SyncView;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
@@ -28,6 +30,10 @@ public final class PeerContext {
   private static final int WATCHED_UNITS = 20;
 
   public final Consensus consensus;
+
+  // All that sync sees of it.
+  public final SyncView chain;
+  public final SyncInputs inputs;
 
   /** Only its proofs change, when a signer gives them. */
   public NetworkSettings settings;
@@ -61,6 +67,8 @@ public final class PeerContext {
 
   public PeerContext(Consensus consensus, NetworkSettings settings, RandomGenerator random) {
     this.consensus = consensus;
+    this.chain = consensus;
+    this.inputs = consensus;
     this.settings = settings;
     this.random = random;
     this.params = consensus.genesis().params();

@@ -4,8 +4,7 @@
  * <p>{@code AddressBook} remembers where peers are, {@code Dialler} calls them, and {@code
  * PeerSlots} decides who keeps a place when there are too many. Peers are strangers: every table
  * here has a bound, the work that a peer causes is charged to it in the {@code WorkLedger}, and a
- * claim that has not been proved holds nothing (N14). {@code Lookup} is how anything is fetched
- * from peers of whom some may lie.
+ * claim that has not been proved holds nothing (N14).
  *
  * <p>Being late must never make more work. So waits grow with the {@code Load}, a retry asks for no
  * more than the first try did, and a node that is behind stops asking for transactions.

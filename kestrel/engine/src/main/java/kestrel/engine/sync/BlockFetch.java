@@ -12,13 +12,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
-import kestrel.engine.consensus.Consensus;
-import kestrel.engine.peers.Lookup;
+import kestrel.engine.consensus.SyncView;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
-import kestrel.engine.peers.PendingRequests;
 import kestrel.engine.peers.Prices;
-import kestrel.engine.peers.Timer;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
@@ -41,32 +38,25 @@ final class BlockFetch {
   private static final int REQUESTS_KEPT_FOR_BODIES = 4;
 
   private final PeerContext context;
-  private final Consensus consensus;
-  private final PendingRequests requests;
+  private final SyncView chain;
+  private final Fetcher fetcher;
   private final BlockIntake intake;
   private final BodyRebuilder rebuilder;
-  private final Timer timer;
   private final BodyWindow window;
   private final Map<BlockId, Lookup> headerLookups = new HashMap<>();
   private final Map<Hash, Lookup> bodyLookups = new HashMap<>();
 
-  BlockFetch(
-      PeerContext context,
-      PendingRequests requests,
-      BlockIntake intake,
-      BodyRebuilder rebuilder,
-      Timer timer) {
+  BlockFetch(PeerContext context, Fetcher fetcher, BlockIntake intake, BodyRebuilder rebuilder) {
     this.context = context;
-    this.consensus = context.consensus;
-    this.requests = requests;
+    this.chain = context.chain;
+    this.fetcher = fetcher;
     this.intake = intake;
     this.rebuilder = rebuilder;
-    this.timer = timer;
-    this.window = new BodyWindow(context, timer);
+    this.window = fetcher.window;
   }
 
   Lookup lookupOfBody(Hash block) {
-    return bodyLookups.computeIfAbsent(block, _ -> new Lookup(context, timer));
+    return bodyLookups.computeIfAbsent(block, _ -> fetcher.newLookup());
   }
 
   int lookups() {
@@ -80,19 +70,23 @@ final class BlockFetch {
 
   private void fetchHeaders() {
     List<BlockId> missing =
-        consensus.missingHeaders().stream()
+        chain.missingHeaders().stream()
             .filter(block -> block.number() <= intake.headerHorizon())
             .limit(MAX_LOOKUPS + (long) TARGETS_PER_MEMBER * context.currentSet().size())
             .collect(toCollection(ArrayList::new));
     headerLookups.keySet().retainAll(Set.copyOf(missing));
     missing.forEach(block -> headerLookups.computeIfAbsent(block, this::lookupOfHeader));
     missing.sort(
-        Comparator.<BlockId, Boolean>comparing(block -> !consensus.needs(block))
+        Comparator.<BlockId, Boolean>comparing(block -> !chain.needs(block))
             .thenComparingLong(
                 block -> requireNonNull(headerLookups.get(block)).idleSinceMillis()));
     for (BlockId block : missing) {
       Lookup lookup = requireNonNull(headerLookups.get(block));
-      Peer peer = lookup.next(each -> claimOf(each, block, REQUESTS_KEPT_FOR_BODIES));
+      Peer peer =
+          fetcher.next(
+              lookup,
+              each ->
+                  fetcher.roomAt(each) > REQUESTS_KEPT_FOR_BODIES ? claimOf(each, block) : null);
       if (peer != null) {
         askForHeaders(peer, block, lookup);
       }
@@ -101,8 +95,8 @@ final class BlockFetch {
 
   /** A vote for the next block often outruns its announcement, which is cheaper than asking. */
   private Lookup lookupOfHeader(BlockId block) {
-    Lookup lookup = new Lookup(context, timer);
-    if (block.number() == consensus.head().number() + 1) {
+    Lookup lookup = fetcher.newLookup();
+    if (block.number() == chain.head().number() + 1) {
       lookup.startAfter(context.timeoutMillis() / 5);
     }
     return lookup;
@@ -113,16 +107,15 @@ final class BlockFetch {
     long aboveFinalized = block.number() - context.finalizedNumber();
     int count = Math.clamp(aboveFinalized, 1, isNear ? 2 * NEAR_HEADERS : GetBlocks.MAX_COUNT);
     lookup.asked(peer, 1);
-    requests.ask(
+    fetcher.askForHeaders(
         peer,
-        id -> new GetBlocks(id, new GetBlocks.DownFrom(block.hash()), count, false),
-        Blocks.class,
-        answer -> {
-          List<Header> chain = BlockIntake.chainDownFrom(block.hash(), answer);
+        block.hash(),
+        count,
+        headers -> {
           lookup.answered(peer);
-          if (!chain.isEmpty()) {
+          if (!headers.isEmpty()) {
             peer.knownBlocks.add(block.hash());
-            intake.take(peer, chain);
+            intake.take(peer, headers);
           }
         });
   }
@@ -142,7 +135,7 @@ final class BlockFetch {
     }
     for (Header header : missing) {
       Lookup lookup = lookupOfBody(header.hash());
-      Peer peer = lookup.next(each -> claimOfBody(each, header));
+      Peer peer = fetcher.next(lookup, each -> claimOfBody(each, header));
       if (peer != null && !rebuilder.ask(peer, header, lookup)) {
         askForBodies(peer, runFrom(peer, header, children));
       }
@@ -156,7 +149,7 @@ final class BlockFetch {
    * that nobody backs take turns, for U each, so that none is left out for good (N14).
    */
   private List<Header> bodiesInTurn(long horizon) {
-    List<Header> all = new ArrayList<>(consensus.missingBodies());
+    List<Header> all = new ArrayList<>(chain.missingBodies());
     all.removeIf(header -> header.number() > horizon);
     long turns = Math.ceilDiv(all.size(), BODIES_PER_TURN);
     long unit = context.unit();
@@ -165,7 +158,7 @@ final class BlockFetch {
     List<Header> beforeTurn = new ArrayList<>();
     List<Header> inTurn = new ArrayList<>();
     for (Header header : all) {
-      if (turns == 1 || consensus.clock().isRecent(header) || consensus.isBacked(header.hash())) {
+      if (turns == 1 || chain.isRecent(header) || chain.isBacked(header.hash())) {
 
         urgent.add(header);
       } else if (newest.contains(header)) {
@@ -209,13 +202,8 @@ final class BlockFetch {
   }
 
   private void askForBodies(Peer peer, List<Header> run) {
-    BodyWindow.Flight flight = window.asked(peer, run);
     run.forEach(header -> lookupOfBody(header.hash()).asked(peer, run.size() == 1 ? 2 : 4));
-    requests.ask(
-        peer,
-        id -> new GetBlocks(id, new GetBlocks.DownFrom(run.getLast().hash()), run.size(), true),
-        Blocks.class,
-        answer -> window.answered(flight, takeBodies(peer, run, answer)));
+    fetcher.askForBodies(peer, run, answer -> takeBodies(peer, run, answer));
   }
 
   /** Returns how many were still lacked. */
@@ -250,15 +238,10 @@ final class BlockFetch {
     if (!rebuilder.canAsk(peer, header) && window.holdsBack(peer, header)) {
       return null;
     }
-    Lookup.Claim claim = claimOf(peer, header.id(), 0);
-    return claim != null && rebuilder.hasDraft(peer, header) ? Lookup.Claim.BEGUN : claim;
+    return rebuilder.hasDraft(peer, header) ? Lookup.Claim.BEGUN : claimOf(peer, header.id());
   }
 
-  /** Null if the peer cannot be asked without leaving room for so many other requests. */
-  private Lookup.@Nullable Claim claimOf(Peer peer, BlockId block, int spareRequests) {
-    if (requests.roomAt(peer) <= spareRequests) {
-      return null;
-    }
+  private static Lookup.Claim claimOf(Peer peer, BlockId block) {
     if (peer.knownBlocks.contains(block.hash())) {
       return Lookup.Claim.STATED;
     }

@@ -1,6 +1,5 @@
 package kestrel.engine.sync;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -8,7 +7,7 @@ import kestrel.crypto.Hash;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
-import kestrel.engine.consensus.Consensus;
+import kestrel.engine.consensus.SyncView;
 import kestrel.engine.forkchoice.HeaderAdmission;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
@@ -16,16 +15,14 @@ import kestrel.engine.peers.Prices;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.wire.Blocks;
 import kestrel.protocol.wire.BoundedMap;
-import kestrel.protocol.wire.GetBlocks;
 import org.jspecify.annotations.Nullable;
 
 /** Gives consensus the headers and bodies that arrive, by whatever way. */
 public final class BlockIntake {
 
   private final PeerContext context;
-  private final Consensus consensus;
+  private final SyncView chain;
 
   /** Blocks whose headers wait (B4), as for a place in the tree. */
   private final SequencedMap<Hash, Block> early = new BoundedMap<>(4);
@@ -40,20 +37,20 @@ public final class BlockIntake {
   BlockIntake(PeerContext context) {
     this.context = context;
     this.latestBodies = new BoundedMap<>(context.latestBlocks());
-    this.consensus = context.consensus;
-    this.highest = consensus.head();
+    this.chain = context.chain;
+    this.highest = chain.head();
   }
 
   /** The greatest number of a live block, as far as is known here. */
   long tipNumber() {
-    boolean isLive = consensus.statusOf(highest.hash()).isPlaced();
-    return Math.max(consensus.head().number(), isLive ? highest.number() : 0);
+    boolean isLive = chain.statusOf(highest.hash()).isPlaced();
+    return Math.max(chain.head().number(), isLive ? highest.number() : 0);
   }
 
   /** A rejected chain never moves the head, yet must be followed to its justification (D3). */
   long headerHorizon() {
     boolean hasRejected = highestRejected > context.finalizedNumber();
-    return (hasRejected ? tipNumber() : consensus.head().number()) + EngineLimits.HEADER_LOOKAHEAD;
+    return (hasRejected ? tipNumber() : chain.head().number()) + EngineLimits.HEADER_LOOKAHEAD;
   }
 
   /**
@@ -61,7 +58,7 @@ public final class BlockIntake {
    * took into the future must be followed to its justification (B1).
    */
   long executedNumber(long justifiedNumber) {
-    return Math.max(consensus.head().number(), Math.min(highestValid, justifiedNumber));
+    return Math.max(chain.head().number(), Math.min(highestValid, justifiedNumber));
   }
 
   public void executed(Header header, boolean valid) {
@@ -79,11 +76,11 @@ public final class BlockIntake {
     }
     Header child = header;
     for (int waiting = 0; waiting <= HeaderAdmission.MAX_ANCESTORS_BROUGHT_IN; waiting++) {
-      Header parent = consensus.findHeader(child.parentHash());
+      Header parent = chain.findHeader(child.parentHash());
       if (parent == null || child.number() != parent.number() + 1) {
         return false;
       }
-      if (consensus.statusOf(parent.hash()) != BlockStatus.WAITING) {
+      if (chain.statusOf(parent.hash()) != BlockStatus.WAITING) {
         return true;
       }
       child = parent;
@@ -92,13 +89,13 @@ public final class BlockIntake {
   }
 
   /** Takes a chain, lowest first, up to the first bad header, so that junk never waits (B4). */
-  void headers(Peer sender, List<Header> chain) {
-    for (Header header : chain) {
+  void headers(Peer sender, List<Header> headers) {
+    for (Header header : headers) {
       if (!connects(header)) {
         return;
       }
       take(sender, List.of(header));
-      if (header.number() > tipNumber() && consensus.statusOf(header.hash()).isPlaced()) {
+      if (header.number() > tipNumber() && chain.statusOf(header.hash()).isPlaced()) {
         highest = header;
       }
     }
@@ -111,20 +108,20 @@ public final class BlockIntake {
     List<Header> unknown =
         headers.stream()
             .filter(header -> header.number() > context.finalizedNumber())
-            .filter(header -> consensus.statusOf(header.hash()) == BlockStatus.UNKNOWN)
+            .filter(header -> chain.statusOf(header.hash()) == BlockStatus.UNKNOWN)
             .toList();
-    unknown.forEach(consensus::header);
+    unknown.forEach(context.inputs::header);
     context.settle();
     for (Header header : unknown) {
-      if (!consensus.statusOf(header.hash()).isPlaced()) {
+      if (!chain.statusOf(header.hash()).isPlaced()) {
         context.charge(sender, Prices.IDLE_HEADER);
       }
     }
   }
 
   boolean wantsBody(Hash block) {
-    return consensus.wantsBody(block)
-        || (consensus.statusOf(block) == BlockStatus.WAITING && !early.containsKey(block));
+    return chain.wantsBody(block)
+        || (chain.statusOf(block) == BlockStatus.WAITING && !early.containsKey(block));
   }
 
   /**
@@ -133,21 +130,21 @@ public final class BlockIntake {
    */
   boolean body(Block block) {
     if (block.body().isMalformed()) {
-      if (consensus.isBacked(block.hash()) && block.bodyMatches()) {
-        consensus.malformedBody(block);
+      if (chain.isBacked(block.hash()) && block.bodyMatches()) {
+        context.inputs.malformedBody(block);
       }
       return false;
     }
     if (!wantsBody(block.hash())
-        || !(block.body().isWithin(context.params) || consensus.isBacked(block.hash()))
+        || !(block.body().isWithin(context.params) || chain.isBacked(block.hash()))
         || !block.bodyMatches()) {
       return false;
     }
-    if (consensus.statusOf(block.hash()) == BlockStatus.WAITING) {
+    if (chain.statusOf(block.hash()) == BlockStatus.WAITING) {
       early.put(block.hash(), block);
     } else {
       store(block);
-      consensus.body(block.hash());
+      context.inputs.body(block.hash());
     }
     return true;
   }
@@ -166,24 +163,10 @@ public final class BlockIntake {
 
   void takeInEarlyBlocks() {
     for (Block block : early.isEmpty() ? List.<Block>of() : List.copyOf(early.values())) {
-      if (consensus.statusOf(block.hash()) != BlockStatus.WAITING) {
+      if (chain.statusOf(block.hash()) != BlockStatus.WAITING) {
         early.remove(block.hash());
         body(block);
       }
     }
-  }
-
-  /** The headers of an answer to {@code DownFrom}, as far as they are that chain, lowest first. */
-  static List<Header> chainDownFrom(Hash top, Blocks answer) {
-    List<Header> chain = new ArrayList<>();
-    Hash expected = top;
-    for (Blocks.Item item : answer.items()) {
-      if (!item.header().hash().equals(expected) || chain.size() == GetBlocks.MAX_COUNT) {
-        break;
-      }
-      chain.add(item.header());
-      expected = item.header().parentHash();
-    }
-    return chain.reversed();
   }
 }

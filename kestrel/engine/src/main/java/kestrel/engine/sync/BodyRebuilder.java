@@ -8,10 +8,8 @@ import java.util.Objects;
 import kestrel.crypto.Hash;
 import kestrel.engine.gossip.RecentTransactions;
 import kestrel.engine.peers.Favourites;
-import kestrel.engine.peers.Lookup;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
-import kestrel.engine.peers.PendingRequests;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
@@ -46,7 +44,7 @@ final class BodyRebuilder {
   private record Spent() implements Step {}
 
   private final PeerContext context;
-  private final PendingRequests requests;
+  private final Fetcher fetcher;
   private final BlockIntake intake;
   private final RecentTransactions recent;
   private final Favourites sources;
@@ -54,12 +52,12 @@ final class BodyRebuilder {
 
   BodyRebuilder(
       PeerContext context,
-      PendingRequests requests,
+      Fetcher fetcher,
       BlockIntake intake,
       RecentTransactions recent,
       Favourites sources) {
     this.context = context;
-    this.requests = requests;
+    this.fetcher = fetcher;
     this.intake = intake;
     this.recent = recent;
     this.sources = sources;
@@ -141,7 +139,7 @@ final class BodyRebuilder {
 
   private void askForGaps(Peer peer, Header header, Draft draft, Lookup lookup) {
     lookup.asked(peer, draft.gaps.size() > context.params.maxTransactions() / 4 ? 2 : 1);
-    requests.ask(
+    fetcher.ask(
         peer,
         id -> new GetMissing(id, header.hash(), draft.gaps),
         Missing.class,

@@ -6,11 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import kestrel.engine.api.BlockStatus;
-import kestrel.engine.peers.Lookup;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
-import kestrel.engine.peers.PendingRequests;
-import kestrel.engine.peers.Timer;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.Blocks;
@@ -38,10 +35,9 @@ final class HeaderSync {
   }
 
   private final PeerContext context;
-  private final PendingRequests requests;
+  private final Fetcher fetcher;
   private final BlockIntake intake;
   private final JustificationSync justifications;
-  private final Timer timer;
   private final Map<PeerId, Trail> trails = new HashMap<>();
 
   /** For the near heads that peers claim. */
@@ -56,17 +52,12 @@ final class HeaderSync {
   private long notedMillis;
 
   HeaderSync(
-      PeerContext context,
-      PendingRequests requests,
-      BlockIntake intake,
-      JustificationSync justifications,
-      Timer timer) {
+      PeerContext context, Fetcher fetcher, BlockIntake intake, JustificationSync justifications) {
     this.context = context;
-    this.requests = requests;
+    this.fetcher = fetcher;
     this.intake = intake;
     this.justifications = justifications;
-    this.timer = timer;
-    this.ascent = new Lookup(context, timer);
+    this.ascent = fetcher.newLookup();
   }
 
   void announcedOrphan(Peer peer, BlockId block) {
@@ -91,7 +82,7 @@ final class HeaderSync {
         continue;
       }
       List<Peer> claimers = near.computeIfAbsent(goal, _ -> new ArrayList<>());
-      if (hasPassed(trail.restUntilMillis) && requests.canAsk(peer)) {
+      if (fetcher.hasPassed(trail.restUntilMillis) && fetcher.roomAt(peer) > 0) {
         if (trail.cursor == FROM_TIP && goal.number() <= intake.tipNumber() + NEAR) {
           claimers.add(peer);
         } else if (lacks(head) && climbFrom(peer, trail) <= intake.headerHorizon()) {
@@ -120,29 +111,22 @@ final class HeaderSync {
     for (Peer peer : context.peers()) {
       Trail trail = trailOf(peer);
       if (!hasMoved && climbFrom(peer, trail) > intake.headerHorizon()) {
-        trail.cursor = context.consensus.head().number() + 1;
+        trail.cursor = context.chain.head().number() + 1;
       }
     }
   }
 
-  private static @Nullable Peer nextOf(List<Peer> claimers, Lookup lookup) {
-    return lookup.next(peer -> claimers.contains(peer) ? Lookup.Claim.STATED : null);
+  private @Nullable Peer nextOf(List<Peer> claimers, Lookup lookup) {
+    return fetcher.next(lookup, peer -> claimers.contains(peer) ? Lookup.Claim.STATED : null);
   }
 
   private boolean lacks(BlockId block) {
     return block.number() > context.finalizedNumber()
-        && context.consensus.statusOf(block.hash()) == BlockStatus.UNKNOWN;
-  }
-
-  private boolean hasPassed(long millis) {
-    if (context.now() < millis) {
-      timer.at(millis);
-    }
-    return context.now() >= millis;
+        && context.chain.statusOf(block.hash()) == BlockStatus.UNKNOWN;
   }
 
   private void descend(BlockId goal, List<Peer> claimers) {
-    Lookup lookup = descents.computeIfAbsent(goal, _ -> new Lookup(context, timer));
+    Lookup lookup = descents.computeIfAbsent(goal, _ -> fetcher.newLookup());
     Peer peer = nextOf(claimers, lookup);
     if (peer == null) {
       return;
@@ -153,12 +137,11 @@ final class HeaderSync {
     lookup.asked(peer, 1);
     trail.restUntilMillis = context.now() + 2 * context.timeoutMillis();
     trail.orphan = null;
-    requests.ask(
+    fetcher.askForHeaders(
         peer,
-        id -> new GetBlocks(id, new GetBlocks.DownFrom(goal.hash()), count, false),
-        Blocks.class,
-        answer -> {
-          List<Header> chain = BlockIntake.chainDownFrom(goal.hash(), answer);
+        goal.hash(),
+        count,
+        chain -> {
           if (chain.isEmpty()) {
             lookup.failed(peer);
           } else {
@@ -189,7 +172,7 @@ final class HeaderSync {
   private void climb(List<Peer> far) {
     Peer peer = nextOf(far, ascent);
     if (peer == null && !ascent.isWaiting()) {
-      ascent = new Lookup(context, timer);
+      ascent = fetcher.newLookup();
       peer = nextOf(far, ascent);
     }
     if (peer != null) {
@@ -202,7 +185,7 @@ final class HeaderSync {
     long from = climbFrom(peer, trail);
     lookup.asked(peer, 2);
     trail.restUntilMillis = context.now() + 3 * context.timeoutMillis();
-    requests.ask(
+    fetcher.ask(
         peer,
         id -> new GetBlocks(id, new GetBlocks.UpFrom(from), GetBlocks.MAX_COUNT, false),
         Blocks.class,
@@ -235,7 +218,7 @@ final class HeaderSync {
     justifications.cameWithBlocks(peer, items);
     Header last = items.getLast().header();
     if (last.number() > context.finalizedNumber()
-        && !context.consensus.statusOf(last.hash()).isPlaced()) {
+        && !context.chain.statusOf(last.hash()).isPlaced()) {
       trail.restUntilMillis = context.now() + context.units(1);
       return false;
     }

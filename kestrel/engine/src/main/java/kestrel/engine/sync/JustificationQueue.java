@@ -11,7 +11,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.SignatureCheck;
-import kestrel.engine.consensus.Consensus;
+import kestrel.engine.consensus.SyncInputs;
+import kestrel.engine.consensus.SyncView;
+import kestrel.engine.forkchoice.Expiry;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.ValidJustification;
@@ -49,15 +51,17 @@ public final class JustificationQueue {
       Comparator.<Offer>comparingLong(offer -> offer.setId)
           .thenComparingLong(offer -> offer.target.number());
 
-  private final Consensus consensus;
+  private final SyncView chain;
+  private final SyncInputs inputs;
 
   /** In the order of their turns to be checked. */
   private final SequencedMap<PeerId, SequencedSet<Offer>> queues = new LinkedHashMap<>();
 
   private @Nullable Offer checking;
 
-  public JustificationQueue(Consensus consensus) {
-    this.consensus = consensus;
+  public JustificationQueue(SyncView chain, SyncInputs inputs) {
+    this.chain = chain;
+    this.inputs = inputs;
   }
 
   /** What is beyond the peer's share is dropped, unless it can be used at once. */
@@ -85,7 +89,7 @@ public final class JustificationQueue {
         queues.putLast(peer, queue);
         checking = first;
         return new SignatureCheck.OfJustification(
-            peer, first.justification, first.setId, consensus.checkpoint().set());
+            peer, first.justification, first.setId, chain.checkpoint().set());
       }
     }
     return null;
@@ -110,7 +114,7 @@ public final class JustificationQueue {
         .map(SequencedSet::getFirst)
         .filter(offer -> offer.valid != null)
         .mapToLong(offer -> offer.target.number())
-        .reduce(consensus.bestMarked().number(), Math::max);
+        .reduce(chain.bestMarked().number(), Math::max);
   }
 
   private void applyReady(SequencedSet<Offer> queue) {
@@ -121,10 +125,10 @@ public final class JustificationQueue {
           return;
         }
         if (!isLive(offer)) {
-          consensus.await(offer.valid);
+          inputs.await(offer.valid);
           return;
         }
-        consensus.justification(offer.valid);
+        inputs.justification(offer.valid);
       }
       queue.removeFirst();
     }
@@ -133,17 +137,17 @@ public final class JustificationQueue {
   /** An expired set can justify anything, so nothing is fetched or waited for on its word. */
   private boolean isOfUse(Offer offer) {
     return offer.setId == currentSetId()
-        && (!consensus.expiry().hasExpired() || isLive(offer))
-        && offer.target.number() > consensus.checkpoint().header().number()
-        && !offer.target.equals(consensus.bestMarked().id())
-        && (offer.valid == null || consensus.statusOf(offer.target.hash()) != BlockStatus.DEAD);
+        && (chain.standing() == Expiry.Standing.TRUSTED || isLive(offer))
+        && offer.target.number() > chain.checkpoint().header().number()
+        && !offer.target.equals(chain.bestMarked().id())
+        && (offer.valid == null || chain.statusOf(offer.target.hash()) != BlockStatus.DEAD);
   }
 
   private boolean isLive(Offer offer) {
-    return consensus.statusOf(offer.target.hash()).isPlaced();
+    return chain.statusOf(offer.target.hash()).isPlaced();
   }
 
   private long currentSetId() {
-    return consensus.checkpoint().setId();
+    return chain.checkpoint().setId();
   }
 }

@@ -7,17 +7,12 @@ import java.util.List;
 import java.util.Map;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.SignatureCheck;
-import kestrel.engine.consensus.Consensus;
-import kestrel.engine.peers.Lookup;
+import kestrel.engine.consensus.SyncView;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
-import kestrel.engine.peers.PendingRequests;
-import kestrel.engine.peers.Timer;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.wire.Blocks;
-import kestrel.protocol.wire.GetJustifications;
-import kestrel.protocol.wire.Justifications;
 import kestrel.protocol.wire.PeerId;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +22,8 @@ public final class JustificationSync {
   private static final int STRIDE = 32;
 
   private final PeerContext context;
-  private final Consensus consensus;
-  private final PendingRequests requests;
-  private final Timer timer;
+  private final SyncView chain;
+  private final Fetcher fetcher;
   private final JustificationQueue queue;
 
   /** For each peer that claims to be ahead, when it may first be asked. */
@@ -40,12 +34,11 @@ public final class JustificationSync {
 
   private long lookupNumber = -1;
 
-  JustificationSync(PeerContext context, PendingRequests requests, Timer timer) {
+  JustificationSync(PeerContext context, Fetcher fetcher) {
     this.context = context;
-    this.consensus = context.consensus;
-    this.requests = requests;
-    this.timer = timer;
-    this.queue = new JustificationQueue(consensus);
+    this.chain = context.chain;
+    this.fetcher = fetcher;
+    this.queue = new JustificationQueue(chain, context.inputs);
   }
 
   /** Takes the justifications that came with a run of blocks, lowest first. */
@@ -58,7 +51,7 @@ public final class JustificationSync {
       if (header.number() <= context.finalizedNumber()) {
         continue;
       }
-      if (!consensus.statusOf(header.hash()).isPlaced()) {
+      if (!chain.statusOf(header.hash()).isPlaced()) {
         offerFirst(peer, items.subList(i, items.size()));
         return;
       }
@@ -76,7 +69,7 @@ public final class JustificationSync {
 
   /** A quorum may have finalized a chain whose first header this node refuses (D3). */
   private void offerFirst(Peer peer, List<Blocks.Item> unplaced) {
-    if (consensus.areChildrenInCurrentSet(unplaced.getFirst().header().parentHash())) {
+    if (chain.areChildrenInCurrentSet(unplaced.getFirst().header().parentHash())) {
       unplaced.stream()
           .filter(item -> item.justification() != null || item.header().announcement() != null)
           .findFirst()
@@ -103,7 +96,7 @@ public final class JustificationSync {
     if (queue.advance() instanceof SignatureCheck.OfJustification check) {
       context.emit(new Effect.Verify(check));
     }
-    Header marked = consensus.bestMarked();
+    Header marked = chain.bestMarked();
     boolean hasSetEnded =
         marked.number() > context.finalizedNumber() && marked.announcement() != null;
     if (!hasSetEnded) {
@@ -116,7 +109,7 @@ public final class JustificationSync {
     long setId = currentSetId();
     Header block = header;
     while (block.number() > context.finalizedNumber() + 1) {
-      block = requireNonNull(consensus.findHeader(block.parentHash()));
+      block = requireNonNull(chain.findHeader(block.parentHash()));
       setId += block.announcement() == null ? 0 : 1;
     }
     return setId;
@@ -125,25 +118,19 @@ public final class JustificationSync {
   private void askIfBehind() {
     long proved = provedNumber();
     if (lookup == null || lookupNumber != proved) {
-      lookup = new Lookup(context, timer);
+      lookup = fetcher.newLookup();
       lookupNumber = proved;
       askMillis.clear();
     }
-    if (lookup.next(peer -> isDue(peer, proved) ? Lookup.Claim.STATED : null)
+    if (fetcher.next(lookup, peer -> isDue(peer, proved) ? Lookup.Claim.STATED : null)
         instanceof Peer peer) {
       ask(peer, lookup);
     }
   }
 
   private boolean isDue(Peer peer, long proved) {
-    if (peer.status().finalized().number() <= proved) {
-      return false;
-    }
-    long millis = askMillis.computeIfAbsent(peer, this::firstAskMillis);
-    if (millis > context.now()) {
-      timer.at(millis);
-    }
-    return millis <= context.now() && requests.canAsk(peer);
+    return peer.status().finalized().number() > proved
+        && fetcher.hasPassed(askMillis.computeIfAbsent(peer, this::firstAskMillis));
   }
 
   /** A follower of votes is probably about to finalize the same block by itself. */
@@ -158,10 +145,9 @@ public final class JustificationSync {
   private void ask(Peer peer, Lookup turns) {
     long setId = currentSetId();
     turns.asked(peer, 2);
-    requests.ask(
+    fetcher.askForJustifications(
         peer,
-        id -> new GetJustifications(id, setId),
-        Justifications.class,
+        setId,
         answer -> {
           if (answer.items().isEmpty()) {
             turns.failed(peer);
@@ -173,6 +159,6 @@ public final class JustificationSync {
   }
 
   private long currentSetId() {
-    return consensus.checkpoint().setId();
+    return chain.checkpoint().setId();
   }
 }

@@ -11,7 +11,7 @@ import java.util.Queue;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.PeerQuery;
-import kestrel.engine.consensus.Consensus;
+import kestrel.engine.consensus.SyncView;
 import kestrel.engine.peers.Budget;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
@@ -88,27 +88,27 @@ public final class RequestServer {
       List<Header> unfinalized = request instanceof GetBlocks get ? unfinalized(get) : List.of();
       context.emit(
           new Effect.Serve(
-              client.peer.id, new PeerQuery(request, context.consensus.checkpoint(), unfinalized)));
+              client.peer.id, new PeerQuery(request, context.chain.checkpoint(), unfinalized)));
     }
   }
 
   private List<Header> unfinalized(GetBlocks get) {
-    Consensus consensus = context.consensus;
+    SyncView chain = context.chain;
     List<Header> headers = new ArrayList<>();
     switch (get.start()) {
       case GetBlocks.DownFrom(Hash hash) -> {
-        Header header = consensus.findHeader(hash);
+        Header header = chain.findHeader(hash);
         while (header != null && headers.size() < get.count()) {
           headers.add(header);
-          header = consensus.findHeader(header.parentHash());
+          header = chain.findHeader(header.parentHash());
         }
       }
       case GetBlocks.UpFrom(long first) -> {
-        long last = Math.min(first + get.count() - 1, consensus.head().number());
+        long last = Math.min(first + get.count() - 1, chain.head().number());
         for (long number = Math.max(first, context.finalizedNumber() + 1);
             number <= last;
             number++) {
-          headers.add(requireNonNull(consensus.headChainAt(number)));
+          headers.add(requireNonNull(chain.headChainAt(number)));
         }
       }
     }

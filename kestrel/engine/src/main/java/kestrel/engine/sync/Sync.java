@@ -7,10 +7,10 @@ import kestrel.engine.gossip.RecentTransactions;
 import kestrel.engine.peers.Favourites;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
-import kestrel.engine.peers.PendingRequests;
 import kestrel.engine.peers.Timer;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.Announce;
+import kestrel.protocol.wire.Answer;
 
 /** All that concerns getting blocks and justifications, and the one timer that drives it. */
 public final class Sync {
@@ -21,7 +21,7 @@ public final class Sync {
 
   private final PeerContext context;
   private final Timer timer;
-  public final PendingRequests requests;
+  private final Fetcher fetcher;
   public final BlockIntake intake;
   public final BlockAnnouncer announcer;
   public final Favourites entrySources;
@@ -34,14 +34,14 @@ public final class Sync {
   public Sync(PeerContext context, RecentTransactions recent) {
     this.context = context;
     this.timer = context.newTimer();
-    this.requests = new PendingRequests(context);
+    this.fetcher = new Fetcher(context, timer);
     this.intake = new BlockIntake(context);
-    this.justifications = new JustificationSync(context, requests, timer);
-    this.checkpoint = new CheckpointSync(context, requests, timer);
-    this.headers = new HeaderSync(context, requests, intake, justifications, timer);
+    this.justifications = new JustificationSync(context, fetcher);
+    this.checkpoint = new CheckpointSync(context, fetcher);
+    this.headers = new HeaderSync(context, fetcher, intake, justifications);
     this.entrySources = new Favourites(context, 1, 1);
-    this.rebuilder = new BodyRebuilder(context, requests, intake, recent, entrySources);
-    this.fetch = new BlockFetch(context, requests, intake, rebuilder, timer);
+    this.rebuilder = new BodyRebuilder(context, fetcher, intake, recent, entrySources);
+    this.fetch = new BlockFetch(context, fetcher, intake, rebuilder);
     this.announcer = new BlockAnnouncer(context, intake, recent);
   }
 
@@ -51,7 +51,7 @@ public final class Sync {
     if (header.number() <= context.finalizedNumber() || !canFinalize()) {
       return;
     }
-    if (context.consensus.statusOf(header.hash()) == BlockStatus.UNKNOWN) {
+    if (context.chain.statusOf(header.hash()) == BlockStatus.UNKNOWN) {
       if (!intake.connects(header)) {
         headers.announcedOrphan(peer, header.id());
         return;
@@ -63,13 +63,25 @@ public final class Sync {
     }
   }
 
+  /** Returns whether the answer was asked for. */
+  public boolean receive(Peer peer, Answer answer) {
+    return fetcher.receive(peer, answer);
+  }
+
+  /** D4. Only the driver, which has the chain below F, can judge the answer. */
+  public void askForRivalFinality(Peer peer, long setId) {
+    if (peer.isActive() && fetcher.roomAt(peer) > 0) {
+      fetcher.askForJustifications(peer, setId, _ -> {});
+    }
+  }
+
   /** Something has changed in what the node lacks, or in who may have it. */
   public void lookAgain() {
     timer.now();
   }
 
   public void forget(Peer peer) {
-    requests.forget(peer);
+    fetcher.forget(peer);
     headers.forget(peer);
     justifications.forget(peer);
     rebuilder.forget(peer);
@@ -78,7 +90,7 @@ public final class Sync {
 
   public void advance() {
     if (!timer.firesAfterResting(fetch.lookups() / LOOKUPS_PER_MILLI)
-        || context.consensus.isDiverged()) {
+        || context.chain.isDiverged()) {
       return;
     }
     timer.after(context.units(1));
@@ -94,7 +106,7 @@ public final class Sync {
 
   /** F12: blocks that can never be finalized would only fill the disk. */
   private boolean canFinalize() {
-    Expiry.Standing standing = context.consensus.expiry().standing();
+    Expiry.Standing standing = context.chain.standing();
     return standing == Expiry.Standing.TRUSTED || standing == Expiry.Standing.ON_THE_WAY;
   }
 }

@@ -8,7 +8,9 @@
  * lacks <em>now</em> and asks for that: {@code HeaderSync} for peers' chains, {@code BlockFetch}
  * for bodies and the targets of votes, {@code JustificationSync} for finality. So a lost answer, a
  * lying peer and a restart all need the same cure, which is to look again. Catching up over
- * thousands of blocks is no special mode, only these three running at full stretch. All choose whom
- * to ask with a {@code Lookup}, so that no peer holds anything up by claiming to have it (N14).
+ * thousands of blocks is no special mode, only these three running at full stretch. All ask through
+ * one {@code Fetcher}, so that no peer holds anything up by claiming to have it (N14).
+ *
+ * <p>Sync reads consensus through {@code SyncView}, and feeds it through {@code SyncInputs}.
  */
 package kestrel.engine.sync;

@@ -28,7 +28,7 @@ class JustificationQueueTest {
 
   private final PeerStory story = new PeerStory();
   private final Consensus consensus = story.engine.consensus();
-  private final JustificationQueue queue = new JustificationQueue(consensus);
+  private final JustificationQueue queue = new JustificationQueue(consensus, consensus);
   private final long setId = story.firstRound.setId();
   private final Header first = story.blockOfSlotOne().header();
   private final Header second = story.block(first, 2, Body.EMPTY).header();

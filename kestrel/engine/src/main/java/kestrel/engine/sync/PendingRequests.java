@@ -1,4 +1,4 @@
-package kestrel.engine.peers;
+package kestrel.engine.sync;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import kestrel.engine.peers.Peer;
+import kestrel.engine.peers.PeerContext;
 import kestrel.protocol.wire.Answer;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.GetMissing;
@@ -16,7 +18,7 @@ import kestrel.protocol.wire.Request;
  * The node's requests that await answers (N10). Nobody is told of a timeout: whoever asked has long
  * since asked another peer, and a late answer is still welcome.
  */
-public final class PendingRequests {
+final class PendingRequests {
   /** Half of what a server allows, since it may count an answer as open until it has been read. */
   private static final int MAX_PER_PEER = Request.MAX_OUTSTANDING / 2;
 
@@ -51,16 +53,12 @@ public final class PendingRequests {
 
   private long lastSerial;
 
-  public PendingRequests(PeerContext context) {
+  PendingRequests(PeerContext context) {
     this.context = context;
   }
 
-  public boolean canAsk(Peer peer) {
-    return roomAt(peer) > 0;
-  }
-
   /** How many more requests the peer may be sent now. */
-  public int roomAt(Peer peer) {
+  int roomAt(Peer peer) {
     SequencedMap<Long, Pending> open = pendingAt(peer);
     if (!open.isEmpty() && ageOfOldest(open) >= GIVE_UP_MILLIS) {
       Map.Entry<Long, Pending> oldest = open.pollFirstEntry();
@@ -71,7 +69,7 @@ public final class PendingRequests {
     return MAX_PER_PEER - open.size();
   }
 
-  public <A extends Answer> void ask(
+  <A extends Answer> void ask(
       Peer peer, LongFunction<Request> withId, Class<A> type, Consumer<A> whenAnswered) {
     lastSerial++;
     long id = lastSerial & 0xffff_ffffL;
@@ -86,7 +84,7 @@ public final class PendingRequests {
   }
 
   /** Returns whether the answer was asked for. */
-  public boolean receive(Peer peer, Answer answer) {
+  boolean receive(Peer peer, Answer answer) {
     Pending request = pendingAt(peer).remove(answer.id());
     if (request == null) {
       request = overdueAt(peer).remove(answer.id());
@@ -103,7 +101,7 @@ public final class PendingRequests {
     return true;
   }
 
-  public void forget(Peer peer) {
+  void forget(Peer peer) {
     pending.remove(peer.id);
     overdue.remove(peer.id);
   }

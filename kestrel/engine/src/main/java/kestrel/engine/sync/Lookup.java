@@ -1,4 +1,4 @@
-package kestrel.engine.peers;
+package kestrel.engine.sync;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -7,6 +7,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.Function;
+import kestrel.engine.peers.Peer;
+import kestrel.engine.peers.PeerContext;
+import kestrel.engine.peers.Timer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +21,12 @@ import org.jspecify.annotations.Nullable;
  * other vetted peers and strangers take their turns side by side, so that no kind can starve
  * another.
  */
-public final class Lookup {
+final class Lookup {
   /** So many of the peers that have been asked get another turn each slot. */
   private static final int RETRIES_PER_SLOT = 4;
 
   /** What a peer has said of the thing, from the most promising to the least. */
-  public enum Claim {
+  enum Claim {
     /** It has sent part of it. */
     BEGUN,
     /** It has said that it has it. */
@@ -53,7 +56,7 @@ public final class Lookup {
   private long idleSinceMillis;
 
   /** The timer is set for whenever {@link #next} may have another answer. */
-  public Lookup(PeerContext context, Timer timer) {
+  Lookup(PeerContext context, Timer timer) {
     this.context = context;
     this.timer = timer;
     this.retryMillis = context.now() + context.units(1);
@@ -61,31 +64,31 @@ public final class Lookup {
     this.idleSinceMillis = context.now();
   }
 
-  public long ageMillis() {
+  long ageMillis() {
     return context.now() - begunMillis;
   }
 
   /** When it began or last asked. Lookups that compete for requests must go by this, or starve. */
-  public long idleSinceMillis() {
+  long idleSinceMillis() {
     return idleSinceMillis;
   }
 
   /** Nobody is asked for so long, since the thing may come by itself. */
-  public void startAfter(long millis) {
+  void startAfter(long millis) {
     startMillis = context.now() + millis;
   }
 
   /** Whether nobody has been asked yet. */
-  public boolean isNew() {
+  boolean isNew() {
     return firstTimeoutMillis == Long.MAX_VALUE;
   }
 
-  public boolean isWaiting() {
+  boolean isWaiting() {
     return !open.isEmpty();
   }
 
   /** The peer to ask now, if any. One whose claim is given as null is not to be asked. */
-  public @Nullable Peer next(Function<Peer, @Nullable Claim> claims) {
+  @Nullable Peer next(Function<Peer, @Nullable Claim> claims) {
     if (context.now() < startMillis) {
       timer.at(startMillis);
       return null;
@@ -111,7 +114,7 @@ public final class Lookup {
   }
 
   /** The peer's turn lasts this many of its timeouts, which is more than one for a large answer. */
-  public void asked(Peer peer, int timeouts) {
+  void asked(Peer peer, int timeouts) {
     long untilMillis =
         context.now() + Math.min(timeouts * context.timeoutMillis(peer), context.units(2));
     if (isNew()) {
@@ -126,18 +129,18 @@ public final class Lookup {
   }
 
   /** Ends the peer's turn, with no blame. */
-  public void answered(Peer peer) {
+  void answered(Peer peer) {
     open.removeIf(turn -> turn.peer.equals(peer));
   }
 
   /** Ends the turn of a peer that has not delivered what it claimed to have. */
-  public void failed(Peer peer) {
+  void failed(Peer peer) {
     open.stream().filter(turn -> turn.peer.equals(peer)).forEach(Lookup::blame);
     answered(peer);
   }
 
   /** The peer has more to give than when it was asked, and may be asked again. */
-  public void renew(Peer peer) {
+  void renew(Peer peer) {
     answered(peer);
     tried.remove(peer);
   }
@@ -183,7 +186,7 @@ public final class Lookup {
 
   /** Anyone can give an address and be dialled, so members are a kind of their own. */
   private static boolean areOfOneKind(Peer one, Peer other) {
-    return one.isVetted() == other.isVetted() && (one.payer == null) == (other.payer == null);
+    return one.isVetted() == other.isVetted() && one.hasProvedKey() == other.hasProvedKey();
   }
 
   private static void blame(Turn turn) {
