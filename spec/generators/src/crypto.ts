@@ -1,12 +1,10 @@
 /** BLAKE2b (E3), and signing by Ed25519 (E7). */
 
 import { ed25519 } from "@noble/curves/ed25519.js";
-import * as wasm from "@polkadot/wasm-crypto";
-
-await wasm.waitReady();
+import * as blake2 from "@noble/hashes/blake2.js";
 
 export function blake2b(input: Uint8Array, length = 32): Buffer {
-  return Buffer.from(wasm.blake2b(input, new Uint8Array(), length));
+  return Buffer.from(blake2.blake2b(input, { dkLen: length }));
 }
 
 export class KeyPair {

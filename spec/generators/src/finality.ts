@@ -328,7 +328,7 @@ const REACHING: Stories = {
     s.start({ own: [0], log: { floor: 1 } });
     const chain = tall(s, 150);
     s.jump(150, 0, { signed: s.beats([0], 150, { head: chain[150] }) });
-    // With the others level, the key is not passed over (S4.1).
+    // With the others level, the key has its backers (S4).
     s.heartbeats(s.beats(OTHERS, 150)).finalize(chain[10], 1, { finalized: chain[10] });
     s.votes(s.prevotes([3], 2, chain[75]));
     s.votes(s.both(OTHERS, 1, chain[10]), { round: 2, signed: s.prevotes([0], 2, chain[74]) });

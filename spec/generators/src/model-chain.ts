@@ -69,6 +69,8 @@ export interface Choices {
   extrinsics?: Buffer[];
   /** Whether new code that is no puppet passes its probation. */
   passes?: boolean;
+  /** What runs in place of the stored code (X2.2). */
+  program?: Buffer;
 }
 
 const isSet = (keys: Buffer[]) =>
@@ -141,7 +143,7 @@ export class ModelChain {
   child(parent: ModelBlock, orders: Orders[] = [], choices: Choices = {}): Child {
     const { slot = parent.slot + 1, rank = 0, number = parent.number + 1 } = choices;
     const author = this.author(parent, slot, rank);
-    const puppet = new Puppet(parent.trie.state);
+    const puppet = new Puppet(parent.trie.state, choices.program);
     const context = join(this.genesis.hash, parent.hash, uint(parent.number + 1, 4));
     const { draw = drawBy(author, this.genesis.hash, parent.trie.state, slot) } = choices;
     const {

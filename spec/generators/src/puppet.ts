@@ -127,10 +127,13 @@ export class Puppet {
   /** H5's `written`, for each state that an undo may go back to. */
   private readonly written = new WeakMap<State, string[]>();
 
-  constructor(private readonly parent: State) {
+  constructor(
+    private readonly parent: State,
+    program = parent.get(CODE)!,
+  ) {
     this.state = new Map(parent);
     this.trie = new ModelTrie(parent);
-    this.variant = variants.get(parent.get(CODE)!.toString("hex"))!;
+    this.variant = variants.get(program.toString("hex"))!;
   }
 
   get upgrades(): boolean {

@@ -2,7 +2,8 @@
 
 import { createHash } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { sr25519KeypairFromSeed, sr25519Sign, twox } from "@polkadot/wasm-crypto";
+import * as sr25519 from "@scure/sr25519";
+import xxhash from "xxhash-wasm";
 import { blake2b, KeyPair } from "./crypto.js";
 import { L, scalar } from "./signatures.js";
 import { bytes, compact, filled, H, join, uint, vec, type Part } from "./vector.js";
@@ -45,9 +46,12 @@ export class User implements Wallet {
 
   /** Another account. Its signatures are random. */
   underSr25519(): Wallet {
-    const pair = join(sr25519KeypairFromSeed(this.seed));
-    const [secret, key] = [pair.subarray(0, 64), pair.subarray(64)];
-    return { key, scheme: 1, sign: (message) => join(sr25519Sign(key, secret, message)) };
+    const secret = sr25519.secretFromSeed(this.seed);
+    return {
+      key: join(sr25519.getPublicKey(secret)),
+      scheme: 1,
+      sign: (message) => join(sr25519.sign(secret, message)),
+    };
   }
 }
 
@@ -74,10 +78,12 @@ export function signed(
   return bytes(0x84, address(wallet.key), wallet.scheme, signature, extra, call);
 }
 
+const { h64 } = await xxhash();
+
 /** The key of an item such as `System.Account`. */
 export function item(name: string, ...suffix: Part[]): Buffer {
   return join(
-    name.split(".").map((half) => twox(join(half), 2)),
+    name.split(".").map((half) => [0n, 1n].map((seed) => uint(h64(half, seed), 8))),
     suffix,
   );
 }
