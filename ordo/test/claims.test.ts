@@ -250,7 +250,7 @@ test("votes for far rounds make no stranger a source in place of a member", asyn
 });
 
 test("strangers that fill every place keep out neither a member nor, for long, anyone", async (context) => {
-  const net = new Testnet(2, { slotMillis: 1000 });
+  const net = new Testnet(2, { slotMillis: 1000, ageMillis: -HOUR });
   context.after(() => net.close());
   const node = net.add([], { max_peers: 3 }).start();
   await node.reaches("it answers", () => true);
@@ -261,8 +261,11 @@ test("strangers that fill every place keep out neither a member nor, for long, a
     assert.ok(await strangers.at(-1)!.isKept());
   }
   assert.ok(await (await dial("127.4.0.1", member(0))).isKept());
+  await until("a newcomer is kept", async () => {
+    for (const { peer, status } of strangers) peer.send(status);
+    return (await dial("127.5.0.1")).isKept();
+  });
   await until("the newest has gone", () => strangers[2].peer.closedBy);
-  await until("a newcomer is kept", async () => (await dial("127.5.0.1")).isKept());
 });
 
 test("a subnet that has as many places does not get the newest caller's", async (context) => {

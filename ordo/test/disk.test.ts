@@ -50,8 +50,17 @@ async function tamper(chain: string, key: Buffer, change?: (value: Buffer) => Bu
 }
 
 async function assertNoAnswer(node: TestNode, ...call: [string, ...unknown[]]): Promise<void> {
-  await node.start().reaches("it answers", () => true);
-  await assert.rejects(node.answer(...call));
+  // It may come upon the damage by itself, before it is asked.
+  const answers: unknown[] = [];
+  node.start();
+  await until("it ends or answers", async () => {
+    await node.answer(...call).then(
+      (it) => answers.push(it),
+      () => {},
+    );
+    return node.exitCode !== null || answers.length > 0;
+  });
+  assert.deepEqual(answers, []);
   await assertStops(node, /chain is corrupt.*Delete/);
 }
 

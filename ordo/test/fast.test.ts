@@ -20,11 +20,8 @@ test("a payment through a late full node is finalized, also after a restart of a
   const entry = net.add([]).start();
   await entry.reaches("it is caught up", ({ caughtUp }) => caughtUp);
   const [alice, bob] = net.users;
-  await entry.call("author_submitExtrinsic", net.transfer(alice, bob, 0));
-  await until(
-    "it is final",
-    async () => (await entry.call("tessera_nonceFate", alice.key, 0)).status === "used",
-  );
+  await entry.submit(net.transfer(alice, bob, 0));
+  await entry.hasUsed(alice, 0);
 });
 
 test("what a library asks as it connects waits until the node has caught up (R3.2)", async (context) => {

@@ -58,13 +58,20 @@ async function assertAgreement(nodes: TestNode[]): Promise<void> {
 }
 
 /** Submits a transfer to one node, and waits until another has finalized it. */
-async function transfer(net: Testnet, from: TestNode, to: TestNode): Promise<void> {
+async function transfer(
+  net: Testnet,
+  from: TestNode,
+  to: TestNode,
+  { mayBeAlone = false } = {},
+): Promise<void> {
   const [alice, bob] = net.users;
   const before = await from.reaches("it is caught up", ({ caughtUp }) => caughtUp);
   const nonce = await from.call("system_accountNextIndex", alice.key);
   const transaction = net.transfer(alice, bob, nonce);
   assert.equal(
-    await from.call("author_submitExtrinsic", transaction),
+    await (mayBeAlone
+      ? from.submit(transaction)
+      : from.call("author_submitExtrinsic", transaction)),
     hashOf(fromHex(transaction)),
   );
   // No earlier block can hold it, and a crowded machine serves blocks slower than it makes them.
@@ -233,7 +240,8 @@ describe("a network of four", { concurrency }, () => {
     full.command("history", "trust");
     deaf.start("--plant", "pass-nothing-on");
     await full.start().finalizesMore();
-    await transfer(net, ignored.start(), full);
+    // It drops its one peer to dial the member, which then turns it away.
+    await transfer(net, ignored.start(), full, { mayBeAlone: true });
   });
 
   it("redials a boot node that comes back, though it has no room", async (context) => {
@@ -313,12 +321,14 @@ describe("a network of four", { concurrency }, () => {
     const [sound, faulty] = [net.addTrusted([0, 1]), net.addTrusted([2, 3])];
     for (const node of net.nodes) node.start("--plant", node === faulty ? "wrong-root@12" : "");
     // While F is genesis, a half cannot go on alone (S4).
-    await faulty.reaches(
-      "all that they share is final",
-      ({ finalized }) => finalized.number === 11,
-    );
+    for (const node of net.nodes)
+      await node.reaches("F has moved", (it) => it.finalized.number > 0);
     // With the other gone its fork becomes the longest, which it would never leave.
-    await faulty.reaches("it has a fork of its own", isStalled(3));
+    const { finalized } = await faulty.reaches(
+      "it has a fork of its own",
+      (it) => it.head.number > 14,
+    );
+    assert.ok(finalized.number <= 11);
     await sound.stop();
     await faulty.reaches("its fork is long", isStalled(30));
     await faulty.stop("SIGTERM");

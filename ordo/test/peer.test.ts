@@ -45,16 +45,19 @@ test("an answer that was not asked for is not decoded", async () => {
 test("a peer is not silent while it waits for its turn, or while this node is stalled", async (context) => {
   const { peer, socket } = connect();
   await until("it has been silent", () => peer.silentMillis > 200);
+  let millis = performance.now();
+  context.mock.method(performance, "now", () => millis);
   const spokeMillis = attentiveMillis();
-  SHARES.strangers.charge(10);
+  const { mock } = context.mock.method(SHARES.strangers, "run", (_turn: () => void) => {});
   socket.push(Buffer.of(1, 1, 0, 11));
   await breathe();
   assert.equal(peer.silentMillis, 0);
 
-  await until("it has had its turn", () => !socket.isPaused());
+  mock.calls.at(-1)!.arguments[0]!();
+  assert.ok(!socket.isPaused(), "it has had its turn");
   const before = peer.silentMillis;
   assert.ok(before <= attentiveMillis() - spokeMillis, "part of a message did not end its silence");
-  context.mock.method(performance, "now", () => 1e9);
+  millis = 1e9;
   assert.ok(peer.silentMillis - before < 100, "a stall here was held against it");
 });
 
@@ -176,6 +179,7 @@ test("a pause of the process within a job costs its origin a second at most", (c
 
 test("a share that has given way goes on as soon as the urgent work is done", async (context) => {
   context.mock.timers.enable({ apis: ["setTimeout"] });
+  context.mock.method(performance, "now", () => 0);
   const share = new Share(1 / 2);
   let hasRun = false;
   share.giveWay(true);

@@ -20,6 +20,7 @@ import type { Nibbles } from "../src/trie/node.js";
 import { REPOSITORY } from "./process.js";
 import * as vector from "#generators/vector.js";
 
+export const SHIPPED_PROGRAM = join(REPOSITORY, "runtime/build/tessera-v1.wasm");
 const ACCOUNT_PREFIX = "26aa394eea5630e07c48ae0c9558cef7b99d880ec681799c0cf30e8886371da9";
 
 /** X9 */
@@ -61,8 +62,7 @@ export function writeGenesis(
   set: Key[],
   pairs: Map<Nibbles, Buffer>,
 ): Header {
-  if (!pairs.has(CODE))
-    pairs.set(CODE, readFileSync(join(REPOSITORY, "runtime/build/tessera-v1.wasm")));
+  if (!pairs.has(CODE)) pairs.set(CODE, readFileSync(SHIPPED_PROGRAM));
   const header = genesisHeader(params, trieInMemory(pairs).root, set);
   const encoded = [...pairs.keys()]
     .sort()

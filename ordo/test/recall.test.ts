@@ -201,8 +201,9 @@ test("a plain restart waits for nobody", async (context) => {
 });
 
 test("nor does a loss of the data, once all is final", async (context) => {
-  const { entry, data, pay, nextNonce, stopAll } = await start(context);
+  const { net, entry, data, pay, nextNonce, stopAll } = await start(context);
   await pay(0);
+  await entry.hasUsed(net.users[0], 0);
   await entry.finalizesMore(10);
   await stopAll();
   rmSync(data, { recursive: true });

@@ -119,7 +119,13 @@ test("a client follows a transfer to finality, and can prove its effect", async 
   const { stateRoot } = await node.call("chain_getHeader", at);
   assert.deepEqual(provenTrie(stateRoot, proof.map(fromHex)).get(fromHex(key)), fromHex(value));
   await until("three heads are final", () => heads.length >= 3);
-  assert.deepEqual(balances.slice(1), [{ block: at, changes: [[key, value]] }]);
+  // An author that runs out of time leaves the second transfer for the next block.
+  const { block: first } = await node.call("tessera_nonceFate", alice.key, 0);
+  const notices = [...new Set([first.hash, at])].map(async (block) => {
+    return { block, changes: [[key, await node.call("state_getStorage", key, block)]] };
+  });
+  await until("it has told of that block", () => balances.at(-1).block === at);
+  assert.deepEqual(balances.slice(1), await Promise.all(notices));
   assert.ok(heads.every(({ number }, index) => Number(number) === Number(heads[0].number) + index));
 });
 
@@ -156,8 +162,7 @@ test("bad calls get their errors", async () => {
     { jsonrpc: "2.0", id: {} },
   ]) {
     const body = JSON.stringify({ ...envelope, method: "system_chain" });
-    const answer = await fetch(`http://${node.rpcAddress}`, { method: "POST", body });
-    assert.equal((await answer.json()).error.code, -32600);
+    assert.equal((await node.post(body)).error.code, -32600);
   }
   assert.equal(await code("state_getStorage", "0xz"), -32602);
   assert.equal(await code("state_getStorage", "0x", ZERO_HASH), 4003);
@@ -270,22 +275,18 @@ test("one address's idle connections keep no other out", async (context) => {
   assert.ok(await subscribe("chain_subscribeNewHeads"));
 });
 
-async function post(body: string): Promise<any> {
-  return (await fetch(`http://${node.rpcAddress}`, { method: "POST", body })).json();
-}
-
 test("an id that cannot be written back ends nothing, even past a batch's limit", async () => {
   const call = { jsonrpc: "2.0", id: 1, method: "state_getStorage", params: [CODE_KEY] };
   const count = Math.ceil(2 ** 25 / (await node.call("state_getStorage", CODE_KEY)).length);
   const nested = `{"id":${"[".repeat(30_000)}${"]".repeat(30_000)}}`;
-  const answers = await post(`[${Array(count + 1).fill(JSON.stringify(call))},${nested}]`);
+  const answers = await node.post(`[${Array(count + 1).fill(JSON.stringify(call))},${nested}]`);
   assert.deepEqual([answers.at(-1).id, answers.at(-1).error.code], [null, -32603]);
 });
 
 test("a request that would be huge once parsed is refused unparsed", async () => {
   const padding = Array(2 ** 19).fill([]);
   const call = { jsonrpc: "2.0", id: 1, method: "system_chain", padding };
-  assert.equal((await post(JSON.stringify(call))).error?.data, "it has too many items");
+  assert.equal((await node.post(JSON.stringify(call))).error?.data, "it has too many items");
 });
 
 test("a body in chunks of one byte is charged for each, and its client is dropped", async () => {

@@ -77,9 +77,10 @@ test("a full node passes values on with a hop fewer, taking its peers in turn", 
   const [greedy, modest] = [await dial(), await dial()];
   const value = (hops: number) => ({ challenge: toHex(randomBytes(16)), hops });
   const [spent, wanted] = [value(0), value(2)];
-  modest.peer.send({ type: "claims", values: [spent, wanted] });
   const passed = () => greedy.all("claims").flatMap(({ values }) => values);
   const found = await until("it is passed on", () => {
+    // As any sender does, since the node forgets them after 2U.
+    modest.peer.send({ type: "claims", values: [spent, wanted] });
     greedy.peer.send({ type: "claims", values: Array.from({ length: 16 }, () => value(4)) });
     return passed().find(({ challenge }) => challenge === wanted.challenge);
   });

@@ -3,13 +3,16 @@
 import { spawn, spawnSync, type ChildProcess } from "node:child_process";
 import { once } from "node:events";
 import * as fs from "node:fs";
+import { request } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { stringify } from "smol-toml";
 import type { Header, Params } from "../src/codec/block.js";
 import { fromHex, toHex } from "../src/codec/scale.js";
 import { blake2b, KeyPair } from "../src/crypto.js";
+import { CODE } from "../src/sandbox/overlay.js";
 import { MAIN, type Json } from "./process.js";
 import { accountKey, accountWith, FULL_PRESET, transfer, writeGenesis } from "./program.js";
 import { stakingPairs } from "#generators/wallet.js";
@@ -107,13 +110,37 @@ export class TestNode {
   async answer(method: string, ...params: unknown[]): Promise<Json> {
     const address = method === "tessera_signingHistory" ? this.operatorAddress : this.rpcAddress;
     const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
-    return (await fetch(`http://${address}`, { method: "POST", body })).json();
+    return this.post(body, address);
+  }
+
+  /** On a connection of its own, since the node may close an idle one just as it is used again. */
+  async post(body: string, address = this.rpcAddress): Promise<any> {
+    const sent = request(`http://${address}`, { method: "POST", agent: false }).end(body);
+    return json((await once(sent, "response"))[0]);
   }
 
   async call(method: string, ...params: unknown[]) {
     const { result, error } = await this.answer(method, ...params);
     if (error) throw new Error(`${method}: ${JSON.stringify(error)}`);
     return result;
+  }
+
+  /** As a wallet does: it sends the same bytes again while the node has no peer to copy them (R5.3). */
+  submit(transaction: string): Promise<string> {
+    return until("it accepts", async () => {
+      const { result, error } = await this.answer("author_submitExtrinsic", transaction);
+      if (!error) return result;
+      const mayPass = error.code === 4006 || (error.code === 1016 && /no peer/.test(error.data));
+      throw new (mayPass ? Error : Hopeless)(JSON.stringify(error));
+    });
+  }
+
+  /** Waits until a transaction with that nonce is final here. */
+  async hasUsed({ key }: KeyPair, nonce: number): Promise<void> {
+    await until(
+      "it is final",
+      async () => (await this.call("tessera_nonceFate", key, nonce)).status === "used",
+    );
   }
 
   /** `head` and `finalized` are those of its progress, so they are there before it is caught up. */
@@ -154,6 +181,7 @@ export class Testnet {
       users = 4,
       hasStake = false,
       candidates = 0,
+      code = undefined as Buffer | undefined,
       timings = undefined as Params["timings"],
     } = {},
   ) {
@@ -166,6 +194,7 @@ export class Testnet {
     for (const [key, value] of hasStake ? stakingPairs(members, validators, terms) : []) {
       pairs.set(key.toString("hex"), value);
     }
+    if (code) pairs.set(CODE, code);
     const params = { ...FULL_PRESET, genesisMillis: Date.now() - ageMillis, slotMillis, timings };
     const set = Array.from({ length: validators }, (_, index) => memberKey(index));
     this.genesis = writeGenesis(join(this.folder, "genesis.bin"), params, set, pairs);
