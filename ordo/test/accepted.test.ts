@@ -12,6 +12,10 @@ import { Random } from "./random.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until, type TestNode } from "./testnet.js";
 import { imported, newPool, run, transaction } from "./toy-pool.js";
+import { fromHex } from "../src/codec/scale.js";
+import type { Node } from "../src/node/node.js";
+import { pending } from "../src/rpc/payments.js";
+import { finish, type Steps } from "../src/steps.js";
 
 test("a watch outlasts an unfinalized rival, and its transaction may yet be finalized", async () => {
   const { watch, move, finalize, ready } = newPool();
@@ -630,9 +634,20 @@ test("what one node accepted moves to another, which has no chain yet", async (c
   writeFileSync(file, "0x08ff\n");
   assert.match(move(heir, "import").stderr, /entry 1 is no transaction/);
   for (const node of [author, heir]) node.start();
-  const hasRun = async () => (await author.call("system_accountNextIndex", alice.key)) === 3;
-  await until("they have run", hasRun);
+  await heir.hasUsed(alice, 2);
   await heir.finalizesMore(4);
   await heir.stop("SIGTERM");
   assert.deepEqual([move(heir, "export").status, readFileSync(file, "utf8")], [0, ""]);
+});
+
+test("the pending transactions are the ready ones, each sender's in order", () => {
+  const { node, consensus, submit } = newPool();
+  submit("a 1", "b 0", "a 3", "a 0", "c 1");
+  const listed = () => finish(pending(node as unknown as Node) as Steps<string[]>);
+  assert.deepEqual(
+    listed().map((it) => String(fromHex(it))),
+    ["a 0", "a 1", "b 0"],
+  );
+  consensus.answersClients = false;
+  assert.throws(listed, /Catching up/);
 });

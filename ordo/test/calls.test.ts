@@ -1,4 +1,4 @@
-/** An incoming key's calls go to every peer, though no Wants can name it (S6.4, N8). */
+/** An incoming key's calls go to every peer, though no Wants can name it (S7, N8). */
 
 import assert from "node:assert/strict";
 import { EventEmitter } from "node:events";

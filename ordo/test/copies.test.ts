@@ -125,7 +125,8 @@ test("with no copy a client is told in time, and the transaction stays", async (
   const pass = holdTime(context, seeking);
   const { heard, says } = join("member");
   const first = send("a 0");
-  await pass(DEADLINE_MILLIS - 1);
+  for (let millis = HALF_T; millis < DEADLINE_MILLIS; millis += HALF_T) await pass(HALF_T);
+  await pass(HALF_T - 1);
   const second = send("a 0");
   assert.deepEqual(first, {});
   await pass(1);
@@ -136,6 +137,17 @@ test("with no copy a client is told in time, and the transaction stays", async (
   const third = send("a 0");
   await pass(HALF_T);
   assert.deepEqual([second, third, heard], [{ isSafe: true }, { isSafe: true }, []]);
+});
+
+test("a node that was frozen reads the Kept that waits before it gives up", async (context) => {
+  const { seeking, join, send } = newNode();
+  const pass = holdTime(context, seeking);
+  const { says } = join("member");
+  const answer = send("a 0");
+  await pass(2 * DEADLINE_MILLIS);
+  says("a 0");
+  await breathe();
+  assert.deepEqual(answer, { isSafe: true });
 });
 
 test("a large transaction that nobody keeps is sent only a few times", async (context) => {

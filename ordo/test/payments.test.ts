@@ -13,6 +13,7 @@ import { Fates } from "../src/pool/fates.js";
 import { finish } from "../src/steps.js";
 import type { Json } from "./process.js";
 import { Testnet, until } from "./testnet.js";
+import { bytes, join, uint, vec } from "#generators/vector.js";
 
 const net = new Testnet(1, { users: 8 });
 const node = net.addTrusted([0]);
@@ -48,8 +49,7 @@ test("the same bytes are an error only on a connection that has sent them", asyn
   }
   for (const _ of ["one request", "another"]) {
     const body = JSON.stringify([calls[0], { ...calls[0], id: 1 }]);
-    const answer = await fetch(`http://${node.rpcAddress}`, { method: "POST", body });
-    assert.deepEqual(codes(await answer.json()), [undefined, 1013]);
+    assert.deepEqual(codes(await node.post(body)), [undefined, 1013]);
   }
 });
 
@@ -126,4 +126,16 @@ test("a query runs the program, and the nonce's counts what waits unless a block
   for (const name of ["none", "Tessera_begin", "AccountNonceApi_account_nonce", 7]) {
     assert.equal((await node.answer("state_call", name, "0x")).error.code, -32602);
   }
+});
+
+test("the node answers Core_version for a program that has no such query", async () => {
+  const { specName, implName, apis, ...numbers } = await node.call("state_getRuntimeVersion");
+  const expected = join(
+    [specName, implName].map((it) => bytes(it)),
+    [numbers.authoringVersion, numbers.specVersion, numbers.implVersion].map((it) => uint(it, 4)),
+    vec(apis.map(([id, version]: [string, number]) => [fromHex(id), uint(version, 4)])),
+    uint(numbers.transactionVersion, 4),
+    numbers.stateVersion,
+  );
+  assert.equal(await node.call("state_call", "Core_version", "0x"), toHex(expected));
 });

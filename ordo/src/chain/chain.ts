@@ -14,13 +14,14 @@ import { Priority } from "../pool/priority.js";
 import { Recent } from "../recent.js";
 import type { Assumption } from "../sandbox/machine.js";
 import { Overlay } from "../sandbox/overlay.js";
-import { Program, type Outcome } from "../sandbox/program.js";
+import type { Outcome, Program } from "../sandbox/program.js";
 import type { Steps } from "../steps.js";
 import { contextAfter, Execution, MAX_TRANSACTION_BYTES, reasonForRefusal } from "./execution.js";
 import type { Candidates, Draft, Setting, TracedCall, Valid, Verdict } from "./execution.js";
 import { Name, nameByLayout } from "./names.js";
 import { authors } from "./schedule.js";
 import type { ChainStore } from "./store.js";
+import { programOf, type Substitute } from "./substitutes.js";
 import { witnessing } from "./witness.js";
 
 const standing = { sender: Key, nonce: u64, accountNonce: u64, priority: Priority };
@@ -49,7 +50,15 @@ export class Chain {
     { at: Header; outcome: Outcome; assumed: Assumption[] }
   >();
 
-  constructor(readonly store: ChainStore) {}
+  constructor(
+    readonly store: ChainStore,
+    private readonly substitutes: Substitute[] = [],
+  ) {}
+
+  /** X2.2, for a valid block. */
+  program(at: Header): Program {
+    return programOf(this.substitutes, at.number, this.store.state(at));
+  }
 
   /** Executes a block that passed B3 and E6, on a valid parent, and stores it if it is valid. */
   *importing(block: Block, author: Key, trace?: TracedCall[]): Steps<Verdict> {
@@ -105,7 +114,11 @@ export class Chain {
     const author = this.authorOf(block.header);
     const parent = this.parentOf(block);
     const { genesis } = this.store;
-    return witnessing({ genesis, parent, block, author }, this.store.state(parent));
+    return witnessing(
+      { genesis, parent, block, author },
+      this.store.state(parent),
+      this.substitutes,
+    );
   }
 
   /** For one that will soon be validated, so that other threads check its signature meanwhile. */
@@ -148,18 +161,18 @@ export class Chain {
   }
 
   exports(at: Header, entry: string): boolean {
-    return Program.inState(this.store.state(at)).module.entries.has(entry);
+    return this.program(at).module.entries.has(entry);
   }
 
   /** P12 */
   customSection(at: Header, name: string): Buffer | undefined {
-    return Program.inState(this.store.state(at)).module.customSections.get(name);
+    return this.program(at).module.customSections.get(name);
   }
 
   /** The program is the parent's for the whole block, whatever the block writes (X2). */
   setting(parent: Header, slot: number, author: Key): Setting {
     const state = new Overlay(this.store.state(parent));
-    const program = Program.inState(state.parent);
+    const program = this.program(parent);
     return { genesis: this.store.genesis, parent, slot, author, program, state };
   }
 
@@ -167,7 +180,7 @@ export class Chain {
   ask(at: Header, entry: string, input: Buffer, assumed?: Assumption[]) {
     const state = new Overlay(this.store.state(at));
     const fuel = this.store.params.admitFuel;
-    return Program.inState(state.parent).call({ entry, input, fuel, state, assumed });
+    return this.program(at).call({ entry, input, fuel, state, assumed });
   }
 
   private parentOf({ header }: Block): Header {

@@ -2,12 +2,12 @@
 
 import { isBodyOf, type Witness } from "../codec/block.js";
 import { CODE, Overlay } from "../sandbox/overlay.js";
-import { Program } from "../sandbox/program.js";
 import { finish, type Steps } from "../steps.js";
 import type { Nibbles } from "../trie/node.js";
 import { provenTrie, Recording } from "../trie/proof.js";
 import type { Trie } from "../trie/trie.js";
 import { Execution, type TracedCall, type Verdict } from "./execution.js";
+import { programOf, type Substitute } from "./substitutes.js";
 
 type Claim = Omit<Witness, "nodes">;
 
@@ -29,25 +29,37 @@ class ThoroughOverlay extends Overlay {
   }
 }
 
-function executing(claim: Claim, state: Overlay, trace?: TracedCall[]): Steps<Verdict> {
+function executing(
+  claim: Claim,
+  state: Overlay,
+  substitutes: Substitute[],
+  trace?: TracedCall[],
+): Steps<Verdict> {
   const { genesis, parent, block, author } = claim;
-  const code = state.get(CODE);
-  if (!code) throw new Error("the state has no program at :code");
-  const program = Program.of(code);
+  if (!state.get(CODE)) throw new Error("the state has no program at :code");
+  const program = programOf(substitutes, parent.number, state.parent);
   const { slot, draw } = block.header;
   const setting = { genesis, parent, slot, author, draw, program, state, trace };
   return new Execution(setting).checking(block);
 }
 
-export function* witnessing(claim: Claim, parentState: Trie): Steps<Witness> {
+export function* witnessing(
+  claim: Claim,
+  parentState: Trie,
+  substitutes: Substitute[],
+): Steps<Witness> {
   const recording = new Recording(parentState);
   const state = new ThoroughOverlay(recording.trie);
-  yield* executing(claim, state);
+  yield* executing(claim, state, substitutes);
   for (const key of state.cleared) recording.addLoneSiblings(key);
   return { ...claim, nodes: recording.proof() };
 }
 
-export function executeWitness(witness: Witness, trace?: TracedCall[]): Verdict {
+export function executeWitness(
+  witness: Witness,
+  trace?: TracedCall[],
+  substitutes: Substitute[] = [],
+): Verdict {
   const { genesis, parent, block, nodes } = witness;
   if (genesis.number !== 0) throw new Error("the witness does not start with a genesis header");
   if (block.header.parentHash !== parent.hash || block.header.number !== parent.number + 1) {
@@ -56,5 +68,7 @@ export function executeWitness(witness: Witness, trace?: TracedCall[]): Verdict 
   if (!isBodyOf(block.header, block.body)) {
     throw new Error("the witness's body is not that of its header");
   }
-  return finish(executing(witness, new Overlay(provenTrie(parent.stateRoot, nodes)), trace));
+  return finish(
+    executing(witness, new Overlay(provenTrie(parent.stateRoot, nodes)), substitutes, trace),
+  );
 }

@@ -1,8 +1,9 @@
 /** Reading a request's fields (C1), and writing a result (C3). A bad field throws. */
 
 import type { Header } from "../codec/block.js";
-import { toHex } from "../codec/scale.js";
+import { fromHex, toHex } from "../codec/scale.js";
 import type { TracedCall, Verdict } from "../chain/execution.js";
+import { readSubstitutes } from "../chain/substitutes.js";
 
 export type Request = Record<string, unknown>;
 
@@ -15,6 +16,9 @@ export function text(value: unknown): string {
   if (typeof value !== "string") throw new Error("expected a string");
   return value;
 }
+
+export const substitutesIn = (request: Request) =>
+  readSubstitutes(request.substitutes ?? [], fromHex);
 
 /** Somewhere to collect a trace, if the request asks for one. */
 export function traceFor<T>(request: Request): T[] | undefined {

@@ -8,6 +8,7 @@ import type { TracedCall } from "../chain/execution.js";
 import { authorIfPasses } from "../chain/schedule.js";
 import { drawFor } from "../chain/stake.js";
 import { ChainStore } from "../chain/store.js";
+import type { Substitute } from "../chain/substitutes.js";
 import {
   Block,
   isBodyOf,
@@ -23,7 +24,7 @@ import { KeyPair } from "../crypto.js";
 import { finish } from "../steps.js";
 import { Recording } from "../trie/proof.js";
 import { keyAfter } from "../trie/trie.js";
-import { listOf, result, text, traceFor, type Request } from "./request.js";
+import { listOf, result, substitutesIn, text, traceFor, type Request } from "./request.js";
 
 const STORE_OPTIONS = { durable: false, executedBy: ZERO_HASH };
 
@@ -33,6 +34,7 @@ export class ChainSession {
   private readonly temporary = mkdtempSync(join(tmpdir(), "ordo-"));
   private directory = join(this.temporary, "chain");
   private file = join(this.temporary, "genesis");
+  private substitutes: Substitute[] = [];
   private pairs: KeyPair[] = [];
   /** Blocks already seen to descend from F, so that a long branch is walked only once. */
   private readonly aboveFinalized = new Set<Hash>();
@@ -46,6 +48,7 @@ export class ChainSession {
     if (request.genesis == null) this.file = text(request.genesis_file);
     else writeFileSync(this.file, fromHex(request.genesis));
     if (request.dir != null) this.directory = text(request.dir);
+    this.substitutes = substitutesIn(request);
     this.pairs = listOf(request.seeds, (seed) => new KeyPair(fromHex(seed)));
     await this.open();
     const { genesis, finalized } = this.store;
@@ -64,7 +67,10 @@ export class ChainSession {
   }
 
   private async open(): Promise<void> {
-    this.chain = new Chain(await ChainStore.open(this.directory, this.file, STORE_OPTIONS));
+    this.chain = new Chain(
+      await ChainStore.open(this.directory, this.file, STORE_OPTIONS),
+      this.substitutes,
+    );
   }
 
   build(request: Request) {

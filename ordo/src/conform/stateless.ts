@@ -13,7 +13,7 @@ import { MAX_KEY_BYTES, MAX_VALUE_BYTES, Overlay } from "../sandbox/overlay.js";
 import { Program } from "../sandbox/program.js";
 import { trieInMemory, type Writes } from "../trie/edit.js";
 import { provenTrie } from "../trie/proof.js";
-import { listOf, result, text, traceFor, type Request } from "./request.js";
+import { listOf, result, substitutesIn, text, traceFor, type Request } from "./request.js";
 
 const TYPES = new Map<unknown, Codec<unknown>>([
   ["compact", compact],
@@ -87,6 +87,10 @@ export const STATELESS = {
   execute_witness(request: Request) {
     const witness = decode(Witness, fromHex(request.witness));
     const calls = traceFor<TracedCall>(request);
-    return result(witness.block.header, executeWitness(witness, calls), calls);
+    return result(
+      witness.block.header,
+      executeWitness(witness, calls, substitutesIn(request)),
+      calls,
+    );
   },
 };

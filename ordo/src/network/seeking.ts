@@ -14,6 +14,8 @@ import { batches } from "./transactions.js";
 
 const WAIT_UNITS = 3;
 const WAIT_MILLIS = 5000;
+/** A freeze of this process uses up one step of that wait, since a Kept may lie unread. */
+const WAIT_STEP_MILLIS = 1000;
 const LONGEST_TIMEOUT_UNITS = 32;
 /** Sending one transaction again costs a client nothing, so any more are told at once to retry. */
 const MAX_CLIENTS = 16;
@@ -119,11 +121,20 @@ export class Seeking {
       };
       const client = (isSafe: boolean) => (isSafe ? void saved.then(settle) : settle(false));
       clients.add(client);
-      const waitMillis = WAIT_UNITS * consensus.slots.U + WAIT_MILLIS;
-      const timer = setTimeout(() => {
+      let timer: NodeJS.Timeout;
+      const wait = (leftMillis: number) => {
+        if (leftMillis > 0) {
+          timer = setTimeout(
+            wait,
+            Math.min(leftMillis, WAIT_STEP_MILLIS),
+            leftMillis - WAIT_STEP_MILLIS,
+          );
+          return;
+        }
         if (clients.delete(client) && clients.size === 0) this.answer(search, false);
         resolve(false);
-      }, waitMillis);
+      };
+      wait(WAIT_UNITS * consensus.slots.U + WAIT_MILLIS);
     });
   }
 

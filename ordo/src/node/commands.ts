@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { readGenesis } from "../chain/genesis.js";
 import { ChainStore } from "../chain/store.js";
+import { describeSubstitute } from "../chain/substitutes.js";
 import type { Hash, Header } from "../codec/block.js";
 import { toSave, type SavedChain } from "../consensus/consensus.js";
 import { hashOf } from "../crypto.js";
@@ -30,20 +31,28 @@ import { describe, report } from "../report.js";
 /** S12: keys may have voted in later rounds than this node knows of. */
 const SKIP_MARGIN_ROUNDS = 500;
 
-/** Changes with any patch to Ordo, its plant or Node, since any of them might change a verdict. */
-function runningCode(plant: string): Hash {
+/** Changes with Ordo, its plant, its substitutes or Node, since any of them might change a verdict. */
+function runningCode({ plant, substitutes }: Config): Hash {
   const folder = fileURLToPath(new URL("..", import.meta.url));
   const names = readdirSync(folder, { recursive: true, encoding: "utf8" }).sort();
   const files = names.filter((name) => name.endsWith(".js")).map((name) => join(folder, name));
   return hashOf(
-    Buffer.from([plant, process.version, ...files.map((file) => readFileSync(file))].join()),
+    Buffer.from(
+      [
+        plant,
+        process.version,
+        ...substitutes.map(describeSubstitute),
+        ...files.map((file) => readFileSync(file)),
+      ].join(),
+    ),
   );
 }
 
-async function openStore({ data, genesis, plant }: Config): Promise<ChainStore> {
+async function openStore(config: Config): Promise<ChainStore> {
+  const { data, genesis } = config;
   const folder = join(data, "chain");
   await makeFolder(folder);
-  return ChainStore.open(folder, genesis, { durable: true, executedBy: runningCode(plant) });
+  return ChainStore.open(folder, genesis, { durable: true, executedBy: runningCode(config) });
 }
 
 function openSigning({ data, mirror, pairs, autoResume }: Config, genesis: Header) {
@@ -94,6 +103,7 @@ export async function run(config: Config): Promise<void> {
   const network = new Network(node, identity);
   const rpc = new RpcServer(node);
   report(`${config.name} starts from ${describe(store.finalized)}, ${config.pairs.length} keys`);
+  for (const substitute of config.substitutes) report(describeSubstitute(substitute));
   await node.retryDivergence();
   await network.start();
   if (isAtGenesis) await launchIfStated(node);

@@ -8,6 +8,7 @@ import { fromHex } from "../codec/scale.js";
 import { parseCheckpoint } from "../consensus/expiry.js";
 import { KeyPair } from "../crypto.js";
 import { parseAddress } from "../network/addresses.js";
+import { readSubstitutes } from "../chain/substitutes.js";
 
 export type Config = ReturnType<typeof readConfig>;
 
@@ -111,6 +112,12 @@ export function readConfig(file: string) {
     // the node then trusts its operator's word: set it only when the node says that it has expired.
     // See journal/long-range-on-restart.md.
     checkpoint: toml.checkpoint ? parseCheckpoint(setting("checkpoint", "")) : undefined,
+    // Restarts a chain that a bad program has halted (X2.2), and gains no speed. Off, since the node
+    // then leaves all who lack the same list: set it only as a quorum's operators have agreed.
+    // See journal/substitutes.md.
+    substitutes: readSubstitutes(setting("substitutes", []), (code) =>
+      readFileSync(resolve(dirname(file), code)),
+    ),
     listen: address("network.listen", "0.0.0.0:30333"),
     advertise: pinnedOnly ? "" : setting("network.advertise", ""),
     bootNodes,

@@ -56,7 +56,7 @@ export abstract class Core extends EventEmitter<Events> {
     savedRounds?: SavedRounds,
   ) {
     super();
-    this.chain = new Chain(store);
+    this.chain = new Chain(store, config.substitutes);
     this.records = new Records(store);
     this.time = new Time(config);
     const signers = config.pairs.map((pair) => new Signer(pair, signing!.log(pair.key)));

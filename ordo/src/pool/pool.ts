@@ -123,6 +123,13 @@ export class Pool extends EventEmitter<{
     return (ranks.sort(highestFirst).at(count) ?? NOT_READY) + 1n;
   }
 
+  /** Each sender's, in the order of their nonces. */
+  *ready(): Generator<Transaction> {
+    for (const { run } of this.accounts.values()) {
+      for (const { rank, transaction } of run) if (rank !== NOT_READY) yield transaction;
+    }
+  }
+
   /** Those that are ready, and have been here for so long. */
   readyFor(millis: number): Hash[] {
     const before = performance.now() - millis;

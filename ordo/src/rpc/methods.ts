@@ -1,7 +1,7 @@
 /** The methods of R1. */
 
 import { digestItems, extrinsics, type Hash, type Header } from "../codec/block.js";
-import { encode, fixedHex, struct, text, toHex, tryDecode, u32, u8, vec } from "../codec/scale.js";
+import { encode, toHex } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import { hashOf } from "../crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
@@ -11,27 +11,15 @@ import { Recording } from "../trie/proof.js";
 import { keyAfter } from "../trie/trie.js";
 import type { Work } from "./clients.js";
 import { asBytes, asHash, asKeys, asNumber, RpcError } from "./params.js";
-import { nextNonce, nonceFate, requireCaughtUp } from "./payments.js";
+import { nextNonce, nonceFate, pending, requireCaughtUp } from "./payments.js";
 import { query } from "./queries.js";
+import { runtimeVersion } from "./version.js";
 
 /** Of the values in one answer, and of the answers in one batch. */
 export const MAX_ANSWER_BYTES = 2 ** 25;
 
 /** R2.1 */
 const REMEMBERED_LOSERS = 4096;
-
-/** P12 */
-const RuntimeVersion = struct({
-  specName: text,
-  implName: text,
-  authoringVersion: u32,
-  specVersion: u32,
-  implVersion: u32,
-  apis: vec(struct({ id: fixedHex(8), version: u32 })),
-  transactionVersion: u32,
-  stateVersion: u8,
-  rest: { read: (reader) => reader.take(reader.remaining), write: (rest: Buffer) => rest },
-});
 
 export function headerJson(header: Header) {
   return {
@@ -45,14 +33,6 @@ export function headerJson(header: Header) {
 
 function hexOrNull(value: Buffer | null | undefined) {
   return value ? toHex(value) : null;
-}
-
-/** Null if the section is missing or malformed, which does not make a program invalid. */
-export function runtimeVersion({ chain }: Node, header: Header) {
-  const section = chain.customSection(header, "runtime_version");
-  const version = section && tryDecode(RuntimeVersion, section);
-  if (!version) return null;
-  return { ...version, apis: version.apis.map((api) => [api.id, api.version]), rest: undefined };
 }
 
 /** One key a step. `read` says how many bytes it has added to the answer. */
@@ -171,6 +151,7 @@ export function methods(node: Node): Methods {
     // polkadot-api sends no data as an empty string.
     state_call: (name, data, at) =>
       query(node, name, asBytes(data === "" ? "0x" : data), withState(at), at === undefined),
+    author_pendingExtrinsics: () => pending(node),
     system_accountNextIndex: (account) => nextNonce(node, account),
     system_chainType: () => "Live",
     system_chain: () => "Tessera",

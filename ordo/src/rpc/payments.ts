@@ -2,7 +2,7 @@
 
 import { hasThreads } from "../checks.js";
 import { Transaction, type Hash, type Header } from "../codec/block.js";
-import { tryDecode } from "../codec/scale.js";
+import { toHex, tryDecode } from "../codec/scale.js";
 import type { Node } from "../node/node.js";
 import { asWork, type Work } from "./clients.js";
 import { asAccount, asBytes, asNumber, RpcError } from "./params.js";
@@ -15,6 +15,9 @@ const LASTING_REASONS = ["malformed", "fuel"];
 /** R2.2 */
 const REMEMBERED_TRANSACTIONS = 4096;
 
+/** R1 */
+const MAX_PENDING = 4096;
+const MAX_PENDING_BYTES = 2 ** 22;
 const UNDECIDED = "a kept transaction of this account runs if another fork wins: ask again soon";
 const REPEATED = "these bytes run only once. For a second payment, sign with the next nonce";
 const UNCONFIRMED =
@@ -120,6 +123,19 @@ export function invalid(
     return new Postponed(attempt.waits.until(isSure, 2 * slots.U), slot);
   }
   return new RpcError(mayChange || isHeadOld ? "behind" : "invalid", reason);
+}
+
+/** The list is taken in one step, so that no new head leaves a gap in it. */
+export function* pending(node: Node): Work<string[]> {
+  requireCaughtUp(node);
+  const listed = [];
+  let bytes = 0;
+  for (const transaction of node.pool.ready()) {
+    bytes += transaction.length;
+    if (listed.push(toHex(transaction)) === MAX_PENDING || bytes >= MAX_PENDING_BYTES) break;
+  }
+  yield 2 * bytes;
+  return listed;
 }
 
 const noNonce = () => new RpcError("internal", "the program gives no nonce");

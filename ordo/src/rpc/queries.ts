@@ -4,10 +4,10 @@ import { contextAfter } from "../chain/execution.js";
 import type { Header } from "../codec/block.js";
 import { bytes, encode, option, toHex, tryDecode, u32, vec } from "../codec/scale.js";
 import type { Node } from "../node/node.js";
-import { Program } from "../sandbox/program.js";
 import type { Work } from "./clients.js";
 import { RpcError } from "./params.js";
 import { nextNonce } from "./payments.js";
+import { encodedVersion } from "./version.js";
 
 /** The entries that the host drives (X1). */
 const NO_QUERY = /^Tessera_(begin|admit|dispatch|end|validate|nonce)$/;
@@ -15,8 +15,8 @@ const METADATA = /^tessera_metadata(?:_v(\d{1,9}))?$/;
 /** That of the section whose name gives none. */
 const FIRST_VERSION = 14;
 
-function metadataByVersion({ store }: Node, at: Header): Map<number, Buffer> {
-  const sections = [...Program.inState(store.state(at)).module.customSections];
+function metadataByVersion({ chain }: Node, at: Header): Map<number, Buffer> {
+  const sections = [...chain.program(at).module.customSections];
   return new Map(
     sections.flatMap(([name, contents]) => {
       const [isMetadata, version = FIRST_VERSION] = METADATA.exec(name) ?? [];
@@ -27,6 +27,7 @@ function metadataByVersion({ store }: Node, at: Header): Map<number, Buffer> {
 
 function answer(node: Node, name: string, data: Buffer, at: Header): Buffer | undefined {
   const { chain, store } = node;
+  if (name === "Core_version" && !chain.exports(at, name)) return encodedVersion(node, at);
   switch (name) {
     case "Metadata_metadata":
       const first = metadataByVersion(node, at).get(FIRST_VERSION);

@@ -6,11 +6,12 @@ import { encode, toHex } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import type { Node } from "../node/node.js";
 import { Followers } from "./followers.js";
-import { headerJson, runtimeVersion, storageChanges } from "./methods.js";
+import { headerJson, storageChanges } from "./methods.js";
 import { asKeys } from "./params.js";
 import { submit } from "./payments.js";
 import type { Topic } from "./session.js";
 import { watcher } from "./watches.js";
+import { runtimeVersion } from "./version.js";
 
 export function topics(node: Node): Record<string, Topic> {
   const followers = new Followers(node);

@@ -69,6 +69,7 @@ export const HOST_FUNCTIONS: HostFunctions = {
     const value = machine.span(valueSpan);
     if (keyBytes.length > MAX_KEY_BYTES || value.length > MAX_VALUE_BYTES) throw new Abort();
     const key = keyBytes.toString("hex");
+    // Code costs more to set, and must be a valid program (H4).
     const isCode = key === CODE || key === NEXT_CODE;
     machine.charge(100_000 + 50 * keyBytes.length + (isCode ? 250 : 50) * value.length);
     machine.charge(machine.state.depthToll(key));

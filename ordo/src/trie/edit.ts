@@ -1,4 +1,4 @@
-/** Writing a state: changed nodes are copied, changed in memory, and hashed once at the end. */
+/** Writing a state: changed nodes are copied, changed in memory, and hashed once at the end, up to the root (T4). */
 
 import type { Hash } from "../codec/block.js";
 import { EMPTY, toHex } from "../codec/scale.js";
