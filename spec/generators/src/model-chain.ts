@@ -1,6 +1,6 @@
 /** B2 and X1 to X10 for chains of the puppet program, and the requests of C4 that go with them. */
 
-import { KeyPair } from "../../src/crypto.js";
+import { KeyPair } from "./crypto.js";
 import { ModelTrie, type State } from "./model-trie.js";
 import { CODE, Puppet, PUPPETS, transactionFor, type Orders } from "./puppet.js";
 import { announcement, bytes, filled, FULL_PRESET, H, header, hex, join, noise } from "./vector.js";
@@ -22,7 +22,7 @@ import {
 
 export const SEEDS = range(5).map((i) => noise(`validator ${i}`, 32));
 const PAIRS = SEEDS.map((seed) => new KeyPair(seed));
-export const KEYS = PAIRS.map(({ key }) => hex(key.slice(2)));
+export const KEYS = PAIRS.map(({ key }) => key);
 
 export interface ModelBlock {
   number: number;
@@ -69,6 +69,8 @@ export interface Choices {
   extrinsics?: Buffer[];
   /** Whether new code that is no puppet passes its probation. */
   passes?: boolean;
+  /** What runs in place of the stored code (X2.2). */
+  program?: Buffer;
 }
 
 const isSet = (keys: Buffer[]) =>
@@ -141,7 +143,7 @@ export class ModelChain {
   child(parent: ModelBlock, orders: Orders[] = [], choices: Choices = {}): Child {
     const { slot = parent.slot + 1, rank = 0, number = parent.number + 1 } = choices;
     const author = this.author(parent, slot, rank);
-    const puppet = new Puppet(parent.trie.state);
+    const puppet = new Puppet(parent.trie.state, choices.program);
     const context = join(this.genesis.hash, parent.hash, uint(parent.number + 1, 4));
     const { draw = drawBy(author, this.genesis.hash, parent.trie.state, slot) } = choices;
     const {
