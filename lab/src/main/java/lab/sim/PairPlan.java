@@ -5,8 +5,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import lab.Dice;
-import org.jspecify.annotations.Nullable;
 import lab.sim.Scenario.Role;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which validators of a run are pairs, and what is wrong with the second client.
@@ -53,7 +53,8 @@ record PairPlan(Scenario scenario, List<Shape> shapes, Quirk quirk, boolean isCa
   }
 
   /** Every third run is calm, and those take the quirks in turn, so a short batch has them all. */
-  static PairPlan draw(Dice dice, long run, List<Fault> only, List<Fault> without, @Nullable Long fastSlotMillis) {
+  static PairPlan draw(
+      Dice dice, long run, List<Fault> only, List<Fault> without, @Nullable Long fastSlotMillis) {
     // A pair's keys make no reports here, so they could win no election.
     Scenario scenario =
         Scenario.draw(

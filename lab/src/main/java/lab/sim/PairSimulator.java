@@ -15,7 +15,11 @@ public final class PairSimulator implements LongFunction<Outcome> {
   private final @Nullable Consumer<String> trace;
 
   public PairSimulator(
-      long seed, List<String> only, List<String> without, @Nullable Long fastSlotMillis, @Nullable Consumer<String> trace) {
+      long seed,
+      List<String> only,
+      List<String> without,
+      @Nullable Long fastSlotMillis,
+      @Nullable Consumer<String> trace) {
     this.seed = seed;
     this.only = only.stream().map(Fault::named).toList();
     this.without = without.stream().map(Fault::named).toList();

@@ -110,11 +110,13 @@ public final class SimCommand implements Callable<Integer> {
     if (pairs) {
       return realSignatures
           ? new PairSimulator(seed, names(only), names(without), fastSlotMillis, trace)
-          : CheapSignatures.create(PairSimulator.class, seed, names(only), names(without), fastSlotMillis, trace);
+          : CheapSignatures.create(
+              PairSimulator.class, seed, names(only), names(without), fastSlotMillis, trace);
     }
     return realSignatures
         ? new Simulator(seed, names(only), names(without), fastSlotMillis, trace)
-        : CheapSignatures.create(Simulator.class, seed, names(only), names(without), fastSlotMillis, trace);
+        : CheapSignatures.create(
+            Simulator.class, seed, names(only), names(without), fastSlotMillis, trace);
   }
 
   private static List<String> names(List<Fault> faults) {

@@ -23,7 +23,11 @@ public final class Simulator implements LongFunction<Outcome> {
    * @param fastSlotMillis the slot of the fast runs, unless it is the preset's
    */
   public Simulator(
-      long seed, List<String> only, List<String> without, @Nullable Long fastSlotMillis, @Nullable Consumer<String> trace) {
+      long seed,
+      List<String> only,
+      List<String> without,
+      @Nullable Long fastSlotMillis,
+      @Nullable Consumer<String> trace) {
     this.seed = seed;
     this.only = only.stream().map(Fault::named).toList();
     this.without = without.stream().map(Fault::named).toList();
