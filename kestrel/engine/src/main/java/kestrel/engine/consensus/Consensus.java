@@ -460,8 +460,20 @@ public final class Consensus implements SyncView, SyncInputs {
         || authoring.author(clock.nowMillis(), holder)
         || voting.wake(clock.timerMillis())
         || voting.propose()
-        || voting.prevote(clock.timerMillis())
+        || voting.prevote(clock.timerMillis(), clock.nowMillis() < rivalsDueMillis())
         || voting.precommit(clock.timerMillis());
+  }
+
+  /**
+   * Prevotes that split between rivals finalize neither, and cost a whole round. Only short slots
+   * leave an author so little time that it is often late, so only there is a rival worth awaiting.
+   */
+  private long rivalsDueMillis() {
+    return !isConformanceTarget
+            && genesis.params().slotsIn(1) > 1
+            && voting.candidate() instanceof LiveBlock candidate
+        ? turns.rivalsDueMillis(candidate)
+        : Long.MIN_VALUE;
   }
 
   /** Rule 1, which never waits for the disk. Says whether it has asked for a verdict. */
@@ -547,7 +559,7 @@ public final class Consensus implements SyncView, SyncInputs {
     long dutiesMillis =
         Math.min(
             upcoming(authoring.nextWindowMillis(clock.nowMillis())),
-            upcoming(beating.patienceMillis()));
+            Math.min(upcoming(beating.patienceMillis()), upcoming(rivalsDueMillis())));
     long timersMillis =
         Math.min(
             Math.min(keys.nextWaitMillis(), claims.nextWaitMillis()),

@@ -101,19 +101,20 @@ public final class Voter {
   }
 
   /** Prevotes at once while finality is advancing, and otherwise on the timer (F9, Prevote). */
-  public boolean prevote(long nowMillis) {
+  public boolean prevote(long nowMillis, boolean awaitsRival) {
     LiveBlock candidate = candidate();
     if (candidate == null) {
       return false;
     }
-    return cast(VoteKind.PREVOTE, candidate, whyPrevote(candidate, nowMillis), _ -> true);
+    return cast(
+        VoteKind.PREVOTE, candidate, whyPrevote(candidate, nowMillis, awaitsRival), _ -> true);
   }
 
-  private @Nullable VoteCause whyPrevote(LiveBlock candidate, long nowMillis) {
+  private @Nullable VoteCause whyPrevote(LiveBlock candidate, long nowMillis, boolean awaitsRival) {
     if (thisRound().completable()) {
       return VoteCause.COMPLETABLE;
     }
-    if (candidate != lastRound().estimate() && tree.finalized().number() > h2) {
+    if (candidate != lastRound().estimate() && tree.finalized().number() > h2 && !awaitsRival) {
       return VoteCause.NEW_BLOCK;
     }
     return nowMillis >= prevoteMillis() ? VoteCause.TIMER : null;

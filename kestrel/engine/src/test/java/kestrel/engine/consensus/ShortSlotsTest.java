@@ -3,16 +3,22 @@ package kestrel.engine.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ChainParams.Timings;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.VoteKind;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** T is longer than a slot, as in the fast preset. */
 class ShortSlotsTest {
   private static final Timings TIMINGS = new Timings(2 * Story.SLOT, Story.SLOT, 4 * Story.SLOT);
+
+  private static final long WIDTH = Story.SLOT / 3;
+  private static final Timings NARROW = new Timings(Story.SLOT, WIDTH, 2 * Story.SLOT);
 
   private final Story story = new Story(EngineLimits.NODE, TIMINGS, 4, 0);
 
@@ -27,6 +33,34 @@ class ShortSlotsTest {
     assertThat(precommitted()).isEmpty();
     story.at(wokeMillis + Story.SLOT);
     assertThat(precommitted()).containsExactly(story.genesis.id());
+  }
+
+  @Test
+  void aBackupsBlockIsNotPrevotedWhileTheFirstAuthorsMayStillCome() {
+    Story story = new Story(EngineLimits.NODE, NARROW, 4, 0);
+    story.slowDown(Effect.Build.class::isInstance);
+    story.at(Story.PARAMS.slotStartMillis(1) + WIDTH);
+    story.valid(story.block(story.genesis, 1, 1, null));
+
+    story.at(story.now + WIDTH - 1);
+    Header late = story.valid(story.block(story.genesis, 1));
+
+    assertThat(story.own(VoteKind.PREVOTE)).containsExactly(late.id());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 0"})
+  void aBlockThatPassesAnAuthorOverIsPrevotedOneWidthLate(long slot, int rank) {
+    Story story = new Story(EngineLimits.NODE, NARROW, 4, 0);
+    story.slowDown(Effect.Build.class::isInstance);
+    story.at(Story.PARAMS.slotStartMillis(slot) + rank * WIDTH);
+    Header block = story.valid(story.block(story.genesis, slot, rank, null));
+
+    story.at(story.now + WIDTH - 1);
+    assertThat(story.cast).isEmpty();
+    assertThat(story.node.wakeMillis()).isEqualTo(story.now + 1);
+    story.at(story.now + 1);
+    assertThat(story.own(VoteKind.PREVOTE)).containsExactly(block.id());
   }
 
   private List<BlockId> precommitted() {
