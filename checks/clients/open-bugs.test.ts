@@ -4,14 +4,12 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { makeGenesis } from "./genesis.js";
 import { type Client, CLIENTS, type Hex } from "./repository.js";
-import { programWith } from "./small-program.js";
+import { abortingAfter, programWith } from "./small-program.js";
 import { Target } from "./target.js";
 import { account, person, soleCouncillor, tx, Wallet } from "./wallet.js";
 
 const TSR = 10n ** 12n;
 const UPGRADE_AT = 3;
-/** Of a block's number in an entry's input (spec X1). */
-const NUMBER_OFFSET = 64;
 
 const [author, payer] = ["author", "payer"].map(person);
 
@@ -34,13 +32,9 @@ for (const client of CLIENTS) {
   test(`the chain outlives an upgrade to a program that always aborts (${client})`, (t) =>
     assert.doesNotReject(outlivesUpgrade(t, client, "unreachable")));
 
-  const abortsLater = `
-    (if (i32.gt_u (i32.load offset=${NUMBER_OFFSET} (local.get 0)) (i32.const ${UPGRADE_AT + 1}))
-      (then unreachable))
-    (i64.const 0)`;
   test(
     `the chain outlives an upgrade to a program that aborts from its second block on (${client})`,
     { todo: "known bug bad-upgrade" },
-    (t) => assert.doesNotReject(outlivesUpgrade(t, client, abortsLater)),
+    (t) => assert.doesNotReject(outlivesUpgrade(t, client, abortingAfter(UPGRADE_AT + 1))),
   );
 }

@@ -5,6 +5,17 @@ import type { Hex } from "./repository.js";
 /** Above those of the shipped programs, so that they take it as an upgrade. */
 const SPEC_VERSION = 100;
 
+/** Of a block's number in an entry's input (spec X1). */
+const NUMBER_OFFSET = 64;
+
+/** A `begin` that allows no block above this one. */
+export function abortingAfter(number: number): string {
+  return `
+    (if (i32.gt_u (i32.load offset=${NUMBER_OFFSET} (local.get 0)) (i32.const ${number}))
+      (then unreachable))
+    (i64.const 0)`;
+}
+
 /** A valid program whose `end` returns no set, and whose `begin` is given. The rest abort. */
 export async function programWith(begin: string): Promise<Hex> {
   const bodies = { begin, end: "(i64.const 0x100000000)" } as Record<string, string>;

@@ -3,6 +3,8 @@
 import type { TestEvent } from "node:test/reporters";
 import { END, lineOf, type Outcome } from "./report.js";
 
+const MAX_NOTE_LENGTH = 600;
+
 export default async function* report(events: AsyncIterable<TestEvent>): AsyncIterable<string> {
   let unfinished = 0;
   for await (const { type, data } of events) {
@@ -15,7 +17,8 @@ export default async function* report(events: AsyncIterable<TestEvent>): AsyncIt
 
     let outcome: Outcome = type === "test:pass" ? "passed" : "failed";
     if (data.skip || (data.todo && outcome === "failed")) outcome = "skipped";
-    const note = [data.skip, data.todo].find((reason) => typeof reason === "string") ?? "";
+    const why = type === "test:fail" && data.details.error.message.slice(0, MAX_NOTE_LENGTH);
+    const note = [data.skip, data.todo, why].find((reason) => typeof reason === "string") ?? "";
     yield lineOf({ outcome, millis: data.details.duration_ms, note, name: data.name });
   }
   if (unfinished <= 0) yield `${END}\n`;

@@ -58,7 +58,10 @@ export class Run {
     const { result, rows } = await this.start(job, true);
     const tests = rows.map(testOf);
     const failed = tests.filter(({ outcome }) => outcome === "failed");
-    const fault = failed.length > 0 ? failed.map(({ name }) => name).join("; ") : result.fault;
+    const fault =
+      failed.length > 0
+        ? failed.map(({ name, note }) => (note ? `${name} (${note})` : name)).join("; ")
+        : result.fault;
     this.record({ ...result, tests, fault });
   }
 

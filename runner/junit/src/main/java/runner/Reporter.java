@@ -61,12 +61,17 @@ final class Reporter implements TestExecutionListener {
     if (status == Status.FAILED) {
       System.out.println("FAILED " + nameOf(test));
       result.getThrowable().ifPresent(failure -> failure.printStackTrace(System.out));
+      result.getThrowable().ifPresent(failure -> notes.put(test, briefly(failure)));
       write("failed", test);
     } else if (status == Status.ABORTED) {
       executionSkipped(test, result.getThrowable().map(Throwable::getMessage).orElse(""));
     } else if (test.isTest()) {
       write("passed", test);
     }
+  }
+
+  private static String briefly(Throwable failure) {
+    return "%.600s".formatted(failure.toString().replaceAll("\\s+", " "));
   }
 
   private void write(String outcome, TestIdentifier test) {

@@ -3,7 +3,9 @@ package kestrel.chain;
 import java.nio.file.Path;
 import java.util.Optional;
 import kestrel.engine.consensus.ConsensusStatus;
+import kestrel.execution.BlockExecutor;
 import kestrel.execution.ExecutionOptions;
+import kestrel.execution.host.Substitutes;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.Checkpoint;
@@ -19,8 +21,10 @@ public record Blockchain(
     implements AutoCloseable {
 
   /** Takes over the store. {@code data} is the folder above it. */
-  public static Blockchain of(Store store, Path data, int threads) {
-    BlockImporter importer = new BlockImporter(store, new ExecutionOptions(threads, true));
+  public static Blockchain of(Store store, Path data, int threads, Substitutes substitutes) {
+    BlockImporter importer =
+        new BlockImporter(
+            store, new BlockExecutor(new ExecutionOptions(threads, true), substitutes));
     HighestFinalized highest = new HighestFinalized(data, store);
     return new Blockchain(
         store, importer, new RecentBlockCache(store, importer), new BlockTimes(), highest);

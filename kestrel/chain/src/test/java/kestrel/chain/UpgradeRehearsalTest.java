@@ -7,6 +7,7 @@ import java.util.List;
 import kestrel.execution.BuildResult;
 import kestrel.execution.Scribe;
 import kestrel.execution.host.ProgramCache;
+import kestrel.execution.host.Substitutes;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
@@ -29,7 +30,7 @@ class UpgradeRehearsalTest {
             new KeyValue(Scribe.SOURCE, new byte[40]));
     Header genesis = GenesisFile.write(file, ChainParams.preset(0, 6000), SmallChain.SET, pairs);
     Store store = Store.open(folder.resolve("db"), file, StoreOptions.defaults().unsynced());
-    try (Blockchain chain = Blockchain.of(store, folder, 1)) {
+    try (Blockchain chain = Blockchain.of(store, folder, 1, Substitutes.NONE)) {
       var draft =
           (BuildResult.Draft)
               chain

@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import kestrel.conformance.Json;
 import kestrel.conformance.compare.TargetProcess;
 import kestrel.conformance.explain.Replay;
 import kestrel.crypto.Hex;
+import kestrel.execution.host.Substitutes;
+import kestrel.node.config.Config;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Witness;
@@ -36,16 +39,26 @@ public final class ExplainCommand implements Callable<Integer> {
       description = "A shell command that starts a conformance target, such as 'ordo conform'.")
   private @Nullable String against;
 
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "The node's settings, if they name substitutes for a program.")
+  private @Nullable Path config;
+
   @Spec private CommandSpec spec;
 
   @Override
   public Integer call() throws IOException {
     PrintWriter out = spec.commandLine().getOut();
+    Substitutes substitutes =
+        config == null ? Substitutes.NONE : Config.read(config, Map.of()).substitutes().load();
     JsonNode report;
     Replay replay;
     try {
       report = Json.parse(Files.readString(file));
-      replay = new Replay(Witness.decode(Hex.decode(report.required("witness").asString())));
+      replay =
+          new Replay(
+              Witness.decode(Hex.decode(report.required("witness").asString())), substitutes);
     } catch (JacksonException | IllegalArgumentException | DecodeException | LocalFault e) {
       throw new OperatorError(
           file + " holds no witness that can be replayed: " + e.getMessage(), e);

@@ -112,7 +112,7 @@ public final class JoinCommand implements Callable<Integer> {
         System.out.println("Reading " + snapshot + "...");
         System.out.println("The snapshot gives the root of " + SnapshotFile.load(snapshot, store));
       }
-      new StateSync(store, peers, setProof, Pacing.USUAL).run();
+      new StateSync(store, peers, setProof, Pacing.USUAL, config.substitutes().load()).run();
       new HighestFinalized(config.data(), store).update();
       store
           .blocks()

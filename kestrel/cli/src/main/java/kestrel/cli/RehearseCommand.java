@@ -11,6 +11,7 @@ import kestrel.conformance.compare.TargetProcess;
 import kestrel.conformance.explain.Replay;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.execution.host.Substitutes;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Witness;
 import kestrel.wallet.StorageItem;
@@ -93,7 +94,9 @@ public final class RehearseCommand implements Callable<Integer> {
     List<String> faults = new ArrayList<>();
     rehearsal.required("faults").forEach(fault -> faults.add(fault.asString()));
     for (JsonNode witness : rehearsal.required("witnesses")) {
-      faults.addAll(new Replay(Witness.decode(Json.bytes(witness))).differencesFrom(other::ask));
+      faults.addAll(
+          new Replay(Witness.decode(Json.bytes(witness)), Substitutes.NONE)
+              .differencesFrom(other::ask));
     }
     String prefix = "Block " + block.number() + ": ";
     faults.forEach(fault -> System.out.println(prefix + fault));

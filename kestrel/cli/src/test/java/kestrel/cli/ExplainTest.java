@@ -17,6 +17,7 @@ import kestrel.execution.BlockExecutor;
 import kestrel.execution.ExecutionOptions;
 import kestrel.execution.ExecutionTrace;
 import kestrel.execution.host.CallTrace.Detail;
+import kestrel.execution.host.Substitutes;
 import kestrel.protocol.block.Witness;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
@@ -96,7 +97,7 @@ class ExplainTest {
   }
 
   private String against(UnaryOperator<JsonNode> other) {
-    return String.join("\n", new Replay(witness).against(other));
+    return String.join("\n", new Replay(witness, Substitutes.NONE).against(other));
   }
 
   private JsonNode ask(JsonNode request) {

@@ -19,6 +19,7 @@ import kestrel.node.service.JournalFile;
 import kestrel.node.service.SnapshotService;
 import kestrel.protocol.Version;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.wire.Address;
 import kestrel.rpc.json.RpcServer;
 import kestrel.rpc.json.Service;
@@ -192,7 +193,12 @@ public final class KestrelNode {
     chain.store().warnings().forEach(log::warn);
     chain.highest().loss().ifPresent(KestrelNode::logLoss);
     chain.store().blocks().unexecuted().ifPresent(blocks -> log.info("Not executed: {}", blocks));
-    chain.store().forgetVerdictsUnlessBy(Installation.fingerprint());
+    ScaleWriter judge = new ScaleWriter().raw(Installation.fingerprint());
+    for (var each : config.substitutes().load().all()) {
+      log.warn("SUBSTITUTE: this node runs {}", each);
+      judge.u32(each.from()).hash(each.replaces()).hash(each.hash());
+    }
+    chain.store().forgetVerdictsUnlessBy(judge.toBytes());
     return chain;
   }
 

@@ -62,6 +62,18 @@ class RpcMethodsTest {
   }
 
   @Test
+  void aTransactionIsPendingUntilABlockHoldsIt() {
+    node.threads().stick(NodeThread.BUILD);
+    rpc.call("author_submitExtrinsic", TRANSACTION);
+    assertThat(rpc.call("author_pendingExtrinsics").valueStream().map(JsonNode::asString))
+        .containsExactly(TRANSACTION);
+
+    node.threads().stick();
+    network.runUntil(() -> node.durable().number() == 5);
+    assertThat(rpc.call("author_pendingExtrinsics").size()).isZero();
+  }
+
+  @Test
   void aTransactionIsFoundByItsHashOnceItIsFinal() {
     String hash = rpc.call("author_submitExtrinsic", TRANSACTION).asString();
     assertThat(rpc.call("tessera_findTransaction", hash).get("found").isNull()).isTrue();

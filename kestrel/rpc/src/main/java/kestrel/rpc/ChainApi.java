@@ -49,6 +49,7 @@ public final class ChainApi {
     new FinalityProofs(view).addTo(methods);
     new FeeMethods(view, importer).addTo(methods);
     poolMethods.addTo(methods);
+    new PendingTransactions(view, pool).addTo(methods);
 
     methods.add("system_chain", _ -> "Tessera");
     methods.add("system_chainType", _ -> "Live");

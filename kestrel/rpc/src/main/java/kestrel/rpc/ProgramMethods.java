@@ -7,6 +7,7 @@ import kestrel.chain.BlockImporter;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
+import kestrel.execution.RuntimeVersion;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
@@ -49,8 +50,14 @@ record ProgramMethods(ChainView view, BlockImporter importer, PoolMethods pool) 
       case "Metadata_metadata_versions" -> out.list(versions(at), ScaleWriter::u32).toBytes();
       case "Metadata_metadata_at_version" ->
           out.option(metadata(at, versionIn(data)), ScaleWriter::bytes).toBytes();
+      case "Core_version" ->
+          present(importer.query(at, name, data) instanceof byte[] own ? own : version(at), name);
       default -> present(importer.query(at, name, data), name);
     };
+  }
+
+  private byte @Nullable [] version(Header at) {
+    return importer.version(at) instanceof RuntimeVersion version ? version.encode() : null;
   }
 
   private List<Long> versions(Header at) {

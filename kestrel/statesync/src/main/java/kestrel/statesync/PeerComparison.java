@@ -12,6 +12,7 @@ import kestrel.execution.BlockExecutor;
 import kestrel.execution.ExecutionOptions;
 import kestrel.execution.Verdict;
 import kestrel.execution.host.CallTrace.Detail;
+import kestrel.execution.host.Substitutes;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.BlockId;
@@ -42,13 +43,14 @@ final class PeerComparison {
   private final Header genesis;
   private final SyncPeers source;
   private final Checkpoint trusted;
-  private final BlockExecutor executor = new BlockExecutor(new ExecutionOptions(1, true));
+  private final BlockExecutor executor;
   private final Set<Hash> foundValid = new HashSet<>();
 
   /** Some of the pivot's chain, from which the rest is reached by following parents' hashes. */
   private final NavigableMap<Long, Header> known = new TreeMap<>();
 
-  PeerComparison(Header genesis, SyncPeers source, Checkpoint trusted) {
+  PeerComparison(Header genesis, SyncPeers source, Checkpoint trusted, Substitutes substitutes) {
+    this.executor = new BlockExecutor(new ExecutionOptions(1, true), substitutes);
     this.genesis = genesis;
     this.source = source;
     this.trusted = trusted;

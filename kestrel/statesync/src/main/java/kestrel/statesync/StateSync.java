@@ -2,6 +2,7 @@ package kestrel.statesync;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.execution.host.Substitutes;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.Encodable;
@@ -16,7 +17,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Brings a store to a recent finalized block, carrying on from any attempt that was cut short. */
-public record StateSync(Store store, SyncPeers source, ValidatorSetProof setProof, Pacing pacing) {
+public record StateSync(
+    Store store,
+    SyncPeers source,
+    ValidatorSetProof setProof,
+    Pacing pacing,
+    Substitutes substitutes) {
   private static final Logger log = LoggerFactory.getLogger(StateSync.class);
   private static final List<Gap> NEW_SWEEP = List.of(Gap.ALL);
 
@@ -39,7 +45,8 @@ public record StateSync(Store store, SyncPeers source, ValidatorSetProof setProo
 
   /** Returns once the store is at a proven block, or at once if peers know of no later one. */
   public void run() throws InterruptedException {
-    PeerComparison comparison = new PeerComparison(store.genesis(), source, setProof.last());
+    PeerComparison comparison =
+        new PeerComparison(store.genesis(), source, setProof.last(), substitutes);
     setProof.extend();
     if (setProof.proven().isEmpty()) {
       refuseIfPeersAreAhead();

@@ -21,6 +21,7 @@ import kestrel.execution.ExecutionOptions;
 import kestrel.execution.Scribe;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.host.ProgramCache;
+import kestrel.execution.host.Substitutes;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.ChainParams;
@@ -249,7 +250,7 @@ class PeerComparisonTest {
             return List.of(peers);
           }
         };
-    new PeerComparison(GENESIS, all, Checkpoint.genesis(GENESIS))
+    new PeerComparison(GENESIS, all, Checkpoint.genesis(GENESIS), Substitutes.NONE)
         .check(List.of(new FinalHeader(ours.get(PIVOT), null, FIRST.setId())));
   }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import kestrel.crypto.Hash;
 import kestrel.crypto.SigningKey;
+import kestrel.execution.host.Substitutes;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
@@ -98,7 +99,7 @@ class StateSyncTest {
       ValidatorSetProof setProof =
           new ValidatorSetProof(GENESIS.hash(), this::honest, Checkpoint.genesis(GENESIS));
       setProof.trust(FIRST_SET + 1, change.hash());
-      new StateSync(store, this::honest, setProof, HASTY).run();
+      new StateSync(store, this::honest, setProof, HASTY, Substitutes.NONE).run();
       assertThat(store.blocks().justification(change.hash())).isNull();
     }
     assertJoined();
@@ -626,7 +627,8 @@ class StateSyncTest {
               store,
               source,
               new ValidatorSetProof(GENESIS.hash(), source, Checkpoint.genesis(GENESIS)),
-              HASTY)
+              HASTY,
+              Substitutes.NONE)
           .run();
     }
   }
@@ -640,7 +642,7 @@ class StateSyncTest {
       ValidatorSetProof setProof =
           new ValidatorSetProof(GENESIS.hash(), source, Checkpoint.genesis(GENESIS));
       setProof.trust(setId, change.hash());
-      new StateSync(store, source, setProof, HASTY).run();
+      new StateSync(store, source, setProof, HASTY, Substitutes.NONE).run();
     }
   }
 

@@ -19,6 +19,7 @@ import kestrel.execution.ExecutionTrace;
 import kestrel.execution.Verdict;
 import kestrel.execution.host.CallTrace;
 import kestrel.execution.host.CallTrace.Detail;
+import kestrel.execution.host.Substitutes;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.Witness;
@@ -34,12 +35,15 @@ public final class Replay {
   private static final String OURS = "Kestrel";
   private static final String THEIRS = "the other";
 
-  private final BlockExecutor executor = new BlockExecutor(new ExecutionOptions(1, true));
+  private final BlockExecutor executor;
+  private final Substitutes substitutes;
   private final Witness witness;
   private final List<Transaction> transactions;
   private final ExecutionTrace report;
 
-  public Replay(Witness witness) {
+  public Replay(Witness witness, Substitutes substitutes) {
+    this.executor = new BlockExecutor(new ExecutionOptions(1, true), substitutes);
+    this.substitutes = substitutes;
     this.witness = witness;
     this.transactions = witness.block().body().transactions();
     this.report = executor.execute(witness, Detail.HOST_CALLS);
@@ -82,6 +86,11 @@ public final class Replay {
   /** Empty if the other client agrees. */
   public List<String> differencesFrom(UnaryOperator<JsonNode> other) {
     ObjectNode request = Json.request("execute_witness").put("trace", true);
+    for (Substitutes.Substitute each : substitutes.all()) {
+      ObjectNode entry = request.withArrayProperty("substitutes").addObject();
+      entry.put("from", each.from()).put("replaces", each.replaces().toString());
+      entry.put("code", Hex.encode(each.code()));
+    }
     JsonNode theirs = other.apply(request.put("witness", Hex.encode(witness.encode())));
     if (theirs.has("error")) {
       List<String> lines = new ArrayList<>();
@@ -98,7 +107,7 @@ public final class Replay {
 
   /** Gives both clients each call with the pairs that it found, so neither can lack anything. */
   private List<String> callByCall(UnaryOperator<JsonNode> other) {
-    byte[] code = BlockExecutor.codeOf(witness);
+    byte[] code = executor.codeOf(witness);
     String codeHex = Hex.encode(code);
     for (CallTrace call : report.calls()) {
       List<KeyValue> pairs = pairsFoundBy(call);

@@ -3,6 +3,7 @@ package kestrel.conformance.ops;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.execution.host.Substitutes;
 import kestrel.trie.KeyValue;
 import tools.jackson.databind.JsonNode;
 
@@ -57,6 +58,18 @@ record OpRequest(String name, JsonNode json) {
 
   List<KeyValue> pairs() {
     return items().stream().map(OpRequest::pair).toList();
+  }
+
+  /** The optional field of that name (X2.2). */
+  Substitutes substitutes() {
+    return has("substitutes")
+        ? new Substitutes(get("substitutes").items().stream().map(OpRequest::substitute).toList())
+        : Substitutes.NONE;
+  }
+
+  private Substitutes.Substitute substitute() {
+    return new Substitutes.Substitute(
+        get("from").number(), get("replaces").hash(), get("code").bytes());
   }
 
   private KeyValue pair() {

@@ -46,7 +46,10 @@ record ProgramOps(BlockExecutor executor) {
   ObjectNode executeWitness(OpRequest request) {
     Witness witness = Witness.decode(request.get("witness").bytes());
     boolean traced = request.flag("trace");
-    ExecutionTrace report = executor.execute(witness, traced ? Detail.HOST_CALLS : Detail.NOTHING);
+    ExecutionTrace report =
+        executor
+            .with(request.substitutes())
+            .execute(witness, traced ? Detail.HOST_CALLS : Detail.NOTHING);
     Hash hash = witness.block().hash();
     return traced ? Results.traced(hash, report) : Results.result(hash, report.verdict());
   }

@@ -35,7 +35,7 @@ final class TargetChain implements AutoCloseable {
   /** Opens nothing yet, so that whatever fails later can be cleaned up by closing. */
   TargetChain(OpRequest init, BlockExecutor executor, StoreOptions options) {
     this.options = options;
-    this.executor = executor;
+    this.executor = executor.with(init.substitutes());
     for (byte[] seed : init.get("seeds").byteStrings()) {
       SigningKey key = SigningKey.fromSeed(seed);
       keys.put(key.key(), key);

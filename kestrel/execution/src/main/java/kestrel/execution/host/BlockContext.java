@@ -14,6 +14,11 @@ public record BlockContext(Header genesis, Header parent, State state) {
     return genesis.params();
   }
 
+  /** The same place, read through another view of its state. */
+  public BlockContext over(State view) {
+    return new BlockContext(genesis, parent, view);
+  }
+
   /** Starts a call's input with X1's {@code BlockContext}. */
   public ScaleWriter input(int moreBytes) {
     ScaleWriter out = new ScaleWriter(BYTES + moreBytes);

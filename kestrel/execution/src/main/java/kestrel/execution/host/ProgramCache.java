@@ -22,9 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class ProgramCache {
   public static final byte[] CODE = ":code".getBytes(US_ASCII);
   static final byte[] NEXT_CODE = ":code:next".getBytes(US_ASCII);
-  public static final ProgramCache UNCACHED = new ProgramCache(0);
+  public static final ProgramCache UNCACHED = new ProgramCache(0, Substitutes.NONE);
 
   private final int capacity;
+  private final Substitutes substitutes;
 
   /** By recent use, oldest first: a new program must never lose its place to a retired one. */
   private final LinkedHashMap<Hash, Slot> slots = new LinkedHashMap<>(16, 0.75f, true);
@@ -41,7 +42,8 @@ public final class ProgramCache {
     }
   }
 
-  public ProgramCache(int capacity) {
+  public ProgramCache(int capacity, Substitutes substitutes) {
+    this.substitutes = substitutes;
     this.capacity = capacity;
   }
 
@@ -52,10 +54,15 @@ public final class ProgramCache {
     return slot(Hash.of(code)).fill(() -> code);
   }
 
-  public Program of(State state) {
+  /** The program that runs on this parent. */
+  public Program of(BlockContext context) {
+    State state = context.state();
     Hash hash = state.valueHash(CODE);
     if (hash == null) {
       throw new LocalFault("the state with root " + state.root() + " has no :code");
+    }
+    if (substitutes.at(context.parent().number(), hash) instanceof Substitutes.Substitute other) {
+      return slot(other.hash()).fill(other::code);
     }
     try {
       return slot(hash).fill(() -> requireNonNull(state.get(CODE)));

@@ -77,13 +77,19 @@ public final class SpeculationPool {
     int sharers = Math.max(1, Math.min(transactions, context.params().maxTransactions()));
     ReadCache state = cacheOf(context, sharers);
     long share = Math.min(context.params().blockFuel() / sharers, MAX_DISPATCH_FUEL);
-    return new Speculator(context, state, programs.of(state), signatures, share, MAX_DISPATCH_FUEL);
+    return new Speculator(
+        context, state, programs.of(context.over(state)), signatures, share, MAX_DISPATCH_FUEL);
   }
 
   public Speculator forPool(BlockContext context) {
     ReadCache state = cacheOf(context, 1);
     return new Speculator(
-        context, state, programs.of(state), signatures, POOLED_DISPATCH_FUEL, POOLED_DISPATCH_FUEL);
+        context,
+        state,
+        programs.of(context.over(state)),
+        signatures,
+        POOLED_DISPATCH_FUEL,
+        POOLED_DISPATCH_FUEL);
   }
 
   /** The pool has been asked about this block. It is asked about old ones too. */

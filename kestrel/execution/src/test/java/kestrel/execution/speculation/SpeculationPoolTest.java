@@ -10,6 +10,7 @@ import kestrel.execution.Scribe;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.host.ProgramCache;
 import kestrel.execution.host.SignatureCache;
+import kestrel.execution.host.Substitutes;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
@@ -23,7 +24,8 @@ class SpeculationPoolTest {
   private static final List<Transaction> POOLED = List.of(Scribe.transaction(0));
 
   private final SpeculationPool scouts =
-      new SpeculationPool(1, new ProgramCache(1), SignatureCache.UNCACHED, 1 << 20);
+      new SpeculationPool(
+          1, new ProgramCache(1, Substitutes.NONE), SignatureCache.UNCACHED, 1 << 20);
 
   @Test
   void aPooledTrialServesEveryChildOfItsHeadAndNoOtherBlock() {

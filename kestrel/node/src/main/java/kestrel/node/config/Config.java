@@ -32,6 +32,7 @@ public record Config(
     Path genesis,
     Path data,
     @Nullable OperatorCheckpoint checkpoint,
+    SubstituteFiles substitutes,
     Network network,
     Rpc rpc,
     Address http,
@@ -319,7 +320,8 @@ public record Config(
   }
 
   public Blockchain openChain(StoreOptions options) {
-    return Blockchain.of(Store.open(chainFolder(), genesis, options), data, threads);
+    var programs = substitutes.load();
+    return Blockchain.of(Store.open(chainFolder(), genesis, options), data, threads, programs);
   }
 
   public StoreOptions storeOptions() {
@@ -358,6 +360,7 @@ public record Config(
         root.path("genesis"),
         data,
         checkpoint(root),
+        SubstituteFiles.from(root),
         Network.from(root.table("network")),
         Rpc.from(root.table("rpc")),
         root.table("http").address("listen", "127.0.0.1:9615"),

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.wire.Address;
@@ -31,6 +32,36 @@ final class TomlTable {
     TomlTable child = new TomlTable(file, name + ".", get(name, JsonNode::isObject, "a table"));
     children.add(child);
     return child;
+  }
+
+  List<TomlTable> tables(String name) {
+    List<TomlTable> tables =
+        get(
+                name,
+                list -> list.isArray() && list.valueStream().allMatch(JsonNode::isObject),
+                "a list of tables")
+            .valueStream()
+            .map(each -> new TomlTable(file, name + ".", each))
+            .toList();
+    children.addAll(tables);
+    return tables;
+  }
+
+  long blockNumber(String name) {
+    Predicate<JsonNode> fits =
+        value -> (value.isInt() || value.isLong()) && value.longValue() >>> Integer.SIZE == 0;
+    return required(name, get(name, fits, "a block's number")).longValue();
+  }
+
+  Hash hash(String name) {
+    return Hash.fromHex(required(name, get(name, TomlTable::isKey, "a 0x hash")).stringValue());
+  }
+
+  private JsonNode required(String name, JsonNode value) {
+    if (value.isMissingNode()) {
+      throw wrong(name, "is required");
+    }
+    return value;
   }
 
   boolean has(String name) {

@@ -294,7 +294,10 @@ public final class BlockService {
         yield new Event.Built(draft.header(), draft.body());
       }
       case BuildResult.NoBlock(Verdict.Rejected cause) -> {
-        log.error("The program allows no block on {}: {}", order.parent(), cause.detail());
+        log.error(
+            "The program allows no block on {}: {}. If that lasts, see docs/upgrading.md",
+            order.parent(),
+            cause.detail());
         yield new Event.BuildFailed();
       }
     };
