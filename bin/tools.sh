@@ -7,9 +7,9 @@
 
 readonly BUILD_TOOLS=(jdk mvn node npm)
 readonly TEST_TOOLS=(strace patch script ip taskset shellcheck curl openssl)
-# The tests that need these are skipped without them. Only .ci/run installs them, since one is large
+# The tests that need these are skipped without them. Only .ci/run installs them, since some are large
 # and others start a service.
-readonly OPTIONAL_TOOLS=(chromium prometheus nginx)
+readonly OPTIONAL_TOOLS=(chromium prometheus nginx cargo rustfmt rust-wasm lld)
 
 readonly OWN_TOOLS=$ROOT/.tools
 readonly OLDEST_NODE=20.19
@@ -28,6 +28,7 @@ package_of() {
     script) echo bsdutils ;;
     ip) echo iproute2 ;;
     nginx) echo nginx-light ;;
+    rust-wasm) echo libstd-rust-dev-wasm32 ;;
     taskset) echo util-linux ;;
     *) echo "$1" ;;
   esac
@@ -86,6 +87,8 @@ find_tool() {
     jdk) find_jdk ;;
     mvn) find_maven ;;
     node) find_node ;;
+    cargo | rustfmt) [[ -x /usr/bin/$1 ]] ;;
+    rust-wasm) [[ -d /usr/lib/rustlib/wasm32-unknown-unknown ]] ;;
     nginx) [[ -x /usr/sbin/nginx ]] ;;
     *) command -v "$1" >/dev/null ;;
   esac

@@ -35,7 +35,7 @@ const ROWS: [RegExp, Partial<Needs>][] = [
   [/^checks\/history\/(doctored|model)\./, { cores: 1, seconds: 120 }],
   [/^checks\/clients\/rivals\./, { seconds: 70 }],
   [/^checks\/bugs\/suite/, { seconds: 60, isSplit: true }],
-  [/^checks\/clients\/(libraries|mixed-network|quotes)\./, { cores: 3, seconds: 110 }],
+  [/^checks\/clients\/(libraries|mixed-network|quotes|rust)\./, { cores: 3, seconds: 110 }],
   [
     /^checks\/clients\/(guides|exposed-guides|pairs-guide|operator|commands)\./,
     { cores: 4, seconds: 130 },

@@ -1,5 +1,6 @@
 import type { Case } from "../harness/case.js";
 import { badGhost } from "./bad-ghost-outlasts-the-patch.js";
+import { substitute } from "./bad-upgrade.js";
 import { unreportedBody, unreportedDisagreement } from "./disagreement-goes-unreported.js";
 import { failover, overheardFailover } from "./failover.js";
 import { importTrustsOldKeys } from "./import-trusts-old-keys.js";
@@ -18,6 +19,7 @@ export const CASES: Case[] = [
   badGhost,
   prunedPeers,
   importTrustsOldKeys,
+  substitute,
   failover,
   overheardFailover,
   unseenRollback,

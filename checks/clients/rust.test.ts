@@ -1,0 +1,62 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { test } from "node:test";
+import { u8aToHex } from "@polkadot/util";
+import { Network } from "./network.js";
+import { connect, sendUntilFinal } from "./payments.js";
+import { type Hex, program, ROOT } from "./repository.js";
+import { eventually } from "./shell.js";
+import { account, person, soleCouncillor } from "./wallet.js";
+
+const NOTICE = 12;
+const TEMPLATE_VERSION = 10;
+const SUM = 10n ** 12n;
+
+const [alice, bob] = ["alice", "bob"].map(person);
+const skip = !existsSync("/usr/lib/rustlib/wasm32-unknown-unknown") && "the system has no Rust";
+
+function buildTemplate(): Hex {
+  const folder = mkdtempSync(`${tmpdir()}/tessera-rust-`);
+  try {
+    cpSync(`${ROOT}runtime/rust`, folder, { recursive: true });
+    const env = { ...process.env, PATH: `/usr/bin:${process.env.PATH}`, RUSTFLAGS: "-Dwarnings" };
+    execFileSync("cargo", ["fmt", "--check"], { env, cwd: folder });
+    execFileSync(`${ROOT}bin/build-rust`, [folder], { env });
+    return u8aToHex(readFileSync(`${folder}/target/program.wasm`));
+  } finally {
+    rmSync(folder, { recursive: true });
+  }
+}
+
+test("the Rust template is enacted on both clients, pays, and is replaced", { skip }, async (t) => {
+  const code = buildTemplate();
+  const network = await Network.start(
+    ["kestrel", "ordo"],
+    [account(alice.id, 10n ** 18n), soleCouncillor(alice)],
+  );
+  t.after(() => network.stop());
+  await network.finalizedHashes(2);
+  const api = await connect(t, network.nodes[0]);
+  const head = async () => (await api.rpc.chain.getHeader()).number.toNumber();
+  const upgradeTo = async (next: Hex, version: number) => {
+    const at = (await head()) + NOTICE;
+    await sendUntilFinal(alice, api.tx.upgrade.schedule(next, at));
+    assert.equal((await network.finalizedHashes(at + 1)).length, 1);
+    await eventually("the wallet knew", async () => api.runtimeVersion.specVersion.eqn(version));
+    for (const node of network.nodes) {
+      const told = await node.rpc("state_call", "Core_version", "0x");
+      assert.equal(api.createType<any>("RuntimeVersion", told).specVersion.toNumber(), version);
+    }
+  };
+
+  await upgradeTo(code, TEMPLATE_VERSION);
+  await sendUntilFinal(alice, api.tx.balances.transferKeepAlive(bob.id, SUM));
+  await sendUntilFinal(bob, api.tx.balances.transferKeepAlive(alice.id, SUM));
+  const { nonce, data } = await api.query.system.account<any>(bob.id);
+  assert.equal(nonce.toNumber(), 1);
+  const fee = SUM - data.free.toBigInt();
+  assert.ok(fee > 0n && fee < SUM / 1000n, "an overdraft costs only its fee");
+  await upgradeTo(program(3), 3);
+});

@@ -1,0 +1,23 @@
+// Usage: node from-rust.js INPUT OUTPUT
+// Makes a program (spec P1 to P6) of what rustc wrote.
+
+import { readFileSync, writeFileSync } from "node:fs";
+import binaryen from "assemblyscript/binaryen";
+import { metadata } from "./metadata.js";
+
+/** Rust's standard library comes compiled with these later extensions, whatever the flags say. */
+const LOWERINGS = ["signext-lowering", "llvm-memory-copy-fill-lowering"];
+const TRIMMINGS = ["strip-debug", "strip-producers", "strip-target-features"];
+
+const [input, output] = process.argv.slice(2);
+const code = readFileSync(input);
+const module = binaryen.readBinary(code);
+const features = binaryen.Features;
+module.setFeatures(features.SignExt | features.BulkMemory | features.BulkMemoryOpt);
+module.removeExport("__data_end");
+module.runPasses([...LOWERINGS, ...TRIMMINGS, "remove-unused-module-elements"]);
+module.setFeatures(features.MVP);
+if (WebAssembly.Module.customSections(new WebAssembly.Module(code), "tessera_metadata").length === 0) {
+  module.addCustomSection("tessera_metadata", metadata(2, 14));
+}
+writeFileSync(output, module.emitBinary());
