@@ -53,10 +53,10 @@ test("the summary counts each outcome, and lists the known bugs and the slowest"
 
 test("a test that fails fails its job, whatever the process exits with", async (t) => {
   const node = await runNode(t, `test("good", () => {}); test("bad", () => { throw 1; });`);
-  assert.equal(node.fault, "bad");
+  assert.equal(node.fault, "bad (1)");
   assert.match(node.summary, /suite +FAILED.*\n1 passed, 1 failed, 0 skipped$/);
   const shell = await runShell(t, String.raw`printf 'failed\t1\t\tbad\nend\n' >"$0"`);
-  assert.equal(shell.fault, "bad");
+  assert.equal(shell.fault, "bad (1)");
 });
 
 test("a job that ran no test fails", async (t) => {

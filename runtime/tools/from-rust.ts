@@ -17,7 +17,9 @@ module.setFeatures(features.SignExt | features.BulkMemory | features.BulkMemoryO
 module.removeExport("__data_end");
 module.runPasses([...LOWERINGS, ...TRIMMINGS, "remove-unused-module-elements"]);
 module.setFeatures(features.MVP);
-if (WebAssembly.Module.customSections(new WebAssembly.Module(code), "tessera_metadata").length === 0) {
+if (
+  WebAssembly.Module.customSections(new WebAssembly.Module(code), "tessera_metadata").length === 0
+) {
   module.addCustomSection("tessera_metadata", metadata(2, 14));
 }
 writeFileSync(output, module.emitBinary());
