@@ -39,6 +39,7 @@ import {
   type Part,
   type Vector,
 } from "./vector.js";
+import { substitutes } from "./substitutes.js";
 
 const rejectedBy = (rule: string) => ({ verdict: "rejected", rule });
 const asks = (name: string, request: object, expect: object): Vector => ({ name, request, expect });
@@ -574,6 +575,7 @@ export function* chains(): Iterable<Vector> {
     upgradeMarks,
     probations,
     inherents,
+    substitutes,
   ])
     yield* part();
 }
