@@ -8,6 +8,7 @@ import { metadata } from "./metadata.js";
 /** Rust's standard library comes compiled with these later extensions, whatever the flags say. */
 const LOWERINGS = ["signext-lowering", "llvm-memory-copy-fill-lowering"];
 const TRIMMINGS = ["strip-debug", "strip-producers", "strip-target-features"];
+const START = "__wasm_init_memory";
 
 const [input, output] = process.argv.slice(2);
 const code = readFileSync(input);
@@ -15,6 +16,11 @@ const module = binaryen.readBinary(code);
 const features = binaryen.Features;
 module.setFeatures(features.SignExt | features.BulkMemory | features.BulkMemoryOpt);
 module.removeExport("__data_end");
+// The linker's start function only zeroes memory, as the host has. An empty one is then removed.
+if (module.getFunction(START)) {
+  module.removeFunction(START);
+  module.addFunction(START, binaryen.none, binaryen.none, [], module.nop());
+}
 module.runPasses([...LOWERINGS, ...TRIMMINGS, "remove-unused-module-elements"]);
 module.setFeatures(features.MVP);
 if (
