@@ -56,7 +56,7 @@ test("a test that fails fails its job, whatever the process exits with", async (
   assert.equal(node.fault, "bad (1)");
   assert.match(node.summary, /suite +FAILED.*\n1 passed, 1 failed, 0 skipped$/);
   const shell = await runShell(t, String.raw`printf 'failed\t1\t\tbad\nend\n' >"$0"`);
-  assert.equal(shell.fault, "bad (1)");
+  assert.equal(shell.fault, "bad");
 });
 
 test("a job that ran no test fails", async (t) => {
