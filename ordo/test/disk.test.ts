@@ -5,6 +5,7 @@ import assert from "node:assert/strict";
 import {
   mkdtempSync,
   readdirSync,
+  renameSync,
   rmSync,
   readFileSync,
   symlinkSync,
@@ -115,12 +116,13 @@ test("a changed digit in the signing log is not believed", async (context) => {
 test("a full disk stops the signing", { skip: process.platform !== "linux" }, async (context) => {
   const { node } = await killedNode(context);
   await node.start().votes();
-  const file = join(node.folder, "data/signing/logs.new");
-  await until("the next write goes to a full disk", () => {
-    symlinkSync("/dev/full", file);
-    return true;
-  });
-  await assertStops(node, /cannot write .*logs.new.*no space left/);
+  const [folder, link] = ["data/signing", "full"].map((it) => join(node.folder, it));
+  const name = await until("it has a bundle", () =>
+    readdirSync(folder).find((it) => it.endsWith("running.0")),
+  );
+  symlinkSync("/dev/full", link);
+  renameSync(link, join(folder, name));
+  await assertStops(node, /cannot write .*signing.*running.0.*no space left/);
 });
 
 test("a damaged identity is named, and stays as it is", async (context) => {

@@ -40,8 +40,7 @@ async function start(context: TestContext) {
 
 const SYNCS = {
   "the saved rounds": "signing/rounds$",
-  "the logs": "signing/logs.new$",
-  "the logs' folder": "signing$",
+  "the logs": "signing/.*running",
   "the mirror": "mirror/",
   "the chain": "chain$",
 };
@@ -57,6 +56,23 @@ for (const [name, pattern] of Object.entries(SYNCS)) {
       .slice(1)
       .join("");
     assert.ok((later.match(/ finalized #/g) ?? []).length <= 1, later);
+  });
+}
+
+for (const pattern of ["signing/logs.new$", "signing$"]) {
+  test(`a first change of a log waits for a sync of ${pattern}`, async (context) => {
+    const net = new Testnet(4);
+    context.after(() => net.close());
+    const [others, node] = [net.addTrusted([0, 1, 2]), net.add([3])];
+    const stick = startSticky(node);
+    await node.reaches("it answers", () => true);
+    stick(pattern);
+    others.start();
+    await until("a sync hangs", () => /^stuck /m.test(node.output));
+    await others.finalizesMore(10);
+    assert.doesNotMatch(node.output.split(/^stuck /m)[1], /keys are voting| finalized #/);
+    stick("");
+    await node.votes();
   });
 }
 

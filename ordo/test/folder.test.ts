@@ -53,7 +53,10 @@ async function machine(context: TestContext) {
       act(logs.log(key));
       await logs.save();
     });
-  const copy = (from: string, to: string) => cpSync(join(from, "logs"), join(to, "logs"));
+  function copy(from: string, to: string): void {
+    rmSync(to, { recursive: true, force: true });
+    cpSync(from, to, { recursive: true });
+  }
   /** A process that prevotes in each of those rounds, and is killed. */
   const crash = (...rounds: number[]) =>
     run(async (logs) => {
@@ -90,6 +93,31 @@ test("after a kill, a backup takes its last vote from the mirror, whatever other
       restore();
       assert.deepEqual((await run(undefined, { keys })).toJSON(), latest.toJSON());
     }
+  }
+});
+
+test("after a kill, either of the log and its mirror has each key's own last votes", async (context) => {
+  const keys = [0, 1, 2, 3].map((index) => member(index).key);
+  for (const damaged of ["folder", "mirror"] as const) {
+    const { run, ...places } = await machine(context);
+    const signed: unknown[] = [];
+    const note = async ({ own }: SigningFolder) =>
+      void signed.push(own.map((log) => ({ ...log.toJSON(), trusted: false })));
+    await run(
+      async (logs) => {
+        logs.close = () => logs["lock"].close();
+        await logs.save();
+        for (const [index, log] of logs.own.entries()) {
+          log.record(ballot(PREVOTE, 9, index >> 1));
+          log.recordSlots([1 + index]);
+        }
+        await logs.save().then(() => note(logs));
+      },
+      { keys },
+    );
+    for (const file of bundleIn(places[damaged])) writeFileSync(file, "torn", { flag: "r+" });
+    assert.equal((await run(note, { keys })).trusted, damaged === "folder");
+    assert.deepEqual(signed[1], signed[0]);
   }
 });
 

@@ -1,19 +1,34 @@
 /**
- * The logs of all of a running node's keys, beside their mirrors, so that a vote costs one write there
- * however many keys cast it. Two files take turns, and a crash can tear only the one being written.
+ * What all of a running node's keys have signed, so that a vote costs one write and one sync however
+ * many keys cast it. There is one beside the logs, and one beside their mirrors. Two files take turns,
+ * and a crash can tear only the one being written.
  */
 
 import { readFileSync } from "node:fs";
 import type { Key } from "../codec/block.js";
 import { bytes, EMPTY, encode, Reader } from "../codec/scale.js";
 import { ifIntact, overwriteFile, removeFile, replaceFile, withChecksum } from "../disk.js";
-import type { LogJson } from "./log.js";
+import { SigningLog, type LogJson } from "./log.js";
 
 const FORMAT = "ordo bundle 1";
 
-/** With its length, since a longer one may have been there before. */
-const contentsOf = (logs: LogJson[]) =>
-  encode(bytes(), withChecksum(FORMAT, Buffer.from(JSON.stringify(logs))));
+/** Keys vote alike, so a log leaves out the votes and floor of the one before it. */
+export function bundled(logs: SigningLog[]): Buffer {
+  const entries = logs.map((log, index) =>
+    index > 0 && log.hasVotesOf(logs[index - 1]) ? log.withoutVotes() : log.toJSON(),
+  );
+  // With its length, since a longer one may have been there before.
+  return encode(bytes(), withChecksum(FORMAT, Buffer.from(JSON.stringify(entries))));
+}
+
+function unbundled(contents: Buffer): Map<Key, SigningLog> {
+  const text = ifIntact(FORMAT, bytes().read(new Reader(contents))) ?? EMPTY;
+  let whole: LogJson;
+  const logs = (JSON.parse(text.toString()) as LogJson[]).map((entry) =>
+    SigningLog.fromJSON((whole = { ...whole, ...entry })),
+  );
+  return new Map(logs.map((log) => [log.key, log]));
+}
 
 export class Bundle {
   private readonly files: string[];
@@ -23,23 +38,22 @@ export class Bundle {
   }
 
   /** What each file holds. One that is missing or damaged holds nothing. */
-  read(): Map<Key, LogJson>[] {
+  read(): Map<Key, SigningLog>[] {
     return this.files.map((file) => {
       try {
-        const text = ifIntact(FORMAT, bytes().read(new Reader(readFileSync(file)))) ?? EMPTY;
-        return new Map((JSON.parse(text.toString()) as LogJson[]).map((log) => [log.key, log]));
+        return unbundled(readFileSync(file));
       } catch {
         return new Map();
       }
     });
   }
 
-  async create(logs: LogJson[]): Promise<void> {
-    await Promise.all(this.files.map((file) => replaceFile(file, contentsOf(logs))));
+  async create(contents: Buffer): Promise<void> {
+    await Promise.all(this.files.map((file) => replaceFile(file, contents)));
   }
 
-  update(logs: LogJson[]): Promise<void> {
-    return overwriteFile(this.files.reverse()[0], contentsOf(logs));
+  update(contents: Buffer): Promise<void> {
+    return overwriteFile(this.files.reverse()[0], contents);
   }
 
   async remove(): Promise<void> {

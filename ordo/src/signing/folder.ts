@@ -9,6 +9,7 @@ import { ensurePlainFile, ifIntact, makeFolder, readIfPresent } from "../disk.js
 import { replaceFile, withChecksum } from "../disk.js";
 import { migrateMirror } from "../migrate.js";
 import { report } from "../report.js";
+import { Bundle, bundled } from "./bundle.js";
 import { SigningLog, type LogJson } from "./log.js";
 import { Mirrors, type FolderOptions, type Mirror } from "./mirrors.js";
 
@@ -47,13 +48,17 @@ export class SigningFolder {
   /** Also those of keys that the node no longer has, which are kept as they are. */
   private readonly logs = new Map<Key, SigningLog>();
   private readonly mirrors: Mirrors;
+  /** Only this says what is trusted or retired. What was signed since it was written is in the bundle. */
   private readonly file: string;
+  private readonly bundle: Bundle;
+  private hasBundles = false;
 
   private constructor(
     private readonly options: FolderOptions,
     private readonly lock: ClassicLevel,
   ) {
     this.file = join(options.folder, "logs");
+    this.bundle = new Bundle(join(options.folder, `${options.genesis.slice(2, 18)}-running`));
     this.mirrors = new Mirrors(options);
   }
 
@@ -77,8 +82,10 @@ export class SigningFolder {
   private async load(): Promise<void> {
     const { keys, autoResume } = this.options;
     for (const log of await this.readLogs()) this.logs.set(log.key, log);
+    const missing = keys.filter((key) => !this.logs.has(key));
+    // A log whose bundle is lost or damaged is merely old, and its mirror has the rest (S10).
+    for (const logs of this.bundle.read()) for (const [key, log] of logs) this.log(key).absorb(log);
     for (const key of keys) {
-      const wasMissing = !this.logs.has(key);
       const log = this.log(key);
       await migrateMirror(this.mirrors, log);
       const mirror = this.mirrors.read(key);
@@ -88,9 +95,14 @@ export class SigningFolder {
       }
       if (doubt || !autoResume) log.trusted = false;
       if (mirror) log.absorb(mirror.log);
-      if (mirror?.log.retired && !wasMissing) log.retired = true;
+      if (mirror?.log.retired && !missing.includes(key)) log.retired = true;
     }
-    await this.mirrors.unbundle(await this.saveLogs());
+    await this.unbundle();
+  }
+
+  private async unbundle(): Promise<void> {
+    const copies = await this.saveLogs();
+    await Promise.all([this.bundle.remove(), this.mirrors.unbundle(copies)]);
   }
 
   private async readLogs(): Promise<SigningLog[]> {
@@ -112,7 +124,15 @@ export class SigningFolder {
 
   /** S1 */
   async save({ isExport = false } = {}): Promise<void> {
-    await this.mirrors.save(await this.saveLogs(), isExport);
+    const { bundle, mirrors, own } = this;
+    const contents = bundled(own);
+    if (mirrors.areCurrent(own)) {
+      await Promise.all([bundle.update(contents), mirrors.bundle.update(contents)]);
+      return;
+    }
+    this.hasBundles = true;
+    const copies = await this.saveLogs();
+    await Promise.all([bundle.create(contents), mirrors.save(copies, contents, isExport)]);
   }
 
   /** All keys share one file, so twenty keys cost one write. Gives the node's own, as saved. */
@@ -152,7 +172,7 @@ export class SigningFolder {
   }
 
   async close(): Promise<void> {
-    await this.mirrors.unbundle();
+    if (this.hasBundles) await this.unbundle();
     await this.lock.close();
   }
 }

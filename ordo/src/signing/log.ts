@@ -44,8 +44,9 @@ export class SigningLog {
     );
   }
 
-  holds({ kind, targetHash, targetNumber, ...position }: Ballot): boolean {
-    const own = this.find({ ...position, kind });
+  holds(vote: Ballot): boolean {
+    const { kind, targetHash, targetNumber } = vote;
+    const own = this.find(vote);
     return own?.kind === kind && own.targetHash === targetHash && own.targetNumber === targetNumber;
   }
 
@@ -139,7 +140,14 @@ export class SigningLog {
     this.recordClaims(other.claims);
   }
 
-  toJSON(): LogJson {
+  hasVotesOf({ floor, votes }: SigningLog): boolean {
+    const isAsLong = votes.length === this.votes.length;
+    return (
+      isAsLong && comparePositions(floor, this.floor) === 0 && votes.every((it) => this.holds(it))
+    );
+  }
+
+  withoutVotes(): Omit<LogJson, "floor" | "votes"> {
     return {
       key: this.key,
       trusted: this.trusted,
@@ -148,6 +156,12 @@ export class SigningLog {
       slots: this.slots,
       term: this.term,
       claims: this.claims,
+    };
+  }
+
+  toJSON(): LogJson {
+    return {
+      ...this.withoutVotes(),
       floor: { set: this.floor.setId, round: this.floor.round },
       votes: this.votes.map(({ setId, round, kind, targetHash, targetNumber }) => {
         return { set: setId, round, kind, hash: targetHash, number: targetNumber };

@@ -30,13 +30,11 @@ export interface FolderOptions {
 
 export class Mirrors {
   private readonly bundleName: string;
-  private readonly bundle: Bundle;
+  readonly bundle: Bundle;
   /** Each bundle is read once for all keys, and anew after a save. */
-  private readonly readBundles = new Map<string, Map<Key, LogJson>[]>();
+  private readonly readBundles = new Map<string, Map<Key, SigningLog>[]>();
   /** Each key's mark, as it was once its file named this node's bundle. */
   private readonly marks = new Map<Key, string>();
-  /** What the bundle holds, if this process has one. */
-  private bundled?: LogJson[];
 
   constructor(private readonly options: FolderOptions) {
     const { folder, genesis, keys, mirror } = options;
@@ -73,7 +71,7 @@ export class Mirrors {
         this.readBundles.get(name) ?? new Bundle(join(this.options.mirror, name)).read();
       this.readBundles.set(name, files);
       const copies = files.flatMap((logs) => logs.get(key) ?? []);
-      for (const copy of copies) mirror.log.absorb(SigningLog.fromJSON(copy));
+      for (const copy of copies) mirror.log.absorb(copy);
       mirror.isTorn ||= copies.length < files.length;
       if (copies.length > 0) mirror.bundles.push(name);
       else mirror.log.trusted = false;
@@ -81,26 +79,29 @@ export class Mirrors {
     return mirror;
   }
 
-  async save(logs: LogJson[], isExport: boolean): Promise<void> {
+  /** Whether each key's file names the bundle, and says what its log does of trust and retirement. */
+  areCurrent(logs: SigningLog[]): boolean {
+    return logs.every((log) => this.marks.get(log.key) === this.markOf(log));
+  }
+
+  /** Makes them current. `contents` are those of the bundle. */
+  async save(logs: LogJson[], contents: Buffer, isExport: boolean): Promise<void> {
     const stale = logs.filter((log) => this.marks.get(log.key) !== this.markOf(log));
-    this.bundled = logs;
-    if (stale.length === 0) return this.bundle.update(logs);
-    await this.bundle.create(logs);
+    await this.bundle.create(contents);
     this.readBundles.clear();
     await Promise.all(stale.map((log) => this.write(log, isExport, [this.bundleName])));
     for (const log of stale) this.marks.set(log.key, this.markOf(log));
   }
 
   /** At a start and at a clean stop, each key's own file becomes the whole of its mirror. */
-  async unbundle(logs = this.bundled): Promise<void> {
-    if (!logs) return;
+  async unbundle(logs: LogJson[]): Promise<void> {
     this.readBundles.clear();
     await Promise.all(logs.map((log) => this.write(log, false)));
     await this.bundle.remove();
   }
 
   /** It changes with the log's flags, and if another process replaces the key's file. */
-  private markOf({ key, trusted, retired }: LogJson): string {
+  private markOf({ key, trusted, retired }: LogJson | SigningLog): string {
     const file = statSync(this.file(key), { throwIfNoEntry: false });
     return [trusted, retired, file?.ino, file?.ctimeMs].join();
   }
