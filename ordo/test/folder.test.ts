@@ -368,7 +368,7 @@ test("the justifications outlast a save from a lower F, and a skip saves them", 
   function saveAt(change: number, number: number) {
     const tree = { finalized: { header: { number } } };
     const justifications = [change, number].map(justificationOf);
-    const node = { tree, rounds: { votes: () => [] }, position: { setId: 1, round: 1 } };
+    const node = { tree, rounds: { targets: () => [] }, position: { setId: 1, round: 1 } };
     return run((store) => store.save({ ...node, justifications } as unknown as Consensus));
   }
   assert.deepEqual(
@@ -389,11 +389,11 @@ test("the saved votes are those of the last save's two rounds, each once", async
   /** One process saves with so many of them held, for each count. Gives what the next one finds. */
   async function saving(...counts: number[]) {
     const store = await open();
+    const targets = [0, 1, 2, 3].map(() => ({ votes: new Map() }));
     for (const count of counts) {
       const tree = { finalized: { header: { number: 0 } }, standsFor() {} };
-      const rounds = {
-        votes: (round: number) => votes.slice(0, count).filter((it) => it.round === round),
-      };
+      votes.slice(0, count).forEach((vote, index) => targets[vote.round].votes.set(index, vote));
+      const rounds = { targets: (round: number) => [targets[round]] };
       await store.save({
         tree,
         rounds,

@@ -73,7 +73,7 @@ export const justificationWith = (header: typeof Header) =>
   });
 
 export type Justification = Decoded<typeof Justification>;
-export const Justification = justificationWith(Header);
+export const Justification = writtenOnce(justificationWith(Header));
 
 const BeatMessage = prefixed("tessera/beat", struct({ genesisHash: Hash, ...beat }));
 const PeerMessage = prefixed("tessera/peer", struct({ genesisHash: Hash, identity: Key }));

@@ -7,6 +7,8 @@ import type { Hash } from "../codec/block.js";
 import type { Vote } from "../codec/votes.js";
 import type { BlockTree, TreeBlock } from "./tree.js";
 
+const BITS: bigint[] = [];
+
 export interface Target {
   readonly hash: Hash;
   readonly number: number;
@@ -54,12 +56,16 @@ export class Poll {
   readonly byMember = new Map<number, Vote[]>();
   /** The members that have two. */
   readonly equivocators: number[] = [];
+  /** Hundreds of votes in a row name one target. */
+  private last?: Target;
   private decided?: { treeVersion: number; best: Decision | undefined };
 
   constructor(private readonly tree: BlockTree) {}
 
   target(hash: Hash, number: number): Target | undefined {
-    return this.targets.get(hash + number);
+    if (this.last?.hash !== hash || this.last.number !== number)
+      this.last = this.targets.get(hash + number);
+    return this.last;
   }
 
   hasRoomFor(member: number, vote: Vote): boolean {
@@ -70,13 +76,14 @@ export class Poll {
 
   hold(member: number, vote: Vote): void {
     const { targetHash: hash, targetNumber: number } = vote;
-    const target = this.target(hash, number) ?? { hash, number, votes: new Map(), members: 0n };
-    this.targets.set(hash + number, target);
+    if (!this.target(hash, number))
+      this.targets.set(hash + number, { hash, number, votes: new Map(), members: 0n });
+    const target = this.target(hash, number)!;
     target.votes.set(member, vote);
-    target.members |= 1n << BigInt(member);
-    const earlier = this.byMember.get(member) ?? [];
-    this.byMember.set(member, [...earlier, vote]);
-    if (earlier.length > 0) this.equivocators.push(member);
+    target.members |= BITS[member] ??= 1n << BigInt(member);
+    const earlier = this.byMember.get(member);
+    this.byMember.set(member, earlier ? [...earlier, vote] : [vote]);
+    if (earlier) this.equivocators.push(member);
     this.decided = undefined;
   }
 
@@ -122,7 +129,13 @@ export class Poll {
   }
 }
 
-const countOf = (members: bigint) => members.toString(2).replaceAll("0", "").length;
+function countOf(members: bigint): number {
+  let count = 0;
+  for (; members > 0n; members >>= 32n) {
+    for (let word = Number(BigInt.asIntN(32, members)); word !== 0; word &= word - 1) count++;
+  }
+  return count;
+}
 
 /** The prevotes or the precommits of a round, with the passes that count as those (F2). */
 export class Stage {

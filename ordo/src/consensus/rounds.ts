@@ -1,7 +1,7 @@
 /** The held votes of the current set (F2), and what each round shows (F4, F5). */
 
 import { KINDS, passOf, PRECOMMIT, PREVOTE, PROPOSAL, type Vote } from "../codec/votes.js";
-import { Poll, Stage } from "./poll.js";
+import { Poll, Stage, type Target } from "./poll.js";
 import type { ValidatorSet } from "./set.js";
 import type { BlockTree, TreeBlock } from "./tree.js";
 
@@ -35,6 +35,10 @@ export class Rounds {
   /** Ascending. */
   get held(): number[] {
     return [...this.polls.keys()].sort((a, b) => a - b);
+  }
+
+  targets(round: number): Target[] {
+    return (this.polls.get(round) ?? []).flatMap((poll) => [...poll.targets.values()]);
   }
 
   votes(round: number): Vote[] {
@@ -113,6 +117,7 @@ export class Rounds {
 
   /** D2: more than f members voted, in one round and kind, on a chain that this node rejected. */
   get alarm(): boolean {
+    if (!this.tree.hasRejected) return false;
     return [...this.polls.values()].flat().some((poll) => {
       const members = [...poll.targets.values()]
         .filter(({ hash }) => this.tree.live.get(hash)?.firstNotValid?.status === "rejected")

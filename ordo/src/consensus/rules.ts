@@ -197,10 +197,9 @@ function wake(node: Consensus): Firing | undefined {
 
 function propose(node: Consensus): Firing | undefined {
   const { rounds, tree } = node;
-  const primary = voters(node, PROPOSAL).filter((signer) => {
-    const isPrimary = signer.key === node.set.primary(rounds.current);
-    return isPrimary && !hasPrevoted(node, signer) && !signer.passesAt(node.position);
-  });
+  const signer = node.signer(node.set.primary(rounds.current));
+  if (!signer || hasPrevoted(node, signer) || signer.passesAt(node.position)) return undefined;
+  const primary = voters(node, PROPOSAL, [signer]);
   if (primary.length === 0 || node.wakeTimer === undefined) return undefined;
   const estimate = rounds.estimate(rounds.current - 1);
   if (estimate === tree.finalized || !tree.isUsable(estimate)) return undefined;
@@ -224,10 +223,11 @@ function prevote(node: Consensus): Firing | undefined {
 function precommit(node: Consensus): Firing | undefined {
   const { rounds, tree } = node;
   const round = rounds.current;
-  const signers = voters(node, PRECOMMIT).filter((signer) => hasPrevoted(node, signer));
-  const ghost = signers.length > 0 ? rounds.ghost(round) : undefined;
+  const ghost = rounds.ghost(round);
   if (!ghost || !tree.isUsable(ghost) || !ghost.reaches(rounds.estimate(round - 1)))
     return undefined;
+  const signers = voters(node, PRECOMMIT).filter((signer) => hasPrevoted(node, signer));
+  if (signers.length === 0) return undefined;
   const isAdvancing = tree.finalized.header.number > node.heights.h1;
   const isDue =
     rounds.isCompletable(round) ||
@@ -246,13 +246,13 @@ function leave(node: Consensus): Firing | undefined {
   return FIRED;
 }
 
-function voters(node: Consensus, kind: number): Signer[] {
+function voters(node: Consensus, kind: number, among = node.signers): Signer[] {
   const { set, position, slot } = node;
   if (slot < 0) return [];
   const next = { ...position, kind };
-  const able = node.signers.filter((signer) => {
+  const able = among.filter((signer) => {
     const { key, voting, log } = signer;
-    return voting && set.has(key) && !signer.isListening(node) && log.allows(next);
+    return voting && log.allows(next) && set.has(key) && !signer.isListening(node);
   });
   return able.length > 0 && isOpen(node) ? able : [];
 }

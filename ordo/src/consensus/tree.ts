@@ -37,6 +37,8 @@ export class TreeBlock {
   isOwn = false;
   /** The set that authors this block's children (B2). */
   nextAuthors: Key[] = [];
+  /** Those of them that were drawn for the last slot that was asked about. */
+  drawn?: { slot: number; authors: Key[] };
   /** The highest votable block on this block's chain (F3). */
   votable: TreeBlock = this;
   /** The lowest change block strictly between F and this block. */
@@ -102,6 +104,8 @@ export class BlockTree {
   version = 0;
   /** How many headers have been discarded because they do not pass (D3). */
   failures = 0;
+  /** In this process. */
+  hasRejected = false;
   /** F10: the highest target of a valid justification that waits for it. */
   provenNumber = 0;
   /** F10: the bodies that are off the head's chain have used up their budget. */
@@ -313,6 +317,7 @@ export class BlockTree {
     for (const block of pending) {
       if (block.status !== "whole" || !block.verdict || block.parent?.status !== "valid") continue;
       block.status = block.verdict;
+      this.hasRejected ||= block.verdict === "rejected";
       this.unexecuted.delete(block);
       const mayLead = this.isUsable(block) && this.hasOpened(block);
       if (mayLead && this.isBetter(block.header, this.head.header)) this.head = block;
@@ -340,7 +345,13 @@ export class BlockTree {
 
   /** The current slot's authors for a child of `parent`, by rank. */
   authorsOn(parent: TreeBlock): Key[] {
-    return authors(this.genesis, parent.nextAuthors, parent.header, this.clock.slot);
+    const { slot } = this.clock;
+    if (parent.drawn?.slot !== slot)
+      parent.drawn = {
+        slot,
+        authors: authors(this.genesis, parent.nextAuthors, parent.header, slot),
+      };
+    return parent.drawn.authors;
   }
 
   /** B8, in the current slot. */

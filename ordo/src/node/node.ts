@@ -152,8 +152,7 @@ export class Node extends Core {
         this.isInEffect = true;
         // A vote takes many turns of the event loop to get through the disk.
         this.giveWay(true);
-        if (effect.type !== "voted" && effect.type !== "beat") this.publish();
-        await this.carryOut(effect);
+        await this.publishAround(effect);
         this.now();
       }
       this.isInEffect = false;
@@ -171,6 +170,16 @@ export class Node extends Core {
       this.giveWay(this.executor.isPressed);
     } while (this.hasInput);
     this.firing = undefined;
+  }
+
+  /** Listeners take long over a new head, so the disk begins first on what the vote for it needs. */
+  private publishAround(effect: Effect): Promise<unknown> {
+    if (effect.type === "saveRounds") {
+      const published = new Promise(process.nextTick).then(() => this.publish());
+      return Promise.all([this.carryOut(effect), published]);
+    }
+    if (effect.type !== "voted" && effect.type !== "beat") this.publish();
+    return this.carryOut(effect);
   }
 
   private giveWay(isPressed: boolean): void {
@@ -249,7 +258,7 @@ export class Node extends Core {
       const { enacted } = blocks.route(told.finalized, tree.finalized.header);
       told.finalized = tree.finalized.header;
       for (const { hash } of enacted) blocks.note(hash, "finalized");
-      const justification = this.store.justification(told.finalized.hash)!;
+      const justification = this.consensus.justifications.at(-1)!;
       const millis = this.now() - this.consensus.slots.start(told.finalized.slot);
       const when = `in round ${justification.round}, ${millis} ms after its slot began`;
       report(`finalized ${describe(told.finalized)} ${when}`);

@@ -17,7 +17,7 @@ export class Reports {
   /** The evidence that the program has accepted, and has not yet acted on. */
   private readonly offences = new Map<Key, Transaction>();
   private readonly shown = new WeakSet<Vote>();
-  private voting: Signer[] = [];
+  private voting = new Set<Signer>();
   private finalized?: { header: Header; period: number | undefined };
 
   constructor(private readonly node: Core & { blocks: Blocks }) {}
@@ -46,10 +46,12 @@ export class Reports {
     const isPresent = (signer: Signer) => signer.voting || awaitsSeat(signer);
     const voting = consensus.expiry.hasExpired ? [] : consensus.signers.filter(isPresent);
     for (const signer of period ? voting : []) {
-      const isDue = !this.voting.includes(signer) || hasReached(fromHex(signer.key).readUInt32LE());
+      const isDue =
+        !this.voting.has(signer) ||
+        (header.number > before && hasReached(fromHex(signer.key).readUInt32LE()));
       if (isDue) void this.reportPresence(signer.key, header);
     }
-    this.voting = voting;
+    this.voting = new Set(voting);
     for (const [key, evidence] of hasReached(0) ? this.offences : []) this.offer(key, evidence);
     for (const { equivocators, byMember } of [...consensus.rounds.polls.values()].flat()) {
       for (const member of equivocators) this.noteVotes(byMember.get(member)!);

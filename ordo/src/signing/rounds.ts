@@ -6,12 +6,17 @@
 import { Database } from "../chain/database.js";
 import type { ChainStore } from "../chain/store.js";
 import { Body, Header, type Hash } from "../codec/block.js";
-import { struct, u32, u64, vec } from "../codec/scale.js";
-import { Justification, Vote, type Ballot } from "../codec/votes.js";
+import { compact, encode, struct, u32, u64, vec, type Codec } from "../codec/scale.js";
+import { Justification, Vote, voteMessage, type Ballot } from "../codec/votes.js";
 import { toSave, type Consensus, type SavedRounds } from "../consensus/consensus.js";
+import type { Target } from "../consensus/poll.js";
 import { comparePositions, type Position } from "../consensus/set.js";
 import type { BlockTree } from "../consensus/tree.js";
 import { makeFolder } from "../disk.js";
+
+/** E8 */
+const BALLOT_BYTES = 53;
+const VOTE_BYTES = BALLOT_BYTES + 32 + 64;
 
 /** Blocks have records of their own, which last longer. So do votes, of which it holds the rest. */
 const LastSave = struct({
@@ -21,7 +26,22 @@ const LastSave = struct({
 });
 
 /** Of one round. Each save adds those that are new, since 600 members' votes of two rounds are 360 kB. */
-const Votes = vec(Vote);
+const Votes: Codec<Vote[]> = {
+  read: vec(Vote).read,
+  // Field by field, this would take longer than the sync that follows it.
+  write(votes) {
+    const count = encode(compact, votes.length);
+    const whole = Buffer.allocUnsafe(count.length + VOTE_BYTES * votes.length);
+    let at = count.copy(whole);
+    for (const vote of votes) {
+      whole.set(voteMessage(vote), at);
+      whole.write(vote.key.slice(2), at + BALLOT_BYTES, "hex");
+      at += VOTE_BYTES;
+      whole.set(vote.signature, at - vote.signature.length);
+    }
+    return whole;
+  },
+};
 
 /** They change only with F, so they have a record of their own too. */
 const Justifications = vec(Justification);
@@ -33,15 +53,8 @@ const ADVICE =
   "Delete that folder. If finality is stalled, its round may then need other nodes to end";
 
 /** The headers that these votes need, if they stand for a block. No other vote has been counted. */
-function needed(tree: BlockTree, ballots: Ballot[]): Set<Header> {
-  const firsts = ballots.filter(({ targetHash, targetNumber }, index) => {
-    return (
-      targetHash !== ballots[index - 1]?.targetHash ||
-      targetNumber !== ballots[index - 1].targetNumber
-    );
-  });
-  const targets = new Map(firsts.map((it) => [it.targetHash + it.targetNumber, it]));
-  const chains = [...targets.values()].map(({ targetHash: hash, targetNumber: number }) => {
+function needed(tree: BlockTree, targets: Pick<Target, "hash" | "number">[]): Set<Header> {
+  const chains = targets.map(({ hash, number }) => {
     return tree.standsFor(hash, number) ? [...tree.needs(hash, number)] : [];
   });
   return new Set(chains.flat());
@@ -54,7 +67,8 @@ export class RoundsStore {
   private readonly blocks = new Map<Hash, Saved>();
   /** The round of each record of votes, by its key. An earlier process's have none. */
   private readonly voteRecords = new Map<string, Position | undefined>();
-  private readonly savedVotes = new WeakSet<Vote>();
+  /** How many of each one's votes are saved. Those came first. */
+  private readonly savedCounts = new WeakMap<Target, number>();
   private nextRecord = 0;
   private number = 0;
   private lastJustification?: Justification;
@@ -109,8 +123,10 @@ export class RoundsStore {
     const { number } = tree.finalized.header;
     // It would lose what takes the node back to where it was.
     if (number < this.number) return;
-    const votes = [position.round - 1, position.round].flatMap((round) => rounds.votes(round));
-    const headers = needed(tree, ballot ? [ballot, ...votes] : votes);
+    const targets = [position.round - 1, position.round].flatMap((round) => rounds.targets(round));
+    const own = ballot ? [{ hash: ballot.targetHash, number: ballot.targetNumber }] : [];
+    const headers = needed(tree, [...own, ...targets]);
+    const votes = ([] as Vote[]).concat(...targets.map((target) => this.takeUnsaved(target)));
     for (const header of headers) if (this.saveBlock(header, tree)) await database.keepUp();
     this.writeLast({ number, position, votes, justifications: toSave(node) });
     const hashes = new Set([...headers].map(({ hash }) => hash));
@@ -121,6 +137,12 @@ export class RoundsStore {
       for (const part of ["header", "body"]) database.delete(`${part}/${hash}`);
     }
     await database.flush();
+  }
+
+  private takeUnsaved(target: Target): Vote[] {
+    const saved = this.savedCounts.get(target) ?? 0;
+    this.savedCounts.set(target, target.votes.size);
+    return [...target.votes.values()].slice(saved);
   }
 
   /** S12 */
@@ -134,7 +156,7 @@ export class RoundsStore {
     await this.database.flush();
   }
 
-  /** All these records go to disk in one batch. */
+  /** All these records go to disk in one batch. `votes` are those that no record has yet. */
   private writeLast({ justifications, votes, ...last }: Omit<SavedRounds, "blocks">): void {
     this.database.write(LastSave, "last", { ...last, votes: [] });
     this.writeVotes(last.position, votes);
@@ -146,19 +168,18 @@ export class RoundsStore {
   }
 
   private writeVotes({ setId, round: current }: Position, votes: Vote[]): void {
-    const { database, savedVotes, voteRecords } = this;
+    const { database, voteRecords } = this;
     for (const [key, position] of voteRecords) {
       if (position?.setId === setId && position.round >= current - 1) continue;
       voteRecords.delete(key);
       database.delete(key);
     }
     for (const round of [current - 1, current]) {
-      const added = votes.filter((vote) => vote.round === round && !savedVotes.has(vote));
+      const added = votes.filter((vote) => vote.round === round);
       if (added.length === 0) continue;
       const key = `votes/${String(this.nextRecord++).padStart(15, "0")}`;
       database.write(Votes, key, added);
       voteRecords.set(key, { setId, round });
-      for (const vote of added) savedVotes.add(vote);
     }
   }
 
