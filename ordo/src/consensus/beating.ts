@@ -53,7 +53,9 @@ function valueToSend(
   mustAnswer: boolean,
 ): Challenge | undefined {
   const { clock, heartbeats, slots, tree } = node;
-  const { lastBeat } = signer;
+  const { lastBeat, shownAtTimer = -Infinity } = signer;
+  // One of a later slot would hide a twin's answer to the first (S7.2).
+  if (!signer.admitted && clock.timer < shownAtTimer + 2 * slots.T && !mustAnswer) return undefined;
   const own = signer.claimant!.value ?? node.challenge;
   if (signer.hasUnsentClaim && heartbeats.of(signer.key).length <= 1) return own;
   if (lastBeat?.slot === slot) return undefined;

@@ -244,7 +244,13 @@ const LOCAL: Stories = {
     return s.give(s.child(a, 5), "valid", { head: a });
   },
 
-  "B1.1: in a stall, a heartbeat that is near the wall clock ends sitting out": (s, _, a) => {
+    "B1.1: the slot of F is no sign of a new time": (s, genesis) => {
+    const ahead = s.child(genesis, 14);
+    s.start({ own: [0] }).tick(10, 0, { signed: s.beats([0], 10) });
+    return s.valid(ahead).finalize(ahead, 1).tick(13).jump(600, 4 * T);
+  },
+
+"B1.1: in a stall, a heartbeat that is near the wall clock ends sitting out": (s, _, a) => {
     sittingOut(s, a, 0).tick(604, 3 * T);
     s.heartbeats([...s.beats([1], 607), ...s.beats([2], 601), ...s.beats([3], 4)]);
     return s.heartbeats(s.asks([1], 606), { signed: s.beats([0], 604, { head: a }) });
@@ -434,7 +440,7 @@ const JUMPS: Stories = {
 
   "S7: after a jump back, a key beats in the earlier slot": (s) => {
     s.start({ own: [0], now: timeOf(600) }, { signed: s.asks([0], 600) });
-    return s.jump(1, 3 * T, { signed: s.asks([0], 1) });
+    return s.tick(600, 2 * T).jump(1, 3 * T, { signed: s.asks([0], 1) });
   },
 
   "B1: the chain clock runs at 15/16": (s) => {

@@ -73,8 +73,19 @@ export const TWINS: Stories = {
   "S6.2: a member that is not admitted listens for 2T after it has shown itself": (s, _, head) => {
     launched(s, 5 * T)
       .valid(head)
-      .tick(1, 0, { signed: s.beats([0], 1, { head, challenge: FIRST }) });
-    return s.tick(1, T - 1).tick(1, T, { signed: s.prevotes([0], 1, head) });
+      .tick(1);
+const signed = [...s.beats([0], 1, { head, challenge: FIRST }), ...s.prevotes([0], 1, head)];
+return s.tick(1, T - 1).tick(1, T, { signed });
+  },
+  "S7.1: a key that awaits a twin's answer signs no heartbeat that would hide it": (s, genesis) => {
+    const head = s.fresh(genesis, 8);
+    s.start({ own: [0], now: timeOf(8, -T) }, { signed: s.asks([0], 7) });
+    s.tick(8)
+      .valid(head)
+      .heartbeats(s.beats(OTHERS, 8, { head }))
+      .tick(8, T / 2);
+    s.heartbeats(s.beats([0], 7, { challenge: MORE }), { signed: s.asks([0], 8, { head }) });
+    return s.tick(8, T, { voting: [] });
   },
   "S6.2: and for 2U after it has heard a twin": heardAtLaunch(VOTING, true),
   "S6.2: also a silent one": heardAtLaunch(TRUSTED, true),
