@@ -141,6 +141,10 @@ public final class HeartbeatSender {
   /** S7.1's table. Null if the key is not to beat now. */
   private @Nullable Challenge valueFor(
       LocalValidator own, boolean isLowest, long slot, boolean mustAnswer) {
+    // A heartbeat of a later slot would hide a twin's answer, here and on every relay (S7.2).
+    if (!own.isAdmitted() && !mustAnswer && clock.timerMillis() < own.listening.answeredMillis()) {
+      return null;
+    }
     if (own.claimant.claim() instanceof Claim claim
         && !claim.equals(own.sentClaim)
         && heartbeats.of(own.key).size() <= 1) {

@@ -82,6 +82,11 @@ final class Listening {
     return timerMillis < provedUntilMillis;
   }
 
+  /** By then a twin has answered the heartbeat that showed the key. */
+  long answeredMillis() {
+    return shownMillis == NEVER ? LONG_AGO : shownMillis + answerMillis;
+  }
+
   /** Peers ignore a non-member's heartbeat until their own heads have reached its set. */
   long endMillis(boolean isMember) {
     return Math.max(shownMillis + (isMember ? answerMillis : twoBeatsMillis), heardUntilMillis);

@@ -177,12 +177,13 @@ public final class LocalValidators {
     }
   }
 
-  /** When, on the timer, a key may next stop listening or yielding. */
+  /** When, on the timer, a key may next beat again, or stop listening or yielding. */
   public long nextWaitMillis() {
     long next = Long.MAX_VALUE;
     for (LocalValidator own : active()) {
       if (!own.isAdmitted()) {
         next = Math.min(next, upcoming(own.listening.endMillis(isMember(own))));
+        next = Math.min(next, upcoming(own.listening.answeredMillis()));
         next = Math.min(next, upcoming(own.listening.yieldsUntilMillis()));
       }
     }

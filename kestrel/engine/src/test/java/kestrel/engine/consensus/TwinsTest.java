@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
+import kestrel.engine.api.EngineLimits;
+import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
@@ -43,6 +45,27 @@ class TwinsTest {
 
     story.at(story.now + 1);
     assertThat(story.cast).isNotEmpty();
+  }
+
+  /** A twin whose clock is behind is heard only by its answers, which a later heartbeat hides. */
+  @ParameterizedTest
+  @ValueSource(longs = {Story.T, 2 * Story.SLOT})
+  void aKeyDoesNotHideItsTwinsAnswerBehindItsOwnNextHeartbeat(long gossipMillis) {
+    var timings = new ChainParams.Timings(gossipMillis, Story.T, Story.SLOT);
+    Story story = new Story(EngineLimits.NODE, timings, 4, 0);
+    long shownMillis = Story.PARAMS.slotStartMillis(8) - gossipMillis;
+    story.now = shownMillis;
+    story.restart();
+    long shownSlot = story.beats.getLast().beat().slot();
+    story.now = Story.PARAMS.slotStartMillis(8);
+    story.valid(story.block(story.genesis, 8));
+    story.beat(1, 2, 3);
+
+    story.at(shownMillis + 3 * gossipMillis / 2);
+    story.beatIn(shownSlot, 0);
+    story.at(shownMillis + 2 * gossipMillis);
+
+    assertThat(story.cast).isEmpty();
   }
 
   @Test
