@@ -244,13 +244,17 @@ const LOCAL: Stories = {
     return s.give(s.child(a, 5), "valid", { head: a });
   },
 
-    "B1.1: the slot of F is no sign of a new time": (s, genesis) => {
+  "B1.1: the slot of F is no sign of a new time": (s, genesis) => {
     const ahead = s.child(genesis, 14);
     s.start({ own: [0] }).tick(10, 0, { signed: s.beats([0], 10) });
-    return s.valid(ahead).finalize(ahead, 1).tick(13).jump(600, 4 * T);
+    return s
+      .valid(ahead)
+      .finalize(ahead, 1)
+      .tick(13)
+      .jump(600, 4 * T);
   },
 
-"B1.1: in a stall, a heartbeat that is near the wall clock ends sitting out": (s, _, a) => {
+  "B1.1: in a stall, a heartbeat that is near the wall clock ends sitting out": (s, _, a) => {
     sittingOut(s, a, 0).tick(604, 3 * T);
     s.heartbeats([...s.beats([1], 607), ...s.beats([2], 601), ...s.beats([3], 4)]);
     return s.heartbeats(s.asks([1], 606), { signed: s.beats([0], 604, { head: a }) });

@@ -74,8 +74,8 @@ export const TWINS: Stories = {
     launched(s, 5 * T)
       .valid(head)
       .tick(1);
-const signed = [...s.beats([0], 1, { head, challenge: FIRST }), ...s.prevotes([0], 1, head)];
-return s.tick(1, T - 1).tick(1, T, { signed });
+    const signed = [...s.beats([0], 1, { head, challenge: FIRST }), ...s.prevotes([0], 1, head)];
+    return s.tick(1, T - 1).tick(1, T, { signed });
   },
   "S7.1: a key that awaits a twin's answer signs no heartbeat that would hide it": (s, genesis) => {
     const head = s.fresh(genesis, 8);
