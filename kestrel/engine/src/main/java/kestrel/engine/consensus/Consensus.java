@@ -489,10 +489,12 @@ public final class Consensus implements SyncView, SyncInputs {
 
   private long highestSlotHeard() {
     return LongStream.concat(
-            tree.blocks().stream().mapToLong(block -> block.header.slot()),
+            tree.blocks().stream()
+                .filter(block -> !block.isFinalized())
+                .mapToLong(block -> block.header.slot()),
             heartbeats.all().stream().mapToLong(heartbeat -> heartbeat.beat().slot()))
         .max()
-        .orElseThrow();
+        .orElse(0);
   }
 
   /** Returns those that are newly held. */
