@@ -3,15 +3,31 @@
 Why Tessera and Kestrel are the way they are. Each file holds one decision or one bug: the problem
 and how we knew of it, the options with their numbers, the choice, and what failed on the way.
 
+Begin with the current page of each large design.
+
+| Design | Page |
+|---|---|
+| Finality in one round of votes after each block | [Voting at once](fast-finality.md) |
+| Which process holds a key | [Terms](terms.md) |
+| Two clients behind one signer | [Pairs](pairs.md) |
+| Losing no payment | [One record for each nonce](one-record-for-each-nonce.md) |
+| Executing a block before it comes | [Replaying calls](replaying-calls.md) |
+| The state on disk | [Rows as patches](rows-as-patches.md) |
+| Who is sent what | [Routes](routes.md) |
+| Finality in a second | [The fast preset](fast-preset.md) |
+
+## Decisions
+
 | About | Entries |
 |---|---|
-| The aim | [The main job](main-job-and-target.md), [the spec first](spec-first.md), [why it was amended](spec-amendments.md), [public formats](public-formats.md) |
+| The aim | [The main job](main-job-and-target.md), [the spec first](spec-first.md), [why it was amended](spec-amendments.md), [public formats](public-formats.md), [parting the spec](parting-the-spec.md) |
 | Finality | [Voting at once](fast-finality.md), [backup authors](backup-authors.md), [which backup goes next](voters-first.md), [counting votes](counting-votes.md), [how far a vote reaches](reach.md), [vote gossip](vote-gossip.md), [overload](overload.md), [conflicting finality](conflicting-finality.md) |
 | Never signing twice | [Deleting the waits](deleting-the-waits.md), [coming back](coming-back.md), [freshness by challenge](freshness-by-challenge.md), [wrong clocks](wrong-clocks.md), [chain clocks that part](parted-clocks.md), [which clock to believe](confirmed-time.md), [hearing a twin](twins.md), [keeping what a vote needs](saved-rounds.md), [the order of signing](signing-order.md), [switching and shadowing](switching-and-shadowing.md), [a vote that nobody had](own-votes-dropped.md), [two nodes behind one signer](pairs.md), [a log in any order](signing-in-any-order.md), [a node answers every wish](pairs-answer-every-wish.md), [pairs against generated bugs](pairs-mutants.md), [terms](terms.md), [claims in pairs](claims-in-pairs.md) |
 | Execution | [The program](the-program.md), [the sandbox](sandbox.md), [the allocator](bump-allocator.md), [outcomes](outcomes-not-events.md), [fuel prices](fuel-prices.md), [fees in a flood](fees-in-a-flood.md), [running ahead](running-ahead.md), [replaying calls](replaying-calls.md), [confirming a rejection](confirming-a-rejection.md), [large blocks](large-blocks.md), [building the stake](building-stake.md), [a roll call before each handover](roll-call.md), [a wallet's questions](queries.md) |
 | The node | [The layout](layout.md), [the loop and the pool](pool-and-loop.md), [stepping the real node](stepping-the-node.md), [what a full pool keeps](fair-pool.md), [who waits after a lost slot](sharing-a-queue.md), [saving what was accepted](accepted-transactions.md), [keeping it until it is final](accepted-means-kept.md), [a share for each address](rpc-shares.md), [sync](sync-without-modes.md), [prices for peers](prices.md), [blocks in slots far ahead](far-slots.md), [joining](joining.md), [what a join trusts](what-a-join-trusts.md), [a chain that went back](chain-gone-back.md), [the state's layout](state-layout.md), [row files](row-files.md), [forgetting blocks](forgetting-blocks.md), [serving crowds](serving-crowds.md), [measuring it](measuring-the-real-node.md), [starting together](starting-together.md), [one record for each nonce](one-record-for-each-nonce.md), [features in the greeting](features-in-the-greeting.md), [the operator's listener](operator-listener.md), [stored formats](stored-formats.md) |
 | Speed | [The fast preset](fast-preset.md), [routes](routes.md), [short queues](short-queues.md), [the cost of an event](cost-of-an-event.md), [signatures in lanes](signatures-in-lanes.md), [submissions in groups](submissions-in-groups.md), [each call once](each-call-once.md), [rows as patches](rows-as-patches.md), [updating rows in place](updating-rows-in-place.md), [the syncs of a vote](syncs-of-a-vote.md) |
-| Operators, exchanges and wallets | [Pinned peers](pinned-peers.md), [public RPC](public-rpc.md), [archives and snapshots](archives-and-snapshots.md), [the light client](light-client.md) |
+| Operators, exchanges and wallets | [Pinned peers](pinned-peers.md), [public RPC](public-rpc.md), [archives and snapshots](archives-and-snapshots.md), [the light client](light-client.md), [substitutes](substitutes.md), [programs in Rust](rust-programs.md) |
+| Records | [Past changes](past-changes.md), [past results](past-results.md), [the known faults in detail](known-faults.md) |
 | Testing, and what it found | [Differential runs](differential-runs.md), [disagreements](disagreements.md), [the simulator](simulator.md), [its liars and excuses](liars-in-the-simulator.md), [a bug in the JIT](jit-bug.md), [scenarios](fault-testing.md), [the history checker](history-checker.md), [the model of stake](modelling-stake.md), [the audit](audit.md), [a cold reading](cold-reading.md), [attacks](attacks.md), [the same, four hops deep](four-hops.md), [real syncs](real-syncs.md), [past checks of the promises](past-checks-of-the-promises.md), [mutation testing](mutation-testing.md), [one pool of cores](test-runner.md), [rolling upgrades](rolling-upgrades.md), [benchmarks that run](benchmarks-that-run.md), [restated tests](restated-tests.md) |
 | Ordo | [Its language](ordo-language.md), [its node](ordo-node.md), [its database](ordo-leveldb.md), [its pages](ordo-pages.md), [its speed](ordo-speed.md), [the cost of its votes](ordo-voting.md), [its units of time](ordo-units.md), [its pinned peers](ordo-pins.md), [on a slow link](ordo-slow-link.md), [its review](ordo-review.md), [its clocks](ordo-clocks.md), [its prices](ordo-prices.md), [under overload](ordo-overload.md), [its costliest blocks](ordo-costs.md), [checking programs](ordo-validity.md), [behind a signer](ordo-pairs.md), [generated bugs](ordo-mutants.md), [unproven claims](ordo-claims.md), [accepted transactions](ordo-accepted.md), [a hostile reading](ordo-hostile-reading.md), [its records](ordo-records.md), [its claims](ordo-terms.md) |
 
@@ -27,7 +43,7 @@ choices, and are no claim about how Kestrel performs.
 
 ## Bugs
 
-Each says how the bug showed, what caused it, the fix and its cost, and the test. [The README](../README.md#known-issues) says which are still open.
+Each says how the bug showed, what caused it, the fix and its cost, and the test. [The known issues](../docs/known-issues.md) say which are still open.
 
 | About | Entries |
 |---|---|

@@ -45,7 +45,7 @@ So each refuses the other, and says which to upgrade. In the order node, signer,
 **A restarted key's time to seal** stays six slots after its admission. Its log may be a copy, and the original may be cut off with a whole lease left. A shorter lease would shorten the wait, but members would then have to beat from a lag that a slow round reaches.
 Its time to vote fell, since a new claim is now sent at once, and an admitted key does not listen.
 
-**The stall that takes f liars** is closed by the withdrawal while the standby runs. If the standby is lost too, the old machine cannot tell that from a standby that was admitted and voted, with the proof held by a liar. That is [the second case that no design can close](../docs/security.md#what-no-design-can-close).
+**The stall that takes f liars** is closed by the withdrawal while the standby runs. If the standby is lost too, the old machine cannot tell that from a standby that was admitted and voted, with the proof held by a liar. That is [the second case that no design can close](../docs/limits.md#signing).
 
 ## What went wrong
 

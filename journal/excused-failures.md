@@ -12,7 +12,7 @@
 | `tipping-transfers`, `backdated` and `transfers` did not judge ordinary payments | They do, by the bounds of the other floods, and are expected to fail: see [transfer-flood](transfer-flood.md) |
 | `accepted-is-kept` excused a loss if blocks were full or the run ended, and any drop after 64 blocks | At the end the lab asks each node for the next nonce of every sender that it still owes. A node that gives out an accepted transaction's own nonce has lost it. A drop is excused only if the program refused the transaction |
 
-One run of `all-faults`, with seed 1 on eight shared cores, lost nothing and had no violation. It missed its bound on the price, which never rose: [a known issue](../docs/known-issues.md#fees-and-floods). The three floods have not been run again.
+One run of `all-faults`, with seed 1 on eight shared cores, lost nothing and had no violation. It missed its bound on the price, which never rose: [a known issue](known-faults.md#fees-and-floods). The three floods have not been run again.
 
 A loss can still pass that check if it lies behind a gap, or if its node is down at the end. The report counts both.
 

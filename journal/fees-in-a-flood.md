@@ -62,7 +62,7 @@ A payment that outbid the flood took 8 s under every design.
 - **A ceiling alone is not enough,** though it is what we set out to build. It bounds the fee, and leaves the order to tips, so one unit still goes before every stock wallet. It even passes twice the quote, since the price can move between the quote and the birth.
 - **A higher price is not a newer one.** In the auction, a backlog signed at the peak outranks what is signed after the price has fallen, and holds the price up while it drains. So the rank counts the price's *changes*, and not its height.
 - **No fee rule tells a busy wallet from a bot** when both sign at today's price. With more senders than places, each gets one turn at most, and a wallet that sends three payments a slot falls behind for good. Those are the 20% in the first table.
-  What does tell them apart is what they pay for what they take: a transfer pays about twice as much for a unit of weight as a put. Hence the lead. It does nothing against a flood of transfers, which remains [a known issue](../docs/known-issues.md#fees-and-floods).
+  What does tell them apart is what they pay for what they take: a transfer pays about twice as much for a unit of weight as a put. Hence the lead. It does nothing against a flood of transfers, which remains [a known issue](known-faults.md#fees-and-floods).
 - **The choice costs something after an outage.** A block that drains old transactions is not busy, and so uses up the credit for lost slots. The price then rises six steps, to 1.75, where the queue stops counting as today's demand. The two simpler rules stay at 1.
 
 ## What a write pays

@@ -611,7 +611,7 @@ Both clients changed between these commits, and only `deep-reorg` ran at the las
 | `deep-reorg` | 91721 | `8284eabd` | Passed, with a reorg of 56 blocks and an orphaned upgrade |
 | `all-faults` | 91711 | `f85763de` | Passed, with a stall of 104 blocks. 8,173 accepted transactions were finalized. Some 1,200 more were replaced, outrun by a rival or an expiry, or refused by the program |
 | `stake`, `wallets` | 91712, 91713 | `f85763de` | Passed |
-| `all-faults` | 91701 | `ee2cfe67` | **Failed**, with no violation: the price peaked at 1.5, where the scenario asks for 2. Short blocks and transfers with no expiry kept the flood from moving it at first, and then its own old backlog did. That is [a known issue](../docs/known-issues.md#fees-and-floods) |
+| `all-faults` | 91701 | `ee2cfe67` | **Failed**, with no violation: the price peaked at 1.5, where the scenario asks for 2. Short blocks and transfers with no expiry kept the flood from moving it at first, and then its own old backlog did. That is [a known issue](known-faults.md#fees-and-floods) |
 | `clock-faults`, `pairs-signer`, `old-disk`, `accepted-then-killed`, `evicted-handover`, `led-restart`, `accepted-then-killed-ordo` | 91702 to 91708, in that order | `ee2cfe67` | Passed |
 | `accepted-then-resynced` | 1, twice | `4176caa9` or just after, then `ee2cfe67` | The first **failed** check 13: finality took 7.0 s to return, against 5.6. The validator had no start cache, shared its cores with another network, and took 5.6 s to start. With the cache and its own cores, it passed |
 
@@ -637,7 +637,7 @@ Earlier the same day there were these, also with no violation.
 
 | Scenario | Seeds | Commit | Result |
 |---|---|---|---|
-| `all-faults`, first form | 74101 | `17202de6`, with the new checks | **Failed** two bounds. Its count of lost transactions took in rivals and expired payments. And its wallets with no expiry kept the flood from moving the price, which is [a known issue](../docs/known-issues.md#fees-and-floods); they now tip |
+| `all-faults`, first form | 74101 | `17202de6`, with the new checks | **Failed** two bounds. Its count of lost transactions took in rivals and expired payments. And its wallets with no expiry kept the flood from moving the price, which is [a known issue](known-faults.md#fees-and-floods); they now tip |
 | `blackouts` | 74102 | The same | Passed, with five cuts |
 | `all-faults` | 74103 | `6d8610f8` | Passed |
 | `pairs-signer`, `clock-faults`, `old-disk`, `switch-client`, `stake`, `bad-disk`, `divergence-halt` | 74111 to 74117 | `6d8610f8` | Passed |

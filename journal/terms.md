@@ -58,7 +58,7 @@ If the new process is gone, nobody can give that word. The node then reports `ha
 
 ## What no design can close
 
-[The page of limits](../docs/security.md#what-no-design-can-close) has the three cases, each with its proof. `FailoverTest` keeps the third as an expected failure.
+[The page of limits](../docs/limits.md#signing) has the three cases, each with its proof. `FailoverTest` keeps the third as an expected failure.
 
 ## What each part gains
 

@@ -93,11 +93,11 @@ test("neither code nor the spec cites a rule that does not exist", () => {
   assert.deepEqual(unknown, []);
 });
 
-test("every link into the spec, or out of it, leads somewhere", () => {
+test("every link outside the journal, or from it into the spec, leads somewhere", () => {
   const broken = pages.flatMap((page) =>
     matchesIn(page, LINK).flatMap(([link, path, anchor]) => {
       const target = path ? join(dirname(page), path) : page;
-      if (!page.startsWith("spec/") && !target.startsWith("spec/")) return [];
+      if (page.startsWith("journal/") && !target.startsWith("spec/")) return [];
       const isThere =
         existsSync(join(ROOT, target)) && (!anchor || anchorsIn(target).includes(anchor));
       return isThere ? [] : [`${link.slice(1)} in ${page}`];
