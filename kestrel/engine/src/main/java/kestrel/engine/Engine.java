@@ -39,6 +39,7 @@ public final class Engine {
   private final Consensus consensus;
   private final MessageRouter protocol;
   private final Key identity;
+  private final Invariants invariants;
 
   /** The bodies that this node has built, by root, until their headers are sealed. */
   private final Map<Hash, Body> built = new BoundedMap<>(2);
@@ -63,6 +64,7 @@ public final class Engine {
   private Engine(Consensus consensus, NetworkSettings settings, RandomGenerator random) {
     this.consensus = consensus;
     this.identity = settings.identity();
+    this.invariants = new Invariants(consensus.checkpoint().header().id());
     this.protocol = new MessageRouter(consensus, settings, random);
   }
 
@@ -142,7 +144,10 @@ public final class Engine {
       case Event.Finalized done -> complete(() -> finalized(done));
       case Event.OfPair _ -> complete(() -> arrived(arrivals));
     }
-    return protocol.finish();
+    List<Effect> effects = protocol.finish();
+    invariants.check(
+        consensus.checkpoint().header().id(), consensus.position(), consensus.head().number());
+    return effects;
   }
 
   /** When a tick is next due, which may be in the past. Every event can change it. */
