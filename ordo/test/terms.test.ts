@@ -122,3 +122,12 @@ test("history trust raises the term above the stored blocks, and the key is admi
   assert.equal(term, termAbove(baseOf(term) + 1));
   assert.ok(baseOf(await newTerm(node.start(), term)) > baseOf(term));
 });
+
+test("with auto_resume off, a start untrusts a log, and a command does not", async (context) => {
+  const settings = { seed_file: "seeds.txt", mirror: "mirror", auto_resume: false };
+  const node = testnet(context, 2).add([0], {}, {}, settings);
+  node.command("history", "trust");
+  const file = join(node.folder, "history.json");
+  assert.match(node.command("history", "export", "--file", file).stdout, /: trusted, retired/);
+  assert.equal((await node.start().reaches("it answers", () => true)).keys[0].trusted, false);
+});

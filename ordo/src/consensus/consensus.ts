@@ -106,6 +106,8 @@ export class Consensus {
   isReading = () => false;
   /** G8 */
   isRejoinedDue = () => false;
+  /** It is on a real network, and is no script. */
+  isRunning = false;
   caughtUp = false;
   /** It was caught up by a launch, so its challenge need never be echoed. */
   private isLaunched = false;

@@ -17,6 +17,7 @@ import { maySeal } from "./seals.js";
 import { comparePositions } from "./set.js";
 import type { TreeBlock } from "./tree.js";
 import type { Effect, Firing } from "./effects.js";
+import { awaitsParent, awaitsRival } from "./lateness.js";
 
 type Cast = { signer: Signer; ballot: Ballot };
 type Rule = (node: Consensus) => Firing | undefined;
@@ -127,6 +128,7 @@ function author(node: Consensus): Firing | undefined {
   const { slot, tree } = node;
   if (node.duty?.isWished && node.duty.parent !== tree.head) node.duty = undefined;
   if (node.duty?.slot === slot || slot <= tree.head.header.slot) return undefined;
+  if (node.isRunning && awaitsParent(node)) return undefined;
   const authors = tree.authorsOn(tree.head);
   for (const key of node.turns.order(authors)) {
     const signer = node.signer(key);
@@ -215,7 +217,9 @@ function prevote(node: Consensus): Firing | undefined {
   const isDue =
     rounds.isCompletable(rounds.current) ||
     hasWaited(node, 2 * node.slots.T) ||
-    (isAdvancing && candidate !== rounds.estimate(rounds.current - 1));
+    (isAdvancing &&
+      candidate !== rounds.estimate(rounds.current - 1) &&
+      !(node.isRunning && awaitsRival(node, candidate)));
   const due = signers.filter((signer) => isDue || signer.passesAt(node.position));
   return due.length > 0 ? vote(node, due, PREVOTE, candidate) : undefined;
 }

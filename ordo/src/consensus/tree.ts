@@ -363,7 +363,7 @@ export class BlockTree {
   private opensMillis({ header: { slot }, author, parent }: TreeBlock): number {
     return this.clock.slots.window(
       slot,
-      slot === this.clock.slot ? this.turnOf(author, parent!) : 0,
+      slot === this.clock.slot && !this.turns.hasRested ? this.turnOf(author, parent!) : 0,
     );
   }
 

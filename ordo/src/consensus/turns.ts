@@ -13,6 +13,9 @@ export class Turns {
   /** The last in which the set changed, or after which the slot did not rise by one. */
   private spoiledSpan = -Infinity;
   private slot?: number;
+  private followsVotes = true;
+  /** It has not followed votes for the whole of this slot, so every window opens at its start. */
+  hasRested = false;
 
   constructor(
     private readonly clock: Clock,
@@ -22,6 +25,12 @@ export class Turns {
   hear(key: Key): void {
     this.keepTime();
     this.lastSpans.set(key, this.span);
+  }
+
+  follow(followsVotes: boolean): void {
+    this.keepTime();
+    this.followsVotes = followsVotes;
+    this.hasRested ||= !followsVotes;
   }
 
   /** Nodes enter a set at different times, and so would differ on whom they heard. */
@@ -43,6 +52,7 @@ export class Turns {
     this.slot ??= slot;
     if (slot === this.slot) return;
     if (slot - 1 !== this.slot) this.spoiledSpan = this.span;
+    this.hasRested = !this.followsVotes;
     const firstSpan = ++this.span - this.clock.slots.heard;
     for (const [key, span] of this.lastSpans) if (span < firstSpan) this.lastSpans.delete(key);
     const isKnown = this.spoiledSpan < firstSpan && this.lastSpans.size >= this.threshold();

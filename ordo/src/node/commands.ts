@@ -55,7 +55,8 @@ async function openStore(config: Config): Promise<ChainStore> {
   return ChainStore.open(folder, genesis, { durable: true, executedBy: runningCode(config) });
 }
 
-function openSigning({ data, mirror, pairs, autoResume }: Config, genesis: Header) {
+/** S10: `auto_resume` counts only for a start. */
+function openSigning({ data, mirror, pairs }: Config, genesis: Header, autoResume = true) {
   const keys = pairs.map(({ key }) => key);
   const folder = join(data, "signing");
   return SigningFolder.open({ folder, mirror, genesis: genesis.hash, keys, autoResume });
@@ -89,7 +90,10 @@ export async function printIdentity({ data }: Config): Promise<void> {
 export async function run(config: Config): Promise<void> {
   const stopSignal = Promise.race([once(process, "SIGTERM"), once(process, "SIGINT")]);
   const store = await openStore(config);
-  const signing = config.pairs.length > 0 ? await openSigning(config, store.genesis) : undefined;
+  const signing =
+    config.pairs.length > 0
+      ? await openSigning(config, store.genesis, config.autoResume)
+      : undefined;
   const rounds = await openRounds(config, store);
   // The saved rounds remember a finalized block even if the chain database is lost.
   const isAtGenesis = store.finalized.number === 0 && !rounds?.loaded?.number;

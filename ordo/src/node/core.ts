@@ -82,6 +82,7 @@ export abstract class Core extends EventEmitter<Events> {
       { ...start, trust },
       savedRounds,
     );
+    this.consensus.isRunning = true;
     this.tree = this.consensus.tree;
     const { head, finalized } = this.tree;
     this.told = { head: head.header, finalized: finalized.header, voting: 0, alarm: false };

@@ -148,6 +148,7 @@ export class Node extends Core {
       this.hasInput = false;
       if (this.state !== "running") break;
       this.now();
+      this.consensus.turns.follow(this.relays);
       for (const effect of fire(this.consensus)) {
         this.isInEffect = true;
         // A vote takes many turns of the event loop to get through the disk.

@@ -1,0 +1,73 @@
+/** What a running node does about late blocks, and a script does not (B7, B8, F9). */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { authors } from "../src/chain/schedule.js";
+import { sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
+import { Consensus, emptyChain } from "../src/consensus/consensus.js";
+import { fire } from "../src/consensus/rules.js";
+import type { Status } from "../src/consensus/tree.js";
+import type { KeyPair } from "../src/crypto.js";
+import { SigningLog } from "../src/signing/log.js";
+import { Signer } from "../src/signing/signer.js";
+import { FULL_PRESET, genesisHeader } from "./program.js";
+import { member } from "./testnet.js";
+
+const members = [0, 1, 2, 3].map(member);
+const keys = members.map(({ key }) => key);
+const timings = { gossipMillis: 500, widthMillis: 200, heardMillis: 1000 };
+const genesis = genesisHeader({ ...FULL_PRESET, slotMillis: 500, timings }, ZERO_HASH, keys);
+const authorOf = (slot: number, rank = 0) =>
+  members[keys.indexOf(authors(genesis, keys, genesis, slot)[rank])];
+
+/** A launched node with that key, and one child of genesis. */
+function holding(pair: KeyPair, slot: number, rank: number, status: Status): Consensus {
+  const start = { wallMillis: -1000, challenge: ZERO_CHALLENGE, isLaunch: true, isAdmitted: true };
+  const signer = new Signer(pair, new SigningLog(pair.key));
+  signer.log.slotFloor = slot;
+  const node = new Consensus(genesis, emptyChain(genesis), [signer], start);
+  const place = { parentHash: genesis.hash, number: 1, slot, rank, announcement: null };
+  node.tree.add(sealHeader({ ...genesis, ...place }, authorOf(slot, rank)), status);
+  node.isRunning = true;
+  return node;
+}
+
+/** The first time after genesis at which that holds, given the effects. */
+function timeOf(node: Consensus, holds: (effects: string[]) => boolean): number | undefined {
+  for (let millis = 0; millis < 2000; millis++) {
+    node.clock.advance(millis, millis + 1000);
+    if (holds([...fire(node)].map(({ type }) => type))) return millis;
+  }
+}
+
+test("a prevote for a block that may have a better rival waits for the next window", () => {
+  const prevoteMillis = ([slot, rank]: number[]) =>
+    timeOf(holding(members[0], slot, rank, "valid"), (it) => it.includes("voted"));
+  assert.deepEqual(
+    [
+      [1, 0],
+      [1, 1],
+      [1, 2],
+      [2, 0],
+    ].map(prevoteMillis),
+    [500, 900, 1000, 1200],
+  );
+});
+
+test("an author waits half a slot for the last block's verdict", () => {
+  const buildMillis = (status: Status) =>
+    timeOf(holding(authorOf(2), 1, 0, status), (it) => it.includes("build"));
+  assert.deepEqual(
+    (["header", "whole", "valid", "rejected"] as const).map(buildMillis),
+    [1250, 1250, 1000, 1000],
+  );
+});
+
+test("a node that follows no votes knows no turns, and takes any rank's block at once", () => {
+  function headMillis(followsVotes: boolean) {
+    const node = holding(member(9), 1, 2, "valid");
+    node.turns.follow(followsVotes);
+    return timeOf(node, () => node.tree.head.header.number === 1);
+  }
+  assert.deepEqual([true, false].map(headMillis), [900, 500]);
+});
