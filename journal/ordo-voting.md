@@ -31,7 +31,30 @@ A start or a clean stop merges the bundle into the keys' files, so a stopped nod
 
 The bundle is two files that take turns, so a power cut tears at most one. The cost: damage to the newer one, together with a data folder that is exactly one change old, looks like such a cut, and the log stays trusted. S10 allows this, and S8.1's passes cover that vote.
 
-A vote still waits for four syncs in a row: the rounds, the logs' file, its folder, and the bundle. Writing the logs in place would save one, and needs a new stored format. It was not tried.
+### Two syncs for a vote
+
+A vote still waited for four syncs in a row: the rounds, the logs' file, its folder, and the bundle. The floor is two, since S3 puts the rounds before the log.
+A profile of one key among 600 also gave 14 ms in each second to replacing the logs' file, nearly all of it the rename, and 19 to saving the rounds. With 560 keys, turning the logs into JSON twice and hashing it took about 100.
+
+The logs now have a bundle of their own, with the same bytes as the mirror's, and the two are written side by side. A seal waits for one sync, where it waited for three.
+The file `logs` alone says what is trusted or retired, and is replaced only when that changes, at a start and at a clean stop.
+The cost: damage to the logs' bundle no longer stops a start. It makes the log an old one, which its mirror brings up to date (S10). If the mirror's newer file is damaged too, the last vote is forgotten, and S8.1's passes cover it.
+
+The same four nodes, on six cores that nothing else used, with the builds taking turns. The time allowed cut the third round short.
+
+| Change | Median, ms | Worst, ms | Cores of the node with 30 keys |
+|---|---|---|---|
+| None | 116, 113, 116 | 226, 151, 159 | 0.60, 0.61, 0.60 |
+| The logs in place, beside the mirror; keys that vote alike share their text | 101, 106 | 147, 144 | 0.59, 0.59 |
+| Votes saved into one buffer; a justification encoded once; authors drawn once a slot; the rounds' write begun before listeners hear of the head | 91, 94 | 225, 122 | 0.53, 0.57 |
+
+The last row's four changes were not timed apart. The worst times are noise of the shared disk. What is left is nearly all signatures: 4,600 checks a second were 0.33 cores of the node's own thread.
+
+| Not built | Why |
+|---|---|
+| The rounds side by side with the log | A cut between them would leave a logged vote whose block is saved nowhere, which S3.2 exists to prevent |
+| Signing while the log is synced | About 1 ms with 40 keys |
+| Passing over F9's rule 6 for keys that are admitted | 40 ms a second with 560 keys, and 5 with one. It needs a cache that every change of a term must clear |
 
 ## Intake
 
