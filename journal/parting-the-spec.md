@@ -56,3 +56,16 @@ It takes a led node whose F is about four slots ahead, three slots of stall, and
   Its author had read Kestrel, so this shows that the text is right, and not that it is enough.
 - `lab scripts` had never compared `admitted` and `claims`, though C6 gives them. It now does, and the clients agree on 1,000 fresh scripts (seed 491).
 - The new test of citations found S16 uncited in Kestrel, H4 and T4 uncited in Ordo, and three cited ids that name no rule.
+
+## A third implementation
+
+A model that had seen neither client was given only the protocol and the conformance interface, and wrote a target for scripts in Python, in 656 dense lines. At its first run it passed all 447 script vectors, and 1,000 fresh scripts on each of the seeds 7 and 480213.
+
+It had **ten questions**, and the text now answers each.
+
+| Questions | Where | Its guess |
+|---|---|---|
+| 2 that change behaviour, with no vector to catch them | B8 in a process's first slot, and "either way" in F9's rule 1 | Right, though the first went against the letter of the text |
+| 1 of wording | C5's "on the way" | Right |
+| 4 odd inputs | A repeated seed or log, a log of an unknown key, and a string that is not hex | Right, for both clients |
+| 3 that no script has met | Two changes of slot in one Finalize, authoring a rejected block, and the order of saved votes | Right for Kestrel in the first two, by reading. The third is left open |
