@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.engine.api.Effect;
@@ -116,6 +118,24 @@ class WantsTest {
           .hasSize(3)
           .contains(peers.getLast());
     }
+  }
+
+  @Test
+  void votesAreWantedFromSixPeersAtATimeAndEveryPeerHasItsTurn() {
+    List<PeerId> peers = Stream.generate(story::greetedPeer).limit(12).toList();
+    Set<PeerId> haveHadATurn = new HashSet<>();
+
+    for (int slot = 0; slot < 200; slot++) {
+      peers.forEach(peer ->
+          story.hear(peer, new Status(story.genesis.id(), story.genesis.id(), story.firstRound)));
+      story.pass(PeerStory.SLOT_MILLIS);
+      List<PeerId> suppliers =
+          peers.stream().filter(peer -> !lastWants(peer).members().within(4).isEmpty()).toList();
+      assertThat(suppliers).hasSizeLessThanOrEqualTo(6);
+      haveHadATurn.addAll(suppliers);
+    }
+
+    assertThat(haveHadATurn).containsAll(peers);
   }
 
   @Test

@@ -25,6 +25,9 @@ public final class VoteGossip {
   /** Beyond this, a peer's word that it has votes for yet another ballot is not noted. */
   private static final int MAX_BALLOTS_PER_PEER = 128;
 
+  /** A vote waits for half of this at each of its three or four hops. */
+  private static final long MAX_PUSH_MILLIS = 20;
+
   /**
    * For one peer and ballot: the votes that it has or has been sent, and those that it was shown.
    */
@@ -108,7 +111,7 @@ public final class VoteGossip {
   public void sendSoon() {
     // A slow round would otherwise send each vote in a message of its own, and so get slower.
     long periodMillis = context.params.gossipMillis();
-    pushTimer.paced(context.load.stretch(periodMillis / 25));
+    pushTimer.paced(context.load.stretch(Math.min(periodMillis / 25, MAX_PUSH_MILLIS)));
     summaryTimer.after(context.load.stretch(periodMillis * 2 / 5));
   }
 

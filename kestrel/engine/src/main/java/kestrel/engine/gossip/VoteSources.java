@@ -3,6 +3,7 @@ package kestrel.engine.gossip;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +16,17 @@ import kestrel.protocol.wire.MemberMask;
 /**
  * N13: chooses the peers that each member's votes and heartbeats are wanted from.
  *
- * <p>Every peer shows which votes it has, wanted or not. The two that have usually been first with
- * a member's get its places, so each member's votes come to flow along the quickest paths from it.
- * A third place is drawn by lot, and moves every few slots, because being first is easy to fake.
+ * <p>A peer from which anything is wanted sends a message every few milliseconds of a round, so all
+ * members are wanted from a few <em>suppliers</em>. Every peer shows which votes it has, wanted or
+ * not, and those that have usually been first earn that role. The other suppliers are drawn by lot,
+ * and change every few slots, because being first is easy to fake. Each member is wanted from the
+ * two suppliers that have been first with its votes, and from a drawn one.
  */
 public final class VoteSources {
+  private static final int EARNED_SUPPLIERS = 4;
+  private static final int SUPPLIERS = EARNED_SUPPLIERS + 2;
+  private static final int SLOTS_OF_A_DRAWN_SUPPLIER = 4;
   private static final int EARNED_PLACES = 2;
-  private static final int SLOTS_IN_A_DRAWN_PLACE = 8;
 
   /** For the first peer to show a vote, the second, and so on. */
   private static final int[] POINTS = {64, 48, 32, 16};
@@ -33,6 +38,9 @@ public final class VoteSources {
 
     /** No merit puts it ahead of a peer in a lower tier. */
     int tier;
+
+    int totalMerit;
+    boolean isDrawn;
 
     Source(Peer peer, long lot) {
       this.peer = peer;
@@ -70,7 +78,7 @@ public final class VoteSources {
     rotations++;
     for (Peer peer : context.peers()) {
       int[] merit = sourceOf(peer).merit;
-      Arrays.setAll(merit, member -> merit[member] * 7 / 8);
+      Arrays.setAll(merit, member -> merit[member] * 3 / 4);
     }
   }
 
@@ -79,12 +87,13 @@ public final class VoteSources {
       setId = context.consensus.position().setId();
       sources.clear();
     }
-    List<Source> candidates = context.followsVotes() ? candidates() : List.of();
+    List<Source> candidates = context.followsVotes() ? candidates() : new ArrayList<>();
     int members = context.currentSet().size();
     BitSet[] wanted = Stream.generate(BitSet::new).limit(candidates.size()).toArray(BitSet[]::new);
+    List<Source> suppliers = moveSuppliersToFront(candidates);
     for (int member = 0; member < members; member++) {
-      for (int place = 0; place < Math.min(EARNED_PLACES + 1, candidates.size()); place++) {
-        wanted[best(candidates, wanted, member, place < EARNED_PLACES)].set(member);
+      for (int place = 0; place < Math.min(EARNED_PLACES + 1, suppliers.size()); place++) {
+        wanted[best(suppliers, wanted, member, place < EARNED_PLACES)].set(member);
       }
     }
     Map<Peer, MemberMask> masks = new HashMap<>();
@@ -117,17 +126,41 @@ public final class VoteSources {
             .limit(EARNED_PLACES + 1)
             .max()
             .orElse(0);
-    return all.stream().filter(source -> source.tier <= lastTier).toList();
+    all.removeIf(source -> source.tier > lastTier);
+    return all;
   }
 
-  private int best(List<Source> candidates, BitSet[] wanted, int member, boolean byMerit) {
-    long draw = byMerit ? 0 : 1 + (rotations + member) / SLOTS_IN_A_DRAWN_PLACE;
+  private List<Source> moveSuppliersToFront(List<Source> all) {
+    for (Source source : all) {
+      source.totalMerit = Arrays.stream(source.merit).sum();
+      source.isDrawn = false;
+    }
+    if (all.size() <= SUPPLIERS) {
+      return all;
+    }
+    Comparator<Source> byTier = Comparator.comparingInt(source -> source.tier);
+    all.sort(
+        byTier
+            .thenComparingInt(source -> -source.totalMerit)
+            .thenComparingLong(source -> source.lot));
+    for (int place = EARNED_SUPPLIERS; place < SUPPLIERS; place++) {
+      // They change in different slots.
+      long draw = (rotations + 2L * place) / SLOTS_OF_A_DRAWN_SUPPLIER * SUPPLIERS + place;
+      all.subList(place, all.size())
+          .sort(byTier.thenComparingLong(source -> mix(source.lot - draw)));
+      all.get(place).isDrawn = true;
+    }
+    return all.subList(0, SUPPLIERS);
+  }
+
+  private int best(List<Source> suppliers, BitSet[] wanted, int member, boolean byMerit) {
+    long draw = byMerit ? 0 : 1 + rotations / SLOTS_OF_A_DRAWN_SUPPLIER;
     int best = 0;
     long bestScore = Long.MIN_VALUE;
-    for (int i = 0; i < wanted.length; i++) {
-      Source source = candidates.get(i);
+    for (int i = 0; i < suppliers.size(); i++) {
+      Source source = suppliers.get(i);
       long luck = mix(source.lot + (draw << 16) + member) >>> 32;
-      long merit = byMerit ? source.merit[member] : 0;
+      long merit = byMerit ? source.merit[member] : source.isDrawn ? 1 : 0;
       long score = ((long) -source.tier << 56) + (merit << 32) + luck;
       if (score > bestScore && !wanted[i].get(member)) {
         best = i;
