@@ -10,12 +10,14 @@ import kestrel.engine.api.NetworkSettings;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.RankedTransaction;
+import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.GetBlocks;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Route;
 import kestrel.protocol.wire.Status;
+import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.Votes;
 import kestrel.protocol.wire.WantEntries;
 import kestrel.protocol.wire.Wants;
@@ -126,6 +128,21 @@ class RoutesTest {
     passSlots(3);
     assertThat(routeTo(central).asks()).isTrue();
     passSlots(30);
+    assertThat(routeTo(central).asks()).isTrue();
+  }
+
+  @Test
+  void aQueueOfWhatGossipOrALostBlockBroughtIsNoNeedUntilBlocksHaveLeftItOut() {
+    PeerId central = dialled(0);
+    List<Transaction> both = story.transactions(2);
+    story.hear(central, new Transactions(both.subList(0, 1)));
+    story.handle(new Event.Unpooled(both.subList(1, 2)));
+    story.handle(new Event.Pooled(RankedTransaction.equally(both), false));
+
+    passSlots(4);
+    assertThat(routeTo(central).asks()).isFalse();
+
+    passSlots(3);
     assertThat(routeTo(central).asks()).isTrue();
   }
 

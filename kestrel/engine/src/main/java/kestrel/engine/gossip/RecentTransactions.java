@@ -37,6 +37,9 @@ public final class RecentTransactions {
     /** Whether it has left the pool, or has come in a block. */
     boolean hasLeft;
 
+    /** Whether it came by gossip, from a peer that does not rely on this node to pass it on. */
+    boolean isAbroad;
+
     Entry(Transaction transaction) {
       this.transaction = transaction;
     }

@@ -123,6 +123,7 @@ public final class TransactionFetch {
     Peer source = context.connections.get(entry.source);
     if (source != null) {
       offerSources.wasFirst(source);
+      entry.isAbroad = source.isActive() && source.relays() && !source.route.asks();
       source.account.refund(Budget.REFUSALS, Prices.ofValidating(entry.transaction));
     }
     entry.source = null;

@@ -194,9 +194,15 @@ public final class TransactionGossip {
     }
   }
 
-  /** A kept payment can come to be able to run long after its client or owner has gone (N13.1). */
+  /**
+   * A kept payment can come to be able to run long after its client or owner has gone (N13.1). What
+   * gossip or a lost block brought is only queueing, as it is everywhere, until blocks have room.
+   */
   private boolean mayHaveNoWayOut(Entry entry) {
-    return entry.rank != null && entry.rank.isReady() && entry.sinceMillis <= context.staleMillis();
+    return entry.rank != null
+        && entry.rank.isReady()
+        && entry.sinceMillis <= context.staleMillis()
+        && (entry.repeats > 0 || !(entry.isAbroad || entry.hasLeft));
   }
 
   private boolean isLeftOut(Entry entry) {
