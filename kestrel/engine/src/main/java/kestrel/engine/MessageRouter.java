@@ -293,10 +293,7 @@ public final class MessageRouter {
     switch (message) {
       case Hello hello -> roster.receive(peer, hello);
       case Status status -> receive(peer, status);
-      case Announce announce -> {
-        sync.receive(peer, announce);
-        sync.lookAgain();
-      }
+      case Announce announce -> sync.receive(peer, announce);
       case Wants theirs -> receive(peer, theirs);
       case Route route -> receive(peer, route);
       case WantEntries want -> sync.announcer.receive(peer, want);
@@ -361,7 +358,7 @@ public final class MessageRouter {
       votes.sendSoon();
       voteFetch.dropFarRounds();
     }
-    sync.lookAgain();
+    sync.heard(status);
   }
 
   private boolean checkedProofs(SignatureCheck.OfProofs check, int good) {

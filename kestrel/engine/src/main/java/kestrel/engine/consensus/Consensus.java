@@ -612,9 +612,10 @@ public final class Consensus implements SyncView, SyncInputs {
 
   /** N12.1: what this node's keys need a member to carry into a block. */
   public List<Challenge> unechoedClaims() {
-    return isDiverged() || expiry.hasExpired() || writes.isLoggingClaim()
+    List<Challenge> unechoed = claims.unechoed();
+    return unechoed.isEmpty() || isDiverged() || expiry.hasExpired() || writes.isLoggingClaim()
         ? List.of()
-        : claims.unechoed();
+        : unechoed;
   }
 
   /** N12.1: whether a key of this node beats with its peers' claims. */

@@ -36,9 +36,7 @@ public final class StatusBeacon {
     context.consensus.followVotes(context.followsVotes());
     Status status = standing();
     if (!status.equals(sent)) {
-      boolean mayWait =
-          status.position().equals(sent.position()) && context.isOld(context.consensus.head());
-      timer.paced(mayWait ? CATCHING_UP_PACE_MILLIS : 0);
+      schedule(status);
     }
     if (timer.fires()) {
       sent = status;
@@ -47,6 +45,18 @@ public final class StatusBeacon {
         context.send(peer, timed);
       }
       timer.after(context.units(1));
+    }
+  }
+
+  private void schedule(Status changed) {
+    boolean isInSameRound = changed.position().equals(sent.position());
+    if (isInSameRound && context.isOld(context.consensus.head())) {
+      timer.paced(CATCHING_UP_PACE_MILLIS);
+    } else if (isInSameRound && changed.finalized().equals(sent.finalized())) {
+      // The new head has been announced, and will mostly be final by then.
+      timer.after(2 * context.params.gossipMillis());
+    } else {
+      timer.now();
     }
   }
 }

@@ -69,6 +69,9 @@ final class BlockFetch {
   }
 
   private void fetchHeaders() {
+    if (headerLookups.isEmpty() && chain.missingHeaders().isEmpty()) {
+      return;
+    }
     List<BlockId> missing =
         chain.missingHeaders().stream()
             .filter(block -> block.number() <= intake.headerHorizon())

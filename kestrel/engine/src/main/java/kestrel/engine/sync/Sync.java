@@ -8,9 +8,11 @@ import kestrel.engine.peers.Favourites;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.Timer;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Answer;
+import kestrel.protocol.wire.Status;
 
 /** All that concerns getting blocks and justifications, and the one timer that drives it. */
 public final class Sync {
@@ -48,7 +50,11 @@ public final class Sync {
   public void receive(Peer peer, Announce announce) {
     Header header = announce.header();
     peer.knownBlocks.add(header.hash());
-    if (header.number() <= context.finalizedNumber() || !canFinalize()) {
+    if (!lacks(header.id())) {
+      return;
+    }
+    lookAgain();
+    if (!canFinalize()) {
       return;
     }
     if (context.chain.statusOf(header.hash()) == BlockStatus.UNKNOWN) {
@@ -60,6 +66,17 @@ public final class Sync {
     }
     if (intake.wantsBody(header.hash())) {
       rebuilder.announced(peer, announce, fetch.lookupOfBody(header.hash()));
+    }
+  }
+
+  /** Most peers stand where this node does, and a look goes through all of them. */
+  public void heard(Status status) {
+    if (lacks(status.head())
+        || status.finalized().number() > justifications.provedNumber()
+        || isFetching()) {
+      lookAgain();
+    } else {
+      timer.paced(context.params.gossipMillis() / 2);
     }
   }
 
@@ -102,6 +119,17 @@ public final class Sync {
       fetch.advance(justifications.provedNumber());
     }
     context.settle();
+  }
+
+  private boolean isFetching() {
+    return fetch.lookups() > 0
+        || !context.chain.missingBodies().isEmpty()
+        || !context.chain.missingHeaders().isEmpty();
+  }
+
+  private boolean lacks(BlockId block) {
+    return block.number() > context.finalizedNumber()
+        && context.chain.statusOf(block.hash()).compareTo(BlockStatus.WHOLE) < 0;
   }
 
   /** F12: blocks that can never be finalized would only fill the disk. */

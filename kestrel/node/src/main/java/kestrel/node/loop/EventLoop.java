@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventLoop {
   /** Nothing announces that the wall clock was set, so the loop looks this often. */
-  private static final long MAX_SLEEP_MILLIS = 200;
+  private static final long MAX_SLEEP_MILLIS = 500;
 
   /** The two clocks are read one after the other, and round apart. */
   private static final long NOISE_MILLIS = 3;
