@@ -36,7 +36,7 @@ public final class TransactionGossip {
   private static final int BLOCKS_A_SLOT = 2;
   private static final int MAX_DOUBLINGS = 16;
 
-  /** How many go to a peer in each T, as a block draws near. Offers are most of all messages. */
+  /** The most that go to a peer in T. */
   private static final int HURRIED_PUSHES = 20;
 
   private static final int HURRIED_OFFERS = 10;
@@ -131,21 +131,24 @@ public final class TransactionGossip {
 
   /**
    * A transaction gains nothing by reaching the next author early. So offers are gathered into a
-   * few large messages for most of a slot, and hurry only as the next block draws near. If the last
-   * one is still not final by then, the network has no time to spare for hurrying.
+   * few large messages for most of a slot, and no hop waits for more than half of the time that is
+   * left. If the last one is still not final by then, the network has no time to spare for
+   * hurrying.
    */
   private void pace(Timer timer, int hurried) {
     long periodMillis = context.params.gossipMillis();
-    long untilHurryMillis = context.params.slotMillis() - periodMillis - context.millisIntoSlot();
+    long leftMillis = context.params.slotMillis() - context.millisIntoSlot();
+    long leastMillis = Math.max(periodMillis / hurried, 10);
     boolean isLate =
         context.consensus.head().number() >= context.finalizedNumber() + context.params.slotsIn(1);
-    if (context.load.isShedding() || (isLate && untilHurryMillis <= periodMillis)) {
+    if (context.load.isShedding() || (isLate && leftMillis <= 2 * periodMillis)) {
       timer.paced(context.betweenBlocks(2 * context.timeoutMillis()));
-    } else if (untilHurryMillis <= 0 || context.millisIntoSlot() < periodMillis / 5) {
-      timer.paced(Math.max(periodMillis / hurried, 10));
+    } else if (context.params.slotMillis() <= periodMillis
+        || context.millisIntoSlot() < periodMillis / 10) {
+      // The author's clock may be behind.
+      timer.paced(leastMillis);
     } else {
-      timer.paced(periodMillis * 4 / 5);
-      timer.after(untilHurryMillis);
+      timer.paced(Math.max(leastMillis, Math.min(leftMillis / 2, periodMillis * 4 / 5)));
     }
   }
 
