@@ -15,6 +15,8 @@ import { parseAddress } from "../src/network/addresses.js";
 import type { Json } from "./process.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until, type TestNode } from "./testnet.js";
+import type { Config } from "../src/node/config.js";
+import { Time } from "../src/node/time.js";
 
 const HOUR = 3_600_000;
 
@@ -252,4 +254,14 @@ test("an old log that lacks only a seal learns of that slot", async (context) =>
   const restored = logs.filter(({ slots }: { slots: number[] }) => slots.length > 0);
   assert.ok(restored.length > 0);
   for (const { trusted, votes } of restored) assert.deepEqual([trusted, votes], [true, []]);
+});
+
+test("a Status that was held up gives no warning of a wrong clock", (context) => {
+  const { mock } = context.mock.method(console, "log", () => {});
+  const time = new Time({} as Config);
+  const warnings = [-60_000, -60_000, 0, 2000, 2000, 2000].map((leadMillis) => {
+    time.compare([leadMillis]);
+    return mock.callCount();
+  });
+  assert.deepEqual(warnings, [0, 0, 0, 0, 0, 1]);
 });

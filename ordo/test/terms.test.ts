@@ -78,14 +78,21 @@ test("a full node passes values on with a hop fewer, taking its peers in turn", 
   const value = (hops: number) => ({ challenge: toHex(randomBytes(16)), hops });
   const [spent, wanted] = [value(0), value(2)];
   const passed = () => greedy.all("claims").flatMap(({ values }) => values);
-  const found = await until("it is passed on", () => {
-    // As any sender does, since the node forgets them after 2U.
+  /** Again and again, as any sender does, since the node forgets them after 2U. */
+  function send(): void {
     modest.peer.send({ type: "claims", values: [spent, wanted] });
     greedy.peer.send({ type: "claims", values: Array.from({ length: 16 }, () => value(4)) });
+  }
+  const found = await until("it is passed on", () => {
+    send();
     return passed().find(({ challenge }) => challenge === wanted.challenge);
   });
   assert.equal(found.hops, 1);
-  await greedy.hears("claims", greedy.all("claims").length);
+  const { length } = greedy.all("claims");
+  await until("it passes on more", () => {
+    send();
+    return greedy.all("claims").length > length;
+  });
   assert.ok(!passed().some(({ challenge }) => challenge === spent.challenge));
 });
 

@@ -8,10 +8,15 @@ import type { Config } from "./config.js";
 const OFFSET_FILE_MILLIS = 50;
 const LEAST_JUMP_MILLIS = 500;
 
+/** A Status that was held up in a cut link shows an old time, until the next one comes. */
+const DOUBTS_TO_WARN = 3;
+
 export class Time {
   private readonly startMillis = performance.now();
   private fromFile = { offsetMillis: 0, readMillis: -Infinity };
   private differsFromPeers = false;
+  /** How many comparisons in a row have found a difference. */
+  private doubts = 0;
   private isSittingOut = false;
 
   constructor(private readonly config: Config) {}
@@ -49,13 +54,15 @@ export class Time {
     report(`WARNING: ${change}. The node keeps the old time for now. Check this machine's time`);
   }
 
-  /** Takes how far each peer's wall clock is ahead of this one. */
+  /** Once in each U. Takes how far each peer's wall clock is ahead of this one. */
   compare(leadsMillis: number[]): void {
     const most = leadsMillis.length / 2;
     const ahead = leadsMillis.filter((lead) => lead > CLOCK_SPREAD_MILLIS);
     const behind = leadsMillis.filter((lead) => lead < -CLOCK_SPREAD_MILLIS);
-    const differs = ahead.length > most || behind.length > most;
-    if (most === 0 || differs === this.differsFromPeers) return;
+    if (most === 0) return;
+    this.doubts = ahead.length > most || behind.length > most ? this.doubts + 1 : 0;
+    const differs = this.doubts >= DOUBTS_TO_WARN;
+    if (differs === this.differsFromPeers) return;
     this.differsFromPeers = differs;
     if (!differs) return report("the wall clock agrees with the peers' again");
     const median = leadsMillis.toSorted((a, b) => a - b)[Math.floor(most)];
