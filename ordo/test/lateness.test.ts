@@ -8,6 +8,8 @@ import { Consensus, emptyChain } from "../src/consensus/consensus.js";
 import { fire } from "../src/consensus/rules.js";
 import type { Status } from "../src/consensus/tree.js";
 import type { KeyPair } from "../src/crypto.js";
+import type { Node } from "../src/node/node.js";
+import { Drafts } from "../src/pairing/drafts.js";
 import { SigningLog } from "../src/signing/log.js";
 import { Signer } from "../src/signing/signer.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
@@ -70,4 +72,14 @@ test("a node that follows no votes knows no turns, and takes any rank's block at
     return timeOf(node, () => node.tree.head.header.number === 1);
   }
   assert.deepEqual([true, false].map(headMillis), [900, 500]);
+});
+
+test("a pair's other node drafts after a third of a slot, though T is longer (G6)", () => {
+  const consensus = holding(authorOf(2), 1, 0, "valid");
+  const drafts = new Drafts({ consensus } as Node, {} as never, () => ({ drafts: false }) as never);
+  consensus.mayDraft = (duty) => drafts.mayDraft(duty);
+  assert.equal(
+    timeOf(consensus, (it) => it.includes("build")),
+    1166,
+  );
 });

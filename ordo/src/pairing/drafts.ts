@@ -125,7 +125,8 @@ export class Drafts {
   /** Cases 1 to 3. */
   private mustDraft(slot: number, place: string): boolean {
     const { clock, slots } = this.node.consensus;
-    const isLate = !this.partnersAt(place) && clock.timer >= this.allowed!.sinceTimer + slots.T;
+    const lateTimer = this.allowed!.sinceTimer + Math.min(slots.T, Math.floor(slots.millis / 3));
+    const isLate = !this.partnersAt(place) && clock.timer >= lateTimer;
     return this.pair().drafts || isLate || this.refusedInSlot === slot;
   }
 
