@@ -56,11 +56,16 @@ test("a signer with another identity is told nothing", async (context) => {
   assert.deepEqual(signer.heard, []);
 });
 
+/** Each SIGUSR2 then moves the timer on by just over 2T of a slot of ten minutes. */
+const SKIPPING = {
+  SKIP_MILLIS: "201000",
+  NODE_OPTIONS: `--import ${new URL("./fast-timer.js", import.meta.url)}`,
+};
+
 /** A node in a slot that does not end, with its own empty draft, which is a right one. */
 async function inOneSlot(context: TestContext) {
   const { net, signer, node } = await start(context, 600_000);
-  const preload = new URL("./fast-timer.js", import.meta.url);
-  node.environment = { SKIP_MILLIS: "201000", NODE_OPTIONS: `--import ${preload}` };
+  node.environment = SKIPPING;
   await node.start().reaches("it answers", () => true);
   const { setId } = await signer.hears("progress");
   // S4: it seals nothing until 2T after it holds its heartbeat.
@@ -300,8 +305,12 @@ test("a node drafts if the drafter is late, or leaves out what is pooled", async
 /** A node of one member in four, which was present when a stall of 40 slots began. */
 async function inLongStall(context: TestContext) {
   const { net, signer, node } = await start(context, 600_000, { members: 4 });
+  node.environment = SKIPPING;
   await node.start().reaches("it answers", () => true);
   const { setId } = await signer.hears("progress");
+  // S7.1: it beats again only 2T after its first heartbeat.
+  await signer.hears("sign", ({ message }) => message.includes("tessera/beat"));
+  process.kill(node.pid, "SIGUSR2");
   const wishFor = (label: string) => {
     const target = { targetHash: hashOf(Buffer.from(label)), targetNumber: 9 };
     return signer.wishVote({ kind: PREVOTE, ...target, round: 1, setId });
