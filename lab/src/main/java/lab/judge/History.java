@@ -71,7 +71,7 @@ final class History {
     }
   }
 
-  /** Called once, after the last line. */
+  /** Called after the last line. */
   void sort() {
     lines.values().forEach(list -> list.sort(comparingLong(History::time)));
   }

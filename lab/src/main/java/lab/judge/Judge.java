@@ -101,6 +101,7 @@ public final class Judge {
     Activities.onAll(
         files.values(), file -> copyWhole(file, record.resolve(file.getFileName()), history));
     history.sort();
+    LostHosts.of(history).addFaults(record);
     return history;
   }
 
@@ -222,6 +223,7 @@ public final class Judge {
             .put("processes", plan.members().size())
             .put("hosts", plan.hosts())
             .set("finality_p99_s", figures.get("latency_s").get("p99"));
+    LostHosts.of(history).hosts().forEach(report.putArray("lost_hosts")::add);
     voiding.forEach(report.putArray("void")::add);
     missed.forEach(report.putArray("missed")::add);
     return report.setAll(figures).set("checks", checks.get("checks"));

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import lab.scenario.Member;
@@ -23,11 +22,13 @@ final class Voiding {
 
   private final History history;
   private final Plan plan;
+  private final LostHosts lost;
   private final List<String> reasons = new ArrayList<>();
 
   private Voiding(History history) {
     this.history = history;
     this.plan = history.plan();
+    this.lost = LostHosts.of(history);
   }
 
   static List<String> reasons(History history) {
@@ -42,18 +43,15 @@ final class Voiding {
   }
 
   private void checkHosts() {
-    Set<Integer> ended =
-        history.lines("end").stream().map(line -> line.get("host").asInt()).collect(toSet());
-    List<Integer> missing =
-        IntStream.range(0, plan.hosts()).filter(host -> !ended.contains(host)).boxed().toList();
-    if (!missing.isEmpty()) {
-      reasons.add("hosts " + missing + " did not record to the end");
+    if (!lost.areAllowed()) {
+      reasons.add("hosts " + lost.hosts() + " did not record to the end");
     }
   }
 
   private void checkTaken(Step step) {
-    long due = (long) plan.hosts() * step.times() * (step.lasts() ? 2 : 1);
-    long done = linesOf(step).count();
+    long due = (long) (plan.hosts() - lost.hosts().size()) * step.times() * (step.lasts() ? 2 : 1);
+    long done =
+        linesOf(step).filter(line -> !lost.hosts().contains(line.path("host").asInt(0))).count();
     if (done < due) {
       reasons.add(
           "step %s was not taken in full: %d of its %d beginnings and ends happened"

@@ -164,9 +164,7 @@ public final class Home {
       // The start-up cache would load the class that a plant of Kestrel's rewrites.
       all.merge("KESTREL_OPTS", " -XX:AOTMode=off", String::concat);
     }
-    String cores = member.group().cores();
-    List<String> launcher = cores.isEmpty() ? List.of() : List.of("taskset", "-c", cores);
-    return NodeProcess.startUnder(launcher, build, client, folder(), all, command);
+    return NodeProcess.startUnder(member.group().launcher(), build, client, folder(), all, command);
   }
 
   NodePlan plan() {

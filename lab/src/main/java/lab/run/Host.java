@@ -79,7 +79,7 @@ public final class Host implements AutoCloseable {
         .values()
         .forEach(pair -> signers.add(new LiveSigner(site, pair, record, activities)));
     this.relay = new Relay(site, record, node -> nodesAmong(List.of(node)).getFirst().life());
-    this.load = new Load(record, nodes, site.scenario().periods().resumes() > 0);
+    this.load = new Load(site, record, nodes);
   }
 
   /** How far ahead to put slot 0, so that all nodes can start before it. */
@@ -269,7 +269,8 @@ public final class Host implements AutoCloseable {
             .limit(site.scenario().recording().peers())
             .map(site.venue()::peer)
             .toList();
-    try (ListeningPeer listener = new ListeningPeer(genesis, peers, record, chain)) {
+    try (ListeningPeer listener =
+        new ListeningPeer(genesis, peers, site.plan().heardOn(site.host()), record, chain)) {
       listener.run();
     }
   }
@@ -278,7 +279,7 @@ public final class Host implements AutoCloseable {
     Scenario scenario = site.scenario();
     Accounts users = Accounts.users(site.plan().seed(), scenario.state().users());
     for (Traffic stream : scenario.streams()) {
-      if (site.shareOf(site.plan().endpointsOf(stream)).place() < 0) {
+      if (!site.sends(stream)) {
         continue;
       }
       if (earlier.starts() > scenario.periods().resumes()) {
@@ -344,9 +345,14 @@ public final class Host implements AutoCloseable {
   private void showProgress() {
     Progress now = progress();
     say(
-        "%d nodes running, head %d, finalized %d to %d, %d transactions waiting"
+        "%d nodes running, head %d, finalized %d to %d, %d transactions waiting, longest wait %.1f s"
             .formatted(
-                now.running(), now.head(), now.leastFinalized(), now.finalized(), load.waiting()));
+                now.running(),
+                now.head(),
+                now.leastFinalized(),
+                now.finalized(),
+                load.waiting(),
+                load.takeLongestWaitMillis() / 1e3));
   }
 
   /** The nodes' folders may be out of reach by the time that someone wonders what happened. */

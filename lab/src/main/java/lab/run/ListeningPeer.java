@@ -50,6 +50,7 @@ final class ListeningPeer implements AutoCloseable {
   private record Heard(Votes votes, long atMillis) {}
 
   private final Header genesis;
+  private final MemberMask members;
   private final Recorder record;
   private final ChainRecord chain;
   private final Transport transport;
@@ -63,9 +64,11 @@ final class ListeningPeer implements AutoCloseable {
   /** Votes of sets whose members are not known yet. */
   private List<Heard> early = new ArrayList<>();
 
-  ListeningPeer(Header genesis, List<Address> nodes, Recorder record, ChainRecord chain)
+  ListeningPeer(
+      Header genesis, List<Address> nodes, MemberMask members, Recorder record, ChainRecord chain)
       throws IOException {
     this.genesis = genesis;
+    this.members = members;
     this.record = record;
     this.chain = chain;
     this.undialled = new HashSet<>(nodes);
@@ -99,7 +102,7 @@ final class ListeningPeer implements AutoCloseable {
         peers.put(peer, dialled);
         transport.send(peer, new Hello(Hello.VERSION, genesis.hash(), "lab", "", List.of()));
         report(peer);
-        transport.send(peer, new Wants(false, false, null, MemberMask.EVERYBODY));
+        transport.send(peer, new Wants(false, false, null, members));
       }
       case Event.DialFailed(Address address, _) -> undialled.add(address);
       case Event.Disconnected(PeerId peer, _, _) -> {
@@ -164,8 +167,9 @@ final class ListeningPeer implements AutoCloseable {
     }
     BitSet seen = recorded.computeIfAbsent(votes.ballot(), _ -> new BitSet());
     for (Vote vote : votes.votes(set)) {
-      if (!seen.get(set.indexOf(vote.voter()))) {
-        seen.set(set.indexOf(vote.voter()));
+      int member = set.indexOf(vote.voter());
+      if (members.names(member) && !seen.get(member)) {
+        seen.set(member);
         record.write(
             Recorder.line("vote")
                 .put("t", heard.atMillis())

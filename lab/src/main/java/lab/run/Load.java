@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.random.RandomGenerator;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
@@ -45,6 +46,8 @@ public final class Load implements AutoCloseable {
   private final Recorder record;
   private final List<LiveNode> nodes;
   private final boolean mayLosePower;
+  private final boolean hasStreams;
+  private final LongAccumulator longestWaitMillis = new LongAccumulator(Math::max, 0);
   private final Map<Route, Wallet> wallets = new ConcurrentHashMap<>();
   private final Queue<Open> open = new ConcurrentLinkedQueue<>();
   private final AtomicReferenceArray<Key> recentSenders =
@@ -55,9 +58,10 @@ public final class Load implements AutoCloseable {
   private final FinalizedBlocks chain;
   private final FeeRecord fees;
 
-  Load(Recorder record, List<LiveNode> nodes, boolean mayLosePower) {
+  Load(Site site, Recorder record, List<LiveNode> nodes) {
     this.record = record;
-    this.mayLosePower = mayLosePower;
+    this.mayLosePower = site.scenario().periods().resumes() > 0;
+    this.hasStreams = site.scenario().streams().stream().anyMatch(site::sends);
     this.nodes = nodes;
     this.chain =
         new FinalizedBlocks(
@@ -128,10 +132,17 @@ public final class Load implements AutoCloseable {
         + open.stream().filter(each -> each.mustFinalize() && !each.ticket().hasEnded()).count();
   }
 
+  /** Of the transactions that were finalized since the last call. */
+  long takeLongestWaitMillis() {
+    return longestWaitMillis.getThenReset();
+  }
+
   /** Looks for transactions whose watch was lost with its node, and records all that have ended. */
   void follow() {
-    for (FinalizedBlocks.Found block :
-        nodes.isEmpty() ? List.<FinalizedBlocks.Found>of() : chain.poll()) {
+    if (!hasStreams && wallets.isEmpty()) {
+      return;
+    }
+    for (FinalizedBlocks.Found block : chain.poll()) {
       Ticket.Notice notice =
           new Ticket.Notice(block.node(), block.hash(), System.currentTimeMillis());
       for (Wallet wallet : wallets.values()) {
@@ -165,6 +176,9 @@ public final class Load implements AutoCloseable {
       if (all || next.ticket().hasEnded()) {
         each.remove();
         record.write(describe(next));
+        if (next.ticket().notice() instanceof Ticket.Notice notice) {
+          longestWaitMillis.accumulate(notice.atMillis() - next.ticket().intendedMillis());
+        }
         next.ticket().watches().stream()
             .filter(watch -> wasRefused(watch) || !watch.updates().isEmpty())
             .forEach(watch -> record.write(describe(next.ticket(), watch)));

@@ -5,6 +5,7 @@ import java.util.List;
 import lab.scenario.Member;
 import lab.scenario.Plan;
 import lab.scenario.Scenario;
+import lab.scenario.Traffic;
 
 /**
  * Where and when one host runs its share.
@@ -40,6 +41,10 @@ public record Site(Plan plan, Venue venue, int host, Path folder, Path out, long
   public Share shareOf(List<Member> nodes) {
     List<Integer> hosts = nodes.stream().map(Member::host).distinct().sorted().toList();
     return new Share(hosts.indexOf(host), hosts.size());
+  }
+
+  boolean sends(Traffic stream) {
+    return shareOf(plan.endpointsOf(stream)).place() >= 0;
   }
 
   public record Share(int place, int of) {}

@@ -1,5 +1,6 @@
 package lab.scenario;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -11,6 +12,7 @@ import lab.network.Build;
  * @param ordoDrafts whether a pair's signer lists its second node first, which then drafts
  * @param twinOf a group whose keys these nodes also hold, or empty
  * @param cores those that its nodes share, as {@code taskset} lists them, or empty for all
+ * @param nice how far its nodes give way to others on their cores, as {@code nice} counts it
  * @param starts whether they start with the run, rather than in a step
  */
 public record Group(
@@ -26,6 +28,7 @@ public record Group(
     List<Integer> hosts,
     String region,
     String cores,
+    int nice,
     boolean starts,
     boolean byzantine,
     Map<String, Object> settings,
@@ -51,6 +54,18 @@ public record Group(
     KESTREL_PAIR,
     /** Two Kestrels, either of which may sign. */
     FAILOVER
+  }
+
+  /** The programs through which its nodes are started. */
+  public List<String> launcher() {
+    List<String> line = new ArrayList<>();
+    if (!cores.isEmpty()) {
+      line.addAll(List.of("taskset", "-c", cores));
+    }
+    if (nice > 0) {
+      line.addAll(List.of("nice", "-n", Integer.toString(nice)));
+    }
+    return line;
   }
 
   static Group read(String name, Section in) {
@@ -86,6 +101,7 @@ public record Group(
         in.hosts("hosts"),
         in.text("region", ""),
         in.text("cores", ""),
+        in.count("nice", 0),
         in.flag("starts", true),
         in.flag("byzantine", false),
         in.passedOn("settings"),

@@ -6,6 +6,7 @@ import static java.util.Comparator.comparingInt;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -22,6 +23,7 @@ import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.wire.MemberMask;
 import kestrel.store.GenesisFile;
 import lab.Folders;
 import lab.ledger.Accounts;
@@ -142,6 +144,16 @@ public final class Plan {
   /** By default, the middle host. */
   public List<Integer> voteHosts() {
     return hostsOr(scenario.recording().votes(), List.of(hosts / 2));
+  }
+
+  /** The members whose votes one of those hosts records. */
+  public MemberMask heardOn(int host) {
+    int shards = Math.min(scenario.recording().voteShards(), voteHosts().size());
+    BitSet heard = new BitSet();
+    for (int i = voteHosts().indexOf(host) % shards; i < ValidatorSet.MAX_MEMBERS; i += shards) {
+      heard.set(i);
+    }
+    return MemberMask.of(heard, ValidatorSet.MAX_MEMBERS);
   }
 
   public Header writeGenesis(Path file, long genesisMillis) throws IOException {

@@ -168,15 +168,25 @@ public record Scenario(
    * Which hosts record the bulky things; none named means the plan's default.
    *
    * @param shards the nth host of {@code bodies} keeps blocks whose number is n modulo this
+   * @param voteShards the nth host of {@code votes} hears members whose index is n modulo this
    * @param peers how many nodes each listening peer connects to
+   * @param lostHosts how many hosts may fail to record to the end, and leave the run valid
    */
-  public record Recording(List<Integer> bodies, int shards, List<Integer> votes, int peers) {
+  public record Recording(
+      List<Integer> bodies,
+      int shards,
+      List<Integer> votes,
+      int voteShards,
+      int peers,
+      int lostHosts) {
     static Recording read(Section in) {
       return new Recording(
           in.hosts("bodies"),
           Math.max(1, in.count("shards", 1)),
           in.hosts("votes"),
-          in.count("peers", 24));
+          Math.max(1, in.count("vote_shards", 1)),
+          in.count("peers", 24),
+          in.count("lost_hosts", 0));
     }
   }
 

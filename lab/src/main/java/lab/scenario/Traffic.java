@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A stream of transactions. Rates are for the whole network, in transactions a second.
  *
+ * @param rampMillis how long it takes to rise from nothing to its rate
  * @param endpoints where they are submitted; by default, to the Kestrel nodes if there are any
  * @param scored whether their wait counts toward latency
  * @param mustFinalize whether one that is never finalized breaks a promise
@@ -19,6 +20,7 @@ public record Traffic(
     double rate,
     long fromMillis,
     long untilMillis,
+    long rampMillis,
     Burst burst,
     @Nullable Target endpoints,
     boolean scored,
@@ -102,6 +104,7 @@ public record Traffic(
         in.number("rate", 10),
         in.millis("from", "0 s"),
         in.millis("until", Scenario.FOREVER),
+        in.millis("ramp", "0 s"),
         new Burst(
             Math.max(1, burst.millis("every", Scenario.FOREVER)),
             burst.millis("for", "0 s"),
@@ -127,7 +130,9 @@ public record Traffic(
 
   public double rateAt(long sinceGenesisMillis) {
     long left = burst.everyMillis() - sinceGenesisMillis % burst.everyMillis();
-    return left <= burst.lengthMillis() ? burst.rate() : rate;
+    double full = left <= burst.lengthMillis() ? burst.rate() : rate;
+    long ageMillis = sinceGenesisMillis - fromMillis;
+    return ageMillis < rampMillis ? full * ageMillis / rampMillis : full;
   }
 
   public double peakRate() {

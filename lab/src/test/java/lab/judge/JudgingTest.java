@@ -2,6 +2,8 @@ package lab.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.conformance.Json;
@@ -18,6 +20,7 @@ import lab.network.Client;
 import lab.scenario.Plan;
 import lab.scenario.Scenario;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Made-up records of four validators, with slots of a second from time 0. */
@@ -35,6 +38,24 @@ class JudgingTest {
         .contains("crash was not taken in full");
     add(history, "'type': 'step', 't': 6000, 'name': 'crash', 'turn': 0, 'phase': 'end'");
     assertThat(Voiding.reasons(history)).isEmpty();
+  }
+
+  @Test
+  void onlyAsManyHostsMayBeLostAsTheScenarioAllows() {
+    History history = history("'record': {'lost_hosts': 1}", 3);
+    assertThat(Voiding.reasons(history)).containsExactly("hosts [1, 2] did not record to the end");
+    add(history, "'type': 'end', 't': 100000, 'host': 1");
+    assertThat(Voiding.reasons(history)).isEmpty();
+  }
+
+  @Test
+  void theNodesOfALostHostAreExcusedOnlyFromItsLastSample(@TempDir Path record) throws IOException {
+    History history = history("'record': {'lost_hosts': 1}", 2);
+    add(history, "'type': 'usage', 't': 40000, 'node': 'v-1'");
+    add(history, "'type': 'usage', 't': 90000, 'node': 'v-0'");
+    LostHosts.of(history).addFaults(record);
+    assertThat(new Availability(history).stalls())
+        .containsExactly(new Period("stall", 40_000, Long.MAX_VALUE));
   }
 
   @Test
@@ -156,7 +177,11 @@ class JudgingTest {
   }
 
   private static History history(String steps) {
-    Plan plan = new Plan(Scenario.of(json(FOUR_VALIDATORS + ", 'steps': {" + steps + "}")), 1, 1);
+    return history("'steps': {" + steps + "}", 1);
+  }
+
+  private static History history(String more, int hosts) {
+    Plan plan = new Plan(Scenario.of(json(FOUR_VALIDATORS + ", " + more)), 1, hosts);
     ValidatorSet set = new ValidatorSet(Accounts.validators(1, 4).keys());
     History history =
         new History(plan, Header.genesis(ChainParams.preset(0, 1_000), set, Hash.ZERO));

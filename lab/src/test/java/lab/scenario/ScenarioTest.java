@@ -1,5 +1,6 @@
 package lab.scenario;
 
+import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 import kestrel.protocol.block.ChainParams.Timings;
 import lab.Folders;
 import lab.Repository;
@@ -25,7 +28,7 @@ class ScenarioTest {
     for (Path file : files) {
       Plan plan = plan(SCENARIOS.relativize(file).toString(), 1, 1);
       boolean isShort = file.startsWith(SCENARIOS.resolve("short"));
-      assertThat(plan.members().size()).as("%s", file).isBetween(2, isShort ? 10 : 1_000);
+      assertThat(plan.members().size()).as("%s", file).isBetween(2, isShort ? 10 : 3_600);
     }
   }
 
@@ -114,6 +117,27 @@ class ScenarioTest {
         .hasSize(100)
         .allSatisfy(nodes ->
             assertThat(nodes).hasSize(6).extracting(Member::client).contains(Client.values()));
+  }
+
+  @Test
+  void aRampRisesEvenlyFromTheStartOfItsStream() {
+    Traffic stream =
+        plan("crash-loop.toml", 1, 1, "streams.rising={rate = 100, from = '10 s', ramp = '20 s'}")
+            .scenario()
+            .streams()
+            .getLast();
+    assertThat(LongStream.of(10_000, 15_000, 30_000, 99_000).mapToDouble(stream::rateAt))
+        .containsExactly(0.0, 25.0, 100.0, 100.0);
+  }
+
+  @Test
+  void theListenersOfTheWholeNetworkHearEachMemberTwice() {
+    Plan plan = plan("many/whole.toml", 1, 150);
+    Map<Integer, Long> listeners =
+        plan.voteHosts().stream()
+            .flatMap(host -> plan.heardOn(host).within(600).stream().boxed())
+            .collect(groupingBy(member -> member, counting()));
+    assertThat(listeners.values()).hasSize(600).containsOnly(2L);
   }
 
   private static List<String> boundedFigures(String file) {
