@@ -78,14 +78,21 @@ test("a full node passes values on with a hop fewer, taking its peers in turn", 
   const value = (hops: number) => ({ challenge: toHex(randomBytes(16)), hops });
   const [spent, wanted] = [value(0), value(2)];
   const passed = () => greedy.all("claims").flatMap(({ values }) => values);
-  const found = await until("it is passed on", () => {
-    // As any sender does, since the node forgets them after 2U.
+  /** Again and again, as any sender does, since the node forgets them after 2U. */
+  function send(): void {
     modest.peer.send({ type: "claims", values: [spent, wanted] });
     greedy.peer.send({ type: "claims", values: Array.from({ length: 16 }, () => value(4)) });
+  }
+  const found = await until("it is passed on", () => {
+    send();
     return passed().find(({ challenge }) => challenge === wanted.challenge);
   });
   assert.equal(found.hops, 1);
-  await greedy.hears("claims", greedy.all("claims").length);
+  const { length } = greedy.all("claims");
+  await until("it passes on more", () => {
+    send();
+    return greedy.all("claims").length > length;
+  });
   assert.ok(!passed().some(({ challenge }) => challenge === spent.challenge));
 });
 
@@ -121,4 +128,13 @@ test("history trust raises the term above the stored blocks, and the key is admi
   assert.ok(baseOf(term) >= finalized.number - 1);
   assert.equal(term, termAbove(baseOf(term) + 1));
   assert.ok(baseOf(await newTerm(node.start(), term)) > baseOf(term));
+});
+
+test("with auto_resume off, a start untrusts a log, and a command does not", async (context) => {
+  const settings = { seed_file: "seeds.txt", mirror: "mirror", auto_resume: false };
+  const node = testnet(context, 2).add([0], {}, {}, settings);
+  node.command("history", "trust");
+  const file = join(node.folder, "history.json");
+  assert.match(node.command("history", "export", "--file", file).stdout, /: trusted, retired/);
+  assert.equal((await node.start().reaches("it answers", () => true)).keys[0].trusted, false);
 });
