@@ -59,6 +59,21 @@ class WantsTest {
     assertThat(story.sentTo(bob, Votes.class).getLast().included()).containsExactly(0b10);
   }
 
+  @Test
+  void aQuorumIsShownLaterToAPeerThatHasMovedOn() {
+    Position next = new Position(story.firstRound.setId(), 2);
+    story.hear(bob, Wants.NOTHING);
+    story.hear(bob, new Status(story.genesis.id(), story.genesis.id(), next));
+    story.hear(alice, story.prevotes(0, 1, 2));
+    story.verify();
+
+    story.pass(1000);
+    assertThat(story.sentTo(bob, Votes.class)).isEmpty();
+
+    story.pass(1000);
+    assertThat(story.sentTo(bob, Votes.class).getLast().have()).containsExactly(0b111);
+  }
+
   /** A peer's table that is full of them would no longer note what that peer has. */
   @Test
   void votesOfFarRoundsThatAPeerAsksForAreNotRemembered() {

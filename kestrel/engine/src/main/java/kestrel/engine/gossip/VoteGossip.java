@@ -54,6 +54,7 @@ public final class VoteGossip {
   private final BitSet asking = new BitSet();
 
   private Position position = Position.ZERO;
+  private long movedMillis;
   private long repeatMillis;
 
   public VoteGossip(PeerContext context) {
@@ -127,6 +128,7 @@ public final class VoteGossip {
       known.values().forEach(ballots -> ballots.keySet().removeIf(isOver));
       own.keySet().removeIf(isOver);
       routesChanged();
+      movedMillis = context.now();
       repeatMillis = context.now() + context.units(PeerContext.RETRY_UNITS);
       sendSoon();
     }
@@ -179,7 +181,7 @@ public final class VoteGossip {
     boolean isDue =
         switch (occasion) {
           case PUSH -> due.intersects(ours) || (!due.isEmpty() && isWaiting(peer, held, theirs));
-          case SUMMARY -> !due.isEmpty() || !lacks.isEmpty();
+          case SUMMARY -> !due.isEmpty() || (!lacks.isEmpty() && !mayShowLater(peer, held));
           case REPEAT -> true;
         };
     if (isDue) {
@@ -192,6 +194,20 @@ public final class VoteGossip {
     return !peer.isCongested
         && peer.status().position().round() <= held.ballot().position().round()
         && theirs.has.cardinality() < context.currentSet().threshold();
+  }
+
+  /** A quorum's votes are of little use to a peer that has finalized their block, and moved on. */
+  private boolean mayShowLater(Peer peer, TargetVotes held) {
+    long dueMillis = movedMillis + 2 * context.params.gossipMillis();
+    boolean mayWait =
+        context.now() < dueMillis
+            && held.size() >= context.currentSet().threshold()
+            && peer.status().position().round() > held.ballot().position().round()
+            && peer.status().finalized().number() >= held.ballot().target().number();
+    if (mayWait) {
+      summaryTimer.at(dueMillis);
+    }
+    return mayWait;
   }
 
   private void send(Peer peer, TargetVotes held, BitSet included) {
