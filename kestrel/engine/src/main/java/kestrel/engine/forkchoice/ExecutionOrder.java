@@ -31,6 +31,10 @@ public final class ExecutionOrder {
 
   /** B5: a whole block whose parent is valid. Each is given once. */
   public @Nullable LiveBlock take(Predicate<LiveBlock> willStayLive) {
+    // It may later be dropped and fetched again, and would then seem to be running still.
+    if (!isExecutingDoubtful()) {
+      lastDoubtful = null;
+    }
     Set<LiveBlock> executable = tree.executable();
     executable.removeIf(willStayLive.negate());
     for (LiveBlock block : executable) {
@@ -39,7 +43,7 @@ public final class ExecutionOrder {
         return block;
       }
     }
-    if (executable.isEmpty() || isExecutingDoubtful()) {
+    if (executable.isEmpty() || lastDoubtful != null) {
       return null;
     }
     LiveBlock doubtful = LiveBlock.mostBuiltOn(executable, clock.nextSlot());

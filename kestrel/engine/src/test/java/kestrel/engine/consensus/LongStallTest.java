@@ -54,6 +54,23 @@ class LongStallTest {
   }
 
   @Test
+  void aDroppedBlockThatComesAgainHoldsUpNoOther() {
+    Story story = new Story(new EngineLimits(BUDGET_BYTES, 4, 4), 4);
+    story.atSlot(2000);
+    Header head = story.chainOn(story.genesis, 3).getLast();
+    story.echoFromNowOn(100);
+    Header lost = story.valid(story.block(story.genesis, 1000));
+    while (story.node.statusOf(lost.hash()).isPlaced()) {
+      lost = story.valid(story.block(story.genesis, lost.slot() - 1));
+    }
+
+    story.valid(lost);
+    Header next = story.valid(story.block(head, 4));
+
+    assertThat(story.node.head()).isEqualTo(next);
+  }
+
+  @Test
   void rejectedBlocksThatAreDroppedLeaveTheDiskToo() {
     Story story = new Story(new EngineLimits(BUDGET_BYTES, 4, 4), 4);
     story.atSlot(2000);
