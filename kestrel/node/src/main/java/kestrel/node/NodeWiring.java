@@ -195,6 +195,7 @@ final class NodeWiring {
             transactions::wallSlot,
             transactions.afterWinner(),
             transactions.afterSlot(),
+            threads.executor(NodeThread.ADMIT),
             Version.NUMBER,
             operator::peers,
             config.rpc().limits());

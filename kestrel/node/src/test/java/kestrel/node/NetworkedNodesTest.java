@@ -101,9 +101,13 @@ class NetworkedNodesTest {
 
     network.runUntil(() -> full.pool().head().number() == 4);
     assertThat(full.rpc().errorOf("author_submitExtrinsic", refused)).isEqualTo(4001);
-    assertThat(full.rpc().errorOf("author_submitExtrinsic", TRANSACTION)).isEqualTo(4001);
+    var healthWhenAnswered =
+        full.newConnection()
+            .begin("author_submitExtrinsic", TRANSACTION)
+            .thenApply(_ -> full.rpc().call("system_health"));
 
-    network.runUntil(() -> !full.rpc().call("system_health").get("isSyncing").asBoolean());
+    network.runUntil(healthWhenAnswered::isDone);
+    assertThat(healthWhenAnswered.join().get("isSyncing").asBoolean()).isFalse();
     var fates = full.rpc().subscribe("author_submitAndWatchExtrinsic", TRANSACTION);
     network.runUntil(() -> fates.get().getLast().has("finalized"));
     network.runSlots(2);

@@ -14,6 +14,7 @@ import kestrel.txpool.TransactionPool;
 public final class ChainApi {
   private final Methods methods = new Methods();
   private final Subscriptions subscriptions;
+  private final EarlySubmissions early;
 
   public ChainApi(
       ChainView view,
@@ -25,6 +26,7 @@ public final class ChainApi {
       LongSupplier wallSlot,
       Executor afterWinner,
       Executor afterSlot,
+      Executor admitting,
       String version,
       IntSupplier peers,
       RpcLimits limits) {
@@ -33,6 +35,7 @@ public final class ChainApi {
     subscriptions = new Subscriptions(view, state);
     subscriptions.addTo(methods);
     state.addTo(methods);
+    early = new EarlySubmissions(view, pool, admitting);
     PoolMethods poolMethods =
         new PoolMethods(
             view,
@@ -42,7 +45,8 @@ public final class ChainApi {
             copies,
             wallSlot,
             afterWinner,
-            new FinalityWaits(view, afterSlot));
+            new FinalityWaits(view, afterSlot),
+            early);
     new NonceFates(view, importer, nonces).addTo(methods);
     new ProgramMethods(view, importer, poolMethods).addTo(methods);
     new BlockMethods(view, results).addTo(methods);
@@ -76,6 +80,7 @@ public final class ChainApi {
    * @return the number of the last finalized block that all subscribers are done with
    */
   public long tellSubscribers() {
+    early.releaseIfCaughtUp();
     return subscriptions.advance();
   }
 }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import kestrel.chain.BlockImporter;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
@@ -33,7 +34,8 @@ record PoolMethods(
     Copies copies,
     LongSupplier wallSlot,
     Executor afterWinner,
-    FinalityWaits waits) {
+    FinalityWaits waits,
+    EarlySubmissions early) {
   /**
    * @param slot the one in which it came
    */
@@ -60,7 +62,7 @@ record PoolMethods(
   }
 
   private void expect(List<Arguments> calls) {
-    if (view.standing().caughtUp()) {
+    if (view.standing().caughtUp() || early.areTakenIn(wallSlot.getAsLong())) {
       pool.expect(calls.stream().map(PoolMethods::transactionIn).toList());
     }
   }
@@ -98,9 +100,36 @@ record PoolMethods(
 
   private CompletableFuture<Optional<RpcError>> attempt(Submission submission) {
     Copies.Standing standing = copies.standing();
+    if (standing == Copies.Standing.HAS_CANDIDATE && keepEarly(submission)) {
+      return answer(
+          submission,
+          () ->
+              early.hold(
+                  submission.transaction,
+                  caughtUp ->
+                      copied(submission, CompletableFuture.allOf(journal.whenSafe(), caughtUp))));
+    }
     return keep(submission, standing)
         .map(unsure -> attemptAtFinality(submission, unsure))
-        .orElseGet(() -> confirm(submission, standing));
+        .orElseGet(() -> answer(submission, () -> confirmed(submission, standing)));
+  }
+
+  private boolean keepEarly(Submission submission) {
+    return early.areTakenIn(submission.slot)
+        && copies.awaitedKeepers().isEmpty()
+        && pool.accept(submission.transaction, submission.arguments.address(), submission.watcher)
+            .isTaken();
+  }
+
+  private CompletableFuture<Boolean> confirmed(Submission submission, Copies.Standing standing) {
+    return standing == Copies.Standing.SUFFICIENT
+        ? journal.whenSafe().thenApply(_ -> true)
+        : copied(submission, journal.whenSafe());
+  }
+
+  private CompletableFuture<Boolean> copied(Submission submission, CompletableFuture<?> ready) {
+    return copies.confirm(
+        submission.transaction, submission.arguments.address(), ready, submission.watcher.settled);
   }
 
   private CompletableFuture<Optional<RpcError>> attemptAtFinality(
@@ -117,28 +146,24 @@ record PoolMethods(
         });
   }
 
-  private CompletableFuture<Optional<RpcError>> confirm(
-      Submission submission, Copies.Standing standing) {
-    Arguments arguments = submission.arguments;
+  private CompletableFuture<Optional<RpcError>> answer(
+      Submission submission, Supplier<CompletableFuture<Boolean>> isAccepted) {
     Transaction transaction = submission.transaction;
-    Watcher watcher = submission.watcher;
-    Set<Hash> told = arguments.acceptedOnConnection();
+    Set<Hash> told = submission.arguments.acceptedOnConnection();
     if (!told.add(transaction.hash())) {
-      pool.unwatch(transaction.hash(), watcher);
+      pool.unwatch(transaction.hash(), submission.watcher);
       throw Errors.acceptedAlready();
     }
     journal.save();
-    CompletableFuture<Boolean> isAccepted =
-        standing == Copies.Standing.SUFFICIENT
-            ? journal.whenSafe().thenApply(_ -> true)
-            : copies.confirm(transaction, arguments.address(), journal.whenSafe(), watcher.settled);
-    return isAccepted.thenApply(is -> {
-      if (is) {
-        return Optional.empty();
-      }
-      told.remove(transaction.hash());
-      return Optional.of(Errors.unconfirmed());
-    });
+    return isAccepted
+        .get()
+        .thenApply(is -> {
+          if (is) {
+            return Optional.empty();
+          }
+          told.remove(transaction.hash());
+          return Optional.of(Errors.unconfirmed());
+        });
   }
 
   /** Throws each error but the one of rule 1 in R3.1, which a later F may lift. */

@@ -329,6 +329,15 @@ public final class TransactionPool {
         });
   }
 
+  /** Whether a recent block of the head's chain holds it, or the program accepts it at the head. */
+  public boolean hasRunOrCouldRun(Transaction transaction) {
+    Supplier<Boolean> hasRun = () -> recent.holderOf(transaction.hash()) != null;
+    return locked(hasRun)
+        || atHead(
+            at -> validator.validate(at, transaction),
+            validity -> validity instanceof Validity.Valid || hasRun.get());
+  }
+
   /** Whether a transfer to the sender would cure the program's refusal. */
   static boolean isLackOfFunds(String reason) {
     return reason.equals("account") || reason.equals("fee");
