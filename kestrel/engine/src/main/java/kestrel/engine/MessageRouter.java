@@ -18,6 +18,7 @@ import kestrel.engine.gossip.AdmissionQueue;
 import kestrel.engine.gossip.ChallengeFolding;
 import kestrel.engine.gossip.ClaimGossip;
 import kestrel.engine.gossip.HeartbeatGossip;
+import kestrel.engine.gossip.IdleKeys;
 import kestrel.engine.gossip.RecentTransactions;
 import kestrel.engine.gossip.TransactionFetch;
 import kestrel.engine.gossip.TransactionGossip;
@@ -79,6 +80,7 @@ public final class MessageRouter {
   private final HeartbeatGossip heartbeats;
   private final ChallengeFolding folding;
   private final ClaimGossip claims;
+  private final IdleKeys idleKeys;
   private final TransactionGossip transactionGossip;
   private final TransactionFetch transactionFetch;
   private final AdmissionQueue admission;
@@ -98,6 +100,7 @@ public final class MessageRouter {
     this.heartbeats = new HeartbeatGossip(context);
     this.folding = new ChallengeFolding(context);
     this.claims = new ClaimGossip(context);
+    this.idleKeys = new IdleKeys(context);
     this.transactionGossip = new TransactionGossip(context, recent, routes);
     this.admission = new AdmissionQueue(context, recent);
     this.transactionFetch = new TransactionFetch(context, recent, admission);
@@ -303,6 +306,7 @@ public final class MessageRouter {
       case Votes batch -> {
         if (voteFetch.receive(peer, batch)) {
           votes.noteHas(peer, batch);
+          idleKeys.noteShown(peer, batch);
         }
       }
       case WantVotes want -> votes.receive(peer, want);
@@ -413,6 +417,7 @@ public final class MessageRouter {
     transactionGossip.forget(peer);
     folding.forget(peer);
     claims.forget(peer);
+    idleKeys.forget(peer);
     transactionFetch.forget(peer);
     copies.forget(peer);
     sync.forget(peer);

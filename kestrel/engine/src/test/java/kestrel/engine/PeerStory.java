@@ -21,12 +21,17 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.signing.ClaimSecret;
+import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.FinalityProof;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.VoteKind;
@@ -40,7 +45,7 @@ import kestrel.protocol.wire.Votes;
 import kestrel.protocol.wire.Wants;
 import org.jspecify.annotations.Nullable;
 
-/** One keyless engine that follows votes, whose peers are played by the test. */
+/** One engine that follows votes, whose peers are played by the test. */
 public final class PeerStory {
   public static final long SLOT_MILLIS = 6000;
 
@@ -71,6 +76,27 @@ public final class PeerStory {
 
   PeerStory(NetworkSettings settings) {
     StartState start = StartState.atGenesis(genesis, List.of(), Map.of(), 0);
+    engine = new Engine(start, settings, new SplittableRandom(1));
+  }
+
+  /** It has restarted with a member's key, and a trusted log. */
+  PeerStory(SigningKey own) {
+    StartState start =
+        new StartState(
+            genesis,
+            Checkpoint.genesis(genesis),
+            FinalityProof.GENESIS,
+            null,
+            List.of(SigningLog.empty(own.key(), true)),
+            Map.of(own.key(), ClaimSecret.of(own::sign, genesis.hash())),
+            0,
+            new Challenge(1, 1),
+            false);
+    Hello.Proof proof =
+        new Hello.Proof(own.key(), own.sign(Hello.Proof.message(genesis.hash(), identity(100))));
+    NetworkSettings settings =
+        new NetworkSettings(
+            identity(100), "test", null, List.of(proof), List.of(), 16, 2, true, true);
     engine = new Engine(start, settings, new SplittableRandom(1));
   }
 

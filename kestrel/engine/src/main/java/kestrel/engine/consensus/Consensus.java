@@ -214,6 +214,11 @@ public final class Consensus implements SyncView, SyncInputs {
     return hasMember;
   }
 
+  /** S13.2: peers have shown that no other process votes with this node's keys. */
+  public void noteKeysIdle() {
+    claims.noteKeysIdle();
+  }
+
   /** N12.1: where admitted member keys get the claims that they carry for peers. */
   public void carryFrom(Supplier<@Nullable Challenge> peersClaims) {
     beating.carryFrom(peersClaims);

@@ -67,6 +67,12 @@ public final class ClaimRules {
     }
   }
 
+  /** S13.2: there is no vote of a twin to wait for. */
+  public void noteKeysIdle() {
+    heardOutMillis = Math.min(heardOutMillis, clock.timerMillis());
+    voices.clear();
+  }
+
   /** C5: the keys that a launch has resumed are admitted instead. */
   public void admitLaunchedKeys() {
     keys.active().stream().filter(own -> own.voting).forEach(own -> own.claimant.admit());
