@@ -85,6 +85,8 @@ build_java() {
     rm -rf "$builds/partial"
     mkdir "$builds/partial"
     cp "${jars[@]}" "$builds/partial"
+    need jdk
+    "$JAVA_HOME/bin/java" "$ROOT/packaging/Unsign.java" "$builds"/partial/*.jar
     mv "$builds/partial" "$builds/$stamp"
   fi
   touch "$builds/$stamp"

@@ -11,8 +11,8 @@ import java.util.concurrent.locks.LockSupport;
  * busy, so neither a start nor a quiet node pays for it.
  */
 final class HashLanesWarmUp {
-  /** About ten full blocks. */
-  private static final long HASHES_BEFORE = 150_000;
+  /** About twenty full blocks. */
+  private static final long HASHES_BEFORE = 300_000;
 
   private static final int MIN_LANES = 4;
   private static final int CALLS_PER_TRY = 200;

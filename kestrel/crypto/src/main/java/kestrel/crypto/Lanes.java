@@ -22,7 +22,9 @@ final class Lanes {
   private static final int SR25519_COST = 84;
   private static final int BATCH_COST = 70;
   private static final int ROW_COST = 70;
-  private static final int COST_BEFORE_WARMING = 250_000;
+
+  /** Warming costs twice this, which catching up with a minute or two would not earn back. */
+  private static final int COST_BEFORE_WARMING = 1_250_000;
 
   private static final int PROBE_SIGNATURES = 32;
   private static final long WARM_PROBE_NANOS = PROBE_SIGNATURES * 80_000;

@@ -97,6 +97,7 @@ public final class KestrelNode {
   }
 
   private void start(SystemThreads threads) throws IOException, SignerException {
+    CompletableFuture<?> libraries = Libraries.load(threads);
     Signer signer = openSigner();
 
     // Before the chain is opened, so that the node's own reads do not count against the disk.
@@ -122,6 +123,7 @@ public final class KestrelNode {
     NodeWiring node = new NodeWiring(config, world, launch);
     files.push(node::stopped);
 
+    libraries.join();
     Transport transport = new Transport(identity, config.network().listen(), node::post);
     listeners.push(transport);
     Service rpc = node.rpc();

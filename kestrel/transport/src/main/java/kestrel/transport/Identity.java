@@ -4,6 +4,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.security.spec.EdECPrivateKeySpec;
 import java.security.spec.NamedParameterSpec;
 import java.time.Instant;
 import java.util.Date;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import kestrel.crypto.Key;
@@ -106,13 +108,23 @@ public final class Identity {
         (SSLSocket) tls.context().getSocketFactory().createSocket(socket, null, -1, true);
     secured.setUseClientMode(dialled);
     secured.setNeedClientAuth(!dialled);
-    secured.setSSLParameters(withCheapGroups(secured.getSSLParameters()));
+    secured.setSSLParameters(withCheapGroups(secured.getSSLParameters(), dialled));
     return secured;
   }
 
-  /** A caller chooses the key exchange, and the larger groups take many times as long (N1). */
-  static SSLParameters withCheapGroups(SSLParameters parameters) {
-    parameters.setNamedGroups(new String[] {"x25519", "secp256r1"});
+  static SslHandler withCheapGroups(SslHandler tls) {
+    SSLEngine engine = tls.engine();
+    engine.setSSLParameters(withCheapGroups(engine.getSSLParameters(), engine.getUseClientMode()));
+    return tls;
+  }
+
+  /**
+   * A caller chooses the key exchange, and the larger groups take many times as long. It makes a
+   * key for each that it offers, so it offers only the one that every listener has (N1).
+   */
+  private static SSLParameters withCheapGroups(SSLParameters parameters, boolean dialled) {
+    parameters.setNamedGroups(
+        dialled ? new String[] {"x25519"} : new String[] {"x25519", "secp256r1"});
     return parameters;
   }
 

@@ -258,9 +258,9 @@ public final class Transport implements PeerNetwork, AutoCloseable {
     Inflow inflow =
         new Inflow(channel, originOf(channel), isDialled ? vetted : strangers, isDialled);
     SslHandler tls =
-        (isDialled ? diallerTls : listenerTls)
-            .newHandler(channel.alloc(), inflow::runHandshakeTask);
-    tls.engine().setSSLParameters(Identity.withCheapGroups(tls.engine().getSSLParameters()));
+        Identity.withCheapGroups(
+            (isDialled ? diallerTls : listenerTls)
+                .newHandler(channel.alloc(), inflow::runHandshakeTask));
     tls.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
     tls.setCloseNotifyFlushTimeoutMillis(200);
     tls.handshakeFuture()
