@@ -51,7 +51,7 @@ public record SealRules(
     boolean begins =
         !lease.hasBegunWait()
             && own.log.trusted()
-            && (own.voting || backers(own) >= votes.set().threshold());
+            && (own.voting || isBackedByQuorum(own));
     if (begins && own instanceof SharedValidator && tree.head().number() == 0) {
       lease.waitForAnswer(clock.timerMillis()); // A pair's node is not told of a launch.
     } else if (begins) {
@@ -66,6 +66,11 @@ public record SealRules(
         && !keys.standsDown(own)
         && !keys.isListening(own)
         && own.claimant.lease.isWaitedOut(slot, clock.timerMillis());
+  }
+
+  /** It is asked of every silent key after every input, and there are seldom so many heartbeats. */
+  private boolean isBackedByQuorum(LocalValidator own) {
+    return heartbeats.hasQuorum(_ -> true) && backers(own) >= votes.set().threshold();
   }
 
   private long backers(LocalValidator own) {

@@ -60,9 +60,11 @@ class LongStallTest {
     Header head = story.chainOn(story.genesis, 3).getLast();
     story.echoFromNowOn(100);
     Header lost = story.valid(story.block(story.genesis, 1000));
-    while (story.node.statusOf(lost.hash()).isPlaced()) {
-      lost = story.valid(story.block(story.genesis, lost.slot() - 1));
+    for (long slot = 2001; slot < 2100; slot++) {
+      story.atSlot(slot);
+      story.valid(story.block(story.genesis, slot));
     }
+    assertThat(story.node.liveAndDeadHeaders()).doesNotContain(lost);
 
     story.valid(lost);
     Header next = story.valid(story.block(head, 4));
