@@ -55,6 +55,7 @@ import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.signing.HighSlot;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.signing.SigningResult;
+import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
@@ -269,6 +270,10 @@ public final class Consensus implements SyncView, SyncInputs {
       if (heartbeats.hold(heartbeat)) {
         claims.noteVoiceOf(heartbeat.member());
         holder.noteHeld(heartbeat);
+        if (heartbeat.beat().standing() != Beat.Standing.VOTING
+            && votes.set().contains(heartbeat.member())) {
+          turns.noteSilent(heartbeat.member());
+        }
       }
     }
   }

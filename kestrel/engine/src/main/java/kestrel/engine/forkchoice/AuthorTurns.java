@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * being early, and never whether it is valid.
  */
 public final class AuthorTurns {
+  /** A key that has restarted votes long before it may seal (S5), so its votes mislead. */
+  private static final int RETURNING_UNITS = 7;
 
   /** One author of the current slot. */
   public record Turn(int rank, Key author) {}
@@ -35,6 +37,9 @@ public final class AuthorTurns {
 
   /** The last span in which each key's vote arrived, for as long as that counts. */
   private final Map<Key, Long> lastHeard = new HashMap<>();
+
+  /** The last slot in which each key said that it was not voting, for as long as that counts. */
+  private final Map<Key, Long> silentIn = new HashMap<>();
 
   /** The last span in which the set changed, or that ended with a jump of the clock. */
   private long disturbedSpan = Long.MIN_VALUE;
@@ -56,6 +61,10 @@ public final class AuthorTurns {
 
   public void noteVoteOf(Key voter) {
     lastHeard.put(voter, span);
+  }
+
+  public void noteSilent(Key member) {
+    silentIn.put(member, slot);
   }
 
   /** The old set's last votes are dropped, sooner on some nodes than on others. */
@@ -114,7 +123,11 @@ public final class AuthorTurns {
       long firstSpan = span - genesis.params().heardSlots();
       lastHeard.values().removeIf(each -> each < firstSpan);
       boolean isTelling = disturbedSpan < firstSpan && lastHeard.size() >= threshold.getAsInt();
-      heard = isTelling ? new HashSet<>(lastHeard.keySet()) : null;
+      long firstSlot = current - genesis.params().slotsIn(RETURNING_UNITS);
+      silentIn.values().removeIf(each -> each < firstSlot);
+      Set<Key> able = new HashSet<>(lastHeard.keySet());
+      able.removeAll(silentIn.keySet());
+      heard = isTelling ? able : null;
       hasFollowedAllSlot = followsVotes;
       lastOrder = null;
       slot = current;

@@ -11,7 +11,9 @@ import kestrel.engine.api.Drop;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Equivocation;
 import kestrel.protocol.vote.VoteKind;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,29 @@ class BlocksTest {
       Header backup = story.valid(story.block(story.genesis, slot, 1, null));
 
       assertThat(story.node.head()).isEqualTo(firstVoted ? story.genesis : backup);
+    }
+  }
+
+  @Test
+  void orIfItHasJustRestartedAndSoMayNotSealYet() {
+    for (int slotsAgo : List.of(7, 8)) {
+      Story story = new Story(4);
+      long slot = story.slotWhere(3, 0, 10);
+      story.atSlot(slot - slotsAgo);
+      Beat silent =
+          new Beat(
+              story.node.position(),
+              slot - slotsAgo,
+              story.genesis.hash(),
+              Challenge.NONE,
+              Beat.Standing.SILENT);
+      story.node.heartbeats(List.of(story.heartbeat(story.set.member(3), silent)));
+      story.atSlot(slot - 1);
+      story.prevote(story.genesis, 0, 1, 2, 3);
+      story.atSlot(slot);
+      Header backup = story.valid(story.block(story.genesis, slot, 1, null));
+
+      assertThat(story.node.head()).isEqualTo(slotsAgo == 7 ? backup : story.genesis);
     }
   }
 
