@@ -70,12 +70,22 @@ class ClaimsTest {
     long admittedSlot = story.finalized().slot();
     assertThat(story.keyState().tenure()).isEqualTo(Tenure.ADMITTED);
 
-    while (story.sealed.isEmpty()) {
-      story.finalizeNextSlot();
-    }
+    assertThat(firstSlotSealedInAnyTurn()).isEqualTo(admittedSlot + Story.LEASE_SLOTS + 1);
+  }
 
-    assertThat(story.sealed.getFirst().slot())
-        .isEqualTo(story.slotWhere(0, 0, admittedSlot + Story.LEASE_SLOTS));
+  /**
+   * The others' blocks come only once every window has opened, so B8 holds the key back in none.
+   */
+  private long firstSlotSealedInAnyTurn() {
+    for (long slot = story.node.clock().slot() + 1; ; slot++) {
+      story.atSlot(slot);
+      story.at(story.now + 4 * Story.T);
+      if (!story.sealed.isEmpty()) {
+        return story.sealed.getFirst().slot();
+      }
+      int rank = story.slotWhere(0, 0, slot - 1) == slot ? 1 : 0;
+      story.finalizeBy(story.valid(story.block(story.node.head(), slot, rank, null)), 1, 2, 3);
+    }
   }
 
   @Test
@@ -98,11 +108,7 @@ class ClaimsTest {
     story.finalizeBy(story.valid(story.block(story.genesis, story.node.clock().slot())), 1, 2, 3);
     assertThat(story.keyState().tenure()).isEqualTo(Tenure.ADMITTED);
 
-    while (story.sealed.isEmpty()) {
-      story.finalizeNextSlot();
-    }
-
-    assertThat(story.sealed.getFirst().slot()).isEqualTo(story.slotWhere(0, 0, lastLeased));
+    assertThat(firstSlotSealedInAnyTurn()).isEqualTo(lastLeased + 1);
   }
 
   @ParameterizedTest
