@@ -31,6 +31,9 @@ public record PeerQuery(Request request, Checkpoint finalized, List<Header> unfi
   /** Well below N10's 8 MiB, because an answer stays in memory until the peer has read it. */
   private static final int ANSWER_BYTES = 2 << 20;
 
+  /** One justification is given for so many blocks, since each may be as long as 200 headers. */
+  private static final int BLOCKS_PER_JUSTIFICATION = 32;
+
   public Answer answerFrom(StoredChain chain) {
     return switch (request) {
       case GetBlocks get -> new Blocks(get.id(), blocks(get, chain));
@@ -46,6 +49,7 @@ public record PeerQuery(Request request, Checkpoint finalized, List<Header> unfi
   private List<Blocks.Item> blocks(GetBlocks get, StoredChain chain) {
     Page<Blocks.Item> page = new Page<>(get.count());
     Header previous = null;
+    long justifiedSpan = -1;
     while (page.hasRoom()) {
       Header header =
           switch (get.start()) {
@@ -59,7 +63,11 @@ public record PeerQuery(Request request, Checkpoint finalized, List<Header> unfi
         break;
       }
       Body body = get.bodies() ? chain.body(header.hash()) : null;
-      page.offer(new Blocks.Item(header, body, chain.justification(header.hash())));
+      long span = header.number() / BLOCKS_PER_JUSTIFICATION;
+      boolean isDue = span != justifiedSpan || header.announcement() != null;
+      Justification justification = isDue ? chain.justification(header.hash()) : null;
+      justifiedSpan = justification == null ? justifiedSpan : span;
+      page.offer(new Blocks.Item(header, body, justification));
       previous = header;
     }
     return page.items;
