@@ -1,10 +1,11 @@
 /** The held heartbeats of the current set, and how they lead the clocks (S7.2, B1). */
 
 import { ZERO_CHALLENGE, type Header, type Key } from "../codec/block.js";
-import { textOf, type Heartbeat } from "../codec/votes.js";
+import { textOf, VOTING, type Heartbeat } from "../codec/votes.js";
 import type { Clock } from "./clock.js";
 import type { ValidatorSet } from "./set.js";
 import { STALE_UNITS } from "./slots.js";
+import type { Turns } from "./turns.js";
 
 const KEEP_UNITS = 4;
 /** Of one member: a pair's two, and a twin's. */
@@ -25,6 +26,7 @@ export class Heartbeats {
     private readonly clock: Clock,
     private set: ValidatorSet,
     private readonly isIncoming: (key: Key) => boolean,
+    private readonly turns: Turns,
   ) {}
 
   get all(): Held[] {
@@ -63,7 +65,10 @@ export class Heartbeats {
 
   hold(beat: Heartbeat): void {
     if (!this.wants(beat)) return;
-    if (this.set.has(beat.key)) this.everHeld.add(beat.key);
+    if (this.set.has(beat.key)) {
+      this.everHeld.add(beat.key);
+      if (beat.standing !== VOTING) this.turns.noteSilence(beat.key);
+    }
     const kept = this.of(beat.key).filter((held) => {
       return held.slot >= beat.slot || (this.agrees(held) && !this.agrees(beat));
     });

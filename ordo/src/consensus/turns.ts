@@ -2,6 +2,10 @@
 
 import type { Key } from "../codec/block.js";
 import type { Clock } from "./clock.js";
+import { LEASE_UNITS } from "./slots.js";
+
+/** A key that has come back votes, but may not seal for `LEASE` after its admission, which takes U. */
+const RETURNING_UNITS = LEASE_UNITS + 1;
 
 export class Turns {
   /** Undefined while all count as heard. */
@@ -10,7 +14,9 @@ export class Turns {
   private span = 0;
   /** The last span in which each key was heard. */
   private readonly lastSpans = new Map<Key, number>();
-  /** The last in which the set changed, or after which the slot did not rise by one. */
+  /** The last slot in which each key was heard to say that it is not voting. */
+  private readonly silentSlots = new Map<Key, number>();
+  /** The last span in which the set changed, or after which the slot did not rise by one. */
   private spoiledSpan = -Infinity;
   private slot?: number;
 
@@ -22,6 +28,11 @@ export class Turns {
   hear(key: Key): void {
     this.keepTime();
     this.lastSpans.set(key, this.span);
+  }
+
+  noteSilence(key: Key): void {
+    this.keepTime();
+    this.silentSlots.set(key, this.clock.slot);
   }
 
   /** Nodes enter a set at different times, and so would differ on whom they heard. */
@@ -47,6 +58,11 @@ export class Turns {
     for (const [key, span] of this.lastSpans) if (span < firstSpan) this.lastSpans.delete(key);
     const isKnown = this.spoiledSpan < firstSpan && this.lastSpans.size >= this.threshold();
     this.heard = isKnown ? new Set(this.lastSpans.keys()) : undefined;
+    const firstSlot = slot - this.clock.slots.inSlots(RETURNING_UNITS);
+    for (const [key, silentSlot] of this.silentSlots) {
+      if (silentSlot < firstSlot) this.silentSlots.delete(key);
+      else this.heard?.delete(key);
+    }
     this.slot = slot;
   }
 }

@@ -1,6 +1,17 @@
 /** Scripts about six ranks, and the order in which they take turns (B7, B8). A width is T here. */
 
-import { authored, PROPOSAL, SLOT, Story, T, timeOf, unknown } from "./story.js";
+import {
+  authored,
+  PROPOSAL,
+  SLOT,
+  Story,
+  T,
+  timeOf,
+  TRUSTED,
+  unknown,
+  UNTRUSTED,
+  VOTING,
+} from "./story.js";
 import type { Block } from "./story.js";
 import { FAST, FULL_PRESET, H, range, type Vector } from "./vector.js";
 
@@ -28,7 +39,28 @@ function opens(s: Story, block: Block, turn: number): Story {
   return s.tick(2, turn * T, { head: block });
 }
 
+/** All vote just before that slot. In slot 1, its first author's heartbeats had those standings. */
+function afterBeats(standings: number[], slot: number, turn: number): Telling {
+  return (s, genesis) => {
+    const block = s.child(genesis, slot);
+    s.tick(1).heartbeats(
+      standings.flatMap((standing) => s.beats([s.author(slot)], 1, { standing })),
+    );
+    s.tick(slot - 1)
+      .votes(allBut(s, slot, []))
+      .valid(block);
+    return s.tick(slot, turn * T - 1, { head: genesis }).tick(slot, turn * T, { head: block });
+  };
+}
+
 const STORIES: Record<string, Telling> = {
+  "B8: a voter that was lately silent goes last": afterBeats([TRUSTED], 2, 5),
+  "B8: so does one that was untrusted": afterBeats([UNTRUSTED], 2, 5),
+  "B8: also if it has said since that it is voting": afterBeats([TRUSTED, VOTING], 2, 5),
+  "B8: and 7U later": afterBeats([TRUSTED], 8, 5),
+  "B8: but no longer": afterBeats([TRUSTED], 9, 0),
+  "B8: nor for a heartbeat that says voting": afterBeats([VOTING], 2, 0),
+
   "B8: with nobody heard, the sixth rank has the last window": (s, _, ...ranked) =>
     opens(s.tick(1), ranked[5], 5),
 
