@@ -1,4 +1,4 @@
-# `bad-upgrade`: a valid program that cannot run a block halts the chain (partly open)
+# `bad-upgrade`: a valid program that cannot run a block halts the chain
 
 **Found by** the review that listed the bugs of `eb5758e0`.
 
@@ -24,3 +24,5 @@ Falling back to the earlier code, once no empty block can be built, fails on pap
 It also does harm. The earlier code would run on a state that its successor has migrated, and move money by a layout that it does not know. That trades a halt for wrong balances.
 
 The second test in `checks/clients/open-bugs.test.ts` is expected to fail.
+
+Operators can now [substitute another program](substitutes.md).
