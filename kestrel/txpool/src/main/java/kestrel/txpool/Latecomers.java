@@ -2,11 +2,14 @@ package kestrel.txpool;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import kestrel.protocol.wire.Wants;
 import kestrel.txpool.Fronts.Front;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Who gives way in a short queue, such as a lost block leaves (X11).
  *
  * <p>By rank alone, the few calls that rank lowest would wait until the whole queue had gone. So
- * the newest of the usual priority go last, as far as they would have missed the block in any case
- * had all been served in the order of arrival.
+ * the newest go last unless they outbid the rest, as far as they would have missed the block in any
+ * case had all been served in the order of arrival.
  */
 final class Latecomers {
   private Latecomers() {}
@@ -45,10 +48,27 @@ final class Latecomers {
         || 2 * ready.stream().filter(each -> each.priority == usual).count() <= ready.size()) {
       return Set.of();
     }
-    return ready.stream()
-        .sorted(Comparator.comparingLong(each -> each.arrival))
+    return inOrderOfArrival(ready)
         .skip(limit)
-        .filter(each -> each.priority == usual)
+        .filter(each -> Long.compareUnsigned(each.priority, usual) <= 0)
         .collect(toSet());
+  }
+
+  /**
+   * Retries come out of order, so each counts as no later than those that it holds up.
+   *
+   * @param runs one sender after another, with nonces rising
+   */
+  private static Stream<PooledTransaction> inOrderOfArrival(List<PooledTransaction> runs) {
+    record Dated(PooledTransaction entry, long arrival) {}
+    Deque<Dated> dated = new ArrayDeque<>();
+    for (PooledTransaction entry : runs.reversed()) {
+      long heldUp =
+          dated.peekFirst() instanceof Dated next && next.entry.sender.equals(entry.sender)
+              ? next.arrival
+              : Long.MAX_VALUE;
+      dated.addFirst(new Dated(entry, Math.min(entry.arrival, heldUp)));
+    }
+    return dated.stream().sorted(Comparator.comparingLong(Dated::arrival)).map(Dated::entry);
   }
 }

@@ -176,6 +176,24 @@ class FairnessTest extends PoolFixture {
   }
 
   @Test
+  void aLateRetryThatOlderOnesWaitForIsNoLatecomer() {
+    TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    large.offer(sentBy(1, 1, 5));
+    IntStream.range(2, 14).forEach(sender -> large.offer(sentBy(sender, 0, 5)));
+    large.offer(sentBy(1, 0, 5));
+    assertThat(large.offered(10, Set.of())).containsKeys(sentBy(1, 0, 5), sentBy(1, 1, 5));
+  }
+
+  @Test
+  void aNewCallOfLowRankGivesWayToAnOldOneOfLowerRank() {
+    TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    large.offer(sentBy(1, 0, 0));
+    IntStream.range(0, 9).forEach(nonce -> large.offer(sentBy(2, nonce, 5)));
+    large.offer(sentBy(3, 0, 1));
+    assertThat(large.offered(10, Set.of())).containsKey(sentBy(1, 0, 0));
+  }
+
+  @Test
   void reportsLeadInTheLastPlacesToo() {
     TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
     chain.date = Wants.REPORT_PRIORITY;
