@@ -21,11 +21,15 @@ public final class VectorModule {
     }
   }
 
-  /** Whether vector code can become fast here, which takes the C2 compiler and fused arithmetic. */
+  /**
+   * Whether vector code can become fast here, which takes the C2 compiler and fused arithmetic. A
+   * run that records the start-up cache must not load the module, or no cache can be made.
+   */
   public static boolean canBeCompiled() {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     return jvm.getVMOption("TieredStopAtLevel").getValue().equals("4")
-        && jvm.getVMOption("UseFMA").getValue().equals("true");
+        && jvm.getVMOption("UseFMA").getValue().equals("true")
+        && !jvm.getVMOption("AOTMode").getValue().equals("record");
   }
 
   /** How many 64-bit values the processor's widest vector holds. */

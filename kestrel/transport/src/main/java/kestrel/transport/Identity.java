@@ -1,11 +1,10 @@
 package kestrel.transport;
 
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.IdentityCipherSuiteFilter;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -25,9 +24,13 @@ import java.security.spec.EdECPrivateKeySpec;
 import java.security.spec.NamedParameterSpec;
 import java.time.Instant;
 import java.util.Date;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
 import kestrel.crypto.Key;
 import org.bouncycastle.asn1.edec.EdECObjectIdentifiers;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -41,6 +44,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 /** The Ed25519 key by which peers know this node (N1). It is no validator's key. */
 public final class Identity {
   private static final int SEED_BYTES = 32;
+  private static final String PROTOCOL = "TLSv1.3";
 
   private final Key key;
   private final PrivateKey secret;
@@ -103,9 +107,8 @@ public final class Identity {
 
   /** For a blocking socket. The handshake is still to come. */
   SSLSocket secure(Socket socket, boolean dialled) throws IOException {
-    JdkSslContext tls = (JdkSslContext) (dialled ? diallerTls() : listenerTls());
     SSLSocket secured =
-        (SSLSocket) tls.context().getSocketFactory().createSocket(socket, null, -1, true);
+        (SSLSocket) tls(dialled).context().getSocketFactory().createSocket(socket, null, -1, true);
     secured.setUseClientMode(dialled);
     secured.setNeedClientAuth(!dialled);
     secured.setSSLParameters(withCheapGroups(secured.getSSLParameters(), dialled));
@@ -129,21 +132,34 @@ public final class Identity {
   }
 
   SslContext listenerTls() throws IOException {
-    return tls(SslContextBuilder.forServer(secret, certificate).clientAuth(ClientAuth.REQUIRE));
+    return tls(false);
   }
 
   SslContext diallerTls() throws IOException {
-    return tls(SslContextBuilder.forClient().keyManager(secret, certificate));
+    return tls(true);
   }
 
-  private static SslContext tls(SslContextBuilder builder) throws IOException {
-    return builder
-        .sslProvider(SslProvider.JDK)
-        .protocols("TLSv1.3")
-        .trustManager(new AnyEd25519Key())
-        .endpointIdentificationAlgorithm(null)
-        .sessionCacheSize(1)
-        .build();
+  private JdkSslContext tls(boolean dialled) throws IOException {
+    try {
+      SSLContext context = SSLContext.getInstance(PROTOCOL);
+      context.init(
+          new KeyManager[] {new OneKey(secret, certificate)},
+          new TrustManager[] {new AnyEd25519Key()},
+          null);
+      context.getClientSessionContext().setSessionCacheSize(1);
+      context.getServerSessionContext().setSessionCacheSize(1);
+      return new JdkSslContext(
+          context,
+          dialled,
+          null,
+          IdentityCipherSuiteFilter.INSTANCE,
+          null,
+          ClientAuth.REQUIRE,
+          new String[] {PROTOCOL},
+          false);
+    } catch (GeneralSecurityException e) {
+      throw new SSLException(e);
+    }
   }
 
   private static byte[] randomSeed() {
