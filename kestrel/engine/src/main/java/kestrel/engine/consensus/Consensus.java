@@ -275,7 +275,7 @@ public final class Consensus implements SyncView, SyncInputs {
       if (heartbeats.hold(heartbeat)) {
         claims.noteVoiceOf(heartbeat.member());
         holder.noteHeld(heartbeat);
-        if (heartbeat.beat().standing() != Beat.Standing.VOTING
+        if (heartbeat.beat().standing() == Beat.Standing.SILENT
             && votes.set().contains(heartbeat.member())) {
           turns.noteSilent(heartbeat.member());
         }

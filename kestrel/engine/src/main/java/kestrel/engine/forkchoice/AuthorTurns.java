@@ -38,7 +38,7 @@ public final class AuthorTurns {
   /** The last span in which each key's vote arrived, for as long as that counts. */
   private final Map<Key, Long> lastHeard = new HashMap<>();
 
-  /** The last slot in which each key said that it was not voting, for as long as that counts. */
+  /** The last slot in which each key said that it was silent, for as long as that counts. */
   private final Map<Key, Long> silentIn = new HashMap<>();
 
   /** The last span in which the set changed, or that ended with a jump of the clock. */
