@@ -1,7 +1,7 @@
 /** The held heartbeats of the current set, and how they lead the clocks (S7.2, B1). */
 
 import { ZERO_CHALLENGE, type Header, type Key } from "../codec/block.js";
-import { textOf, VOTING, type Heartbeat } from "../codec/votes.js";
+import { textOf, TRUSTED, type Heartbeat } from "../codec/votes.js";
 import type { Clock } from "./clock.js";
 import type { ValidatorSet } from "./set.js";
 import { STALE_UNITS } from "./slots.js";
@@ -67,7 +67,8 @@ export class Heartbeats {
     if (!this.wants(beat)) return;
     if (this.set.has(beat.key)) {
       this.everHeld.add(beat.key);
-      if (beat.standing !== VOTING) this.turns.noteSilence(beat.key);
+      // Not for an untrusted one, or a standby would take a working key's turns away.
+      if (beat.standing === TRUSTED) this.turns.noteSilence(beat.key);
     }
     const kept = this.of(beat.key).filter((held) => {
       return held.slot >= beat.slot || (this.agrees(held) && !this.agrees(beat));

@@ -14,11 +14,14 @@ export class Turns {
   private span = 0;
   /** The last span in which each key was heard. */
   private readonly lastSpans = new Map<Key, number>();
-  /** The last slot in which each key was heard to say that it is not voting. */
+  /** The last slot in which each key was heard to say that it is silent. */
   private readonly silentSlots = new Map<Key, number>();
   /** The last span in which the set changed, or after which the slot did not rise by one. */
   private spoiledSpan = -Infinity;
   private slot?: number;
+  private followsVotes = true;
+  /** It has not followed votes for the whole of this slot, so every window opens at its start. */
+  hasRested = false;
 
   constructor(
     private readonly clock: Clock,
@@ -28,6 +31,12 @@ export class Turns {
   hear(key: Key): void {
     this.keepTime();
     this.lastSpans.set(key, this.span);
+  }
+
+  follow(followsVotes: boolean): void {
+    this.keepTime();
+    this.followsVotes = followsVotes;
+    this.hasRested ||= !followsVotes;
   }
 
   noteSilence(key: Key): void {
@@ -54,6 +63,7 @@ export class Turns {
     this.slot ??= slot;
     if (slot === this.slot) return;
     if (slot - 1 !== this.slot) this.spoiledSpan = this.span;
+    this.hasRested = !this.followsVotes;
     const firstSpan = ++this.span - this.clock.slots.heard;
     for (const [key, span] of this.lastSpans) if (span < firstSpan) this.lastSpans.delete(key);
     const isKnown = this.spoiledSpan < firstSpan && this.lastSpans.size >= this.threshold();

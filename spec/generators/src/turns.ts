@@ -55,11 +55,11 @@ function afterBeats(standings: number[], slot: number, turn: number): Telling {
 
 const STORIES: Record<string, Telling> = {
   "B8: a voter that was lately silent goes last": afterBeats([TRUSTED], 2, 5),
-  "B8: so does one that was untrusted": afterBeats([UNTRUSTED], 2, 5),
   "B8: also if it has said since that it is voting": afterBeats([TRUSTED, VOTING], 2, 5),
   "B8: and 7U later": afterBeats([TRUSTED], 8, 5),
   "B8: but no longer": afterBeats([TRUSTED], 9, 0),
   "B8: nor for a heartbeat that says voting": afterBeats([VOTING], 2, 0),
+  "B8: nor for one that says untrusted": afterBeats([UNTRUSTED], 2, 0),
 
   "B8: with nobody heard, the sixth rank has the last window": (s, _, ...ranked) =>
     opens(s.tick(1), ranked[5], 5),
