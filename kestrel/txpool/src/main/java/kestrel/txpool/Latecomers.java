@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Who gives way in a short queue, such as a lost block leaves (X11).
  *
  * <p>By rank alone, the few calls that rank lowest would wait until the whole queue had gone. So
- * the newest go last unless they outbid the rest, as far as they would have missed the block in any
- * case had all been served in the order of arrival.
+ * the newest of the usual priority go last, as far as they would have missed the block in any case
+ * had all been served in the order of arrival.
  */
 final class Latecomers {
   private Latecomers() {}
@@ -50,7 +50,7 @@ final class Latecomers {
     }
     return inOrderOfArrival(ready)
         .skip(limit)
-        .filter(each -> Long.compareUnsigned(each.priority, usual) <= 0)
+        .filter(each -> each.priority == usual)
         .collect(toSet());
   }
 

@@ -185,15 +185,6 @@ class FairnessTest extends PoolFixture {
   }
 
   @Test
-  void aNewCallOfLowRankGivesWayToAnOldOneOfLowerRank() {
-    TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
-    large.offer(sentBy(1, 0, 0));
-    IntStream.range(0, 9).forEach(nonce -> large.offer(sentBy(2, nonce, 5)));
-    large.offer(sentBy(3, 0, 1));
-    assertThat(large.offered(10, Set.of())).containsKey(sentBy(1, 0, 0));
-  }
-
-  @Test
   void reportsLeadInTheLastPlacesToo() {
     TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
     chain.date = Wants.REPORT_PRIORITY;
