@@ -21,7 +21,7 @@ final class EarlySubmissions {
   private final TransactionPool pool;
   private final Executor admitting;
   private final long recentSlots;
-  private final Set<CompletableFuture<Boolean>> held = ConcurrentHashMap.newKeySet();
+  private final Set<Runnable> releases = ConcurrentHashMap.newKeySet();
 
   /**
    * @param admitting may ask the program
@@ -47,13 +47,14 @@ final class EarlySubmissions {
   CompletableFuture<Boolean> hold(
       Transaction transaction, Function<CompletableFuture<?>, CompletableFuture<Boolean>> confirm) {
     CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
-    held.add(caughtUp);
+    Runnable release = () -> caughtUp.complete(true);
+    releases.add(release);
     releaseIfCaughtUp();
     return confirm
         .apply(caughtUp)
         .thenApplyAsync(
             isConfirmed -> {
-              held.remove(caughtUp);
+              releases.remove(release);
               return isConfirmed && stillHolds(transaction);
             },
             admitting);
@@ -61,7 +62,7 @@ final class EarlySubmissions {
 
   void releaseIfCaughtUp() {
     if (view.standing().caughtUp()) {
-      held.forEach(caughtUp -> caughtUp.complete(true));
+      releases.forEach(Runnable::run);
     }
   }
 

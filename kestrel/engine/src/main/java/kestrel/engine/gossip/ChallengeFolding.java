@@ -30,6 +30,9 @@ import kestrel.protocol.wire.PeerId;
 public final class ChallengeFolding {
   private static final int PEERS_ASKED = 3;
 
+  /** A member's one heartbeat should serve all who ask before the next block, so it folds late. */
+  private static final long FOLD_BEFORE_SLOT_MILLIS = 1500;
+
   /** Each hop may wait a slot before it folds. */
   private static final int PASSING_ON_UNITS = AskEcho.MAX_HOPS + 1;
 
@@ -52,6 +55,7 @@ public final class ChallengeFolding {
   private final SequencedMap<PeerId, AskEcho> asks = new LinkedHashMap<>();
   private final List<Errand> errands = new ArrayList<>();
   private long slotsAsked;
+  private long nextFoldMillis = Long.MIN_VALUE;
 
   public ChallengeFolding(PeerContext context) {
     this.context = context;
@@ -61,9 +65,15 @@ public final class ChallengeFolding {
   }
 
   public void welcome(Peer peer) {
+    if (!context.consensus.needsEcho()) {
+      return;
+    }
+    List<Peer> members =
+        context.peers().stream().filter(each -> each.isMemberOf(context.currentSet())).toList();
     boolean isWorthAsking =
-        context.peers().size() <= PEERS_ASKED || (context.isIgnored() && peer.wasDialled());
-    if (context.consensus.needsEcho() && isWorthAsking) {
+        (members.contains(peer) ? members : context.peers()).size() <= PEERS_ASKED
+            || (context.isIgnored() && peer.wasDialled());
+    if (isWorthAsking) {
       context.send(peer, ownAsk());
     }
   }
@@ -71,7 +81,19 @@ public final class ChallengeFolding {
   public void receive(Peer peer, AskEcho ask) {
     asks.put(peer.id, ask);
     peer.awaitsFold = true;
-    foldTimer.paced(context.units(1));
+    long waitMillis = gathers() ? gatheredMillis() - context.millisIntoSlot() : 0;
+    foldTimer.at(Math.max(nextFoldMillis, context.now() + waitMillis));
+  }
+
+  private boolean gathers() {
+    return gatheredMillis() > 0
+        && context.settings.proofs().stream()
+            .anyMatch(own -> context.currentSet().contains(own.key()));
+  }
+
+  /** How far into a slot a member folds. */
+  private long gatheredMillis() {
+    return context.params.slotMillis() - Math.max(FOLD_BEFORE_SLOT_MILLIS, context.units(1) / 4);
   }
 
   public void receive(Peer peer, Folded folded) {
@@ -115,6 +137,10 @@ public final class ChallengeFolding {
   }
 
   private void fold() {
+    nextFoldMillis =
+        context.now()
+            + context.units(1)
+            - (gathers() ? context.millisIntoSlot() - gatheredMillis() : 0);
     List<PeerId> askers = asks.keySet().stream().limit(Folded.MAX_CHALLENGES - 1).toList();
     List<AskEcho> taken = askers.stream().map(asks::remove).toList();
     Folded folded = freshness.foldWith(taken.stream().map(AskEcho::challenge).toList());
