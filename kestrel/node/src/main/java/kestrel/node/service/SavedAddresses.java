@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -14,21 +13,24 @@ import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.wire.Lane;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Peers;
+import kestrel.store.disk.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the best of the address book across restarts, so that a node can come back while its boot
  * nodes are down. The file is one Peers message (N2), and is believed no more than a peer's. It can
- * be learned again, so it is never synced, and failing to read or write it stops nothing.
+ * be learned again, so failing to read or write it stops nothing.
  */
 public final class SavedAddresses {
   private static final Logger log = LoggerFactory.getLogger(SavedAddresses.class);
-  private static final long PERIOD_MILLIS = 5_000;
+  private static final long FIRST_PERIOD_MILLIS = 5_000;
+  private static final long MAX_PERIOD_MILLIS = 60_000;
 
   private final Path file;
   private final Executor writer;
   private Set<Peers.Entry> saved = Set.of();
+  private long periodMillis = FIRST_PERIOD_MILLIS;
   private long nextMillis;
 
   public SavedAddresses(Path data, Executor writer) {
@@ -56,11 +58,12 @@ public final class SavedAddresses {
     if (nowMillis < nextMillis) {
       return;
     }
-    nextMillis = nowMillis + PERIOD_MILLIS;
+    nextMillis = nowMillis + periodMillis;
     Peers best = engine.addresses();
     Set<Peers.Entry> entries = Set.copyOf(best.entries());
     if (!entries.equals(saved)) {
       saved = entries;
+      periodMillis = Math.min(2 * periodMillis, MAX_PERIOD_MILLIS);
       writer.execute(() -> write(best));
     }
   }
@@ -72,8 +75,7 @@ public final class SavedAddresses {
 
   private synchronized void write(Peers addresses) {
     try {
-      Path next = Files.write(Path.of(file + ".new"), addresses.encode());
-      Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.write(file, out -> out.write(addresses.encode()));
     } catch (IOException e) {
       log.warn("Could not save peers' addresses in {}: {}", file, e.toString());
     }
