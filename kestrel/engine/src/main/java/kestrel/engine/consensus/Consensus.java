@@ -55,6 +55,7 @@ import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.signing.HighSlot;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.signing.SigningResult;
+import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
@@ -214,6 +215,11 @@ public final class Consensus implements SyncView, SyncInputs {
     return hasMember;
   }
 
+  /** S13.2: peers have shown that no other process votes with this node's keys. */
+  public void noteKeysIdle() {
+    claims.noteKeysIdle();
+  }
+
   /** N12.1: where admitted member keys get the claims that they carry for peers. */
   public void carryFrom(Supplier<@Nullable Challenge> peersClaims) {
     beating.carryFrom(peersClaims);
@@ -269,6 +275,10 @@ public final class Consensus implements SyncView, SyncInputs {
       if (heartbeats.hold(heartbeat)) {
         claims.noteVoiceOf(heartbeat.member());
         holder.noteHeld(heartbeat);
+        if (heartbeat.beat().standing() == Beat.Standing.SILENT
+            && votes.set().contains(heartbeat.member())) {
+          turns.noteSilent(heartbeat.member());
+        }
       }
     }
   }
