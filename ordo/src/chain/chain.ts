@@ -158,8 +158,8 @@ export class Chain {
 
   /** The program is the parent's for the whole block, whatever the block writes (X2). */
   setting(parent: Header, slot: number, author: Key): Setting {
-    const state = new Overlay(this.store.state(parent));
-    const program = Program.inState(state.parent);
+    const trie = this.store.state(parent);
+    const [state, program] = [new Overlay(trie.remembering()), Program.inState(trie)];
     return { genesis: this.store.genesis, parent, slot, author, program, state };
   }
 

@@ -85,7 +85,9 @@ export class Overlay {
   }
 
   private newlyRewritten(key: Nibbles): Path["nodes"] {
-    return this.pathTo(key).nodes.filter(({ place }) => !this.rewritten.has(place));
+    const { nodes } = this.pathTo(key);
+    // All above a rewritten node are rewritten too.
+    return nodes.slice(nodes.findLastIndex(({ place }) => this.rewritten.has(place)) + 1);
   }
 
   nextKey(after: Nibbles, charge: (fuel: number) => void): Nibbles | undefined {

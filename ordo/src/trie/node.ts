@@ -44,10 +44,11 @@ const KIND_BY_BYTE = Array.from({ length: 256 }, (_, byte) =>
   KINDS.find(({ high, mask }) => (byte & ~mask) === high),
 );
 
+const BITS_IN_BYTE = new Uint8Array(256).map((_, byte) => byte.toString(2).split("1").length - 1);
+
+/** Of 16. */
 export function countBits(bitmap: number): number {
-  let count = 0;
-  for (; bitmap > 0; count++) bitmap &= bitmap - 1;
-  return count;
+  return BITS_IN_BYTE[bitmap & 255] + BITS_IN_BYTE[bitmap >> 8];
 }
 
 /** In a page, the addresses of its children follow its encoding, and then that of a hashed value. */
@@ -59,6 +60,8 @@ export class Node {
   /** Of the value itself, or its hash. It ends where the references to the children (T3) begin. */
   readonly valueAt: number;
   readonly childrenAt: number;
+  /** By index, those that a trie has remembered. */
+  children: (Node | undefined)[] | undefined;
 
   constructor(
     readonly source: Buffer,

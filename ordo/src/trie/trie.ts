@@ -4,10 +4,12 @@ import type { Hash } from "../codec/block.js";
 import { fromHex, toHex } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
 import { ensureCanonical, fromBinary, HASH_BYTES, layout, nibbleAt, NO_ADDRESS } from "./node.js";
-import { Node, toBinary, type Address, type Binary, type Nibbles } from "./node.js";
+import { countBits, Node, toBinary, type Address, type Binary, type Nibbles } from "./node.js";
 import { entryAt, nodeAt, type Pages } from "./pages.js";
 
 export const EMPTY_ROOT = hashOf(Buffer.of(0));
+/** Each keeps its page in memory. A block of 2,000 transfers reads about 12,000. */
+const REMEMBERED_NODES = 2 ** 15;
 
 /** Where the entries of states are: in a database, in memory, or in a proof. */
 export interface Entries extends Pages {
@@ -37,11 +39,17 @@ export class Trie {
     readonly root: Hash,
     readonly address: Address,
     readonly entries: Entries,
+    private nodesToRemember = 0,
   ) {
     const hash = toBinary(fromHex(root));
     if (root === EMPTY_ROOT) return;
     this.top = address ? nodeAt(entries, address) : whole(this.byHash(hash, 0));
     entries.note?.(hash, encodingOf(this.top));
+  }
+
+  /** The same state, for one block. That walks to each key several times, and the nodes are kept. */
+  remembering(): Trie {
+    return new Trie(this.root, this.address, this.entries, REMEMBERED_NODES);
   }
 
   private byHash(hash: Binary, leastBytes: number): Buffer {
@@ -53,6 +61,16 @@ export class Trie {
 
   child(parent: Node, nibble: number): Node {
     const index = parent.indexOf(nibble);
+    const known = parent.children?.[index];
+    if (known) return known;
+    const child = this.readChild(parent, index);
+    if (this.nodesToRemember === 0) return child;
+    this.nodesToRemember--;
+    parent.children ??= new Array(countBits(parent.bitmap));
+    return (parent.children[index] = child);
+  }
+
+  private readChild(parent: Node, index: number): Node {
     const address = parent.addressOf(index);
     let child;
     if (address) {
