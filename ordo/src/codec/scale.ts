@@ -32,6 +32,15 @@ export function byteLength(parts: { length: number }[]): number {
   return parts.reduce((sum, { length }) => sum + length, 0);
 }
 
+/** For small parts it is twice as fast as `Buffer.concat`, which checks each. */
+function joined(parts: Buffer[]): Buffer {
+  let length = 0;
+  for (const part of parts) length += part.length;
+  const whole = Buffer.allocUnsafe(length);
+  for (let index = 0, at = 0; at < length; at += parts[index++].length) whole.set(parts[index], at);
+  return whole;
+}
+
 export class DecodeError extends Error {}
 
 export function ensure(condition: boolean, problem: string): asserts condition {
@@ -210,7 +219,7 @@ export function bytes(most = Infinity): Codec<Buffer> {
   const length = ranged(compact, 0, most);
   return {
     read: (reader) => reader.take(length.read(reader)),
-    write: (value) => Buffer.concat([compact.write(value.length), value]),
+    write: (value) => joined([compact.write(value.length), value]),
   };
 }
 
@@ -236,14 +245,17 @@ export function prefixed<T>(prefix: string, codec: Codec<T>) {
   const expected = Buffer.from(prefix, "latin1");
   return {
     read(reader: Reader): T {
-      ensure(reader.take(expected.length).equals(expected), "a tag is not the expected one");
+      const start = reader.skip(expected.length);
+      for (let at = 0; at < expected.length; at++) {
+        ensure(reader.source[start + at] === expected[at], "a tag is not the expected one");
+      }
       return codec.read(reader);
     },
     readIfNext(reader: Reader): T | undefined {
       const next = reader.source.subarray(reader.offset, reader.offset + expected.length);
       return next.equals(expected) ? this.read(reader) : undefined;
     },
-    write: (value: T) => Buffer.concat([expected, codec.write(value)]),
+    write: (value: T) => joined([expected, codec.write(value)]),
   };
 }
 
@@ -251,7 +263,7 @@ export function option<T>(codec: Codec<T>): Codec<T | null> {
   return {
     read: (reader) => (bool.read(reader) ? codec.read(reader) : null),
     write: (value) =>
-      value === null ? u8.write(0) : Buffer.concat([u8.write(1), codec.write(value)]),
+      value === null ? u8.write(0) : joined([u8.write(1), codec.write(value)]),
   };
 }
 
@@ -266,7 +278,7 @@ export function vec<T>(codec: Codec<T>, most = Infinity): Codec<T[]> {
       while (items.length < count) items.push(codec.read(reader));
       return items;
     },
-    write: (items) => Buffer.concat([compact.write(items.length), ...items.map(codec.write)]),
+    write: (items) => joined([compact.write(items.length), ...items.map(codec.write)]),
   };
 }
 
@@ -279,7 +291,7 @@ export function struct<T extends object>(fields: { [K in keyof T]: Codec<T[K]> }
       for (const name of names) value[name] = fields[name].read(reader);
       return value;
     },
-    write: (value) => Buffer.concat(names.map((name) => fields[name].write(value[name]))),
+    write: (value) => joined(names.map((name) => fields[name].write(value[name]))),
   };
 }
 
@@ -298,7 +310,7 @@ export function tagged<F extends Record<string, Codec<any>>>(
     },
     write(value) {
       const type = value.type as string;
-      return Buffer.concat([u8.write(types.indexOf(type)), fields[type].write(value)]);
+      return joined([u8.write(types.indexOf(type)), fields[type].write(value)]);
     },
   };
 }

@@ -1,15 +1,12 @@
 /** The host functions (H1 to H8). Each checks its arguments, charges, acts, and then allocates. */
 
 import { Check } from "../checks.js";
-import { bytes, encode, option } from "../codec/scale.js";
 import { blake2b, SCHEMES, SIGNATURE_BYTES } from "../crypto.js";
 import { Recent } from "../recent.js";
 import { digest, type Nibbles } from "../trie/node.js";
 import { Abort, type HostFunctions, type Machine } from "./machine.js";
 import { flawIn } from "./module.js";
-import { CODE, MAX_KEY_BYTES, MAX_VALUE_BYTES, NEXT_CODE } from "./overlay.js";
-
-const OptionalBytes = option(bytes());
+import { CODE, MAX_VALUE_BYTES, NEXT_CODE } from "./overlay.js";
 
 function hash(machine: Machine, span: bigint, length: number): number {
   const input = machine.span(span);
@@ -36,10 +33,9 @@ function verifying(scheme: keyof typeof SCHEMES, fuel: number, fuelPerByte: numb
 
 /** Checks a key argument, and makes its function's first charge. */
 function takeKey(machine: Machine, span: bigint, fuel: number, fuelPerByte: number): Nibbles {
-  const bytes = machine.span(span);
-  if (bytes.length > MAX_KEY_BYTES) throw new Abort();
-  machine.charge(fuel + fuelPerByte * bytes.length);
-  return bytes.toString("hex");
+  const key = machine.key(span);
+  machine.charge(fuel + fuelPerByte * (key.length / 2));
+  return key;
 }
 
 export const HOST_FUNCTIONS: HostFunctions = {
@@ -61,16 +57,15 @@ export const HOST_FUNCTIONS: HostFunctions = {
     const value = machine.state.get(key);
     machine.charge(machine.state.depthToll(key));
     machine.charge(10 * (value?.length ?? 0));
-    return machine.placeSpan(encode(OptionalBytes, value));
+    return machine.placeOptional(value);
   },
 
   ext_storage_set_version_1(machine, keySpan: bigint, valueSpan: bigint) {
-    const keyBytes = machine.span(keySpan);
+    const key = machine.key(keySpan);
     const value = machine.span(valueSpan);
-    if (keyBytes.length > MAX_KEY_BYTES || value.length > MAX_VALUE_BYTES) throw new Abort();
-    const key = keyBytes.toString("hex");
+    if (value.length > MAX_VALUE_BYTES) throw new Abort();
     const isCode = key === CODE || key === NEXT_CODE;
-    machine.charge(100_000 + 50 * keyBytes.length + (isCode ? 250 : 50) * value.length);
+    machine.charge(100_000 + 50 * (key.length / 2) + (isCode ? 250 : 50) * value.length);
     machine.charge(machine.state.depthToll(key));
     machine.charge(machine.state.writeToll(key));
     if (isCode && flawIn(value)) throw new Abort();
@@ -90,6 +85,6 @@ export const HOST_FUNCTIONS: HostFunctions = {
     machine.charge(machine.state.depthToll(after));
     const next = machine.state.nextKey(after, (fuel) => machine.charge(fuel));
     const found = next === undefined ? null : Buffer.from(next, "hex");
-    return machine.placeSpan(encode(OptionalBytes, found));
+    return machine.placeOptional(found);
   },
 };

@@ -1,9 +1,10 @@
 /** One instance of a program: its fuel, memory and allocator (P7, P11). */
 
-import { EMPTY, toHex, type Hex } from "../codec/scale.js";
+import { compact, EMPTY, encode, toHex, type Hex } from "../codec/scale.js";
+import type { Nibbles } from "../trie/node.js";
 import type { Controls } from "./meter.js";
 import { PAGE_BYTES, type HostName, type Module } from "./module.js";
-import type { Overlay } from "./overlay.js";
+import { MAX_KEY_BYTES, type Overlay } from "./overlay.js";
 
 const MAX_PAGES = 256;
 const FIRST_PAGE_FUEL = 8000;
@@ -111,11 +112,20 @@ export class Machine {
 
   /** A view of an argument, good until memory next grows. */
   range(address: number, length: number): Buffer {
-    const end = (address >>> 0) + length;
+    return this.bytes.subarray(address >>> 0, this.endOfArgument(address >>> 0, length));
+  }
+
+  private endOfArgument(start: number, length: number): number {
+    const end = start + length;
     if (end > this.bytes.length) throw new Abort();
-    const view = this.bytes.subarray(end - length, end);
-    if (this.call.trace) this.tracedArguments.push(toHex(view));
-    return view;
+    if (this.call.trace) this.tracedArguments.push(toHex(this.bytes.subarray(start, end)));
+    return end;
+  }
+
+  key(value: bigint): Nibbles {
+    span[0] = value;
+    if (spanHalves[1] > MAX_KEY_BYTES) throw new Abort();
+    return this.bytes.toString("hex", spanHalves[0], this.endOfArgument(spanHalves[0], spanHalves[1]));
   }
 
   span(value: bigint): Buffer {
@@ -137,9 +147,16 @@ export class Machine {
     return address;
   }
 
-  placeSpan(result: Buffer): bigint {
-    spanHalves[0] = this.place(result);
-    spanHalves[1] = result.length;
+  /** Gives the span of an `Option(Bytes)`. */
+  placeOptional(value: Buffer | null): bigint {
+    const prefix = value ? encode(compact, value.length) : EMPTY;
+    const length = 1 + prefix.length + (value?.length ?? 0);
+    const address = this.allocate(length);
+    this.bytes[address] = value ? 1 : 0;
+    this.bytes.set(prefix, address + 1);
+    if (value) this.bytes.set(value, address + 1 + prefix.length);
+    spanHalves[0] = address;
+    spanHalves[1] = length;
     return span[0];
   }
 

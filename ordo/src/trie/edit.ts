@@ -31,6 +31,8 @@ export interface Edited {
   bitmap: number;
   /** By nibble, those that were opened. The others are as in `base`. */
   children: (Edited | undefined)[];
+  /** The nibbles of those, and of the children that have gone. */
+  changed: number;
   base: Node | undefined;
   /** These two are set once it is stored. */
   reference: Buffer;
@@ -40,6 +42,7 @@ export interface Edited {
 export class Edit {
   private readonly pages: PageWriter;
   private scratch = Buffer.allocUnsafe(2 * MAX_NODE_BYTES);
+  private readonly addresses = Buffer.alloc(17 * ADDRESS_BYTES);
 
   constructor(private readonly base: Trie) {
     this.pages = new PageWriter(base.entries);
@@ -129,34 +132,37 @@ export class Edit {
       at = append(out, at + 1, value);
     }
 
-    const addresses = [];
-    for (let nibble = 0, index = 0, from = base?.childrenAt ?? 0; bitmap >> nibble > 0; nibble++) {
+    const { addresses } = this;
+    let count = 0;
+    for (let nibble = 0; bitmap >> nibble > 0; ) {
       const child = children[nibble];
       if (child) {
         out[at] = 4 * child.reference.length;
         at = append(out, at + 1, child.reference);
-        addresses.push(child.address);
+        addresses.writeUIntLE(child.address, ADDRESS_BYTES * count++, ADDRESS_BYTES);
       }
-      if (!base?.has(nibble)) continue;
-      const { source } = base;
-      const until = from + 1 + (source[from] >> 2);
-      if (!child && bitmap & (1 << nibble)) {
-        while (from < until) out[at++] = source[from++];
-        addresses.push(base.addressOf(index));
+      if (node.changed & (1 << nibble) || !base) {
+        nibble++;
+        continue;
       }
-      from = until;
-      index++;
+      // The children up to the next change are copied together.
+      const first = base.indexOf(nibble);
+      while (nibble < 16 && !(node.changed & (1 << nibble))) nibble++;
+      const until = base.indexOf(nibble);
+      if (first === until) continue;
+      at += base.source.copy(out, at, base.referenceAt(first), base.referenceAt(until));
+      base.copyAddresses(addresses, ADDRESS_BYTES * count, first, until);
+      count += until - first;
     }
 
     if (at < layout.hashedNodeBytes && !isTop) {
       node.reference = Buffer.from(out.subarray(0, at));
       return;
     }
-    if (isHashed) addresses.push(valueAddress);
-    let end = at;
-    for (const address of addresses) end = out.writeUIntLE(address, end, ADDRESS_BYTES);
+    if (isHashed) addresses.writeUIntLE(valueAddress, ADDRESS_BYTES * count++, ADDRESS_BYTES);
+    out.set(addresses, at);
     node.reference = blake2b(out.subarray(0, at));
-    node.address = this.pages.add(out, at, end);
+    node.address = this.pages.add(out, at, at + ADDRESS_BYTES * count);
   }
 }
 
@@ -187,13 +193,14 @@ function childrenFirst(node: Edited, all: Edited[] = []): Edited[] {
 
 function edited(partial: Nibbles, value?: Edited["value"], base?: Node): Edited {
   const bitmap = base?.bitmap ?? 0;
-  return { partial, value, bitmap, children: [], base, reference: EMPTY, address: NO_ADDRESS };
+  return { partial, value, bitmap, children: [], changed: 0, base, reference: EMPTY, address: NO_ADDRESS };
 }
 
 const copy = (node: Node) => edited(node.partial, node.hasValue ? node : undefined, node);
 
 function setChild(node: Edited, nibble: number, child: Edited | undefined): void {
   node.children[nibble] = child;
+  node.changed |= 1 << nibble;
   node.bitmap = child ? node.bitmap | (1 << nibble) : node.bitmap & ~(1 << nibble);
 }
 

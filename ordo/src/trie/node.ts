@@ -121,6 +121,13 @@ export class Node {
     return this.source.readUIntLE(this.end + ADDRESS_BYTES * index, ADDRESS_BYTES);
   }
 
+  /** Those of the children from one index until another. */
+  copyAddresses(target: Buffer, at: number, first: number, until: number): void {
+    for (let from = ADDRESS_BYTES * first; from < ADDRESS_BYTES * until; from++) {
+      target[at++] = this.address ? this.source[this.end + from] : NO_ADDRESS;
+    }
+  }
+
   /** Where the reference begins, with its length. */
   referenceAt(index: number): number {
     const areHashes = this.end - this.childrenAt === (1 + HASH_BYTES) * countBits(this.bitmap);
