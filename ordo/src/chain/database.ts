@@ -136,8 +136,11 @@ export class Database {
     return value && decode(codec, value);
   }
 
-  write<T>(codec: Codec<T>, key: string, value: T): void {
-    this.put(key, withChecksum(key, encode(codec, value)));
+  /** Gives the value's encoding. */
+  write<T>(codec: Codec<T>, key: string, value: T): Buffer {
+    const encoding = encode(codec, value);
+    this.put(key, withChecksum(key, encoding));
+    return encoding;
   }
 
   delete(key: Binary): void {

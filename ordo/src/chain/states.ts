@@ -4,17 +4,18 @@
  */
 
 import type { Hash, Header } from "../codec/block.js";
-import { toHex, u64 } from "../codec/scale.js";
+import { EMPTY, toHex, u64 } from "../codec/scale.js";
 import { Recent } from "../recent.js";
 import type { Steps } from "../steps.js";
 import type { Update } from "../trie/edit.js";
 import { digest, fromBinary, NO_ADDRESS, type Binary } from "../trie/node.js";
-import { isIntact } from "../trie/pages.js";
+import { isIntact, PAGE_BYTES } from "../trie/pages.js";
 import { Trie, type Entries } from "../trie/trie.js";
 import type { Database } from "./database.js";
 
-/** Half of the cache: what a full block reads, and then writes. */
-const CACHE_BYTES = 2 ** 25;
+/** A page has the place that its number ends in, so new ones push out the oldest. */
+const CACHED_PAGES = 2 ** 14;
+const CACHE_BYTES = 2 ** 24;
 const LAST_PAGE = "last-page";
 
 export const pageKey = (number: number) => `page/${number.toString(16).padStart(10, "0")}`;
@@ -32,7 +33,9 @@ export function* unlessDropped<T>(steps: Steps<T>): Steps<T | undefined> {
 }
 
 export class States {
-  /** Pages by their numbers, and entries by their hashes. */
+  private readonly numbers = new Float64Array(CACHED_PAGES);
+  private readonly pages = Array<Buffer>(CACHED_PAGES).fill(EMPTY);
+  /** Oversized pages by their numbers, and entries by their hashes. */
   private readonly cache = new Recent<Buffer, number | Binary>(
     CACHE_BYTES,
     (it) => 250 + it.length,
@@ -78,16 +81,25 @@ export class States {
       return page && isIntact(page, number) ? page : lacking(pageKey(number));
     }
     return {
-      page: (number) => cache.obtain(number, () => readPage(number)),
+      page: (number) => this.page(number, readPage),
       newPage: () => ++this.lastPage,
       byHash: (hash) => cache.obtain(hash, () => readEntry(hash)),
     };
   }
 
+  private page(number: number, load: (number: number) => Buffer): Buffer {
+    const place = number & (CACHED_PAGES - 1);
+    if (this.numbers[place] === number) return this.pages[place];
+    const page = this.cache.obtain(number, () => undefined) ?? load(number);
+    if (page.length > PAGE_BYTES) return this.cache.obtain(number, () => page);
+    this.numbers[place] = number;
+    return (this.pages[place] = page);
+  }
+
   putPages(pages: Update["pages"]): void {
     for (const [number, page] of pages) {
       this.database.put(pageKey(number), page);
-      this.cache.obtain(number, () => page);
+      this.page(number, () => page);
     }
     this.database.write(u64, LAST_PAGE, this.lastPage);
   }

@@ -4,7 +4,7 @@
  */
 
 import { Body, Hash, Header, withHashesOf, type Block, type Params } from "../codec/block.js";
-import { byteLength, struct, type Codec } from "../codec/scale.js";
+import { byteLength, decode, struct, type Codec } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import { DiskFault } from "../disk.js";
 import { Recent } from "../recent.js";
@@ -120,9 +120,9 @@ export class ChainStore {
   putBody(hash: Hash, body: Body): void {
     // One that is cached has been written.
     this.bodies.obtain(hash, () => {
-      this.write(Body, `body/${hash}`, body);
+      const written = this.database.write(Body, `body/${hash}`, body);
       // A copy, since it may be a small part of a large message.
-      return withHashesOf(body, this.require(Body, `body/${hash}`));
+      return withHashesOf(body, decode(Body, written));
     });
   }
 

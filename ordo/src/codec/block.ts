@@ -16,6 +16,7 @@ export type Challenge = Hex;
 export const Challenge = scale.fixedHex(16);
 
 const hashesByBody = new WeakMap<Body, Hash[]>();
+const someHashesByBody = new WeakMap<Body, (Hash | undefined)[]>();
 
 export const ZERO_CHALLENGE: Challenge = scale.toHex(Buffer.alloc(16));
 export const ZERO_HASH: Hash = scale.toHex(Buffer.alloc(32));
@@ -233,8 +234,17 @@ export function bodyRoot(body: Body, inherent?: Transaction): Hash {
 
 /** Several parts of the node need them. The body must not change afterwards. */
 export function hashesOf(body: Body): Hash[] {
-  if (!hashesByBody.has(body)) hashesByBody.set(body, body.map(hashOf));
+  if (!hashesByBody.has(body)) {
+    const known = someHashesByBody.get(body);
+    hashesByBody.set(body, body.map((transaction, index) => known?.[index] ?? hashOf(transaction)));
+  }
   return hashesByBody.get(body)!;
+}
+
+/** For a body that is put together from the pool. */
+export function noteHashes(body: Body, hashes: (Hash | undefined)[]): Body {
+  someHashesByBody.set(body, hashes);
+  return body;
 }
 
 export function withHashesOf(body: Body, copy: Body): Body {

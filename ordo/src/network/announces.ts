@@ -3,15 +3,16 @@
 import { isWithinLimits } from "../chain/execution.js";
 import {
   hashesOf,
+  noteHashes,
   shortId,
   type Body,
   type Hash,
   type Header,
   type Transaction,
 } from "../codec/block.js";
-import { byteLength, fromHex } from "../codec/scale.js";
+import { byteLength } from "../codec/scale.js";
 import { STALE_UNITS } from "../consensus/slots.js";
-import { hashOf } from "../crypto.js";
+import { blake2b } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { Recent } from "../recent.js";
 import { sample } from "./addresses.js";
@@ -25,9 +26,13 @@ import type { TransactionGossip } from "./transactions.js";
 const REMEMBERED_ANNOUNCES = 16;
 const AUTHOR_PEERS = 8;
 
+const checkInput = Buffer.alloc(64);
+
 /** A short id, and then its check. */
 export function entryOf(block: Hash, transaction: Hash): string {
-  return shortId(transaction) + hashOf(fromHex(block + transaction.slice(2))).slice(2, 6);
+  checkInput.write(block.slice(2), "hex");
+  checkInput.write(transaction.slice(2), 32, "hex");
+  return shortId(transaction) + blake2b(checkInput).toString("hex", 0, 2);
 }
 
 export class Announces {
@@ -91,23 +96,26 @@ export class Announces {
     const { blocks, pool, store } = this.node;
     const { hash } = header;
     if (entries.length > store.params.maxTransactions) return;
-    const body = entries.map((entry) => {
+    const hashes: (Hash | undefined)[] = entries.map(() => undefined);
+    const body = entries.map((entry, index) => {
       if (typeof entry !== "string") return entry;
       const found = pool.find(shortId(entry));
-      return found && entryOf(hash, found.hash) === entry ? found.transaction : undefined;
+      if (!found || entryOf(hash, found.hash) !== entry) return undefined;
+      hashes[index] = found.hash;
+      return found.transaction;
     });
     // A few short ids could otherwise stand for gigabytes to hash.
     const found = body.filter((transaction) => !!transaction);
     if (!isWithinLimits(store.params, found, body.length)) return;
     const indices = [...body.keys()].filter((index) => !body[index]);
-    if (indices.length === 0) return void blocks.add(header, found);
+    if (indices.length === 0) return void blocks.add(header, noteHashes(found, hashes));
     if (!this.sync.mayAskForBody(hash, peer)) return;
     const answer = peer.request(
       { type: "getMissing", block: hash, indices },
       ({ transactions }) => {
         if (transactions.length !== indices.length) return;
         for (const [place, index] of indices.entries()) body[index] = transactions[place];
-        blocks.add(header, body as Body);
+        blocks.add(header, noteHashes(body as Body, hashes));
       },
     );
     void peer.pace.time(answer, this.sync.patienceMillis);

@@ -8,7 +8,7 @@ import { crc32 } from "node:zlib";
 import { Node, type Address } from "./node.js";
 
 /** An entry that is larger has a page to itself. */
-const PAGE_BYTES = 2048;
+export const PAGE_BYTES = 2048;
 const OFFSETS = 2 ** 11;
 const LENGTH_BYTES = 3;
 /** Each page ends in one. It starts from the page's number, so that none can pass for another. */
