@@ -9,14 +9,14 @@ import { CheckRing, MAX_MESSAGE_BYTES, PLACES, type Question } from "./check-rin
 import { SCHEMES } from "./crypto.js";
 
 const THREADS = Math.min(availableParallelism() - 1, 3);
-/** So many checks in a second take a twentieth of the node's thread. */
-const BUSY_CHECKS = 1000;
+/** So many take a twelfth of the node's thread. A block of 2,000 with its votes needs fewer. */
+const [BUSY_CHECKS, PERIOD_MILLIS] = [6000, 4000];
 /** A bad signature wastes no more checks than this. */
 export const CHECKS_AHEAD = 32;
 
 let ring: CheckRing | undefined;
 const posted: (Check | undefined)[] = [];
-let load = { second: 0, checks: 0 };
+let load = { period: 0, checks: 0 };
 
 export function startThreads(count = THREADS): Worker[] {
   const { memory: workerData } = (ring ??= new CheckRing());
@@ -29,8 +29,8 @@ export function startThreads(count = THREADS): Worker[] {
 export const hasThreads = () => !!ring;
 
 function noteCheck(): void {
-  const second = Math.floor(performance.now() / 1000);
-  if (second !== load.second) load = { second, checks: 0 };
+  const period = Math.floor(performance.now() / PERIOD_MILLIS);
+  if (period !== load.period) load = { period, checks: 0 };
   if (++load.checks === BUSY_CHECKS && THREADS > 0) startThreads();
 }
 
