@@ -146,7 +146,8 @@ export const Header: Codec<Header> = {
     const blank = preamble.parentHash === ZERO_HASH && preamble.bodyRoot === EMPTY_BODY_ROOT;
     ensure(preamble.number > 0 || blank, "genesis has a parent or a body");
     const bytes = Buffer.from(reader.source.subarray(start, reader.offset));
-    return { ...preamble, ...digest, bytes, hash: hashOf(bytes) };
+    // With a spread first, V8 gives each header a class of its own, and compiles its users again.
+    return { bytes, hash: hashOf(bytes), ...preamble, ...digest };
   },
   write: (header) => header.bytes,
 };

@@ -1,7 +1,6 @@
 /** What a program sees of the state: its parent's, under the writes made so far (H2, H3, H5). */
 
 import btree from "sorted-btree";
-import { Recent } from "../recent.js";
 import type { Writes } from "../trie/edit.js";
 import { countBits, type Address, type Nibbles, type Node } from "../trie/node.js";
 import type { Trie } from "../trie/trie.js";
@@ -21,18 +20,29 @@ export const toll = { freeNodes: 16 };
 /** Names a node of the parent's state. One with no address goes by the way to it. */
 type Place = Address | Nibbles;
 /** The nodes on the way to a key in the parent's state, and the one that holds its value. */
-type Path = { nodes: { place: Place; bitmap: number }[]; holder?: Node };
+type Path = { key: Nibbles; nodes: Node[]; holder: Node | undefined };
+
+const KEPT_PATHS = 4;
+
+function placeOf({ key, nodes }: Path, index: number): Place {
+  if (nodes[index].address) return nodes[index].address;
+  const depth = nodes.slice(0, index).reduce((sum, { partial }) => sum + partial.length + 1, 0);
+  return key.slice(0, depth);
+}
 
 export class Overlay {
   readonly writes: Writes = new Map();
-  private readonly journal: { key: Nibbles; before: Buffer | null | undefined; places: Place[] }[] =
+  private readonly journal: { key: Nibbles; before: Buffer | null | undefined; places: number }[] =
     [];
   /** The nodes on the paths of the keys of `writes`. */
   private readonly rewritten = new Set<Place>();
+  /** The same in the order they came. The journal says how many there were before each write. */
+  private readonly places: Place[] = [];
   /** The keys that `writes` sets, in order, once a program has asked for a next key. */
   private present?: btree.default<Nibbles>;
   /** A call uses a few keys several times each. */
-  private readonly paths = new Recent<Path>(8);
+  private readonly paths: Path[] = [];
+  private walks = 0;
 
   constructor(readonly parent: Trie) {}
 
@@ -44,19 +54,20 @@ export class Overlay {
   }
 
   private pathTo(key: Nibbles): Path {
-    return this.paths.obtain(key, () => {
-      const nodes: Path["nodes"] = [];
-      const holder = this.parent.find(key, ({ address, bitmap }, depthNibbles) => {
-        nodes.push({ place: address || key.slice(0, depthNibbles), bitmap });
-      });
-      return { nodes, holder };
-    });
+    for (const path of this.paths) if (path.key === key) return path;
+    const nodes: Node[] = [];
+    const holder = this.parent.find(key, (node) => nodes.push(node));
+    return (this.paths[this.walks++ % KEPT_PATHS] = { key, nodes, holder });
   }
 
   write(key: Nibbles, value: Buffer | null): void {
-    const places = this.newlyRewritten(key).map(({ place }) => place);
-    for (const place of places) this.rewritten.add(place);
-    this.journal.push({ key, before: this.writes.get(key), places });
+    const path = this.pathTo(key);
+    this.journal.push({ key, before: this.writes.get(key), places: this.places.length });
+    for (let index = this.countRewritten(path); index < path.nodes.length; index++) {
+      const place = placeOf(path, index);
+      this.rewritten.add(place);
+      this.places.push(place);
+    }
     this.change(key, value);
   }
 
@@ -66,7 +77,7 @@ export class Overlay {
 
   undoTo(checkpoint: number): void {
     for (const { key, before, places } of this.journal.splice(checkpoint).reverse()) {
-      for (const place of places) this.rewritten.delete(place);
+      for (const place of this.places.splice(places)) this.rewritten.delete(place);
       this.change(key, before);
     }
   }
@@ -78,16 +89,19 @@ export class Overlay {
 
   /** H5 */
   writeToll(key: Nibbles): number {
+    const path = this.pathTo(key);
     let cost = 0;
-    for (const { bitmap } of this.newlyRewritten(key))
-      cost += NODE_FUEL + CHILD_FUEL * countBits(bitmap);
+    for (let index = this.countRewritten(path); index < path.nodes.length; index++) {
+      cost += NODE_FUEL + CHILD_FUEL * countBits(path.nodes[index].bitmap);
+    }
     return Math.max(cost - FREE_REWRITE, 0);
   }
 
-  private newlyRewritten(key: Nibbles): Path["nodes"] {
-    const { nodes } = this.pathTo(key);
-    // All above a rewritten node are rewritten too.
-    return nodes.slice(nodes.findLastIndex(({ place }) => this.rewritten.has(place)) + 1);
+  /** They come first, since all above a rewritten node are rewritten too. */
+  private countRewritten(path: Path): number {
+    let count = path.nodes.length;
+    while (count > 0 && !this.rewritten.has(placeOf(path, count - 1))) count--;
+    return count;
   }
 
   nextKey(after: Nibbles, charge: (fuel: number) => void): Nibbles | undefined {

@@ -199,6 +199,7 @@ function edited(partial: Nibbles, value?: Edited["value"], base?: Node): Edited 
 const copy = (node: Node) => edited(node.partial, node.hasValue ? node : undefined, node);
 
 function setChild(node: Edited, nibble: number, child: Edited | undefined): void {
+  if (!node.changed) node.children = new Array(16);
   node.children[nibble] = child;
   node.changed |= 1 << nibble;
   node.bitmap = child ? node.bitmap | (1 << nibble) : node.bitmap & ~(1 << nibble);

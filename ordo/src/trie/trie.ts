@@ -111,9 +111,9 @@ export class Trie {
   }
 
   /** Visits the path to a key (T5), and gives the node that holds its value. A hashed one is not fetched. */
-  find(key: Nibbles, visit?: (node: Node, depthNibbles: number) => void): Node | undefined {
+  find(key: Nibbles, visit?: (node: Node) => void): Node | undefined {
     for (let node = this.top, at = 0; node;) {
-      visit?.(node, at);
+      visit?.(node);
       if (!key.startsWith(node.partial, at)) break;
       at += node.partial.length;
       if (at === key.length) return node.hasValue ? node : undefined;
