@@ -41,10 +41,12 @@ export function waive(millis: number): void {
   waivedMillis += millis;
 }
 
+/** `usedMillis` is the time that its origin has had beyond its due. */
+type Queue = { jobs: (() => void)[]; usedMillis: number };
+
 /** Jobs by origin. Each origin gets as much time as any other, however long its jobs are. */
 export class FairQueue {
-  /** `usedMillis` is the time that the origin has had beyond its due. */
-  private readonly origins = new Map<string, { jobs: (() => void)[]; usedMillis: number }>();
+  private readonly origins = new Map<string, Queue>();
   length = 0;
 
   add(origin: string, job: () => void): void {
@@ -55,8 +57,10 @@ export class FairQueue {
 
   /** Runs a job of the origin that has had least, and says how long it took. */
   runNext(): number {
-    const waiting = [...this.origins.values()].filter(({ jobs }) => jobs.length > 0);
-    const next = waiting.reduce((a, b) => (b.usedMillis < a.usedMillis ? b : a));
+    let next!: Queue;
+    for (const queue of this.origins.values()) {
+      if (queue.jobs.length > 0 && !(next?.usedMillis <= queue.usedMillis)) next = queue;
+    }
     const startMillis = performance.now() - waivedMillis;
     next.jobs.shift()!();
     const millis = performance.now() - waivedMillis - startMillis;

@@ -31,8 +31,10 @@ interface Turn {
   count: number;
   /** From when it may be asked. */
   againMillis: number;
-  owesAnswer?: boolean;
+  owesAnswer: boolean;
 }
+
+const isConnected = ({ peer }: Turn) => !peer.closedBy;
 
 export class Inquiry {
   /** When any peer was last asked, and first. */
@@ -78,8 +80,8 @@ export class Inquiry {
       this.open.peer.noteMiss();
       this.open = undefined;
     }
-    this.turns = this.turns.filter(({ peer }) => !peer.closedBy);
-    const turns = claimants.flatMap((peer) => (peer.closedBy ? [] : this.enter(peer, now)));
+    if (!this.turns.every(isConnected)) this.turns = this.turns.filter(isConnected);
+    const turns = claimants.map((peer) => this.enter(peer, now));
     const asked: T[] = [];
     for (let turn; (turn = this.choose(turns, now, waitMillis)); asked.push(turn.peer as T)) {
       // An override comes out of turn, and does not end the lap for those who still wait in it.
@@ -112,9 +114,11 @@ export class Inquiry {
   }
 
   private enter(peer: Claimant, now: number): Turn {
-    if (!this.turnOf(peer))
-      this.turns.push({ peer, lap: this.lap + 1, count: 0, againMillis: now });
-    return this.turnOf(peer)!;
+    const known = this.turnOf(peer);
+    if (known) return known;
+    const turn = { peer, lap: this.lap + 1, count: 0, againMillis: now, owesAnswer: false };
+    this.turns.push(turn);
+    return turn;
   }
 
   /** The earliest lap goes first, so that each has a turn. Credit comes next, and then chance. */
@@ -126,7 +130,7 @@ export class Inquiry {
       const hasWaited = turn.peer.isMember && now >= turn.againMillis + waitMillis;
       const isOverriding = hasWaited && !this.open?.peer.isMember;
       const isHeldBack = this.open && turn.peer.credit <= this.open.peer.credit && !isOverriding;
-      if (isHeldBack || turn.againMillis > now) continue;
+      if (isHeldBack || turn.againMillis > now || !isConnected(turn)) continue;
       const score = -10 * turn.lap + turn.peer.credit + Math.random();
       if (score > bestScore) [best, bestScore] = [turn, score];
     }
@@ -134,6 +138,7 @@ export class Inquiry {
   }
 
   private turnOf(peer: Claimant): Turn | undefined {
-    return this.turns.find((turn) => turn.peer === peer);
+    for (const turn of this.turns) if (turn.peer === peer) return turn;
+    return undefined;
   }
 }

@@ -19,6 +19,7 @@ import {
   decode,
   ensure,
   fixedHex,
+  hexList,
   nonEmpty,
   option,
   ranged,
@@ -63,7 +64,7 @@ function either<A, B>(a: Codec<A>, b: Codec<B>, isA: (value: A | B) => boolean):
 
 const isHex = (value: unknown) => typeof value === "string";
 
-const ShortId = fixedHex(8);
+const ShortIds = hexList(8, MAX_TRANSACTIONS);
 /** A short id, and then its check. */
 const Entry = either(fixedHex(10), Transaction, isHex);
 const Members = bytes(125);
@@ -115,8 +116,8 @@ const FIELDS = {
     signatures: vec(Signature),
   }),
   heartbeats: struct({ heartbeats: vec(Heartbeat, 1000) }),
-  haveTransactions: struct({ ids: vec(ShortId, MAX_TRANSACTIONS) }),
-  wantTransactions: struct({ ids: vec(ShortId, MAX_TRANSACTIONS) }),
+  haveTransactions: struct({ ids: ShortIds }),
+  wantTransactions: struct({ ids: ShortIds }),
   transactions: struct({ transactions: vec(Transaction, MAX_TRANSACTIONS) }),
   getPeers: struct({}),
   peers: struct({

@@ -40,7 +40,8 @@ export class TransactionGossip {
     node.on("head", ({ retracted, enacted }) => {
       // N9: what returns from a block that lost is new again.
       for (const id of this.recentIds(retracted)) this.forget(id);
-      for (const id of this.recentIds(enacted)) this.arrive(id);
+      // A node that rests is offered nothing.
+      for (const id of node.relays ? this.recentIds(enacted) : []) this.arrive(id);
     });
   }
 
@@ -96,9 +97,8 @@ export class TransactionGossip {
   /** Each is asked once. */
   private nextHolders(id: string, holders: Peer[]): Peer[] {
     const inquiry = this.awaited.get(id)!;
-    const unasked = holders.filter(
-      (peer) => !inquiry.hasAsked(peer) && !inquiry.isCoveredFor(peer),
-    );
+    const mayBeAsked = (peer: Peer) => !inquiry.hasAsked(peer) && !inquiry.isCoveredFor(peer);
+    const unasked = holders.every(mayBeAsked) ? holders : holders.filter(mayBeAsked);
     const asked = inquiry.next(unasked, 2 * this.node.consensus.slots.T);
     if (asked.length > 0 && this.awaited.delete(id)) this.awaited.set(id, inquiry);
     return asked;
