@@ -5,6 +5,7 @@ import assert from "node:assert/strict";
 import {
   mkdtempSync,
   readdirSync,
+  renameSync,
   rmSync,
   readFileSync,
   symlinkSync,
@@ -50,8 +51,17 @@ async function tamper(chain: string, key: Buffer, change?: (value: Buffer) => Bu
 }
 
 async function assertNoAnswer(node: TestNode, ...call: [string, ...unknown[]]): Promise<void> {
-  await node.start().reaches("it answers", () => true);
-  await assert.rejects(node.answer(...call));
+  // It may come upon the damage by itself, before it is asked.
+  const answers: unknown[] = [];
+  node.start();
+  await until("it ends or answers", async () => {
+    await node.answer(...call).then(
+      (it) => answers.push(it),
+      () => {},
+    );
+    return node.exitCode !== null || answers.length > 0;
+  });
+  assert.deepEqual(answers, []);
   await assertStops(node, /chain is corrupt.*Delete/);
 }
 
@@ -106,12 +116,13 @@ test("a changed digit in the signing log is not believed", async (context) => {
 test("a full disk stops the signing", { skip: process.platform !== "linux" }, async (context) => {
   const { node } = await killedNode(context);
   await node.start().votes();
-  const file = join(node.folder, "data/signing/logs.new");
-  await until("the next write goes to a full disk", () => {
-    symlinkSync("/dev/full", file);
-    return true;
-  });
-  await assertStops(node, /cannot write .*logs.new.*no space left/);
+  const [folder, link] = ["data/signing", "full"].map((it) => join(node.folder, it));
+  const name = await until("it has a bundle", () =>
+    readdirSync(folder).find((it) => it.endsWith("running.0")),
+  );
+  symlinkSync("/dev/full", link);
+  renameSync(link, join(folder, name));
+  await assertStops(node, /cannot write .*signing.*running.0.*no space left/);
 });
 
 test("a damaged identity is named, and stays as it is", async (context) => {

@@ -64,6 +64,7 @@ export const HOST_FUNCTIONS: HostFunctions = {
     const key = machine.key(keySpan);
     const value = machine.span(valueSpan);
     if (value.length > MAX_VALUE_BYTES) throw new Abort();
+    // Code costs more to set, and must be a valid program (H4).
     const isCode = key === CODE || key === NEXT_CODE;
     machine.charge(100_000 + 50 * (key.length / 2) + (isCode ? 250 : 50) * value.length);
     machine.charge(machine.state.depthToll(key));
