@@ -1,6 +1,5 @@
 /** Puts the parts of the protocol together, sends the node's Status, and keeps their time. */
 
-import { isDeepStrictEqual } from "node:util";
 import { STALE_UNITS } from "../consensus/slots.js";
 import type { Node } from "../node/node.js";
 import { SHARES } from "../steps.js";
@@ -29,6 +28,7 @@ const TICKS_PER_TURN = 4;
 const LONGEST_BATCH_MILLIS = 25;
 /** Every hop adds this to each phase of a round, and a shorter wait makes more packets. */
 const RELAY_MILLIS = 4;
+const STATUS_FIELDS = ["head", "finalized", "setId", "round"] as const;
 
 export class Network {
   private readonly peers: Peers;
@@ -71,7 +71,10 @@ export class Network {
     const stuck = new StuckWarning(node);
     peers.on("unit", () => void stuck.onUnit([...peers.connected]));
     peers.on("status", () => this.onChange());
-    node.on("changed", () => this.onChange());
+    // Anything else can wait for the next tick.
+    node.on("changed", () => (this.sync.isBusy || this.isNews(this.status())) && this.onChange());
+    node.on("beat", () => this.onChange());
+    for (const type of ["announce", "heartbeats", "wants"] as const) peers.on(type, () => this.onChange());
     peers.on("votes", (_, { signatures }) => signatures.length > 0 && this.relaySoon());
     for (const event of ["head", "finalized"] as const) node.on(event, () => this.relaySoon());
     // All the keys here vote at once, and share a message.
@@ -135,10 +138,14 @@ export class Network {
     });
   }
 
+  private isNews(status: Message<"status">): boolean {
+    return STATUS_FIELDS.some((field) => status[field] !== this.sentStatus?.[field]);
+  }
+
   private flushVotes(toShow: Peer[] = []): void {
     const status = this.status();
-    if (!isDeepStrictEqual({ ...status, wallMillis: 0 }, this.sentStatus)) {
-      this.sentStatus = { ...status, wallMillis: 0 };
+    if (this.isNews(status)) {
+      this.sentStatus = status;
       const frames = frame(status);
       for (const peer of this.peers.connected) peer.send(frames);
     }
@@ -167,6 +174,6 @@ export class Network {
     for (const peer of served) peers.emit("turn", peer);
     // With short slots, a transaction that waited for a turn would miss a block at each hop.
     if (node.consensus.slots.perUnit > 1) for (const peer of connected) this.offers.flush(peer);
-    this.onChange();
+    this.syncSoon();
   }
 }

@@ -87,7 +87,7 @@ export class Peer extends Link {
   readonly knownVotes = new Map<string, { has: bigint; shown: bigint }>();
   /** Its last Wants, and this node's last to it. */
   wants = { entries: false, offers: false, leastPriority: null as bigint | null, members: 0n };
-  toldWants?: object;
+  toldWants?: string;
   /** Its last Route. */
   route = { distance: NO_WAY, asks: false };
   /** How many votes of the rounds in hand it was the first to bring, halved each U. */

@@ -85,6 +85,11 @@ export class Sync {
     this.descents = new Descents(node);
   }
 
+  /** Its last pass found something lacking. */
+  get isBusy(): boolean {
+    return this.inquiries.size > 0;
+  }
+
   get patienceMillis(): number {
     return Math.max(2 * this.node.consensus.slots.T, 250);
   }

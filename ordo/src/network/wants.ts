@@ -1,7 +1,6 @@
 /** Telling each peer what to send unasked (N13). */
 
-import { isDeepStrictEqual } from "node:util";
-import { EMPTY } from "../codec/scale.js";
+import { EMPTY, toHex } from "../codec/scale.js";
 import { STALL_UNITS } from "../consensus/clock.js";
 import type { Node } from "../node/node.js";
 import { higher, lower, REPORT_PRIORITY } from "../pool/priority.js";
@@ -51,8 +50,9 @@ export class Wants {
   /** Sends a Wants, unless the last one still holds. */
   tell(peer: Peer): void {
     const wants = this.node.relays ? this.wantsOf(peer) : NOTHING;
-    if (isDeepStrictEqual(wants, peer.toldWants)) return;
-    peer.toldWants = wants;
+    const text = `${wants.entries}/${wants.offers}/${wants.leastPriority}/${toHex(wants.members)}`;
+    if (text === peer.toldWants) return;
+    peer.toldWants = text;
     peer.send({ type: "wants", ...wants });
   }
 

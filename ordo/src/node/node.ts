@@ -28,8 +28,8 @@ import { describe, report } from "../report.js";
 
 export const CLIENT = { name: "ordo", version: "1.0.0" };
 
-/** So that the end of a wait, or a jump of the wall clock, is soon noticed. */
-const LONGEST_REST_MILLIS = 50;
+/** So that the end of a wait, or a jump of the wall clock, is soon noticed: in T/10, within these. */
+const [SHORT_REST_MILLIS, LONG_REST_MILLIS] = [50, 100];
 const WARN_EVERY_MILLIS = 60_000;
 
 /** The node's side of a signer that holds its keys (G2). */
@@ -161,7 +161,8 @@ export class Node extends Core {
       const toNextWindow = slots.width - (clock.millisIntoSlot % slots.width);
       const toNextSlot = slots.millis - clock.millisIntoSlot;
       const toPrecommit = Math.max(wakeTimer + slots.millis - clock.timer, 0) || Infinity;
-      const sleepMillis = Math.min(toNextWindow, toNextSlot, toPrecommit, LONGEST_REST_MILLIS);
+      const restMillis = Math.min(Math.max(slots.T / 10, SHORT_REST_MILLIS), LONG_REST_MILLIS);
+      const sleepMillis = Math.min(toNextWindow, toNextSlot, toPrecommit, restMillis);
       this.timer = setTimeout(() => this.wake(), sleepMillis);
       this.time.reportSittingOut(clock);
       this.publish();
