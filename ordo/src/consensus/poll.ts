@@ -129,7 +129,7 @@ export class Poll {
   }
 }
 
-function countOf(members: bigint): number {
+export function countOf(members: bigint): number {
   let count = 0;
   for (; members > 0n; members >>= 32n) {
     for (let word = Number(BigInt.asIntN(32, members)); word !== 0; word &= word - 1) count++;

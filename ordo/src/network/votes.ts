@@ -10,7 +10,7 @@ import {
   type Heartbeat,
   type Vote,
 } from "../codec/votes.js";
-import type { Target } from "../consensus/poll.js";
+import { countOf, type Target } from "../consensus/poll.js";
 import { STALE_UNITS } from "../consensus/slots.js";
 import type { Node } from "../node/node.js";
 import { attentiveMillis, waive } from "../steps.js";
@@ -278,16 +278,23 @@ export class VoteGossip {
   }
 
   private sendTarget(toShow: Peer[], round: number, kind: number, target: Target): void {
-    const { id: setId } = this.node.consensus.set;
+    const { id: setId, t } = this.node.consensus.set;
     const key = keyOf(round, kind, target.hash, target.number);
     // Most peers lack the same votes, so each message is encoded once.
     const messages = new Map<bigint, Frames>();
+    const own = target.members & this.own;
     for (const peer of this.peers.connected) {
       const { status, wants } = peer;
       if (status.setId !== setId || status.round === 0 || round < status.round - 1) continue;
       const known = knownOf(peer, key);
-      const due = target.members & (wants.members | this.own) & ~known.has;
-      if (!due && (known.shown === target.members || !toShow.includes(peer))) continue;
+      const wanted = wants.members ? (target.members & wants.members) | own : own;
+      const due = wanted && wanted & ~known.has;
+      if (toShow.includes(peer)) {
+        if (!due && known.shown === target.members) continue;
+      } else if (!due || (!(due & own) && (status.round > round || countOf(known.has) >= t))) {
+        // What can decide nothing there waits for the peer's turn.
+        continue;
+      }
       if (!messages.has(due)) messages.set(due, this.frameVotes(target, due));
       peer.send(messages.get(due)!);
       known.has |= due;
