@@ -16,7 +16,8 @@ const LAGGING_UNITS = 2;
 /** B7: higher above F than this, a block gets no transactions, so that a stall fills no disk. */
 const LOADED_BLOCKS = 1024;
 /** V8 compiles only what has run, so a first block takes four times as long as a later one. */
-const WARMING_TRANSACTIONS = 400;
+const [WARM_TRANSACTIONS, WARMING_TRANSACTIONS] = [4000, 400];
+const WARMING_PAUSE_MILLIS = 250;
 
 type Host = Core & {
   blocks: Blocks;
@@ -33,7 +34,8 @@ export class Executor {
   private lateSince?: number;
   /** Since the last job, too many valid blocks may have lost. */
   private mayDrop = true;
-  private isWarm = false;
+  /** How many transactions it has run, and when it last did so only to warm up. */
+  private readonly warmth = { transactions: 0, atMillis: 0 };
   private readonly draws = new WeakMap<Duty, Draw | undefined>();
   built?: { draft: Draft; startMillis: number; endMillis: number };
 
@@ -61,14 +63,23 @@ export class Executor {
       tree.isBetter(next.header, tree.head.header);
     if (mayBuild && !isNewHead) this.run(this.build(duty));
     else if (next) this.run(this.import(next));
-    else if (!this.isWarm && this.node.pool.entries.size >= WARMING_TRANSACTIONS)
-      this.run(this.warmUp());
+    else if (this.isWarmingDue) this.run(this.warmUp());
+  }
+
+  private get isWarmingDue(): boolean {
+    const { clock, slots } = this.node.consensus;
+    return (
+      this.warmth.transactions < WARM_TRANSACTIONS &&
+      performance.now() > this.warmth.atMillis + WARMING_PAUSE_MILLIS &&
+      this.node.pool.entries.size >= WARMING_TRANSACTIONS / 2 &&
+      // It must be over before the next block comes.
+      clock.millisIntoSlot < slots.millis - slots.T
+    );
   }
 
   /** Builds a block, and throws it away. */
   private async warmUp(): Promise<void> {
     const { chain, pool, tree } = this.node;
-    this.isWarm = true;
     const parent = tree.head.header;
     const draw = parent.seed && { secret: ZERO_HASH, commitment: ZERO_HASH };
     const order = {
@@ -80,6 +91,8 @@ export class Executor {
     };
     const candidates = pool.candidates(WARMING_TRANSACTIONS, this.timer());
     await inSlices(chain.building(order, candidates));
+    this.warmth.transactions += WARMING_TRANSACTIONS;
+    this.warmth.atMillis = performance.now();
   }
 
   /** While the rules wait for the disk. Building and dropping wait for them. */
@@ -220,6 +233,7 @@ export class Executor {
     const { blocks, store, tree, pool, peers } = this.node;
     blocks.note(header.hash, "imported");
     const transactions = store.body(header.hash)!.length;
+    this.warmth.transactions += transactions;
     report(
       `${verb} ${describe(header)}, slot ${header.slot} rank ${header.rank}, ` +
         `${transactions} transactions in ${millis} ms; ` +
