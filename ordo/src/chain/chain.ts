@@ -72,12 +72,15 @@ export class Chain {
 
   execution(block: Block, author: Key, trace?: TracedCall[], assumed?: Assumption[]): Execution {
     const setting = this.setting(this.parentOf(block), block.header.slot, author);
-    return new Execution({ ...setting, draw: block.header.draw, trace, assumed });
+    return new Execution({ draw: block.header.draw, trace, assumed, ...setting });
   }
 
-  building({ parent, slot, rank, author, draw }: Order, candidates: Candidates) {
-    const setting = this.setting(parent, slot, author);
-    return new Execution({ ...setting, draw }).building(rank, candidates);
+  builder({ parent, slot, author, draw }: Omit<Order, "rank">): Execution {
+    return new Execution({ draw, ...this.setting(parent, slot, author) });
+  }
+
+  building(order: Order, candidates: Candidates, builder = this.builder(order)) {
+    return builder.building(order.rank, candidates);
   }
 
   /** Stores a draft as valid, under its sealed header. */

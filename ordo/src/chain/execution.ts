@@ -131,6 +131,8 @@ export class Execution {
   private beginUsed = 0;
   private inherent?: Transaction;
   private fuelUsed = 0;
+  /** Of a block that is being built, once it has begun. */
+  body?: Body;
 
   constructor(readonly setting: Setting) {
     this.params = setting.genesis.params!;
@@ -168,9 +170,9 @@ export class Execution {
   /** X5 */
   *building(rank: number, candidates: Candidates): Steps<Draft | Rejected> {
     const { genesis, parent, slot, draw, state } = this.setting;
-    const failure = this.begin();
+    const failure = yield* this.filling(candidates);
     if (failure) return failure;
-    const body = yield* this.fill(candidates);
+    const body = this.body!;
     const ending = this.end();
     if (!ending) {
       if (body.length === 0) return rejected("end", "end fails even with no transactions");
@@ -186,10 +188,13 @@ export class Execution {
     return { ...valid, header: { ...place, ...roots, ...items }, body };
   }
 
-  private *fill(candidates: Candidates): Steps<Body> {
-    const body: Body = [];
+  /** `building` goes on from where this has got to. */
+  *filling(candidates: Candidates): Steps<Rejected | undefined> {
+    const failure = this.body ? undefined : this.begin();
+    if (failure) return failure;
+    const body = (this.body ??= []);
     const iterator = candidates[Symbol.iterator]();
-    for (let size = 0, broken; ; yield) {
+    for (let size = byteLength(body), broken; ; yield) {
       const { done, value } = iterator.next(broken);
       if (done || body.length === this.params.maxTransactions) break;
       const fits = isWithinLimits(this.params, [value], body.length + 1, size + value.length);
@@ -198,7 +203,13 @@ export class Execution {
       body.push(value);
       size += value.length;
     }
-    return body;
+    return undefined;
+  }
+
+  /** Of the block's bytes or of its fuel, whichever is more. */
+  get partUsed(): number {
+    const { maxBodyBytes, blockFuel } = this.params;
+    return Math.max(byteLength(this.body ?? []) / maxBodyBytes, this.fuelUsed / blockFuel);
   }
 
   private begin(): Rejected | undefined {

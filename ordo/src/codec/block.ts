@@ -237,7 +237,10 @@ export function bodyRoot(body: Body, inherent?: Transaction): Hash {
 export function hashesOf(body: Body): Hash[] {
   if (!hashesByBody.has(body)) {
     const known = someHashesByBody.get(body);
-    hashesByBody.set(body, body.map((transaction, index) => known?.[index] ?? hashOf(transaction)));
+    hashesByBody.set(
+      body,
+      body.map((transaction, index) => known?.[index] ?? hashOf(transaction)),
+    );
   }
   return hashesByBody.get(body)!;
 }

@@ -271,8 +271,7 @@ export function prefixed<T>(prefix: string, codec: Codec<T>) {
 export function option<T>(codec: Codec<T>): Codec<T | null> {
   return {
     read: (reader) => (bool.read(reader) ? codec.read(reader) : null),
-    write: (value) =>
-      value === null ? u8.write(0) : joined([u8.write(1), codec.write(value)]),
+    write: (value) => (value === null ? u8.write(0) : joined([u8.write(1), codec.write(value)])),
   };
 }
 

@@ -74,7 +74,8 @@ export class Network {
     // Anything else can wait for the next tick.
     node.on("changed", () => (this.sync.isBusy || this.isNews(this.status())) && this.onChange());
     node.on("beat", () => this.onChange());
-    for (const type of ["announce", "heartbeats", "wants"] as const) peers.on(type, () => this.onChange());
+    for (const type of ["announce", "heartbeats", "wants"] as const)
+      peers.on(type, () => this.onChange());
     peers.on("votes", (_, { signatures }) => signatures.length > 0 && this.relaySoon());
     for (const event of ["head", "finalized"] as const) node.on(event, () => this.relaySoon());
     // All the keys here vote at once, and share a message.

@@ -9,6 +9,7 @@ import type { TreeBlock } from "../consensus/tree.js";
 import { inSlices } from "../steps.js";
 import type { Blocks } from "./blocks.js";
 import type { Core } from "./core.js";
+import { EarlyBlock } from "./early-block.js";
 import type { Divergence } from "./records.js";
 import { describe, report } from "../report.js";
 
@@ -39,7 +40,11 @@ export class Executor {
   private readonly draws = new WeakMap<Duty, Draw | undefined>();
   built?: { draft: Draft; startMillis: number; endMillis: number };
 
-  constructor(private readonly node: Host) {}
+  private readonly early: EarlyBlock;
+
+  constructor(private readonly node: Host) {
+    this.early = new EarlyBlock(node);
+  }
 
   /** The blocks that could be executed now. */
   get ready(): TreeBlock[] {
@@ -63,6 +68,12 @@ export class Executor {
       tree.isBetter(next.header, tree.head.header);
     if (mayBuild && !isNewHead) this.run(this.build(duty));
     else if (next) this.run(this.import(next));
+    else this.useSpareTime();
+  }
+
+  private useSpareTime(): void {
+    const beginning = this.early.beginIfDue(this.timer());
+    if (beginning) this.run(inSlices(beginning));
     else if (this.isWarmingDue) this.run(this.warmUp());
   }
 
@@ -132,7 +143,7 @@ export class Executor {
     );
   }
 
-  private run(job: Promise<void>): void {
+  private run(job: Promise<unknown>): void {
     const startMillis = performance.now();
     this.job = job.then(() => {
       const isLate = performance.now() - startMillis > this.node.consensus.slots.blockMillis;
@@ -183,7 +194,8 @@ export class Executor {
     const { parent, slot, rank, signer } = duty;
     const isLoaded = parent.header.number < tree.finalized.header.number + LOADED_BLOCKS;
     const most = isLoaded ? Math.ceil(this.mostTransactions()) : 0;
-    const candidates = pool.candidates(most, this.timer());
+    const builder = this.early.takeFor(duty, most);
+    const candidates = pool.candidates(most, this.timer(), builder?.body);
     const order = {
       parent: parent.header,
       slot,
@@ -191,7 +203,7 @@ export class Executor {
       author: signer.key,
       draw: this.draws.get(duty),
     };
-    const draft = await inSlices(chain.building(order, candidates));
+    const draft = await inSlices(chain.building(order, candidates, builder));
     if (draft.verdict !== "valid") {
       report(`cannot build a block in slot ${slot}: ${draft.reason}`);
       duty.built = null;

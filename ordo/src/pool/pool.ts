@@ -432,6 +432,7 @@ export class Pool extends EventEmitter<{
   *candidates(
     most: number,
     partOfTimeUsed = () => 0,
+    begunWith: Body = [],
   ): Generator<Transaction, void, Rule | undefined> {
     const order = new BuildingOrder(
       [...this.accounts.values()].map(({ run }) => ({
@@ -441,7 +442,12 @@ export class Pool extends EventEmitter<{
       most,
     );
     let staleReports = 0;
-    for (let entry, taken = 0; taken < most && (entry = order.choose());) {
+    const begun = new Set(begunWith);
+    for (let entry, taken = begun.size; taken < most && (entry = order.choose());) {
+      if (begun.has(entry.transaction)) {
+        order.noteTaken();
+        continue;
+      }
       const isFree = entry.priority >= REPORT_PRIORITY;
       if (isFree && staleReports >= MAX_STALE_REPORTS) continue;
       const broken = yield entry.transaction;

@@ -125,7 +125,11 @@ export class Machine {
   key(value: bigint): Nibbles {
     span[0] = value;
     if (spanHalves[1] > MAX_KEY_BYTES) throw new Abort();
-    return this.bytes.toString("hex", spanHalves[0], this.endOfArgument(spanHalves[0], spanHalves[1]));
+    return this.bytes.toString(
+      "hex",
+      spanHalves[0],
+      this.endOfArgument(spanHalves[0], spanHalves[1]),
+    );
   }
 
   span(value: bigint): Buffer {

@@ -134,7 +134,7 @@ export class Edit {
 
     const { addresses } = this;
     let count = 0;
-    for (let nibble = 0; bitmap >> nibble > 0; ) {
+    for (let nibble = 0; bitmap >> nibble > 0;) {
       const child = children[nibble];
       if (child) {
         out[at] = 4 * child.reference.length;
@@ -193,7 +193,16 @@ function childrenFirst(node: Edited, all: Edited[] = []): Edited[] {
 
 function edited(partial: Nibbles, value?: Edited["value"], base?: Node): Edited {
   const bitmap = base?.bitmap ?? 0;
-  return { partial, value, bitmap, children: [], changed: 0, base, reference: EMPTY, address: NO_ADDRESS };
+  return {
+    partial,
+    value,
+    bitmap,
+    children: [],
+    changed: 0,
+    base,
+    reference: EMPTY,
+    address: NO_ADDRESS,
+  };
 }
 
 const copy = (node: Node) => edited(node.partial, node.hasValue ? node : undefined, node);

@@ -45,7 +45,9 @@ export class Crowd {
     this.slots = new Slots(traffic.genesis.params!);
     for (const block of traffic.blocks) {
       this.blocks.set(block.header.hash, block);
-      hashesOf(block.body).forEach((hash, at) => this.transactions.set(shortId(hash), block.body[at]));
+      hashesOf(block.body).forEach((hash, at) =>
+        this.transactions.set(shortId(hash), block.body[at]),
+      );
     }
   }
 
@@ -53,7 +55,9 @@ export class Crowd {
     const { genesis } = this.traffic;
     for (const [place, member] of MEMBERS.slice(0, PEERS).entries()) {
       const hello = { client: withFeatures("crowd", ["routes"]) };
-      const { peer, status, heard } = await until("it listens", () => dialler(genesis, member)(node, hello));
+      const { peer, status, heard } = await until("it listens", () =>
+        dialler(genesis, member)(node, hello),
+      );
       const player = { peer, status };
       heard.push = (message) => (this.take(player, message), 0);
       peer.isPrompt = peer.isVetted = true;
@@ -87,9 +91,15 @@ export class Crowd {
     const madeBy = (time: number) => Math.max(Math.floor((ids.length * time) / endMillis), 0);
     const lapMillis = perUnit > 1 ? T / 10 : 0.4 * T;
     for (const [place, player] of this.players.entries()) {
-      for (let time = (lapMillis * place) / PEERS; time < endMillis + lapMillis; time += lapMillis) {
+      for (
+        let time = (lapMillis * place) / PEERS;
+        time < endMillis + lapMillis;
+        time += lapMillis
+      ) {
         this.at(time - 50, () => {
-          const fresh = player.wants?.offers ? ids.slice(madeBy(time - lapMillis), madeBy(time)) : [];
+          const fresh = player.wants?.offers
+            ? ids.slice(madeBy(time - lapMillis), madeBy(time))
+            : [];
           if (fresh.length > 0) player.peer.send({ type: "haveTransactions", ids: fresh });
         });
       }
@@ -99,7 +109,9 @@ export class Crowd {
   private planBlock({ header, body, stages }: Voted): void {
     const { hash, number } = header;
     const entries = hashesOf(body).map((it) => entryOf(hash, it));
-    const [full, bare] = [entries, null].map((entries) => frame({ type: "announce", header, entries }));
+    const [full, bare] = [entries, null].map((entries) =>
+      frame({ type: "announce", header, entries }),
+    );
     const stageMillis = PARTS * PART_MILLIS;
     for (const [place, player] of this.players.entries()) {
       const { peer, status } = player;
@@ -111,7 +123,9 @@ export class Crowd {
       this.at(blockMillis, () => peer.send(player.wants?.entries ? full : bare));
       const voteMillis = blockMillis + 40;
       tellAt(voteMillis, { head: hash, headNumber: number });
-      stages.forEach((stage, kind) => this.planVotes(player, stage, voteMillis + kind * stageMillis));
+      stages.forEach((stage, kind) =>
+        this.planVotes(player, stage, voteMillis + kind * stageMillis),
+      );
       const final = { finalized: hash, finalizedNumber: number, round: number + 1 };
       tellAt(voteMillis + 2 * stageMillis, final);
     }
@@ -123,7 +137,9 @@ export class Crowd {
       this.at(startMillis + part * PART_MILLIS, () => {
         const isWanted = !!player.wants?.members.length;
         if (!isWanted && part < PARTS) return;
-        const [from, until] = [isWanted ? part - 1 : part, part].map((it) => Math.min(it * PER_PART, OWN));
+        const [from, until] = [isWanted ? part - 1 : part, part].map((it) =>
+          Math.min(it * PER_PART, OWN),
+        );
         const [have, included] = [first(until), first(until) - first(from)].map(bitmap);
         const signatures = stage.signatures.slice(from, until);
         player.peer.send({ type: "votes", ...stage.ballot, have, included, signatures });

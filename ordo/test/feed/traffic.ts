@@ -20,10 +20,10 @@ export const PRESETS = {
   full: FULL_PRESET,
   fast: {
     ...FULL_PRESET,
-    slotMillis: 400,
+    slotMillis: 500,
     maxTransactions: 4000,
     blockFuel: 4000e6,
-    timings: { gossipMillis: 500, widthMillis: 200, heardMillis: 1200 },
+    timings: { gossipMillis: 500, widthMillis: 250, heardMillis: 1200 },
   },
 };
 
@@ -65,11 +65,14 @@ export async function makeTraffic(
   const setId = ValidatorSet.first(genesis).id;
   const blocks: Voted[] = [];
   for (let slot = 1, parent = genesis; slot <= length; slot++) {
-    const body = Array.from({ length: perBlock }, (_, at) => nthTransfer((slot - 1) * perBlock + at));
+    const body = Array.from({ length: perBlock }, (_, at) =>
+      nthTransfer((slot - 1) * perBlock + at),
+    );
     const [author] = authors(genesis, keys, parent, slot);
     if (author === keys[OWN]) throw new Error(`the node is due to author in slot ${slot}`);
     const draft = finish(chain.building({ parent, slot, rank: 0, author }, body));
-    if (draft.verdict !== "valid" || draft.body.length < perBlock) throw new Error("too high a rate");
+    if (draft.verdict !== "valid" || draft.body.length < perBlock)
+      throw new Error("too high a rate");
     parent = sealHeader(draft.header, MEMBERS[keys.indexOf(author)]);
     chain.commit(draft, parent);
     await chain.store.database.flush();

@@ -1,0 +1,64 @@
+/** An author runs what is pooled just before its slot, so that only the latest are left for it (X11). */
+
+import type { Execution } from "../chain/execution.js";
+import { authors } from "../chain/schedule.js";
+import { drawFor } from "../chain/stake.js";
+import type { Header } from "../codec/block.js";
+import type { Duty } from "../consensus/consensus.js";
+import type { Steps } from "../steps.js";
+import type { Core } from "./core.js";
+
+/** Fewer take only a few milliseconds. */
+const LEAST_TRANSACTIONS = 64;
+/** The other places are left for whatever ranks highest when the slot begins. */
+const PART_OF_PLACES = 7 / 8;
+
+export class EarlyBlock {
+  private parent?: Header;
+  private builder?: Execution;
+
+  constructor(private readonly node: Pick<Core, "chain" | "consensus" | "pool" | "store">) {}
+
+  /** Gives the work, if there is any. When not all would fit, the whole choice waits for the slot. */
+  beginIfDue(partOfTimeUsed: () => number): Steps<unknown> | undefined {
+    const { chain, consensus, pool, store } = this.node;
+    const { clock, slots, tree } = consensus;
+    const parent = tree.head.header;
+    if (this.parent === parent) return undefined;
+    this.builder = undefined;
+    const leadMillis = Math.min(slots.T, slots.millis) / 2;
+    if (parent.slot !== clock.slot || clock.millisIntoSlot < slots.millis - leadMillis)
+      return undefined;
+    this.parent = parent;
+    const { maxTransactions } = store.params;
+    if (pool.entries.size < LEAST_TRANSACTIONS || pool.entries.size > maxTransactions)
+      return undefined;
+    const slot = clock.slot + 1;
+    const [author] = consensus.turns.order(
+      authors(store.genesis, tree.head.nextAuthors, parent, slot),
+    );
+    const signer = consensus.signer(author);
+    if (!signer?.pair || !signer.voting) return undefined;
+    const draw = drawFor(store.state(parent), store.genesis.hash, slot, signer.pair);
+    this.builder = chain.builder({ parent, slot, author, draw });
+    const most = Math.floor(PART_OF_PLACES * maxTransactions);
+    return this.builder.filling(pool.candidates(most, partOfTimeUsed));
+  }
+
+  /** What was begun for that duty, unless it leaves little room, or holds one that has left the pool. */
+  takeFor({ parent, slot, signer }: Omit<Duty, "rank">, most: number): Execution | undefined {
+    const { builder } = this;
+    this.builder = undefined;
+    if (!builder?.body || builder.body.length > most) return undefined;
+    const { setting, body } = builder;
+    const isSame =
+      setting.parent === parent.header && setting.slot === slot && setting.author === signer.key;
+    // Its parent may have been dropped since, and stored anew in other pages (F10).
+    if (!isSame || setting.state.parent.address !== this.node.store.state(parent.header).address)
+      return undefined;
+    const pooled = new Set([...this.node.pool.entries.values()].map((it) => it.transaction));
+    return builder.partUsed <= PART_OF_PLACES && body.every((it) => pooled.has(it))
+      ? builder
+      : undefined;
+  }
+}
