@@ -160,6 +160,7 @@ test("a long fork is kept while an author's best block is on it, and then the ch
   // Someone who was still reading a dropped state must not take that for damage.
   const cache = store.states["cache"];
   for (const half of [cache["young"], cache["old"]]) half.clear();
+  store.states["numbers"].fill(0);
   assert.equal(finish(reading), undefined);
 });
 

@@ -188,6 +188,7 @@ test("what a block that lost held is new again, to fetch and to offer (N9)", () 
   const id = shortId(hashOf(transaction));
   const node = Object.assign(new EventEmitter(), {
     consensus: { slot: 1, slots: new Slots(FULL_PRESET), clock: { timerUnit: 0 } },
+    relays: true,
     store: { body: () => [transaction] },
     pool: { arrivals: { hasten() {} }, find() {} },
   });
