@@ -174,7 +174,7 @@ export class Chain {
 
   /** The program is the parent's for the whole block, whatever the block writes (X2). */
   setting(parent: Header, slot: number, author: Key): Setting {
-    const state = new Overlay(this.store.state(parent).remembering());
+    const state = new Overlay(this.store.state(parent));
     const program = this.program(parent);
     return { genesis: this.store.genesis, parent, slot, author, program, state };
   }

@@ -1,10 +1,19 @@
-/** Writing a state: changed nodes are copied, changed in memory, and hashed once at the end, up to the root (T4). */
+/** Writing a state: one walk takes all writes down, and stores the changed nodes on its way back (T4). */
 
 import type { Hash } from "../codec/block.js";
 import { EMPTY, toHex } from "../codec/scale.js";
 import { blake2b } from "../crypto.js";
 import { finish, type Steps } from "../steps.js";
-import { ADDRESS_BYTES, countBits, KINDS, layout, nibbleAt, NO_ADDRESS, Node } from "./node.js";
+import {
+  ADDRESS_BYTES,
+  countBits,
+  holdsAt,
+  KINDS,
+  layout,
+  nibbleAt,
+  NO_ADDRESS,
+  Node,
+} from "./node.js";
 import type { Address, Nibbles } from "./node.js";
 import { PageWriter } from "./pages.js";
 import { EMPTY_ROOT, emptyTrie, entriesInMemory, Trie } from "./trie.js";
@@ -15,6 +24,8 @@ const MAX_NODE_BYTES = 1024;
 
 /** The last write to each key, with null for a clear. */
 export type Writes = Map<Nibbles, Buffer | null>;
+/** A write that is no clear of an absent key. */
+type Change = { key: Nibbles; value: Buffer | null };
 
 /** A new state, and the pages that it adds to those of the state at `baseAddress`. */
 export interface Update {
@@ -42,6 +53,7 @@ export interface Edited {
 export class Edit {
   private readonly pages: PageWriter;
   private scratch = Buffer.allocUnsafe(2 * MAX_NODE_BYTES);
+  private visits = 0;
   private readonly addresses = Buffer.alloc(17 * ADDRESS_BYTES);
 
   constructor(private readonly base: Trie) {
@@ -49,22 +61,14 @@ export class Edit {
   }
 
   *applying(writes: Writes): Steps<Update> {
+    const changes: Change[] = [];
+    for (const [key, value] of writes) {
+      if (value || this.base.find(key)) changes.push({ key, value });
+      if (!value) yield;
+    }
     let top = this.base.top && copy(this.base.top);
-    let count = 0;
-    // Sets go first, so that a branch is merged only if it must be: a witness holds no more (X8).
-    for (const [key, value] of writes) {
-      if (value) top = this.set(top, key, 0, value);
-      if (++count % NODES_PER_STEP === 0) yield;
-    }
-    for (const [key, value] of writes) {
-      if (value) continue;
-      top &&= this.clear(top, key, 0);
-      yield;
-    }
-    for (const node of top ? childrenFirst(top) : []) {
-      this.store(node, node === top);
-      if (++count % NODES_PER_STEP === 0) yield;
-    }
+    if (changes.length > 0) top = yield* this.changing(top, changes, 0);
+    if (top) this.store(top, true);
     const [root, address] = top ? [toHex(top.reference), top.address] : [EMPTY_ROOT, NO_ADDRESS];
     return { root, address, baseAddress: this.base.address, pages: this.pages.close() };
   }
@@ -74,32 +78,44 @@ export class Edit {
     return children[nibble] ?? copy(this.base.child(base!, nibble));
   }
 
-  private set(node: Edited | undefined, key: Nibbles, at: number, value: Buffer): Edited {
-    if (!node) return edited(key.slice(at), value);
-    if (!key.startsWith(node.partial, at)) node = split(node, key, at);
-    at += node.partial.length;
-    if (at === key.length) {
-      node.value = value;
-      return node;
+  /**
+   * Makes all the changes at and below a node, whose partial key begins at `at`. The result is not
+   * stored yet, since its parent may merge with it. A branch is merged only if it must be: a witness
+   * holds no more (X8).
+   */
+  private *changing(
+    node: Edited | undefined,
+    changes: Change[],
+    at: number,
+  ): Steps<Edited | undefined> {
+    node ??= edited(changes[0].key.slice(at));
+    for (const { key } of changes) {
+      if (node.partial && !holdsAt(key, node.partial, at)) node = split(node, key, at);
     }
-    const nibble = nibbleAt(key, at);
-    setChild(node, nibble, this.set(this.open(node, nibble), key, at + 1, value));
-    return node;
+    at += node.partial.length;
+    let below: Change[][] | undefined;
+    for (const change of changes) {
+      if (change.key.length === at) {
+        node.value = change.value ?? undefined;
+        continue;
+      }
+      const nibble = nibbleAt(change.key, at);
+      below ??= new Array(16);
+      if (!below[nibble]?.push(change)) below[nibble] = [change];
+    }
+    for (let nibble = 0; below && nibble < 16; nibble++) {
+      if (!below[nibble]) continue;
+      setChild(node, nibble, yield* this.changing(this.open(node, nibble), below[nibble], at + 1));
+    }
+    if (++this.visits % NODES_PER_STEP === 0) yield;
+    const children = countBits(node.bitmap);
+    if (!node.value && children <= 1) return children === 1 ? this.merge(node) : undefined;
+    return this.withChildrenStored(node);
   }
 
-  private clear(node: Edited, key: Nibbles, at: number): Edited | undefined {
-    if (!key.startsWith(node.partial, at)) return node;
-    at += node.partial.length;
-    if (at === key.length) {
-      node.value = undefined;
-    } else {
-      const nibble = nibbleAt(key, at);
-      const child = this.open(node, nibble);
-      if (child) setChild(node, nibble, this.clear(child, key, at + 1));
-    }
-    const children = countBits(node.bitmap);
-    if (node.value || children > 1) return node;
-    return children === 1 ? this.merge(node) : undefined;
+  withChildrenStored(node: Edited): Edited {
+    for (const child of node.children) if (child) this.store(child, false);
+    return node;
   }
 
   /** A branch with no value and one child becomes part of that child's partial key (T1). */
@@ -155,6 +171,8 @@ export class Edit {
       count += until - first;
     }
 
+    // What outlives a collection of V8's young generation is copied by it.
+    node.children = [];
     if (at < layout.hashedNodeBytes && !isTop) {
       node.reference = Buffer.from(out.subarray(0, at));
       return;
@@ -183,12 +201,6 @@ function writeOpening(out: Buffer, { partial, bitmap }: Edited, held: string): n
 function append(out: Buffer, at: number, bytes: Buffer): number {
   out.set(bytes, at);
   return at + bytes.length;
-}
-
-function childrenFirst(node: Edited, all: Edited[] = []): Edited[] {
-  for (const child of node.children) if (child) childrenFirst(child, all);
-  all.push(node);
-  return all;
 }
 
 function edited(partial: Nibbles, value?: Edited["value"], base?: Node): Edited {

@@ -36,6 +36,10 @@ export function nibbleAt(key: Nibbles, index: number): number {
   return code < 97 ? code - 48 : code - 87;
 }
 
+/** `startsWith` goes a character at a time, and a leaf has about 90. */
+export const holdsAt = (key: Nibbles, part: Nibbles, at: number) =>
+  key.slice(at, at + part.length) === part;
+
 export function ensureCanonical(condition: unknown): asserts condition {
   if (!condition) throw new Error("a trie node is not in canonical form (T5)");
 }

@@ -4,12 +4,20 @@ import type { Hash } from "../codec/block.js";
 import { fromHex, toHex } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
 import { ensureCanonical, fromBinary, HASH_BYTES, layout, nibbleAt, NO_ADDRESS } from "./node.js";
-import { countBits, Node, toBinary, type Address, type Binary, type Nibbles } from "./node.js";
+import {
+  countBits,
+  holdsAt,
+  Node,
+  toBinary,
+  type Address,
+  type Binary,
+  type Nibbles,
+} from "./node.js";
 import { entryAt, nodeAt, type Pages } from "./pages.js";
 
 export const EMPTY_ROOT = hashOf(Buffer.of(0));
-/** Each keeps its page in memory. A block of 2,000 transfers reads about 12,000. */
-const REMEMBERED_NODES = 2 ** 15;
+/** The first to be read are those near the top. More would cost the collector more than they save. */
+const REMEMBERED_BRANCHES = 256;
 
 /** Where the entries of states are: in a database, in memory, or in a proof. */
 export interface Entries extends Pages {
@@ -34,22 +42,17 @@ const encodingOf = ({ source, start, end }: Node) => source.subarray(start, end)
 
 export class Trie {
   readonly top: Node | undefined;
+  private remembered = 0;
 
   constructor(
     readonly root: Hash,
     readonly address: Address,
     readonly entries: Entries,
-    private nodesToRemember = 0,
   ) {
     const hash = toBinary(fromHex(root));
     if (root === EMPTY_ROOT) return;
     this.top = address ? nodeAt(entries, address) : whole(this.byHash(hash, 0));
     entries.note?.(hash, encodingOf(this.top));
-  }
-
-  /** The same state, for one block. That walks to each key several times, and the nodes are kept. */
-  remembering(): Trie {
-    return new Trie(this.root, this.address, this.entries, REMEMBERED_NODES);
   }
 
   private byHash(hash: Binary, leastBytes: number): Buffer {
@@ -64,8 +67,8 @@ export class Trie {
     const known = parent.children?.[index];
     if (known) return known;
     const child = this.readChild(parent, index);
-    if (this.nodesToRemember === 0) return child;
-    this.nodesToRemember--;
+    if (!child.bitmap || this.remembered === REMEMBERED_BRANCHES) return child;
+    this.remembered++;
     parent.children ??= new Array(countBits(parent.bitmap));
     return (parent.children[index] = child);
   }
@@ -114,7 +117,7 @@ export class Trie {
   find(key: Nibbles, visit?: (node: Node) => void): Node | undefined {
     for (let node = this.top, at = 0; node;) {
       visit?.(node);
-      if (!key.startsWith(node.partial, at)) break;
+      if (node.partial && !holdsAt(key, node.partial, at)) break;
       at += node.partial.length;
       if (at === key.length) return node.hasValue ? node : undefined;
       const nibble = nibbleAt(key, at++);

@@ -68,9 +68,9 @@ const PLANTS: Record<string, Plant> = {
   "unmerged-branch": {
     about: "a branch left with no value and one child is not merged if that child is a branch",
     apply: () =>
-      patch(Edit.prototype, "merge", (honest, _, branch) => {
+      patch(Edit.prototype, "merge", (honest, edit, branch) => {
         const merged = honest(branch);
-        return merged.bitmap > 0 ? branch : merged;
+        return merged.bitmap > 0 ? edit.withChildrenStored(branch) : merged;
       }),
   },
   "stale-code-after-reorg": {
