@@ -42,6 +42,11 @@ export class CheckRing {
       Atomics.notify(states, PLACES, 1);
   }
 
+  wakeIfWaiting(): void {
+    const last = Atomics.load(this.states, (this.nextPlace + PLACES - 1) % PLACES);
+    if ((last & 3) === WAITING) Atomics.notify(this.states, PLACES, 1);
+  }
+
   /** A copy. */
   read(place: number): Question {
     const all = Buffer.from(this.bytes.subarray(place * PLACE_BYTES, (place + 1) * PLACE_BYTES));

@@ -16,6 +16,7 @@ export const CHECKS_AHEAD = 32;
 
 let ring: CheckRing | undefined;
 const posted: (Check | undefined)[] = [];
+let isWakingDue = false;
 let load = { period: 0, checks: 0 };
 
 export function startThreads(count = THREADS): Worker[] {
@@ -34,6 +35,16 @@ function noteCheck(): void {
   if (++load.checks === BUSY_CHECKS && THREADS > 0) startThreads();
 }
 
+/** For the checks that are still open when the node turns to something else. */
+function wakeForTheRest(): void {
+  if (isWakingDue) return;
+  isWakingDue = true;
+  process.nextTick(() => {
+    isWakingDue = false;
+    ring!.wakeIfWaiting();
+  });
+}
+
 export class Check {
   private verdict?: boolean;
   /** Kept here once its place is used again. Nobody may ever ask for the verdict. */
@@ -50,6 +61,7 @@ export class Check {
     posted[this.place]?.leave();
     posted[this.place] = this;
     ring.post(key, message, signature);
+    wakeForTheRest();
   }
 
   get isOpen(): boolean {

@@ -118,6 +118,10 @@ class Queue {
     );
   }
 
+  hasNothingFor({ offers }: Peer["wants"]): boolean {
+    return !this.isNew && this.direct.length === 0 && (!offers || this.relayed.length === 0);
+  }
+
   /** Those that the peer wants and can use, until it has been offered `most`. */
   take(
     { offers, leastPriority: least }: Peer["wants"],
@@ -254,6 +258,7 @@ export class Offers {
   flush(peer: Peer): void {
     const { pool, store, consensus } = this.node;
     const queue = this.queues.get(peer)!;
+    if (queue.hasNothingFor(peer.wants)) return;
     const passed = Math.min((performance.now() - this.slotMillis) / consensus.slots.millis, 1);
     const most = Math.floor(store.params.maxTransactions * (1 + passed));
     const isOfUse = ({ id, waited }: Offer) => {

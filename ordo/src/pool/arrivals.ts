@@ -5,6 +5,9 @@ import { shortId, type Hash, type Transaction } from "../codec/block.js";
 import { FairQueue, inSlices, SHARES, type Steps } from "../steps.js";
 import type { Priority } from "./priority.js";
 
+/** Other threads can check signatures only while the node has more to do. */
+const GATHERING_MILLIS = 12;
+
 /** Roughly the bytes that it takes to hold, so that one bound serves for number and size. */
 export function weightOf({ length }: { length: number }): number {
   return Math.max(length, 1024);
@@ -88,7 +91,9 @@ export class Arrivals {
     this.waiting.set(shortId(hash), item);
     if (this.state === "idle") {
       this.state = "working";
-      void inSlices(this.working(), SHARES.pool, "arrivals");
+      const work = () => void inSlices(this.working(), SHARES.pool, "arrivals");
+      if (hasThreads()) setTimeout(work, GATHERING_MILLIS);
+      else work();
     }
     return true;
   }
@@ -108,10 +113,12 @@ export class Arrivals {
 
   private checkNext(origin: string): void {
     const queue = this.queues.get(origin)!;
+    const isFirstLook = hasThreads() && queue.foreseen === 0;
     while (hasThreads() && queue.foreseen < Math.min(queue.items.length, CHECKS_AHEAD)) {
       const { hash, transaction } = queue.items[queue.foreseen++];
       if (this.waiting.has(shortId(hash))) this.foresee(transaction);
     }
+    if (isFirstLook) return this.turns.add(origin, () => this.checkNext(origin));
     const { hash, transaction } = queue.items.shift()!;
     queue.foreseen = Math.max(queue.foreseen - 1, 0);
     queue.weight -= weightOf(transaction);
