@@ -51,7 +51,13 @@ async function start(context: TestContext, pooled: number) {
     const builder = early.takeFor({ parent: head, slot, signer } as unknown as Duty, 2000);
     const draw = drawFor(store.state(parent), parent.hash, slot, pair);
     const order = { parent, slot, rank: 0, author: pair.key, draw };
-    const draft = finish(chain.building(order, pool.candidates(2000, () => 0, builder?.body), builder));
+    const draft = finish(
+      chain.building(
+        order,
+        pool.candidates(2000, () => 0, builder?.body),
+        builder,
+      ),
+    );
     assert.ok(draft.verdict === "valid");
     const block = { header: sealHeader(draft.header, pair), body: draft.body };
     assert.equal(finish(chain.importing(block, pair.key)).verdict, "valid");
