@@ -85,6 +85,9 @@ public final class RecentTransactions {
     }
   }
 
+  /** A pass takes under a microsecond for each, so this keeps it to a twentieth of the time. */
+  private static final int PASSED_EACH_MILLI = 66;
+
   /** The pool holds the same objects, so these cost little of their own. */
   private final ByAge pooled = new ByAge(128 << 20);
 
@@ -93,6 +96,11 @@ public final class RecentTransactions {
 
   Collection<Entry> allPooled() {
     return pooled.entries.values();
+  }
+
+  /** The least time between two passes over all that is pooled, while votes wait for each. */
+  long restMillis() {
+    return pooled.entries.size() / PASSED_EACH_MILLI;
   }
 
   public @Nullable Entry find(long shortId) {

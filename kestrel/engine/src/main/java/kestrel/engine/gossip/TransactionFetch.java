@@ -167,7 +167,7 @@ public final class TransactionFetch {
       }
     }
     if (isStockDue) {
-      stockTimer.after(context.betweenBlocks(context.params.gossipMillis() / 2));
+      stockTimer.after(Math.max(context.betweenBlocks(context.params.gossipMillis() / 2), recent.restMillis() / 2));
       admission.takeStock();
       takeUpDeferred(asking);
     }

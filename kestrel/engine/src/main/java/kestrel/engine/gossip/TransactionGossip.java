@@ -151,7 +151,7 @@ public final class TransactionGossip {
 
   private void owe(Peer peer) {
     owed.add(peer);
-    sweepTimer.paced(context.betweenBlocks(context.params.gossipMillis()));
+    sweepTimer.paced(Math.max(context.betweenBlocks(context.params.gossipMillis()), recent.restMillis()));
   }
 
   private void sweep() {
