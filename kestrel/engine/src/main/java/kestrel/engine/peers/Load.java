@@ -162,11 +162,13 @@ public final class Load {
     boolean wasWorkSlow = slowMillis >= context.now() - context.units(2);
     int level = LEVELS.indexOf(judged);
     boolean wasLate = isLate;
+    // Half of a short U is little more than the trips of one round, so a busy chain never meets it.
+    long quickMillis = Math.max(unitMillis / 2, 2 * context.params.gossipMillis());
     isLate = wasWorkSlow && !isCatchingUp && context.finalizedNumber() < due;
     if (isLate) {
       // Once may only be a cold start, and at 90% load a halved block takes five more to make up.
       level += wasLate || judged != Level.NORMAL ? 1 : 0;
-    } else if (!wasWorkSlow || finalityMillis < unitMillis / 2) {
+    } else if (!wasWorkSlow || finalityMillis < quickMillis) {
       level--;
     }
     judged = LEVELS.get(Math.clamp(level, 0, LEVELS.indexOf(Level.SWAMPED)));
