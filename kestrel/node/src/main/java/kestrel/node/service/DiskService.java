@@ -77,7 +77,7 @@ public record DiskService(
   }
 
   private @Nullable Body bodyOf(Header header) {
-    return chain.store().blocks().block(header.hash()) instanceof Block block ? block.body() : null;
+    return chain.blocks().body(header.hash());
   }
 
   private void stopSigning(@Nullable String cause) {
