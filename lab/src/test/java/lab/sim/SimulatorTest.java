@@ -75,6 +75,18 @@ class SimulatorTest {
             "signers cut from both nodes");
   }
 
+  /** In this run the drafter hangs, and its key is the set's only member. */
+  @Test
+  void aPairReplacesADrafterThatHangsThoughASlotIsNoLongerThanT() {
+    LongFunction<Outcome> simulator =
+        CheapSignatures.create(PairSimulator.class, 1L, List.of(), List.of(), 500L, null);
+
+    Outcome run = simulator.apply(-84);
+
+    assertThat(run.broken()).isNull();
+    assertThat(run.counts()).containsKey("client hangs");
+  }
+
   @Test
   void aRunReplaysExactlyInAnotherCopyOfTheClasses() {
     for (long run = 0; run < 3; run++) {

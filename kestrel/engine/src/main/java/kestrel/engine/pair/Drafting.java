@@ -245,8 +245,9 @@ final class Drafting {
     return offer != null && now.isFor(offer.draft.header()) ? offer : null;
   }
 
+  /** A slot may be over within T, and a drafter that hangs would then never be replaced. */
   private long lateMillis(Turn now) {
-    return now.sinceMillis + params.gossipMillis();
+    return now.sinceMillis + Math.min(params.gossipMillis(), params.slotMillis() / 3);
   }
 
   private long patienceMillis(Offer rival) {
