@@ -167,7 +167,9 @@ public final class TransactionFetch {
       }
     }
     if (isStockDue) {
-      stockTimer.after(Math.max(context.betweenBlocks(context.params.gossipMillis() / 2), recent.restMillis() / 2));
+      stockTimer.after(
+          Math.max(
+              context.betweenBlocks(context.params.gossipMillis() / 2), recent.restMillis() / 2));
       admission.takeStock();
       takeUpDeferred(asking);
     }

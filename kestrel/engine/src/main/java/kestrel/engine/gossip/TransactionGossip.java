@@ -151,7 +151,8 @@ public final class TransactionGossip {
 
   private void owe(Peer peer) {
     owed.add(peer);
-    sweepTimer.paced(Math.max(context.betweenBlocks(context.params.gossipMillis()), recent.restMillis()));
+    sweepTimer.paced(
+        Math.max(context.betweenBlocks(context.params.gossipMillis()), recent.restMillis()));
   }
 
   private void sweep() {

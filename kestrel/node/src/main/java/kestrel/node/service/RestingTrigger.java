@@ -5,8 +5,8 @@ import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 
 /**
- * Runs a task after each pull, and pulls that pile up count as one. After a run it rests for
- * longer than that took, so work that grows with a backlog leaves the time to drain it.
+ * Runs a task after each pull, and pulls that pile up count as one. After a run it rests for longer
+ * than that took, so work that grows with a backlog leaves the time to drain it.
  */
 final class RestingTrigger implements Runnable {
   private static final int REST_FACTOR = 5;

@@ -16,10 +16,14 @@ class RestingTriggerTest {
     SteppedThreads threads = new SteppedThreads();
     List<Long> runs = new ArrayList<>();
     Runnable trigger =
-        new RestingTrigger(threads, NodeThread.POOL_CHECK, threads, () -> {
-          runs.add(threads.timerMillis());
-          threads.advance(takesMillis);
-        });
+        new RestingTrigger(
+            threads,
+            NodeThread.POOL_CHECK,
+            threads,
+            () -> {
+              runs.add(threads.timerMillis());
+              threads.advance(takesMillis);
+            });
     trigger.run();
     threads.runAll();
 
