@@ -25,6 +25,7 @@ import kestrel.engine.forkchoice.ExecutionOrder;
 import kestrel.engine.forkchoice.Expiry;
 import kestrel.engine.forkchoice.Freshness;
 import kestrel.engine.forkchoice.HeaderAdmission;
+import kestrel.engine.forkchoice.LateRivals;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.LiveHeaderBudget;
 import kestrel.engine.forkchoice.SlotClock;
@@ -81,6 +82,7 @@ public final class Consensus implements SyncView, SyncInputs {
   private final Outbox outbox = new Outbox();
   private final AuthorTurns turns;
   private final BlockTree tree;
+  private final LateRivals rivals;
   private final HeaderAdmission placement;
   private final LiveHeaderBudget budget;
   private final Expiry expiry;
@@ -119,6 +121,7 @@ public final class Consensus implements SyncView, SyncInputs {
     freshness = new Freshness(start.challenge());
     turns = new AuthorTurns(genesis, clock, this::threshold);
     tree = new BlockTree(checkpoint, clock, turns, freshness);
+    rivals = new LateRivals(genesis.params(), clock, tree, turns);
     progress = new ChainProgress(genesis.params(), tree, clock, start.launch() && clock.slot() < 0);
     placement = new HeaderAdmission(genesis, limits, tree, outbox);
     votes = new VotePool(start, limits, tree, placement, outbox);
@@ -474,15 +477,11 @@ public final class Consensus implements SyncView, SyncInputs {
         || voting.precommit(clock.timerMillis());
   }
 
-  /**
-   * Prevotes that split between rivals finalize neither, and cost a whole round. Only short slots
-   * leave an author so little time that it is often late, so only there is a rival worth awaiting.
-   */
   private long rivalsDueMillis() {
     return !isConformanceTarget
-            && genesis.params().slotsIn(1) > 1
+            && rivals.areCommon()
             && voting.candidate() instanceof LiveBlock candidate
-        ? turns.rivalsDueMillis(candidate)
+        ? rivals.dueMillis(candidate)
         : Long.MIN_VALUE;
   }
 

@@ -113,19 +113,6 @@ public final class AuthorTurns {
     return genesis.params().windowMillis(block.header.slot(), turn);
   }
 
-  /**
-   * Until when a better rival of this live block may just be late: that of an earlier turn, or of
-   * the slot that it passes over.
-   */
-  public long rivalsDueMillis(LiveBlock block) {
-    if (block.isFinalized()
-        || block.header.slot() != slot
-        || (turnOf(block) == 0 && block.parent().header.slot() == slot - 1)) {
-      return Long.MIN_VALUE;
-    }
-    return genesis.params().windowMillis(slot, turnOf(block) + 1);
-  }
-
   private void followClock() {
     long current = clock.slot();
     if (current != slot) {

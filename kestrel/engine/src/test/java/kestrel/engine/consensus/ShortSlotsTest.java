@@ -48,6 +48,19 @@ class ShortSlotsTest {
     assertThat(story.own(VoteKind.PREVOTE)).containsExactly(late.id());
   }
 
+  @Test
+  void norWhileItIsBeingExecuted() {
+    Story story = new Story(EngineLimits.NODE, NARROW, 4, 0);
+    story.slowDown(Effect.Build.class::isInstance);
+    story.atSlot(2);
+    Header slow = story.whole(story.block(story.genesis, 1));
+    story.valid(story.block(story.genesis, 1, 1, null));
+
+    story.valid(slow);
+
+    assertThat(story.own(VoteKind.PREVOTE)).containsExactly(slow.id());
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 1", "2, 0"})
   void aBlockThatPassesAnAuthorOverIsPrevotedOneWidthLate(long slot, int rank) {
