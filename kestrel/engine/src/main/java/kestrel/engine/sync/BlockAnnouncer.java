@@ -28,7 +28,7 @@ public final class BlockAnnouncer {
   private static final int MAX_WHOLE_BYTES = 32 << 10;
 
   /** An author's peers cannot have the block from anyone else, so this many get entries unasked. */
-  private static final int FIRST_READERS = 8;
+  private static final int FIRST_READERS = 16;
 
   /** The two ways to send a transaction; {@code whole} is null if every peer probably has it. */
   private record Choice(Announce.ShortId brief, Announce.@Nullable Whole whole, BitSet holders) {}
