@@ -3,6 +3,7 @@ package kestrel.crypto;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 
 /** 32 bytes that name something, held as four big-endian words and ordered as bytes (E3). */
 public record Hash(long w0, long w1, long w2, long w3) implements Comparable<Hash> {
@@ -81,5 +82,21 @@ public record Hash(long w0, long w1, long w2, long w3) implements Comparable<Has
   @Override
   public String toString() {
     return Hex.encode(toBytes());
+  }
+
+  /** A record's own goes through method handles, which are slow until they are optimized. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Hash that
+        && w0 == that.w0
+        && w1 == that.w1
+        && w2 == that.w2
+        && w3 == that.w3;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * (31 * Long.hashCode(w0) + Long.hashCode(w1)) + Long.hashCode(w2))
+        + Long.hashCode(w3);
   }
 }

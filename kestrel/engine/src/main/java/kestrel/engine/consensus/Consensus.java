@@ -801,6 +801,7 @@ public final class Consensus implements SyncView, SyncInputs {
   /** R5.3: whether the node itself holds so many keys that nothing is finalized without it. */
   public boolean isSufficient() {
     return holder instanceof OwnKeys
+        && keys.size() >= checkpoint().set().threshold()
         && keyStates().stream().filter(key -> key.member() && key.voting()).count()
             >= checkpoint().set().threshold();
   }

@@ -290,6 +290,10 @@ public final class LocalValidators {
     return active().stream().filter(this::isMember).toList();
   }
 
+  public int size() {
+    return ascending.size();
+  }
+
   public List<KeyState> states() {
     return ascending.stream()
         .map(own ->

@@ -53,8 +53,12 @@ public final class Participation {
     long finalized = consensus.checkpoint().header().number();
     if (!consensus.position().equals(position)) {
       enterRound(consensus, finalized, timerMillis);
-    } else if (event instanceof Event.Tick || event instanceof Event.Received) {
-      return; // The commonest events, and neither brings a checked vote.
+    } else if (event instanceof Event.Tick
+        || event instanceof Event.Received
+        || event instanceof Event.Pooled
+        || event instanceof Event.Admitted
+        || event instanceof Event.OfCopies) {
+      return; // The commonest events, and none brings a checked vote.
     }
     for (TargetVotes held : consensus.heldVotes(position.round() - 1)) {
       voters.or(held.members());
