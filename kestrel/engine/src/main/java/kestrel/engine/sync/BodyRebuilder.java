@@ -29,8 +29,6 @@ final class BodyRebuilder {
   /** A peer that has announced more blocks whose bodies are lacked is asked for the rest whole. */
   private static final int MAX_BLOCKS_PER_PEER = 4;
 
-  private static final int MAX_ASKED_AT_ONCE = 3;
-
   /** How far the rebuilding of one block with one peer has come. */
   private sealed interface Step {}
 
@@ -81,9 +79,6 @@ final class BodyRebuilder {
       Step first = context.followsVotes() ? new Announced() : new Spent();
       if (blocks.putIfAbsent(header.hash(), first) == null) {
         lookup.renew(peer);
-        if (first instanceof Announced && isSlowToAnswer(header, lookup)) {
-          ask(peer, header, lookup);
-        }
       }
       return;
     }
@@ -95,18 +90,6 @@ final class BodyRebuilder {
       blocks.put(header.hash(), draft);
       lookup.renew(peer);
     }
-  }
-
-  /** The first to announce a block is often far away, and a later one near. */
-  private boolean isSlowToAnswer(Header header, Lookup lookup) {
-    long asked =
-        steps.values().stream()
-            .map(blocks -> blocks.get(header.hash()))
-            .filter(step -> step != null && !(step instanceof Announced))
-            .count();
-    return lookup.isWaiting()
-        && asked < MAX_ASKED_AT_ONCE
-        && context.now() - lookup.idleSinceMillis() >= context.timeoutMillis() / 50;
   }
 
   boolean hasDraft(Peer peer, Header header) {
