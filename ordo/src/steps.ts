@@ -155,6 +155,15 @@ export async function inSlices<T>(steps: Steps<T>, share?: Share, origin?: strin
   }
 }
 
+/** For what the whole network waits for. On a busy thread, others' turns outlast a usual slice. */
+export async function inLongSlices<T>(steps: Steps<T>): Promise<T> {
+  for (;;) {
+    await breathe();
+    const step = slice(steps, 4 * SLICE_MILLIS);
+    if (step.done) return step.value;
+  }
+}
+
 function slice<T>(steps: Steps<T>, millis: number): Step<T> {
   const endMillis = performance.now() + millis;
   for (;;) {

@@ -43,7 +43,7 @@ async function start(context: TestContext, pooled: number) {
     signer: () => signer,
   } as unknown as Consensus;
   const early = new EarlyBlock({ chain, consensus, pool, store });
-  const beginning = early.beginIfDue(() => 0);
+  const beginning = early.beginIfDue(() => () => 0);
   if (beginning) finish(beginning);
 
   /** Gives the body of a block that an importer finds valid, and whether it was begun early. */

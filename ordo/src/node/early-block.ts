@@ -20,7 +20,7 @@ export class EarlyBlock {
   constructor(private readonly node: Pick<Core, "chain" | "consensus" | "pool" | "store">) {}
 
   /** Gives the work, if there is any. When not all would fit, the whole choice waits for the slot. */
-  beginIfDue(partOfTimeUsed: () => number): Steps<unknown> | undefined {
+  beginIfDue(timer: (millis: number) => () => number): Steps<unknown> | undefined {
     const { chain, consensus, pool, store } = this.node;
     const { clock, slots, tree } = consensus;
     const parent = tree.head.header;
@@ -42,7 +42,7 @@ export class EarlyBlock {
     const draw = drawFor(store.state(parent), store.genesis.hash, slot, signer.pair);
     this.builder = chain.builder({ parent, slot, author, draw });
     const most = Math.floor(PART_OF_PLACES * maxTransactions);
-    return this.builder.filling(pool.candidates(most, partOfTimeUsed));
+    return this.builder.filling(pool.candidates(most, timer(slots.millis - clock.millisIntoSlot)));
   }
 
   /** What was begun for that duty, unless it leaves little room, or holds one that has left the pool. */

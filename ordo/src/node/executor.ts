@@ -6,7 +6,7 @@ import { ZERO_HASH, type Draw, type Header } from "../codec/block.js";
 import type { Duty } from "../consensus/consensus.js";
 import { isUndoubted, nextToExecute } from "../consensus/rationing.js";
 import type { TreeBlock } from "../consensus/tree.js";
-import { inSlices } from "../steps.js";
+import { inLongSlices, inSlices } from "../steps.js";
 import type { Blocks } from "./blocks.js";
 import type { Core } from "./core.js";
 import { EarlyBlock } from "./early-block.js";
@@ -24,6 +24,12 @@ type Host = Core & {
   blocks: Blocks;
   pairing?: { drafts: { verdictFor(sealed: Header): Promise<Verdict | undefined> } };
 };
+
+/** Gives the part of that time that is used. */
+function timer(millis: number): () => number {
+  const startMillis = performance.now();
+  return () => (performance.now() - startMillis) / millis;
+}
 
 export class Executor {
   /** Why each rejected block was, in case it is later justified (D3). */
@@ -72,7 +78,7 @@ export class Executor {
   }
 
   private useSpareTime(): void {
-    const beginning = this.early.beginIfDue(this.timer());
+    const beginning = this.early.beginIfDue(timer);
     if (beginning) this.run(inSlices(beginning));
     else if (this.isWarmingDue) this.run(this.warmUp());
   }
@@ -100,7 +106,7 @@ export class Executor {
       author: tree.head.nextAuthors[0],
       draw,
     };
-    const candidates = pool.candidates(WARMING_TRANSACTIONS, this.timer());
+    const candidates = pool.candidates(WARMING_TRANSACTIONS, timer(this.fillingMillis));
     await inSlices(chain.building(order, candidates));
     this.warmth.transactions += WARMING_TRANSACTIONS;
     this.warmth.atMillis = performance.now();
@@ -195,7 +201,7 @@ export class Executor {
     const isLoaded = parent.header.number < tree.finalized.header.number + LOADED_BLOCKS;
     const most = isLoaded ? Math.ceil(this.mostTransactions()) : 0;
     const builder = this.early.takeFor(duty, most);
-    const candidates = pool.candidates(most, this.timer(), builder?.body);
+    const candidates = pool.candidates(most, timer(this.fillingMillis), builder?.body);
     const order = {
       parent: parent.header,
       slot,
@@ -203,7 +209,7 @@ export class Executor {
       author: signer.key,
       draw: this.draws.get(duty),
     };
-    const draft = await inSlices(chain.building(order, candidates, builder));
+    const draft = await inLongSlices(chain.building(order, candidates, builder));
     if (draft.verdict !== "valid") {
       report(`cannot build a block in slot ${slot}: ${draft.reason}`);
       duty.built = null;
@@ -213,10 +219,10 @@ export class Executor {
     duty.built = draft.header;
   }
 
-  /** Gives the part of a block's time that is used. A late block loses, so a slow author takes fewer. */
-  private timer(): () => number {
-    const startMillis = performance.now();
-    return () => (performance.now() - startMillis) / this.node.consensus.slots.blockMillis;
+  /** A late block loses to a backup's, so a slow author takes fewer. */
+  private get fillingMillis(): number {
+    const { T, millis } = this.node.consensus.slots;
+    return Math.min(T, millis / 6);
   }
 
   /** N13: only the node's own work is a measure of load. */
