@@ -25,6 +25,9 @@ public final class VoteGossip {
   /** Beyond this, a peer's word that it has votes for yet another ballot is not noted. */
   private static final int MAX_BALLOTS_PER_PEER = 128;
 
+  /** A vote waits for half of this at each of its three or four hops. */
+  private static final long MAX_PUSH_MILLIS = 20;
+
   /**
    * For one peer and ballot: the votes that it has or has been sent, and those that it was shown.
    */
@@ -51,6 +54,7 @@ public final class VoteGossip {
   private final BitSet asking = new BitSet();
 
   private Position position = Position.ZERO;
+  private long movedMillis;
   private long repeatMillis;
 
   public VoteGossip(PeerContext context) {
@@ -108,7 +112,7 @@ public final class VoteGossip {
   public void sendSoon() {
     // A slow round would otherwise send each vote in a message of its own, and so get slower.
     long periodMillis = context.params.gossipMillis();
-    pushTimer.paced(context.load.stretch(periodMillis / 25));
+    pushTimer.paced(context.load.stretch(Math.min(periodMillis / 25, MAX_PUSH_MILLIS)));
     summaryTimer.after(context.load.stretch(periodMillis * 2 / 5));
   }
 
@@ -124,6 +128,7 @@ public final class VoteGossip {
       known.values().forEach(ballots -> ballots.keySet().removeIf(isOver));
       own.keySet().removeIf(isOver);
       routesChanged();
+      movedMillis = context.now();
       repeatMillis = context.now() + context.units(PeerContext.RETRY_UNITS);
       sendSoon();
     }
@@ -176,7 +181,7 @@ public final class VoteGossip {
     boolean isDue =
         switch (occasion) {
           case PUSH -> due.intersects(ours) || (!due.isEmpty() && isWaiting(peer, held, theirs));
-          case SUMMARY -> !due.isEmpty() || !lacks.isEmpty();
+          case SUMMARY -> !due.isEmpty() || (!lacks.isEmpty() && !mayShowLater(peer, held));
           case REPEAT -> true;
         };
     if (isDue) {
@@ -189,6 +194,20 @@ public final class VoteGossip {
     return !peer.isCongested
         && peer.status().position().round() <= held.ballot().position().round()
         && theirs.has.cardinality() < context.currentSet().threshold();
+  }
+
+  /** A quorum's votes are of little use to a peer that has finalized their block, and moved on. */
+  private boolean mayShowLater(Peer peer, TargetVotes held) {
+    long dueMillis = movedMillis + 2 * context.params.gossipMillis();
+    boolean mayWait =
+        context.now() < dueMillis
+            && held.size() >= context.currentSet().threshold()
+            && peer.status().position().round() > held.ballot().position().round()
+            && peer.status().finalized().number() >= held.ballot().target().number();
+    if (mayWait) {
+      summaryTimer.at(dueMillis);
+    }
+    return mayWait;
   }
 
   private void send(Peer peer, TargetVotes held, BitSet included) {
