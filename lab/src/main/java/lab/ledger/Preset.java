@@ -13,7 +13,7 @@ public enum Preset {
   /** For payments at a till. Its timings suit regions that are up to 200 ms apart. */
   FAST(500);
 
-  private static final Timings LEAST = new Timings(500, 250, 1_000);
+  private static final Timings LEAST = new Timings(500, 300, 1_000);
 
   /** A sixth of a shorter slot is too little for a block to be built and cross between regions. */
   private static final long SHORTEST_FULL_SLOT_MILLIS = 1_000;

@@ -81,7 +81,7 @@ class ScenarioTest {
   @Test
   void aShortSlotGetsTimingsThatOutlastATripBetweenRegions() {
     Scenario scenario = plan("crash-loop.toml", 1, 1, "chain.slot_millis=250").scenario();
-    assertThat(scenario.chain().params().timings()).isEqualTo(new Timings(500, 250, 1000));
+    assertThat(scenario.chain().params().timings()).isEqualTo(new Timings(500, 300, 1000));
     assertThat(scenario.chain().terms().lockSlots()).isEqualTo(28 * 86_400 * 4);
     assertThat(scenario.pass().deadlines()).containsEntry("catch_up_millis", 40_000L);
   }
