@@ -18,7 +18,6 @@ const LAGGING_UNITS = 2;
 const LOADED_BLOCKS = 1024;
 /** V8 compiles only what has run, so a first block takes four times as long as a later one. */
 const [WARM_TRANSACTIONS, WARMING_TRANSACTIONS] = [4000, 400];
-const WARMING_PAUSE_MILLIS = 250;
 
 type Host = Core & {
   blocks: Blocks;
@@ -41,7 +40,7 @@ export class Executor {
   private lateSince?: number;
   /** Since the last job, too many valid blocks may have lost. */
   private mayDrop = true;
-  /** How many transactions it has run, and when it last did so only to warm up. */
+  /** How many transactions it has run, and when it may next do so only to warm up. */
   private readonly warmth = { transactions: 0, atMillis: 0 };
   private readonly draws = new WeakMap<Duty, Draw | undefined>();
   built?: { draft: Draft; startMillis: number; endMillis: number };
@@ -87,7 +86,8 @@ export class Executor {
     const { clock, slots } = this.node.consensus;
     return (
       this.warmth.transactions < WARM_TRANSACTIONS &&
-      performance.now() > this.warmth.atMillis + WARMING_PAUSE_MILLIS &&
+      performance.now() > this.warmth.atMillis &&
+      this.node.pool.arrivals.isIdle &&
       this.node.pool.entries.size >= WARMING_TRANSACTIONS / 2 &&
       // It must be over before the next block comes.
       clock.millisIntoSlot < slots.millis - slots.T
@@ -97,6 +97,7 @@ export class Executor {
   /** Builds a block, and throws it away. */
   private async warmUp(): Promise<void> {
     const { chain, pool, tree } = this.node;
+    const startMillis = performance.now();
     const parent = tree.head.header;
     const draw = parent.seed && { secret: ZERO_HASH, commitment: ZERO_HASH };
     const order = {
@@ -109,7 +110,8 @@ export class Executor {
     const candidates = pool.candidates(WARMING_TRANSACTIONS, timer(this.fillingMillis));
     await inSlices(chain.building(order, candidates));
     this.warmth.transactions += WARMING_TRANSACTIONS;
-    this.warmth.atMillis = performance.now();
+    // The pool gives way meanwhile, and on a crowded machine it must not fall behind.
+    this.warmth.atMillis = startMillis + 3 * (performance.now() - startMillis);
   }
 
   /** While the rules wait for the disk. Building and dropping wait for them. */

@@ -52,6 +52,10 @@ export class Arrivals {
     private readonly foresee: (transaction: Transaction) => void = () => {},
   ) {}
 
+  get isIdle(): boolean {
+    return this.state === "idle";
+  }
+
   find(id: string): Item | undefined {
     return this.waiting.get(id);
   }
