@@ -6,7 +6,7 @@ import { ZERO_HASH, type Draw, type Header } from "../codec/block.js";
 import type { Duty } from "../consensus/consensus.js";
 import { isUndoubted, nextToExecute } from "../consensus/rationing.js";
 import type { TreeBlock } from "../consensus/tree.js";
-import { inSlices } from "../steps.js";
+import { inLongSlices, inSlices } from "../steps.js";
 import type { Blocks } from "./blocks.js";
 import type { Core } from "./core.js";
 import { EarlyBlock } from "./early-block.js";
@@ -18,12 +18,17 @@ const LAGGING_UNITS = 2;
 const LOADED_BLOCKS = 1024;
 /** V8 compiles only what has run, so a first block takes four times as long as a later one. */
 const [WARM_TRANSACTIONS, WARMING_TRANSACTIONS] = [4000, 400];
-const WARMING_PAUSE_MILLIS = 250;
 
 type Host = Core & {
   blocks: Blocks;
   pairing?: { drafts: { verdictFor(sealed: Header): Promise<Verdict | undefined> } };
 };
+
+/** Gives the part of that time that is used. */
+function timer(millis: number): () => number {
+  const startMillis = performance.now();
+  return () => (performance.now() - startMillis) / millis;
+}
 
 export class Executor {
   /** Why each rejected block was, in case it is later justified (D3). */
@@ -35,7 +40,7 @@ export class Executor {
   private lateSince?: number;
   /** Since the last job, too many valid blocks may have lost. */
   private mayDrop = true;
-  /** How many transactions it has run, and when it last did so only to warm up. */
+  /** How many transactions it has run, and when it may next do so only to warm up. */
   private readonly warmth = { transactions: 0, atMillis: 0 };
   private readonly draws = new WeakMap<Duty, Draw | undefined>();
   built?: { draft: Draft; startMillis: number; endMillis: number };
@@ -72,7 +77,7 @@ export class Executor {
   }
 
   private useSpareTime(): void {
-    const beginning = this.early.beginIfDue(this.timer());
+    const beginning = this.early.beginIfDue(timer);
     if (beginning) this.run(inSlices(beginning));
     else if (this.isWarmingDue) this.run(this.warmUp());
   }
@@ -81,7 +86,8 @@ export class Executor {
     const { clock, slots } = this.node.consensus;
     return (
       this.warmth.transactions < WARM_TRANSACTIONS &&
-      performance.now() > this.warmth.atMillis + WARMING_PAUSE_MILLIS &&
+      performance.now() > this.warmth.atMillis &&
+      this.node.pool.arrivals.isIdle &&
       this.node.pool.entries.size >= WARMING_TRANSACTIONS / 2 &&
       // It must be over before the next block comes.
       clock.millisIntoSlot < slots.millis - slots.T
@@ -91,6 +97,7 @@ export class Executor {
   /** Builds a block, and throws it away. */
   private async warmUp(): Promise<void> {
     const { chain, pool, tree } = this.node;
+    const startMillis = performance.now();
     const parent = tree.head.header;
     const draw = parent.seed && { secret: ZERO_HASH, commitment: ZERO_HASH };
     const order = {
@@ -100,10 +107,11 @@ export class Executor {
       author: tree.head.nextAuthors[0],
       draw,
     };
-    const candidates = pool.candidates(WARMING_TRANSACTIONS, this.timer());
+    const candidates = pool.candidates(WARMING_TRANSACTIONS, timer(this.fillingMillis));
     await inSlices(chain.building(order, candidates));
     this.warmth.transactions += WARMING_TRANSACTIONS;
-    this.warmth.atMillis = performance.now();
+    // The pool gives way meanwhile, and on a crowded machine it must not fall behind.
+    this.warmth.atMillis = startMillis + 3 * (performance.now() - startMillis);
   }
 
   /** While the rules wait for the disk. Building and dropping wait for them. */
@@ -195,7 +203,7 @@ export class Executor {
     const isLoaded = parent.header.number < tree.finalized.header.number + LOADED_BLOCKS;
     const most = isLoaded ? Math.ceil(this.mostTransactions()) : 0;
     const builder = this.early.takeFor(duty, most);
-    const candidates = pool.candidates(most, this.timer(), builder?.body);
+    const candidates = pool.candidates(most, timer(this.fillingMillis), builder?.body);
     const order = {
       parent: parent.header,
       slot,
@@ -203,7 +211,7 @@ export class Executor {
       author: signer.key,
       draw: this.draws.get(duty),
     };
-    const draft = await inSlices(chain.building(order, candidates, builder));
+    const draft = await inLongSlices(chain.building(order, candidates, builder));
     if (draft.verdict !== "valid") {
       report(`cannot build a block in slot ${slot}: ${draft.reason}`);
       duty.built = null;
@@ -213,10 +221,10 @@ export class Executor {
     duty.built = draft.header;
   }
 
-  /** Gives the part of a block's time that is used. A late block loses, so a slow author takes fewer. */
-  private timer(): () => number {
-    const startMillis = performance.now();
-    return () => (performance.now() - startMillis) / this.node.consensus.slots.blockMillis;
+  /** A late block loses to a backup's, so a slow author takes fewer. */
+  private get fillingMillis(): number {
+    const { T, millis } = this.node.consensus.slots;
+    return Math.min(T, millis / 6);
   }
 
   /** N13: only the node's own work is a measure of load. */
