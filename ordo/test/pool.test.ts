@@ -186,6 +186,17 @@ test("in a short queue the newest of the usual priority go last, and in a long o
   assert.deepEqual([4, 6, 7].map(block), ["0,1,2,put", "0,1,2,put", "0,1,2,3"]);
 });
 
+test("a transaction that an old one waits for is no latecomer", () => {
+  const { pool, submit } = newPool();
+  submit("a 1 5", "put 0 1", "b 0 5", "c 0 5", "d 0 5", "a 0 5");
+  assert.deepEqual([...pool.candidates(4)].map(String).sort(), [
+    "a 0 5",
+    "a 1 5",
+    "b 0 5",
+    "put 0 1",
+  ]);
+});
+
 test("a high priority goes as soon as its sender's lower nonces have", () => {
   const { pool, submit } = newPool();
   submit("a 0 1", "b 0 1", "a 1 9");

@@ -71,11 +71,14 @@ test("the state can be fetched in proven ranges, and a liar's cannot", async () 
 
 test("blocks come in both directions, with justifications and witnesses that check", async () => {
   const { peer, heard } = await dial(node);
-  const ask = async (from: string | number) =>
-    (await peer.request({ type: "getBlocks", from, count: 3, bodies: true }))!.blocks;
+  const ask = async (from: string | number, count = 3) => (await peer.request({ type: "getBlocks", from, count, bodies: true }))!.blocks;
   const ascending = await ask(1);
   const { header } = ascending[2];
-  assert.deepEqual(await ask(header.hash), ascending.toReversed());
+  const singly = (await Promise.all([1, 2, 3].map((number) => ask(number, 1)))).flat();
+  const withOneJustification = (blocks: typeof singly) =>
+    blocks.map((block) => block === blocks.find((it) => it.justification) ? block : { ...block, justification: null });
+  assert.deepEqual(ascending, withOneJustification(singly));
+  assert.deepEqual(await ask(header.hash), withOneJustification(singly.toReversed()));
   assert.deepEqual([header.number, await ask(ZERO_HASH)], [3, []]);
   const { justified } = (await peer.request({ type: "getJustifications", setId: set.id }))!;
   assert.ok(isValidJustification(justified[0].justification, set));
@@ -275,4 +278,20 @@ test("every stranger hears votes, not only the first few", async () => {
     await until("it hears a vote", () => heard.some(({ type }) => type === "votes"));
   }
   for (const { peer } of strangers) peer.close("done");
+});
+
+test("it gives one justification in each span of 32 blocks", async () => {
+  const { peer } = await dial(node);
+  await node.finalizesMore(3);
+  const { blocks } = (await peer.request({
+    type: "getBlocks",
+    from: 1,
+    count: 31,
+    bodies: false,
+  }))!;
+  const given = blocks.flatMap(({ justification }) => justification ?? []);
+  assert.deepEqual(
+    given.map((it) => isValidJustification(it, set)),
+    [true],
+  );
 });

@@ -10,7 +10,7 @@ import { inSlices, type Steps } from "../steps.js";
 import { provingRange } from "../trie/proof.js";
 import { frame } from "./link.js";
 import { answerType, MAX_JUSTIFICATIONS, MAX_MESSAGE_BYTES, Message } from "./messages.js";
-import { REQUESTS, type Answers } from "./messages.js";
+import { JUSTIFIED_SPAN, REQUESTS, type Answers } from "./messages.js";
 import { MAX_OUTSTANDING, type Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
@@ -25,13 +25,14 @@ const NOTHING = { blocks: [], transactions: [], justified: [], nodes: [], witnes
 type Request = Message<keyof Answers>;
 
 /** Takes items while they fit in an answer, and always the first. */
-function fitting<T>(items: Iterable<T>, bytesOf: (item: T) => number): T[] {
+function* fitting<T>(items: Iterable<T>, bytesOf: (item: T) => number): Steps<T[]> {
   const taken = [];
   let bytes = 0;
   for (const item of items) {
     bytes += bytesOf(item);
     if (taken.length > 0 && bytes > MAX_ANSWER_BYTES) break;
     taken.push(item);
+    yield;
   }
   return taken;
 }
@@ -89,13 +90,13 @@ export class Answerer {
   *answer(request: Request): Steps<object> {
     switch (request.type) {
       case "getBlocks":
-        return { blocks: fitting(this.blocks(request), sizeOf) };
+        return { blocks: yield* fitting(this.blocks(request), sizeOf) };
       case "getMissing":
         const body = this.node.store.body(request.block) ?? [];
         const transactions = request.indices.map((index) => body[index]);
         return transactions.every(Boolean) ? { transactions } : {};
       case "getJustifications":
-        return { justified: fitting(this.justifications(request.setId), sizeOf) };
+        return { justified: yield* fitting(this.justifications(request.setId), sizeOf) };
       case "getState":
         return { nodes: yield* this.state(request) };
       case "getWitness":
@@ -107,9 +108,14 @@ export class Answerer {
     const { blocks, store } = this.node;
     const ascending = typeof from === "number" ? blocks.chainFrom(from, count) : undefined;
     let hash = ascending ? ascending[0] : (from as Hash);
+    let justifiedSpan;
     for (let given = 1, header; hash && given <= count && (header = blocks.header(hash)); given++) {
       const body = (bodies && store.body(hash)) || null;
-      yield { header, body, justification: blocks.justification(header) };
+      const span = Math.floor(header.number / JUSTIFIED_SPAN);
+      const isDue: boolean = span !== justifiedSpan || !!header.announcement;
+      const justification = isDue ? blocks.justification(header) : null;
+      if (justification) justifiedSpan = span;
+      yield { header, body, justification };
       hash = ascending ? ascending[given] : header.parentHash;
     }
   }

@@ -33,6 +33,8 @@ import { Priority } from "../pool/priority.js";
 export const VERSION = 1;
 export const MAX_MESSAGE_BYTES = [262_144, 33_554_432];
 export const MAX_TRANSACTIONS = 4096;
+/** One justification in so many blocks is enough for a node that catches up (N10). */
+export const JUSTIFIED_SPAN = 32;
 export const MAX_BLOCKS = 256;
 export const MAX_JUSTIFICATIONS = 64;
 export const MAX_ADDRESSES = 128;

@@ -26,9 +26,9 @@ import { Wants } from "./wants.js";
 /** All that can wait goes to a peer in one write, on one tick in this many. A tick is T/10. */
 const TICKS_PER_TURN = 4;
 const LONGEST_BATCH_MILLIS = 25;
-/** Every hop adds this to each phase of a round, and a shorter wait makes more packets. */
-const RELAY_MILLIS = 4;
-const STATUS_FIELDS = ["head", "finalized", "setId", "round"] as const;
+/** Between relays. Every hop adds half of it to each phase of a round, and less makes more packets. */
+const RELAY_MILLIS = 20;
+const STATUS_FIELDS = ["finalized", "setId", "round"] as const;
 
 export class Network {
   private readonly peers: Peers;
@@ -42,6 +42,9 @@ export class Network {
   private relay?: NodeJS.Timeout;
   private ownVotes?: NodeJS.Immediate;
   private sentStatus?: Message<"status">;
+  /** When its last Status was last seen to name the head. */
+  private headToldMillis = 0;
+  private relayedMillis = 0;
   private isSyncDue = false;
   private ticks = 0;
   private slot = -Infinity;
@@ -54,12 +57,12 @@ export class Network {
     const peers = (this.peers = new Peers(node, identity, () => this.status()));
     const transactions = new TransactionGossip(node, peers);
     this.sync = new Sync(node, peers.connected);
-    this.votes = new VoteGossip(node, peers);
+    this.votes = new VoteGossip(node, peers, () => this.relaySoon());
     this.answerer = new Answerer(node, peers);
     node.seeking = new Seeking(node, peers);
     node.recall = new Recall(node, peers);
     new Keeping(node, peers);
-    this.routes = new Routes(node, peers);
+    this.routes = new Routes(node, peers, () => this.offers.overdue().length > 0);
     new Wants(node, peers);
     const offers = (this.offers = new Offers(node, peers, transactions));
     new Announces(node, peers, transactions, this.sync);
@@ -76,7 +79,7 @@ export class Network {
     node.on("beat", () => this.onChange());
     for (const type of ["announce", "heartbeats", "wants"] as const)
       peers.on(type, () => this.onChange());
-    peers.on("votes", (_, { signatures }) => signatures.length > 0 && this.relaySoon());
+
     for (const event of ["head", "finalized"] as const) node.on(event, () => this.relaySoon());
     // All the keys here vote at once, and share a message.
     node.on("voted", () => {
@@ -112,17 +115,16 @@ export class Network {
   }
 
   private relaySoon(): void {
-    this.relay ??= setTimeout(() => {
-      this.relay = undefined;
-      this.flushVotes();
-    }, RELAY_MILLIS);
+    if (this.relay) return;
+    const dueMillis = this.relayedMillis + Math.min(this.node.consensus.slots.T / 20, RELAY_MILLIS);
+    this.relay = setTimeout(() => this.flushVotes(), Math.max(dueMillis - performance.now(), 1));
   }
 
   private onChange(): void {
     this.batch ??= setTimeout(
       () => {
         this.batch = undefined;
-        this.flushVotes();
+        if (!this.relay) this.flushVotes();
         this.syncSoon();
       },
       Math.min(this.node.consensus.slots.T / 40, LONGEST_BATCH_MILLIS),
@@ -140,7 +142,10 @@ export class Network {
   }
 
   private isNews(status: Message<"status">): boolean {
-    return STATUS_FIELDS.some((field) => status[field] !== this.sentStatus?.[field]);
+    if (STATUS_FIELDS.some((field) => status[field] !== this.sentStatus?.[field])) return true;
+    // N3: a new head has been announced, so it can wait.
+    const isDue = performance.now() >= this.headToldMillis + 1.5 * this.node.consensus.slots.T;
+    return isDue && status.head !== this.sentStatus?.head;
   }
 
   private flushVotes(toShow: Peer[] = []): void {
@@ -150,6 +155,9 @@ export class Network {
       const frames = frame(status);
       for (const peer of this.peers.connected) peer.send(frames);
     }
+    clearTimeout(this.relay);
+    [this.relay, this.relayedMillis] = [undefined, performance.now()];
+    if (status.head === this.sentStatus?.head) this.headToldMillis = this.relayedMillis;
     this.votes.flush(toShow);
   }
 

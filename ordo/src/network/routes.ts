@@ -18,23 +18,36 @@ export class Routes {
   /** The peers whose copies it keeps. Once one has gone, they are this node's to pass on. */
   private readonly owners = new Set<Peer>();
   private neededAtUnit = -Infinity;
+  /** When a peer that asks, or does not relay, last sent transactions. */
+  private handedAtUnit = -Infinity;
   private moved;
 
   constructor(
     private readonly node: Node,
     private readonly peers: Peers,
+    hasOverdue: () => boolean,
   ) {
     this.moved = { ...node.consensus.position, unit: -Infinity };
     node.on("needed", () => this.noteNeed());
     node.accepted.on("owned", () => this.noteNeed());
     peers.on("route", (peer, route) => (peer.route = route));
-    peers.on("unit", () => {
-      if (node.pool.readyFor(WAITING_UNITS * node.consensus.slots.U).length > 0) this.noteNeed();
+    peers.on("transactions", ({ route, status }) => {
+      if (route.asks || status.round === 0) this.handedAtUnit = node.consensus.clock.timerUnit;
     });
+    peers.on("unit", () => (this.mayHoldOnlyCopy() || hasOverdue()) && this.noteNeed());
     peers.on("joined", () => this.review());
     for (const type of ["keep", "keepFor"] as const)
       peers.on(type, (peer: Peer) => this.owners.add(peer));
     if (node.accepted.table.byHash.size > 0) this.noteNeed();
+  }
+
+  /** What came from a block that lost, or by gossip, is known to others too. */
+  private mayHoldOnlyCopy(): boolean {
+    const { pool, accepted, consensus } = this.node;
+    const wasHanded = consensus.clock.timerUnit <= this.handedAtUnit + STALE_UNITS;
+    return pool
+      .readyFor(WAITING_UNITS * consensus.slots.U)
+      .some((hash) => wasHanded || accepted.table.byHash.has(hash));
   }
 
   private noteNeed(): void {

@@ -17,7 +17,7 @@ import { attentiveMillis } from "../steps.js";
 import { sample } from "./addresses.js";
 import { Descents } from "./descents.js";
 import { Inquiry, type Need } from "./inquiry.js";
-import { MAX_BLOCKS } from "./messages.js";
+import { JUSTIFIED_SPAN, MAX_BLOCKS } from "./messages.js";
 import type { Peer } from "./peer.js";
 
 /** How far headers, and then bodies, may run ahead of execution. */
@@ -369,8 +369,12 @@ export class Sync {
         if (bodies && body && isMalformed(body)) this.node.failures.takeBody(header, body);
         else if (!this.node.blocks.add(header, bodies ? body : null, sponsor) && !bodies) break;
       }
-      // Each costs t signature checks, so of those that end no set only the highest is worth having.
-      const highest = blocks.findLast(({ justification }) => justification);
+      // Each costs t signature checks, so of those that end no set only the highest is worth having,
+      // and not just below a mark.
+      const marks = [...this.node.tree.marks.keys()].map(({ header }) => header.number);
+      const isCovered = ({ number }: Header) =>
+        marks.some((it) => it > number && it <= number + JUSTIFIED_SPAN);
+      const highest = blocks.findLast((it) => it.justification && !isCovered(it.header));
       const worthwhile = blocks.filter((one) => one.header.announcement || one === highest);
       this.keep(peer, worthwhile);
     });

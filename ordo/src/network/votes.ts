@@ -1,11 +1,10 @@
 /** Relaying votes (N7) and heartbeats (N8). */
 
-import { Check, checked } from "../checks.js";
+import { Check, checked, hasThreads } from "../checks.js";
 import { byteLength, ensure, fromHex } from "../codec/scale.js";
 import {
   heartbeatMessage,
   PROPOSAL,
-  voteMessage,
   type Ballot,
   type Heartbeat,
   type Vote,
@@ -20,6 +19,7 @@ import { fromBitmap, fromPattern, indices, toBitmap } from "./members.js";
 import type { Message } from "./messages.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
+import { checkOf, UncheckedVotes } from "./unchecked.js";
 
 /** A gap is given up after this long. Peers show their votes again if the round goes on (N7). */
 const GAP_UNITS = 3;
@@ -27,6 +27,7 @@ const GAP_UNITS = 3;
 const FEW_HEARTBEATS = 16;
 /** Every gap is looked at on every tick, and strangers are many. */
 const STRANGERS_TARGET_PRICE = 8;
+const FORGED = "a vote has a bad signature";
 
 /** Votes for one round, kind and target that peers have shown, and this node lacks. */
 interface Gap {
@@ -57,10 +58,15 @@ export class VoteGossip {
   private since = { setId: 0, round: 0, unit: 0 };
   /** The members whose keys are here, or at a peer that asks this node to relay (N7). */
   private own = 0n;
+  private readonly unchecked = new UncheckedVotes<Peer>(
+    (peer, vote) => this.takeSigned(peer, vote),
+    (peer) => peer.close(`it broke the protocol: ${FORGED}`),
+  );
 
   constructor(
     private readonly node: Node,
     private readonly peers: Peers,
+    private readonly onNewVote = () => {},
   ) {
     node.on("beat", (heartbeat) => this.newHeartbeats.push({ heartbeat }));
     node.on("keys", () => this.move());
@@ -132,26 +138,38 @@ export class VoteGossip {
   }
 
   private hold(peer: Peer, message: Message<"votes">, members: number[]): void {
-    const { consensus } = this.node;
-    const { set, rounds } = consensus;
+    const { set, rounds } = this.node.consensus;
     const { setId, round, kind, targetHash, targetNumber, signatures } = message;
     const earlier = this.held(message)?.votes;
     const [startMillis, firsts] = [performance.now(), peer.firsts];
+    const { byMember } = rounds.poll(round, kind);
+    // Only what the peer would not be charged for is checked outside its turn.
+    const mayWait = hasThreads() && peer.isMember && round <= rounds.current + 1;
     const votes: Vote[] = [];
     for (const [place, member] of members.entries()) {
       if (earlier?.has(member)) continue;
       const [key, signature] = [set.keys[member], signatures[place]];
       const vote = { kind, targetHash, targetNumber, round, setId, key, signature };
-      if (rounds.wants(vote)) votes.push(vote);
+      if (!rounds.wants(vote)) continue;
+      if (!mayWait || byMember.has(member) || !this.unchecked.add(peer, vote, member))
+        votes.push(vote);
     }
-    const begin = (vote: Vote) => new Check(fromHex(vote.key), voteMessage(vote), vote.signature);
-    for (const [vote, isSigned] of checked(votes, begin)) {
-      const isFirst = !rounds.poll(round, kind).byMember.has(set.indexOf(vote.key)!);
-      ensure(consensus.takeVote(vote, isSigned), "a vote has a bad signature");
-      if (isFirst && round <= rounds.current + 1) peer.firsts++;
-      this.node.wake();
+    for (const [vote, isSigned] of checked(votes, checkOf)) {
+      if (isSigned) this.takeSigned(peer, vote);
+      else ensure(!rounds.wants(vote), FORGED);
     }
     if (peer.firsts > firsts) waive(performance.now() - startMillis);
+  }
+
+  private takeSigned(peer: Peer, vote: Vote): void {
+    const { consensus } = this.node;
+    const { set, rounds } = consensus;
+    if (!rounds.wants(vote)) return;
+    const isFirst = !rounds.poll(vote.round, vote.kind).byMember.has(set.indexOf(vote.key)!);
+    consensus.takeVote(vote, true);
+    if (isFirst && vote.round <= rounds.current + 1) peer.firsts++;
+    this.onNewVote();
+    this.node.wake();
   }
 
   private noteShown(peer: Peer, message: Message<"votes">, has: bigint): void {
@@ -199,7 +217,9 @@ export class VoteGossip {
     const { inquiry, message } = gap;
     const lacking = this.lacking(message);
     if (!(gap.asked & lacking)) inquiry.noteDelivery();
-    const now = attentiveMillis();
+    // Once it has t of them, its sources may take T/2 over the rest.
+    const hasQuorum = (this.held(message)?.votes.size ?? 0) >= set.t;
+    const now = attentiveMillis() - (hasQuorum ? slots.T / 2 : 0);
     const overdue = new Map<Peer, bigint>();
     for (const [peer, showings] of gap.showings) {
       const open = showings.filter(({ members }) => members & lacking);

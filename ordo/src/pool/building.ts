@@ -16,15 +16,27 @@ interface Place<T> {
 }
 
 /** In a short queue, those of the usual priority that first come, first served would leave out. */
-function latecomersAmong<T extends Ready>(ready: T[], most: number): T[] {
+function latecomersAmong<T extends Ready>(runs: T[][], most: number): T[] {
+  const ready = runs.flat();
   if (ready.length <= most || ready.length > (7 * most) / 4) return [];
   const usual = ready.map(({ priority }) => priority).sort(highestFirst)[ready.length >> 1];
   const isUsual = ({ priority }: T) => priority === usual;
   if (usual >= REPORT_PRIORITY || 2 * ready.filter(isUsual).length <= ready.length) return [];
-  return ready
+  return runs
+    .flatMap(withEarliestArrivals)
     .sort((a, b) => a.arrival - b.arrival)
     .slice(most)
+    .map(({ item }) => item)
     .filter(isUsual);
+}
+
+/** A transaction is as old as the oldest that waits for it. */
+function withEarliestArrivals<T extends Ready>(run: T[]) {
+  let arrival = Infinity;
+  return run
+    .toReversed()
+    .map((item) => ({ item, arrival: (arrival = Math.min(arrival, item.arrival)) }))
+    .reverse();
 }
 
 export class BuildingOrder<T extends Ready> {
@@ -39,7 +51,7 @@ export class BuildingOrder<T extends Ready> {
   constructor(senders: { ready: T[]; pooled: number }[], most: number) {
     this.latecomers = new Set(
       latecomersAmong(
-        senders.flatMap(({ ready }) => ready),
+        senders.map(({ ready }) => ready),
         most,
       ),
     );

@@ -14,6 +14,7 @@ export type Use = { transaction: Hash; block: Header; index: number };
 export class Fates {
   /** For each block, the index of each sender and nonce. */
   private readonly places = new Recent<Map<string, number>>(2 ** 15, ({ size }) => size + 1);
+  private readonly hashes = new Recent<Set<Hash>>(2 ** 14, ({ size }) => size + 1);
 
   constructor(private readonly node: Pick<Core, "chain" | "store" | "told">) {}
 
@@ -22,9 +23,12 @@ export class Fates {
     const { chain, store, told } = this.node;
     const name = chain.identify(told.head, transaction);
     const block = name && this.blockUsing(name.sender, name.nonce, told.head);
-    return block && store.body(block.hash)!.some((it) => it.equals(transaction))
-      ? block
-      : undefined;
+    if (!block) return undefined;
+    const hashes = this.hashes.obtain(
+      block.hash,
+      () => new Set(store.body(block.hash)!.map((it) => hashOf(it))),
+    );
+    return hashes.has(hashOf(transaction)) ? block : undefined;
   }
 
   /** For a nonce that is used at F. Gives nothing if no transaction has that name. */
