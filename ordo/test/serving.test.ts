@@ -71,12 +71,15 @@ test("the state can be fetched in proven ranges, and a liar's cannot", async () 
 
 test("blocks come in both directions, with justifications and witnesses that check", async () => {
   const { peer, heard } = await dial(node);
-  const ask = async (from: string | number, count = 3) => (await peer.request({ type: "getBlocks", from, count, bodies: true }))!.blocks;
+  const ask = async (from: string | number, count = 3) =>
+    (await peer.request({ type: "getBlocks", from, count, bodies: true }))!.blocks;
   const ascending = await ask(1);
   const { header } = ascending[2];
   const singly = (await Promise.all([1, 2, 3].map((number) => ask(number, 1)))).flat();
   const withOneJustification = (blocks: typeof singly) =>
-    blocks.map((block) => block === blocks.find((it) => it.justification) ? block : { ...block, justification: null });
+    blocks.map((block) =>
+      block === blocks.find((it) => it.justification) ? block : { ...block, justification: null },
+    );
   assert.deepEqual(ascending, withOneJustification(singly));
   assert.deepEqual(await ask(header.hash), withOneJustification(singly.toReversed()));
   assert.deepEqual([header.number, await ask(ZERO_HASH)], [3, []]);
