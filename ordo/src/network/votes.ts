@@ -55,7 +55,7 @@ export class VoteGossip {
   private readonly gaps = new Map<string, Gap>();
   private readonly newHeartbeats: { heartbeat: Heartbeat; from?: Peer }[] = [];
   /** When the round last changed, or `have` was last repeated. */
-  private since = { setId: 0, round: 0, unit: 0 };
+  private since = { setId: 0, round: 0, unit: 0, timer: 0 };
   /** The members whose keys are here, or at a peer that asks this node to relay (N7). */
   private own = 0n;
   private readonly unchecked = new UncheckedVotes<Peer>(
@@ -290,7 +290,7 @@ export class VoteGossip {
     for (const { knownVotes } of this.peers.connected) {
       for (const key of knownVotes.keys()) if (isOld(key)) knownVotes.delete(key);
     }
-    this.since = { ...position, unit: clock.timerUnit };
+    this.since = { ...position, unit: clock.timerUnit, timer: clock.timer };
     const asking = [...this.peers.connected].filter((peer) => peer.isMember && peer.route.asks);
     this.own = set.bitsOf(
       signers.map(({ key }) => key).concat(...asking.map((it) => it.greeting!.keys)),
@@ -303,6 +303,9 @@ export class VoteGossip {
     // Most peers lack the same votes, so each message is encoded once.
     const messages = new Map<bigint, Frames>();
     const own = target.members & this.own;
+    // A peer that is done with a decided ballot is shown it only once this round has lasted T.
+    const { clock, slots } = this.node.consensus;
+    const mayWithhold = target.votes.size >= t && clock.timer < this.since.timer + slots.T;
     for (const peer of this.peers.connected) {
       const { status, wants } = peer;
       if (status.setId !== setId || status.round === 0 || round < status.round - 1) continue;
@@ -310,7 +313,8 @@ export class VoteGossip {
       const wanted = wants.members ? (target.members & wants.members) | own : own;
       const due = wanted && wanted & ~known.has;
       if (toShow.includes(peer)) {
-        if (!due && known.shown === target.members) continue;
+        const isDone = status.round > round && status.finalizedNumber >= target.number;
+        if (!due && (known.shown === target.members || (isDone && mayWithhold))) continue;
       } else if (!due || (!(due & own) && (status.round > round || countOf(known.has) >= t))) {
         // What can decide nothing there waits for the peer's turn.
         continue;
