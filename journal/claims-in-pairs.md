@@ -74,4 +74,6 @@ The empty signer misses the aim of 5 slots in 39 tellings. On the bare build, wh
 - At a launch, a single node sealed slot 1 while a pair with the same key had wished for it (seed 4301, run 1505). Neither was admitted. One of the pair's nodes ignored the single node's first heartbeat, since its clock was still before genesis, and a slow check held up the pair's own.
   The single node did hold the pair's heartbeat of slot 1, but a launched key heeds only those of slot 0 (S6.3). [The later rule for listening](deleting-the-waits.md) closed this.
 - A signer does not learn of a claim that its nodes finalized with no connection. Its log then stays trusted unless a node holds the standby's votes, and in a stall it resumes like any old log.
+  A later test on real processes turned that into four double seals, with no dishonest node: a frozen signer, an empty standby, and then a split with two keys on the standby's side.
+  Nodes now keep a backlog for their signer (G13.1). Barring only seals after a gap would not do, since the resumed key's votes admit it again while the standby still has backers. The backlog is in memory, so it is lost if both nodes restart.
 - A new run starts every key of the signer anew, so a standby for one key keeps the others silent too. That was so before.

@@ -37,6 +37,8 @@ final class RemoteClaims {
   /** More than the members' heartbeats that can be held at once. */
   private static final int VALUES_KEPT = 8192;
 
+  private static final int BACKLOG_CANDIDATES = 2000;
+
   private enum State {
     DISCONNECTED,
     AWAITING_TERMS,
@@ -57,7 +59,7 @@ final class RemoteClaims {
   /** Those whose whole chain has been read. An entry goes when the tree lets its block go. */
   private final Set<LiveBlock> read = Collections.newSetFromMap(new WeakHashMap<>());
 
-  /** F's moves that are not read yet. A signer that is silent for 3 slots is let go (G1). */
+  /** F's moves that are not read yet. Those with candidates outlast a start, as the backlog. */
   private final Deque<Move> moves = new ArrayDeque<>();
 
   private final Set<Challenge> triedAsWithdrawals = BoundedMap.newSet(VALUES_KEPT);
@@ -68,6 +70,7 @@ final class RemoteClaims {
   private State state = State.DISCONNECTED;
   private ClaimMessage.Start start = new ClaimMessage.Start(Challenge.NONE);
   private long nextId;
+  private int backlogCandidates;
 
   RemoteClaims(KeyHolder.Parts parts, SignerSession session, Map<Key, SharedValidator> keys) {
     this.parts = parts;
@@ -87,6 +90,7 @@ final class RemoteClaims {
     if (isNewConnection) {
       keys.forEach(this::tellOvertaken);
     }
+    moves.forEach(move -> move.blocks.forEach(this::isAnswered));
   }
 
   /** Once a slot, like a wish, so that no lost question silences a key for good. */
@@ -107,7 +111,10 @@ final class RemoteClaims {
     asked.clear();
     answers.clear();
     read.clear();
+    List<Move> unread = List.copyOf(moves);
     moves.clear();
+    backlogCandidates = 0;
+    unread.forEach(this::addToBacklog);
     triedAsWithdrawals.clear();
     draws.clear();
     keys.values().forEach(key -> key.start(parts.clock().timerMillis()));
@@ -147,6 +154,19 @@ final class RemoteClaims {
       blocks.forEach(this::isAnswered);
       moves.add(new Move(blocks, mark));
       settleMoves();
+    } else {
+      addToBacklog(new Move(blocks, mark));
+    }
+  }
+
+  /** A standby most likely took over soon after the signer left, so the oldest are kept. */
+  private void addToBacklog(Move move) {
+    for (Header block : move.blocks) {
+      int candidates = candidatesOf(block).size();
+      if (candidates > 0 && backlogCandidates < BACKLOG_CANDIDATES) {
+        backlogCandidates += candidates;
+        moves.add(new Move(List.of(block), move.mark));
+      }
     }
   }
 

@@ -145,6 +145,23 @@ class PairClaimsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
+  void aSignerIsToldOfAClaimThatWasFinalizedWhileItWasAway(boolean isLostFirst) {
+    beAdmitted();
+    Claim standbys = story.claimElsewhere();
+    story.signer().isFrozen = true;
+    story.work(isLostFirst ? 0 : 2);
+    story.node.arrived(story.node.showHolder(new Event.SignerLost()));
+    story.work(4);
+
+    story.signer().isFrozen = false;
+    story.connectToSigner(0);
+    story.work(1);
+
+    assertThat(story.toSigner(Overtaken.class)).containsExactly(new Overtaken(key, standbys));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
   void aKeyDraftsAtOnceOnlyIfItsPartnerHeldItAllAlong(boolean isCovered) {
     story.slowDown(Effect.Build.class::isInstance);
     beAdmitted();
