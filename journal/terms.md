@@ -111,3 +111,13 @@ Both cures [came later](deleting-the-waits.md): that a heartbeat of an untrusted
 `pairs-signer`, `led-restart` and `short/twin-before-seat` passed with seed 91447. `short/crash-loop` failed, with finality back after 23.1 s where 21 are allowed. Three other networks shared its cores, and its Kestrels took 13 and 16 s to start. It was not run again.
 
 12,000 fresh simulated runs, a quarter with pairs, found no second signature, and one violation: finality took 43 s to return after clocks were set right, where 33 are allowed (`bin/lab sim --seed 914404 --replay 243`). The set's only member was voting, and made no block for 14 slots. That is not traced.
+
+## Claims that no process had read
+
+A test on real processes got four double seals from a machine that came back by `kestrel join`, in a split. Its log stayed trusted, and its standby's claim lay below the block at which it joined.
+
+| Cure | Verdict |
+|---|---|
+| Bar resuming if F is well past the log's last vote | Lost. A node that catches up and then restarts in a stall has read those blocks, and may be needed |
+| Save how far the log has read | Lost. It costs a write for each finalized block, and a new format |
+| Read the stored headers since the last vote, at each start (S13.3) | Kept. That is about 64 headers. A join in a stall that needs the key now also takes `history trust` |

@@ -1,0 +1,61 @@
+package kestrel.node;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.signing.ClaimSecret;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Ballot;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import kestrel.store.Store;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A chain can grow while no process reads it for a log: by a join, an import, or a run without the
+ * key. A standby may have taken over in those blocks (S13.3).
+ */
+final class UnreadClaims {
+  private static final Logger log = LoggerFactory.getLogger(UnreadClaims.class);
+
+  private UnreadClaims() {}
+
+  static void readAtStart(Store store, Signer signer) throws SignerException {
+    var secrets = signer.claimSecrets();
+    for (SigningLog each : signer.logs()) {
+      ClaimSecret secret = requireNonNull(secrets.get(each.key()));
+      if (each.trusted() && doubtOf(each, secret, store) instanceof String doubt) {
+        signer.carryOut(List.of(new SigningRequest.Distrust(each.key(), null)));
+        log.warn(
+            "The log of {} is no longer trusted, since {}. The key signs again once its new claim is final",
+            each.key(),
+            doubt);
+      }
+    }
+  }
+
+  private static @Nullable String doubtOf(SigningLog own, ClaimSecret secret, Store store) {
+    ChainParams params = store.genesis().params();
+    long termBase = own.term().claim().base();
+    long voted = own.votes().stream().mapToLong(vote -> vote.target().number()).max().orElse(0);
+    // That vote may have been for a fork, which left the finalized chain within its reach (F3).
+    long below = Math.max(termBase, voted - Ballot.REACH_BLOCKS);
+    for (long number = store.finalized().number(); number > below; number--) {
+      Hash hash = store.blocks().finalizedHash(number);
+      Header header = hash == null ? null : store.blocks().header(hash);
+      if (header == null) {
+        return number > voted ? "this node lacks blocks that came after its last vote" : null;
+      }
+      if (secret.countedBy(header, params).stream().anyMatch(own.term()::isOvertakenBy)) {
+        return "another process claimed the key in block " + number;
+      }
+    }
+    return null;
+  }
+}
