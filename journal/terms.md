@@ -121,3 +121,9 @@ A test on real processes got four double seals from a machine that came back by 
 | Bar resuming if F is well past the log's last vote | Lost. A node that catches up and then restarts in a stall has read those blocks, and may be needed |
 | Save how far the log has read | Lost. It costs a write for each finalized block, and a new format |
 | Read the stored headers since the last vote, at each start (S13.3) | Kept. That is about 64 headers. A join in a stall that needs the key now also takes `history trust` |
+
+## Replaced machines that back each other
+
+The same test failed two keys of four over, one after the other, and then let the two old machines meet. The first had not read its claim, so its heartbeat backed the second, which sealed beside its standby in 3 of 3 runs. The argument for the lease had taken each honest member for one process.
+
+The later machine has seen the earlier one replaced, so it is in a later round. S4 therefore counts only backers that are not behind. An honest side of a split soon comes to one round, so it loses little. The line for t backers is unchanged, since a restart of all depends on it.

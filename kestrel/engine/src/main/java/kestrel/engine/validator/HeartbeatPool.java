@@ -200,10 +200,10 @@ public final class HeartbeatPool {
   }
 
   /** S4: how many members have not gone on without a key of this node. */
-  long countBackers(boolean isKeyMember) {
+  long countBackers(boolean isKeyMember, Position least) {
     Position here = votes.position();
     Position furthest = isKeyMember ? here : new Position(here.setId(), Long.MAX_VALUE);
-    return countMembers(beat -> isLevel(beat, furthest));
+    return countMembers(beat -> isLevel(beat, furthest) && !least.isAfter(beat.position()));
   }
 
   /** G3: whether more than f members are level, so that the network has not left this node. */

@@ -5,6 +5,7 @@ import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.VotePool;
+import kestrel.protocol.vote.Position;
 
 /** When a key may seal: only where no other process with that key still can (S4, S5). */
 public record SealRules(
@@ -42,16 +43,16 @@ public record SealRules(
             || tree.finalized().number() == 0
             || LocalValidators.endsSet(estimate)
             || LocalValidators.endsSet(ghost);
-    return backers(own) >= (needsQuorum ? votes.set().threshold() : votes.set().tolerated() + 1);
+    // One that is behind may be a process that has itself been replaced.
+    return isBackedByQuorum(own)
+        || (!needsQuorum && backers(own, votes.position()) > votes.set().tolerated());
   }
 
   /** S5. */
   boolean beginWait(LocalValidator own) {
     Lease lease = own.claimant.lease;
     boolean begins =
-        !lease.hasBegunWait()
-            && own.log.trusted()
-            && (own.voting || backers(own) >= votes.set().threshold());
+        !lease.hasBegunWait() && own.log.trusted() && (own.voting || isBackedByQuorum(own));
     if (begins && own instanceof SharedValidator && tree.head().number() == 0) {
       lease.waitForAnswer(clock.timerMillis()); // A pair's node is not told of a launch.
     } else if (begins) {
@@ -68,7 +69,11 @@ public record SealRules(
         && own.claimant.lease.isWaitedOut(slot, clock.timerMillis());
   }
 
-  private long backers(LocalValidator own) {
-    return heartbeats.countBackers(keys.isMember(own) && !progress.isLeftOut());
+  private boolean isBackedByQuorum(LocalValidator own) {
+    return backers(own, Position.ZERO) >= votes.set().threshold();
+  }
+
+  private long backers(LocalValidator own, Position least) {
+    return heartbeats.countBackers(keys.isMember(own) && !progress.isLeftOut(), least);
   }
 }

@@ -178,6 +178,17 @@ class FailoverTest {
     assertThat(story.sealed).isNotEmpty();
   }
 
+  /**
+   * Such a member may itself have been replaced, by a process that votes with this key's standby.
+   */
+  @Test
+  void aMemberInAnEarlierRoundDoesNotKeepUpTheLease() {
+    Position here = story.node.position();
+    hearFor(60, 1, new Position(here.setId(), here.round() - 1), Beat.Standing.VOTING);
+
+    assertThat(story.sealed).allMatch(own -> own.slot() <= story.finalized().slot() + 6);
+  }
+
   @Test
   @KnownBug("failover")
   void aFaultyMembersHeartbeatsDoNotKeepUpTheLease() {
