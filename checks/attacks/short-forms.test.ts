@@ -30,7 +30,8 @@ async function withstand(t: TestContext, names: string[]): Promise<void> {
   assert.equal(attacks.length, names.length);
   for (const result of attacks) {
     const skip = result.verdict === "void" && result.not_staged[0].endsWith(NO_NAMESPACE);
-    await t.test(result.name, { skip }, () => {
+    await t.test(result.name, { skip }, (t) => {
+      t.diagnostic(`${result.staged.join("; ")}; payments' p99 ${result.payments_p99_s} s`);
       assert.equal(result.verdict, "withstood", JSON.stringify(result, null, 2));
     });
   }
