@@ -92,6 +92,32 @@ test("a key whose signer was long away signs nothing beside the standby that has
   assert.doesNotMatch(others.output, /has signed twice/);
 });
 
+test("the signer is told of a claim that was finalized while it was away", async (context) => {
+  const { net, signer, node, others } = await offered(context);
+  await signer.hears("admitted");
+  signer.isDown = true;
+  signer.link.close("to be away");
+  const standby = net.add([0]).start();
+  const { finalized } = await standby.votes();
+  await node.reaches("it has the claim", (it) => it.finalized.number > finalized.number);
+  const [{ term }] = (await standby.call("tessera_signingHistory")).logs;
+  for (const it of [standby, others]) await it.stop();
+  Object.assign(signer, { isDown: false, heard: [] });
+  assert.equal((await signer.hears("overtaken")).claim, term);
+  assert.ok(!signer.heard.some(isSigning));
+});
+
+test("and of one whose Read it never answered", async (context) => {
+  const { signer, node, terms, claimElsewhere } = await offered(context);
+  await signer.hears("admitted");
+  terms.held = [];
+  const claim = await claimElsewhere();
+  await node.finalizesMore(6);
+  signer.link.close("to reconnect");
+  terms.held = undefined;
+  assert.equal((await signer.hears("overtaken")).claim, claim);
+});
+
 test("it wishes nothing while a block is unread, and gives way to the claim in it", async (context) => {
   const { signer, node, others, terms, claimElsewhere } = await offered(context);
   await signer.hears("admitted");

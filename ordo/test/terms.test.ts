@@ -5,6 +5,7 @@ import { randomBytes } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { parse, stringify } from "smol-toml";
 import { ZERO_CHALLENGE } from "../src/codec/block.js";
 import { toHex } from "../src/codec/scale.js";
 import { withFeatures } from "../src/network/features.js";
@@ -115,6 +116,27 @@ for (const how of ["frozen", "suspended"])
     await standby.votes();
     assert.doesNotMatch(others.output, /has signed twice/);
   });
+
+test("a log is distrusted at a start if a standby took over while the node ran without the key", async (context) => {
+  const net = testnet(context, 4);
+  const [others, old] = [net.addTrusted([0, 1, 2]).start(), net.addTrusted([3])];
+  const oldTerm = await newTerm(old.start());
+  await old.stop();
+  const settings = readFileSync(old.config, "utf8");
+  writeFileSync(old.config, stringify({ ...parse(settings), validator: undefined }));
+  const standby = net.add([3]).start();
+  await newTerm(standby);
+  // Or its vote in the last justification would give it away (S6.1).
+  await standby.stop();
+  const { finalized } = await others.finalizesMore(5);
+  await old.start().reaches("it has the claim", (it) => it.finalized.number >= finalized.number);
+  for (const node of [old, others]) await node.stop("SIGTERM");
+  writeFileSync(old.config, settings);
+  await old.start().reaches("it answers", () => true);
+  const { trusted, term } = await logOf(old);
+  assert.deepEqual([trusted, term], [false, oldTerm]);
+  await until("it says why", () => old.output.includes("another process claimed the key"));
+});
 
 test("history trust raises the term above the stored blocks, and the key is admitted again", async (context) => {
   const net = testnet(context, 1);

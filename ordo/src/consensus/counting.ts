@@ -26,6 +26,15 @@ export function isInWindow(slots: Slots, claim: Challenge, number: number): bool
   return number > base && number <= base + slots.claimWindow;
 }
 
+export function candidatesOf(slots: Slots, { echo, number }: Header): Challenge[] {
+  return echo?.filter((it) => isInWindow(slots, it, number)) ?? [];
+}
+
+/** Those that a move of F to this block finalizes. */
+export function headersUpTo(block: TreeBlock): Header[] {
+  return [...block.chain()].slice(0, -1).map(({ header }) => header);
+}
+
 function withNew(known: Counted[], counted: Counted[]): Counted[] {
   const isNew = (it: Counted) => !known.some(({ claim }) => claim === it.claim);
   return counted.some(isNew) ? [...known, ...counted.filter(isNew)] : known;
@@ -65,9 +74,23 @@ export class Counting {
   noteMove(block: TreeBlock, mark: Position): void {
     if (block === this.finalized) return;
     this.finalized = block;
-    const headers = [...block.chain()].slice(0, -1).map(({ header }) => header);
+    this.ask(headersUpTo(block), mark);
+  }
+
+  /** G13.1: before anything else. F is unread until these are. */
+  noteBacklog(headers: Header[], mark: Position): void {
+    if (headers.length === 0) return;
+    this.byChain.delete(this.finalized);
+    this.ask(headers, mark);
+  }
+
+  get unreadHeaders(): Header[] {
+    return this.unread.flatMap(({ headers }) => headers);
+  }
+
+  private ask(headers: Header[], mark: Position): void {
     for (const header of headers) this.ofBlock(header);
-    this.unread.push({ block, headers, mark });
+    this.unread.push({ block: this.finalized, headers, mark });
   }
 
   /** The moves that have now been read, in their order. */
@@ -85,7 +108,7 @@ export class Counting {
   }
 
   private ofBlock(header: Header): Counted[] | undefined {
-    const candidates = header.echo?.filter((it) => isInWindow(this.slots, it, header.number));
-    return candidates?.length ? this.reader(header, candidates) : [];
+    const candidates = candidatesOf(this.slots, header);
+    return candidates.length > 0 ? this.reader(header, candidates) : [];
   }
 }

@@ -10,6 +10,7 @@ import { toHex } from "../codec/scale.js";
 import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
 import { Consensus, type SavedRounds } from "../consensus/consensus.js";
 import type { BlockTree } from "../consensus/tree.js";
+import { reasonToDistrust } from "../consensus/unread-chain.js";
 import { Pool } from "../pool/pool.js";
 import type { SigningFolder } from "../signing/folder.js";
 import { Signer } from "../signing/signer.js";
@@ -83,6 +84,13 @@ export abstract class Core extends EventEmitter<Events> {
       savedRounds,
     );
     this.consensus.isRunning = true;
+    for (const signer of active.filter(({ log }) => log.trusted)) {
+      const reason = reasonToDistrust(this.consensus, signer, (hash) => store.header(hash));
+      if (!reason) continue;
+      report(`WARNING: the log of key ${signer.key} is no longer trusted: ${reason}`);
+      signer.doubt();
+      this.consensus.logsChanged = true;
+    }
     this.tree = this.consensus.tree;
     const { head, finalized } = this.tree;
     this.told = { head: head.header, finalized: finalized.header, voting: 0, alarm: false };

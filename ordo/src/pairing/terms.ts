@@ -3,13 +3,14 @@
 import type { Challenge, Header, Key } from "../codec/block.js";
 import { fromHex, type Hex } from "../codec/scale.js";
 import type { Consensus } from "../consensus/consensus.js";
-import { Counting, type Counted } from "../consensus/counting.js";
+import { candidatesOf, Counting, headersUpTo, type Counted } from "../consensus/counting.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { PairClaimant } from "./claimant.js";
 import type { SignerLine } from "./line.js";
 import type { SignerMessage } from "./messages.js";
 
 const OFFER = "signer";
+const BACKLOG_CANDIDATES = 2000;
 
 /** G1 */
 export function offersClaims(run: Hex): boolean {
@@ -26,12 +27,15 @@ export class Terms {
   private answers = new WeakMap<Header, Counted[] | undefined>();
   private readonly asked = new Map<number, Header>();
   private nextId = 0;
+  /** The finalized blocks that the next start must read. */
+  private backlog = { headers: new Set<Header>(), candidates: 0 };
 
   constructor(
     private readonly node: Consensus,
     private readonly line: SignerLine,
   ) {
     node.isReading = () => this.isReading();
+    node.noteUnread = (block) => this.putOff(headersUpTo(block), BACKLOG_CANDIDATES);
   }
 
   /** On the first Keys of a connection, and on a new run. */
@@ -40,8 +44,11 @@ export class Terms {
     this.state = "reading";
     this.answers = new WeakMap();
     this.asked.clear();
+    this.putOff(node.counting?.unreadHeaders);
     node.counting = new Counting(node.slots, this.answerFor.bind(this), node.tree.finalized);
     line.send({ type: "start", run });
+    node.counting.noteBacklog([...this.backlog.headers], node.position);
+    this.backlog = { headers: new Set(), candidates: 0 };
     for (const signer of node.signers) {
       const claimant =
         this.claimants.get(signer.key) ??
@@ -58,8 +65,20 @@ export class Terms {
   /** When a connection ends. */
   end(): void {
     this.state = "unserved";
+    this.putOff(this.node.counting?.unreadHeaders);
     this.node.counting = undefined;
     for (const claimant of this.claimants.values()) claimant.reset();
+  }
+
+  private putOff(headers: Header[] = [], mostCandidates = Infinity): void {
+    const { backlog } = this;
+    for (const header of headers) {
+      const { length } = candidatesOf(this.node.slots, header);
+      if (length === 0 || backlog.headers.has(header) || backlog.candidates >= mostCandidates)
+        continue;
+      backlog.headers.add(header);
+      backlog.candidates += length;
+    }
   }
 
   takeTerms({ run, terms }: SignerMessage<"terms">): void {
