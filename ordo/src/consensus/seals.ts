@@ -2,6 +2,7 @@
 
 import { UNTRUSTED } from "../codec/votes.js";
 import type { Consensus, Duty } from "./consensus.js";
+import { comparePositions } from "./set.js";
 import { LEASE_UNITS } from "./slots.js";
 import { countBackers } from "./view.js";
 
@@ -19,12 +20,13 @@ export function maySeal(node: Consensus, { signer, parent, slot }: Duty): boolea
   if (clock.isAheadOfConfirmed) return false;
   const finalized = tree.finalized.header;
   if (signer.voting && slot <= finalized.slot + slots.inSlots(LEASE_UNITS)) return true;
-  const backers = countBackers(node, signer);
-  if (backers >= set.t) return true;
+  if (countBackers(node, signer) >= set.t) return true;
   if (!signer.voting || clock.isLed || finalized.number === 0) return false;
   // A change block may be final elsewhere, and the next set may not need those who are here.
   const isChangeInSight = [estimate, ghost].some(
     (it) => it !== tree.finalized && it?.header.announcement,
   );
+  // A member that is behind may have been replaced itself.
+  const backers = countBackers(node, signer, (beat) => comparePositions(beat, node.position) >= 0);
   return !isChangeInSight && backers > set.f;
 }

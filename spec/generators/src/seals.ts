@@ -183,6 +183,15 @@ export const SEALS: Stories = {
     cutOff(s, a, 17, false).heartbeats(s.beats([other], 14));
     return s.heartbeats(s.beats([other], 15), authored(s.child(a, 17)));
   },
+    "S4: but not with one that is a round behind": (s, _, a) => {
+    const own = s.author(8);
+    const others = othersThan(own);
+    s.start({ own: [own], log: { floor: 2, lastSlot: 7 } }).tick(1);
+    s.valid(a).votes(s.both(others, 1, a), { finalized: a, round: 2 });
+    s.tick(8, 0, { signed: s.beats([own], 8, { head: a, round: 2 }) });
+    s.heartbeats(s.beats([others[0]], 8), { signed: [] });
+    return s.heartbeats(s.beats([others[1]], 8, { round: 2 }), authored(s.child(a, 8)));
+  },
   "S4: and while F itself is a change block": (s, genesis) => {
     const head = s.child(genesis, 1, { announce: genesis.set });
     const own = s.author(8, 0, head.set);
