@@ -1,10 +1,19 @@
-/** Writing a state: changed nodes are copied, changed in memory, and hashed once at the end, up to the root (T4). */
+/** Writing a state: one walk takes all writes down, and stores the changed nodes on its way back (T4). */
 
 import type { Hash } from "../codec/block.js";
 import { EMPTY, toHex } from "../codec/scale.js";
 import { blake2b } from "../crypto.js";
 import { finish, type Steps } from "../steps.js";
-import { ADDRESS_BYTES, countBits, KINDS, layout, nibbleAt, NO_ADDRESS, Node } from "./node.js";
+import {
+  ADDRESS_BYTES,
+  countBits,
+  holdsAt,
+  KINDS,
+  layout,
+  nibbleAt,
+  NO_ADDRESS,
+  Node,
+} from "./node.js";
 import type { Address, Nibbles } from "./node.js";
 import { PageWriter } from "./pages.js";
 import { EMPTY_ROOT, emptyTrie, entriesInMemory, Trie } from "./trie.js";
@@ -15,6 +24,8 @@ const MAX_NODE_BYTES = 1024;
 
 /** The last write to each key, with null for a clear. */
 export type Writes = Map<Nibbles, Buffer | null>;
+/** A write that is no clear of an absent key. */
+type Change = { key: Nibbles; value: Buffer | null };
 
 /** A new state, and the pages that it adds to those of the state at `baseAddress`. */
 export interface Update {
@@ -31,6 +42,8 @@ export interface Edited {
   bitmap: number;
   /** By nibble, those that were opened. The others are as in `base`. */
   children: (Edited | undefined)[];
+  /** The nibbles of those, and of the children that have gone. */
+  changed: number;
   base: Node | undefined;
   /** These two are set once it is stored. */
   reference: Buffer;
@@ -40,28 +53,22 @@ export interface Edited {
 export class Edit {
   private readonly pages: PageWriter;
   private scratch = Buffer.allocUnsafe(2 * MAX_NODE_BYTES);
+  private visits = 0;
+  private readonly addresses = Buffer.alloc(17 * ADDRESS_BYTES);
 
   constructor(private readonly base: Trie) {
     this.pages = new PageWriter(base.entries);
   }
 
   *applying(writes: Writes): Steps<Update> {
+    const changes: Change[] = [];
+    for (const [key, value] of writes) {
+      if (value || this.base.find(key)) changes.push({ key, value });
+      if (!value) yield;
+    }
     let top = this.base.top && copy(this.base.top);
-    let count = 0;
-    // Sets go first, so that a branch is merged only if it must be: a witness holds no more (X8).
-    for (const [key, value] of writes) {
-      if (value) top = this.set(top, key, 0, value);
-      if (++count % NODES_PER_STEP === 0) yield;
-    }
-    for (const [key, value] of writes) {
-      if (value) continue;
-      top &&= this.clear(top, key, 0);
-      yield;
-    }
-    for (const node of top ? childrenFirst(top) : []) {
-      this.store(node, node === top);
-      if (++count % NODES_PER_STEP === 0) yield;
-    }
+    if (changes.length > 0) top = yield* this.changing(top, changes, 0);
+    if (top) this.store(top, true);
     const [root, address] = top ? [toHex(top.reference), top.address] : [EMPTY_ROOT, NO_ADDRESS];
     return { root, address, baseAddress: this.base.address, pages: this.pages.close() };
   }
@@ -71,32 +78,44 @@ export class Edit {
     return children[nibble] ?? copy(this.base.child(base!, nibble));
   }
 
-  private set(node: Edited | undefined, key: Nibbles, at: number, value: Buffer): Edited {
-    if (!node) return edited(key.slice(at), value);
-    if (!key.startsWith(node.partial, at)) node = split(node, key, at);
-    at += node.partial.length;
-    if (at === key.length) {
-      node.value = value;
-      return node;
+  /**
+   * Makes all the changes at and below a node, whose partial key begins at `at`. The result is not
+   * stored yet, since its parent may merge with it. A branch is merged only if it must be: a witness
+   * holds no more (X8).
+   */
+  private *changing(
+    node: Edited | undefined,
+    changes: Change[],
+    at: number,
+  ): Steps<Edited | undefined> {
+    node ??= edited(changes[0].key.slice(at));
+    for (const { key } of changes) {
+      if (node.partial && !holdsAt(key, node.partial, at)) node = split(node, key, at);
     }
-    const nibble = nibbleAt(key, at);
-    setChild(node, nibble, this.set(this.open(node, nibble), key, at + 1, value));
-    return node;
+    at += node.partial.length;
+    let below: Change[][] | undefined;
+    for (const change of changes) {
+      if (change.key.length === at) {
+        node.value = change.value ?? undefined;
+        continue;
+      }
+      const nibble = nibbleAt(change.key, at);
+      below ??= new Array(16);
+      if (!below[nibble]?.push(change)) below[nibble] = [change];
+    }
+    for (let nibble = 0; below && nibble < 16; nibble++) {
+      if (!below[nibble]) continue;
+      setChild(node, nibble, yield* this.changing(this.open(node, nibble), below[nibble], at + 1));
+    }
+    if (++this.visits % NODES_PER_STEP === 0) yield;
+    const children = countBits(node.bitmap);
+    if (!node.value && children <= 1) return children === 1 ? this.merge(node) : undefined;
+    return this.withChildrenStored(node);
   }
 
-  private clear(node: Edited, key: Nibbles, at: number): Edited | undefined {
-    if (!key.startsWith(node.partial, at)) return node;
-    at += node.partial.length;
-    if (at === key.length) {
-      node.value = undefined;
-    } else {
-      const nibble = nibbleAt(key, at);
-      const child = this.open(node, nibble);
-      if (child) setChild(node, nibble, this.clear(child, key, at + 1));
-    }
-    const children = countBits(node.bitmap);
-    if (node.value || children > 1) return node;
-    return children === 1 ? this.merge(node) : undefined;
+  withChildrenStored(node: Edited): Edited {
+    for (const child of node.children) if (child) this.store(child, false);
+    return node;
   }
 
   /** A branch with no value and one child becomes part of that child's partial key (T1). */
@@ -129,34 +148,39 @@ export class Edit {
       at = append(out, at + 1, value);
     }
 
-    const addresses = [];
-    for (let nibble = 0, index = 0, from = base?.childrenAt ?? 0; bitmap >> nibble > 0; nibble++) {
+    const { addresses } = this;
+    let count = 0;
+    for (let nibble = 0; bitmap >> nibble > 0;) {
       const child = children[nibble];
       if (child) {
         out[at] = 4 * child.reference.length;
         at = append(out, at + 1, child.reference);
-        addresses.push(child.address);
+        addresses.writeUIntLE(child.address, ADDRESS_BYTES * count++, ADDRESS_BYTES);
       }
-      if (!base?.has(nibble)) continue;
-      const { source } = base;
-      const until = from + 1 + (source[from] >> 2);
-      if (!child && bitmap & (1 << nibble)) {
-        while (from < until) out[at++] = source[from++];
-        addresses.push(base.addressOf(index));
+      if (node.changed & (1 << nibble) || !base) {
+        nibble++;
+        continue;
       }
-      from = until;
-      index++;
+      // The children up to the next change are copied together.
+      const first = base.indexOf(nibble);
+      while (nibble < 16 && !(node.changed & (1 << nibble))) nibble++;
+      const until = base.indexOf(nibble);
+      if (first === until) continue;
+      at += base.source.copy(out, at, base.referenceAt(first), base.referenceAt(until));
+      base.copyAddresses(addresses, ADDRESS_BYTES * count, first, until);
+      count += until - first;
     }
 
+    // What outlives a collection of V8's young generation is copied by it.
+    node.children = [];
     if (at < layout.hashedNodeBytes && !isTop) {
       node.reference = Buffer.from(out.subarray(0, at));
       return;
     }
-    if (isHashed) addresses.push(valueAddress);
-    let end = at;
-    for (const address of addresses) end = out.writeUIntLE(address, end, ADDRESS_BYTES);
+    if (isHashed) addresses.writeUIntLE(valueAddress, ADDRESS_BYTES * count++, ADDRESS_BYTES);
+    out.set(addresses, at);
     node.reference = blake2b(out.subarray(0, at));
-    node.address = this.pages.add(out, at, end);
+    node.address = this.pages.add(out, at, at + ADDRESS_BYTES * count);
   }
 }
 
@@ -179,21 +203,26 @@ function append(out: Buffer, at: number, bytes: Buffer): number {
   return at + bytes.length;
 }
 
-function childrenFirst(node: Edited, all: Edited[] = []): Edited[] {
-  for (const child of node.children) if (child) childrenFirst(child, all);
-  all.push(node);
-  return all;
-}
-
 function edited(partial: Nibbles, value?: Edited["value"], base?: Node): Edited {
   const bitmap = base?.bitmap ?? 0;
-  return { partial, value, bitmap, children: [], base, reference: EMPTY, address: NO_ADDRESS };
+  return {
+    partial,
+    value,
+    bitmap,
+    children: [],
+    changed: 0,
+    base,
+    reference: EMPTY,
+    address: NO_ADDRESS,
+  };
 }
 
 const copy = (node: Node) => edited(node.partial, node.hasValue ? node : undefined, node);
 
 function setChild(node: Edited, nibble: number, child: Edited | undefined): void {
+  if (!node.changed) node.children = new Array(16);
   node.children[nibble] = child;
+  node.changed |= 1 << nibble;
   node.bitmap = child ? node.bitmap | (1 << nibble) : node.bitmap & ~(1 << nibble);
 }
 
