@@ -56,6 +56,17 @@ test("a prevote for a block that may have a better rival waits for the next wind
   );
 });
 
+test("or for the verdict on a better rival that is ready, for a slot more at most", () => {
+  function prevoteMillis(status: Status) {
+    const node = holding(members[0], 1, 1, "valid");
+    node.signers[0].log.slotFloor = 9;
+    const place = { parentHash: genesis.hash, number: 1, slot: 1, rank: 0, announcement: null };
+    node.tree.add(sealHeader({ ...genesis, ...place }, authorOf(1)), status);
+    return timeOf(node, (it) => it.includes("voted"));
+  }
+  assert.deepEqual((["header", "whole", "rejected"] as const).map(prevoteMillis), [900, 1500, 900]);
+});
+
 test("an author waits half a slot for the last block's verdict", () => {
   const buildMillis = (status: Status) =>
     timeOf(holding(authorOf(2), 1, 0, status), (it) => it.includes("build"));

@@ -15,13 +15,25 @@ export function awaitsParent({ clock, slots, tree }: View): boolean {
   return 2 * clock.millisIntoSlot < slots.millis && tree.head.children.some(isOnItsWay);
 }
 
-/** F9's rule 12: a backup's block, or one that passes over a slot, may have a better rival. */
-export function awaitsRival(
-  { clock, slots, tree }: View,
-  { author, header, parent }: TreeBlock,
-): boolean {
-  if (slots.perUnit === 1 || header.slot !== clock.slot || !parent) return false;
+/** F9's rule 12 */
+export function awaitsRival(node: View, candidate: TreeBlock): boolean {
+  return node.slots.perUnit > 1 && (mayGetRival(node, candidate) || hasRivalReady(node, candidate));
+}
+
+/** A backup's block, or one that passes over a slot, until the next turn. */
+function mayGetRival({ clock, slots, tree }: View, { author, header, parent }: TreeBlock): boolean {
+  if (header.slot !== clock.slot || !parent) return false;
   const turn = tree.turnOf(author, parent);
   const mayLose = turn > 0 || parent.header.slot < header.slot - 1;
   return mayLose && clock.now < slots.window(header.slot, turn + 1);
+}
+
+function hasRivalReady({ clock, tree }: View, candidate: TreeBlock): boolean {
+  return [...tree.unexecuted].some(
+    (block) =>
+      [clock.slot, clock.slot - 1].includes(block.header.slot) &&
+      block.isReady &&
+      tree.isBetter(block.header, candidate.header) &&
+      !block.reaches(candidate),
+  );
 }

@@ -30,11 +30,12 @@ export interface View {
 export function countBackers(
   { heartbeats, position, set, isLeftOut }: View,
   { key }: { key: Key },
- isWanted = (_: Heartbeat) => true,
+  isWanted = (_: Heartbeat) => true,
 ) {
   const isLevel = (beat: Heartbeat) =>
     set.has(key) && !isLeftOut ? comparePositions(beat, position) <= 0 : beat.setId <= set.id;
   return heartbeats.members(
-    (beat) => heartbeats.agrees(beat) && beat.standing !== UNTRUSTED && isLevel(beat) && isWanted(beat),
+    (beat) =>
+      heartbeats.agrees(beat) && beat.standing !== UNTRUSTED && isLevel(beat) && isWanted(beat),
   );
 }

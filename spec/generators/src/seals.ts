@@ -183,7 +183,7 @@ export const SEALS: Stories = {
     cutOff(s, a, 17, false).heartbeats(s.beats([other], 14));
     return s.heartbeats(s.beats([other], 15), authored(s.child(a, 17)));
   },
-    "S4: but not with one that is a round behind": (s, _, a) => {
+  "S4: but not with one that is a round behind": (s, _, a) => {
     const own = s.author(8);
     const others = othersThan(own);
     s.start({ own: [own], log: { floor: 2, lastSlot: 7 } }).tick(1);
