@@ -104,6 +104,7 @@ export class Consensus {
   counting?: Counting;
   /** G13.1 */
   isReading = () => false;
+  noteUnread = (_finalized: TreeBlock) => {};
   /** G8 */
   isRejoinedDue = () => false;
   /** It is on a real network, and is no script. */
@@ -136,7 +137,12 @@ export class Consensus {
     if (chain.highSlot) this.clock.resumeAt(chain.highSlot);
     this.rounds = new Rounds(this.tree, chain.set, 1);
     this.justifications = chain.justifications;
-    this.heartbeats = new Heartbeats(this.clock, chain.set, (key) => this.isIncoming(key));
+    this.heartbeats = new Heartbeats(
+      this.clock,
+      chain.set,
+      (key) => this.isIncoming(key),
+      this.turns,
+    );
     this.startClaimants(signers.filter(({ pair }) => pair));
     this.startKeys(start.isLaunch);
     for (const signer of signers) if (start.isAdmitted && signer.voting) signer.admit();
@@ -341,7 +347,8 @@ export class Consensus {
   /** S15: F is about to move to that block. It may be told so twice. */
   noteEndBy(block: TreeBlock): void {
     const mark = { setId: this.set.id, round: this.tree.marks.get(block)!.round };
-    this.counting?.noteMove(block, mark);
+    if (!this.counting) return this.noteUnread(block);
+    this.counting.noteMove(block, mark);
     this.readMoves();
   }
 

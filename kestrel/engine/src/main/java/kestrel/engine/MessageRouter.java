@@ -18,6 +18,7 @@ import kestrel.engine.gossip.AdmissionQueue;
 import kestrel.engine.gossip.ChallengeFolding;
 import kestrel.engine.gossip.ClaimGossip;
 import kestrel.engine.gossip.HeartbeatGossip;
+import kestrel.engine.gossip.IdleKeys;
 import kestrel.engine.gossip.RecentTransactions;
 import kestrel.engine.gossip.TransactionFetch;
 import kestrel.engine.gossip.TransactionGossip;
@@ -79,6 +80,7 @@ public final class MessageRouter {
   private final HeartbeatGossip heartbeats;
   private final ChallengeFolding folding;
   private final ClaimGossip claims;
+  private final IdleKeys idleKeys;
   private final TransactionGossip transactionGossip;
   private final TransactionFetch transactionFetch;
   private final AdmissionQueue admission;
@@ -98,6 +100,7 @@ public final class MessageRouter {
     this.heartbeats = new HeartbeatGossip(context);
     this.folding = new ChallengeFolding(context);
     this.claims = new ClaimGossip(context);
+    this.idleKeys = new IdleKeys(context);
     this.transactionGossip = new TransactionGossip(context, recent, routes);
     this.admission = new AdmissionQueue(context, recent);
     this.transactionFetch = new TransactionFetch(context, recent, admission);
@@ -293,16 +296,14 @@ public final class MessageRouter {
     switch (message) {
       case Hello hello -> roster.receive(peer, hello);
       case Status status -> receive(peer, status);
-      case Announce announce -> {
-        sync.receive(peer, announce);
-        sync.lookAgain();
-      }
+      case Announce announce -> sync.receive(peer, announce);
       case Wants theirs -> receive(peer, theirs);
       case Route route -> receive(peer, route);
       case WantEntries want -> sync.announcer.receive(peer, want);
       case Votes batch -> {
         if (voteFetch.receive(peer, batch)) {
           votes.noteHas(peer, batch);
+          idleKeys.noteShown(peer, batch);
         }
       }
       case WantVotes want -> votes.receive(peer, want);
@@ -361,7 +362,7 @@ public final class MessageRouter {
       votes.sendSoon();
       voteFetch.dropFarRounds();
     }
-    sync.lookAgain();
+    sync.heard(status);
   }
 
   private boolean checkedProofs(SignatureCheck.OfProofs check, int good) {
@@ -413,6 +414,7 @@ public final class MessageRouter {
     transactionGossip.forget(peer);
     folding.forget(peer);
     claims.forget(peer);
+    idleKeys.forget(peer);
     transactionFetch.forget(peer);
     copies.forget(peer);
     sync.forget(peer);

@@ -69,8 +69,10 @@ public record SealRules(
         && own.claimant.lease.isWaitedOut(slot, clock.timerMillis());
   }
 
+  /** It is asked of every silent key after every input, and there are seldom so many heartbeats. */
   private boolean isBackedByQuorum(LocalValidator own) {
-    return backers(own, Position.ZERO) >= votes.set().threshold();
+    return heartbeats.hasQuorum(_ -> true)
+        && backers(own, Position.ZERO) >= votes.set().threshold();
   }
 
   private long backers(LocalValidator own, Position least) {
