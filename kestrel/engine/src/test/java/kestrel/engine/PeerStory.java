@@ -290,7 +290,11 @@ public final class PeerStory {
   }
 
   Votes prevotesAt(Position position, int... voters) {
-    Ballot ballot = new Ballot(position, VoteKind.PREVOTE, genesis.id());
+    return votes(VoteKind.PREVOTE, position, voters);
+  }
+
+  Votes votes(VoteKind kind, Position position, int... voters) {
+    Ballot ballot = new Ballot(position, kind, genesis.id());
     BitSet included = new BitSet();
     Arrays.stream(voters).forEach(included::set);
     List<Signature> signatures =

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.engine.api.Effect;
@@ -151,6 +152,25 @@ class WantsTest {
     }
 
     assertThat(haveHadATurn).containsAll(peers);
+  }
+
+  @Test
+  void suppliersThatSatOutARoundAreReplacedBeforeTheNext() {
+    List<PeerId> peers =
+        Stream.concat(Stream.of(alice, bob), Stream.generate(story::greetedPeer).limit(12))
+            .toList();
+    story.pass(1000);
+    Predicate<PeerId> supplies = peer -> !lastWants(peer).members().within(4).isEmpty();
+    List<PeerId> silent = peers.stream().filter(supplies).toList();
+
+    for (PeerId peer : peers.stream().filter(supplies.negate()).toList()) {
+      story.hear(peer, story.prevotes(0, 1, 2));
+      story.hear(peer, story.votes(VoteKind.PRECOMMIT, story.firstRound, 0, 1, 2));
+    }
+    story.verify();
+    story.pass(PeerStory.SLOT_MILLIS / 2);
+
+    assertThat(silent).isNotEmpty().noneMatch(supplies);
   }
 
   @Test

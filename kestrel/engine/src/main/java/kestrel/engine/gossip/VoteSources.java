@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.MemberMask;
 
 /**
@@ -42,6 +43,14 @@ public final class VoteSources {
     int totalMerit;
     boolean isDrawn;
 
+    /** Since the last rotation. */
+    boolean hasShownAny;
+
+    /**
+     * A round passed with no word from it. If it has lost power, nothing else shows that so soon.
+     */
+    boolean hasSatOut;
+
     Source(Peer peer, long lot) {
       this.peer = peer;
       this.lot = lot;
@@ -52,6 +61,7 @@ public final class VoteSources {
   private final Map<Peer, Source> sources = new HashMap<>();
   private long setId;
   private long rotations;
+  private Position rotatedAt = Position.ZERO;
 
   public VoteSources(PeerContext context) {
     this.context = context;
@@ -59,8 +69,10 @@ public final class VoteSources {
 
   /** The peer has shown this member's vote, after so many other peers. */
   void showed(Peer peer, int member, int earlierPeers) {
+    Source source = sourceOf(peer);
+    source.hasShownAny = true;
     if (earlierPeers < POINTS.length) {
-      sourceOf(peer).merit[member] += POINTS[earlierPeers];
+      source.merit[member] += POINTS[earlierPeers];
     }
   }
 
@@ -76,9 +88,13 @@ public final class VoteSources {
   /** Once a slot: old merit fades, and some drawn places move. */
   void rotate() {
     rotations++;
+    boolean hasRoundPassed = !rotatedAt.equals(context.consensus.position());
+    rotatedAt = context.consensus.position();
     for (Peer peer : context.peers()) {
-      int[] merit = sourceOf(peer).merit;
-      Arrays.setAll(merit, member -> merit[member] * 3 / 4);
+      Source source = sourceOf(peer);
+      Arrays.setAll(source.merit, member -> source.merit[member] * 3 / 4);
+      source.hasSatOut = hasRoundPassed && !source.hasShownAny;
+      source.hasShownAny = false;
     }
   }
 
@@ -138,7 +154,9 @@ public final class VoteSources {
     if (all.size() <= SUPPLIERS) {
       return all;
     }
-    Comparator<Source> byTier = Comparator.comparingInt(source -> source.tier);
+    Comparator<Source> byTier =
+        Comparator.<Source>comparingInt(source -> source.tier)
+            .thenComparing(source -> source.hasSatOut);
     all.sort(
         byTier
             .thenComparingInt(source -> -source.totalMerit)
