@@ -37,3 +37,14 @@ Any stranger can make a node relay, and up to three more at each hop. Nine or mo
 
 **It exposed another fault.** The new messages changed the simulator's draws, and one run with pairs then stalled. A hung partner held the pair's position back while the sound node followed two short sets.
 When the partner became absent the position leapt, and the signer took that for an absence of the key, which could then not seal for 20 slots. The signer was mended, and the run left as it was.
+
+## Later: a queue woke every full node
+
+A quiet full node took 0.07 cores in one run and 0.19 in another. On real hosts, all resting nodes began to relay after any slot with a backup author, at twice the cores and three times the bytes.
+
+A ready transaction that had been pooled for 2U gave a node a need for 20U, so that a kept payment always has a way out. But a lost block returns its transactions to every node's pool, and the queue that follows keeps some there for 2U.
+Now one that came back from a block, or came by gossip from a peer that does not ask, counts only once blocks with room have left it out for 5U. A kept payment counts as before.
+
+We rejected counting only while blocks have room: at 90% load they seldom have, and a kept payment would then wait without end.
+
+At a network's start, full nodes relay for about the first 40 s, since nobody knows a way yet. We left that.
