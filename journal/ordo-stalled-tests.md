@@ -5,8 +5,9 @@
 **Problem.** Two tests had each failed once in a full run, after passing many times. Running a test again finds such a race only by luck, so every test of Ordo that uses real time, sockets or processes was read against the node's code.
 The question for each assertion was what a stall of under a second, at any point, could make a correct node do.
 
-**Stalls at random found nothing.** A script stopped one of a test's processes, or all of them, for 50 to 900 ms, on average after each 0.5 or 1.5 s of running. 34 files passed so, the suspect `fast.test.ts` seven times.
-The races below each need a stall in a window of a few milliseconds, so they are by reading, and none was seen to fail.
+**Stalls at random found little.** A script stopped one of a test's processes, or all of them, for 50 to 900 ms, on average after each 0.5 or 1.5 s of running. 34 files passed so, the suspect `fast.test.ts` seven times.
+Two further runs, on crowded cores, showed one real race: the test of passing claims on, which a first mend had left half open. One other failure was put down to the script, which woke a process that the test had frozen.
+The other races below each need a stall in a window of a few milliseconds, so they are by reading, and none was seen to fail.
 
 | Test | The race | Now |
 |---|---|---|

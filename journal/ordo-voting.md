@@ -56,6 +56,20 @@ The last row's four changes were not timed apart. The worst times are noise of t
 | Signing while the log is synced | About 1 ms with 40 keys |
 | Passing over F9's rule 6 for keys that are admitted | 40 ms a second with 560 keys, and 5 with one. It needs a cache that every change of a term must clear |
 
+## Votes among many peers
+
+On real hosts, with 40 peers and short slots, a validator sent 1,800 packets a second. So it now relays at most every 20 ms, not 4; sends no Status for a new head alone;
+shows no decided ballot to a peer that has left it; and waits longer before it asks for votes past a quorum. A member's new votes wait up to 2 ms for another thread's verdict.
+
+`npm run feed -- validator fast 1000 20 3`, on four cores, builds taking turns. It was run before the third of those changes.
+
+| Build | Cores | Of its own thread | Slot to finality, median ms |
+|---|---|---|---|
+| Before | 0.762, 0.764, 0.763 | 0.464, 0.463, 0.470 | 267, 269, 271 |
+| After | 0.764, 0.759, 0.795 | 0.447, 0.442, 0.460 | 264, 267, 267 |
+
+**That is 3% of the thread, and nothing in all.** The scripted peers send votes in a few large parts, and what they are spared is not counted, so it cannot show a saving of packets.
+
 ## Intake
 
 100 keys in two nodes, and 2,000 watched transfers a second into one, a tenth from one account. Times run from when each was due until it was final.

@@ -24,7 +24,7 @@ import type { Sync } from "./sync.js";
 import type { TransactionGossip } from "./transactions.js";
 
 const REMEMBERED_ANNOUNCES = 16;
-const AUTHOR_PEERS = 8;
+const AUTHOR_PEERS = 16;
 
 const checkInput = Buffer.alloc(64);
 
@@ -59,7 +59,9 @@ export class Announces {
     // The author's own block is not yet in its tree. Its peers can have had entries from nobody else.
     const unasked = this.node.tree.get(header.hash)
       ? []
-      : sample(this.peers.connected, AUTHOR_PEERS);
+      : sample(this.peers.connected, this.peers.connected.size)
+          .sort((a, b) => +b.isMember - +a.isMember)
+          .slice(0, AUTHOR_PEERS);
     for (const peer of this.peers.connected) {
       if (peer.status.head === header.hash || peer.announced.includes(header.hash)) continue;
       peer.send(peer.wants.entries || unasked.includes(peer) ? full : bare);

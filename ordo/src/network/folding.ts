@@ -17,6 +17,7 @@ const VALUE_UNITS = 16;
 /** For one fold, from each peer that it was sent to. More could use up this node's own allowance. */
 const MAX_PASSED_LISTS = 8;
 const MAX_STRANGERS_LISTS = 4;
+const LATE_FOLD_MILLIS = 1500;
 
 function foldOf(list: Challenge[]): Challenge {
   return toHex(blake2b(encode(FoldedList, list)).subarray(0, 16));
@@ -44,6 +45,7 @@ export class Folding {
   private readonly learnt = new Map<Challenge, number>();
   private routes: Route[] = [];
   private hasFolded = false;
+  private foldedSlot?: number;
   /** For how many U in a row it has sent its challenge. */
   askingUnits = 0;
 
@@ -54,6 +56,7 @@ export class Folding {
     peers.on("challenge", this.takeChallenge.bind(this));
     peers.on("folded", this.takeFolded.bind(this));
     peers.on("unit", () => this.onUnit());
+    peers.on("turn", () => this.fold());
     peers.on("joined", (peer) => {
       if (peers.connected.size <= ASKED_PEERS || peer.isMember || peer.dialled) this.ask([peer]);
     });
@@ -103,12 +106,20 @@ export class Folding {
     this.node.tree.freshValues.add(fold);
   }
 
+  /** A member has one heartbeat in a slot, so in a long one it waits for all who will ask. */
+  private get mayFold(): boolean {
+    const { beaters, clock, slots } = this.node.consensus;
+    if (beaters.length === 0 || slots.millis <= LATE_FOLD_MILLIS) return !this.hasFolded;
+    const leftMillis = slots.millis - clock.millisIntoSlot;
+    return clock.slot !== this.foldedSlot && leftMillis <= Math.max(LATE_FOLD_MILLIS, slots.U / 4);
+  }
+
   private fold(): void {
     const { consensus } = this.node;
-    if (this.hasFolded) return;
+    if (this.asking.size === 0 || !this.mayFold) return;
     for (const peer of this.asking.keys()) if (peer.closedBy) this.asking.delete(peer);
     if (this.asking.size === 0) return;
-    this.hasFolded = true;
+    [this.hasFolded, this.foldedSlot] = [true, consensus.clock.slot];
     const asking = sample(this.asking, MAX_FOLDED - 1);
     this.asking.clear();
     const list = [consensus.challenge, ...asking.map(([, { challenge }]) => challenge)];

@@ -293,6 +293,13 @@ const LOCAL: Stories = {
     return s.finalize(b, 2, authored(s.child(b, 10)));
   },
 
+  "F9: rule 1 starts again once heartbeats have set the chain clock": (s, _, a, b, c) => {
+    s.start({ own: [0], now: timeOf(-1), launch: false, log: sealedIn(99) });
+    s.valid(a, b, c).finalize(b, 1, { signed: s.asks([0], 2, { head: b }) });
+    // The new head sets the clock back to its own slot, but no later rule sees that.
+    return s.heartbeats(s.beats([1, 2], 19), { head: c, signed: [] });
+  },
+
   "B1.3: F takes the confirmed clock back to now": (s, _, a, b) => {
     s.tick(1).valid(a, b).finalize(a, 1).tick(9).jump(2).finalize(b, 2);
     return s.valid(s.child(b, 600)).jump(600, 0, { head: b });

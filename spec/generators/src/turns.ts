@@ -64,6 +64,9 @@ const STORIES: Record<string, Telling> = {
   "B8: with nobody heard, the sixth rank has the last window": (s, _, ...ranked) =>
     opens(s.tick(1), ranked[5], 5),
 
+  "B8: the windows apply in the slot of a restart too": (s, _, ...ranked) =>
+    opens(s.tick(1).restart(timeOf(2) + T, {}), ranked[3], 3),
+
   "B2: there is no seventh rank": (s, genesis) =>
     s.tick(3).give(s.child(genesis, 2, { rank: 6 }), "valid", { head: genesis }),
 
