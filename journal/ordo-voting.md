@@ -68,7 +68,7 @@ shows no decided ballot to a peer that has left it; and waits longer before it a
 | Before | 0.762, 0.764, 0.763 | 0.464, 0.463, 0.470 | 267, 269, 271 |
 | After | 0.764, 0.759, 0.795 | 0.447, 0.442, 0.460 | 264, 267, 267 |
 
-**That is 3% of the thread, and nothing in all.** The scripted peers send votes in a few large parts, and what they are spared is not counted, so it cannot show a saving of packets.
+**That is 3% of the thread, and nothing in all.** The scripted peers send votes 40 at a time, and what they are spared is not counted, so it cannot show a saving of packets.
 
 ## Intake
 

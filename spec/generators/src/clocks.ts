@@ -294,8 +294,8 @@ const LOCAL: Stories = {
   },
 
   "F9: rule 1 starts again once heartbeats have set the chain clock": (s, _, a, b, c) => {
-    s.start({ own: [0], now: timeOf(-1), launch: false, log: sealedIn(99) });
-    s.valid(a, b, c).finalize(b, 1, { signed: s.asks([0], 2, { head: b }) });
+    s.start({ own: [0], now: timeOf(-1), launch: false, log: null });
+    s.valid(a, b, c).finalize(b, 1, { signed: s.asks([0], 2, { head: b, standing: UNTRUSTED }) });
     // The new head sets the clock back to its own slot, but no later rule sees that.
     return s.heartbeats(s.beats([1, 2], 19), { head: c, signed: [] });
   },
