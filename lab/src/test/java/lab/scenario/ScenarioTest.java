@@ -132,7 +132,7 @@ class ScenarioTest {
 
   @Test
   void theListenersOfTheWholeNetworkHearEachMemberTwice() {
-    Plan plan = plan("many/whole.toml", 1, 150);
+    Plan plan = plan("many/whole.toml", 1, 180);
     Map<Integer, Long> listeners =
         plan.voteHosts().stream()
             .flatMap(host -> plan.heardOn(host).within(600).stream().boxed())
