@@ -19,6 +19,7 @@ import {
   decode,
   ensure,
   fixedHex,
+  hexList,
   nonEmpty,
   option,
   ranged,
@@ -32,6 +33,8 @@ import { Priority } from "../pool/priority.js";
 export const VERSION = 1;
 export const MAX_MESSAGE_BYTES = [262_144, 33_554_432];
 export const MAX_TRANSACTIONS = 4096;
+/** One justification in so many blocks is enough for a node that catches up (N10). */
+export const JUSTIFIED_SPAN = 32;
 export const MAX_BLOCKS = 256;
 export const MAX_JUSTIFICATIONS = 64;
 export const MAX_ADDRESSES = 128;
@@ -63,7 +66,7 @@ function either<A, B>(a: Codec<A>, b: Codec<B>, isA: (value: A | B) => boolean):
 
 const isHex = (value: unknown) => typeof value === "string";
 
-const ShortId = fixedHex(8);
+const ShortIds = hexList(8, MAX_TRANSACTIONS);
 /** A short id, and then its check. */
 const Entry = either(fixedHex(10), Transaction, isHex);
 const Members = bytes(125);
@@ -115,8 +118,8 @@ const FIELDS = {
     signatures: vec(Signature),
   }),
   heartbeats: struct({ heartbeats: vec(Heartbeat, 1000) }),
-  haveTransactions: struct({ ids: vec(ShortId, MAX_TRANSACTIONS) }),
-  wantTransactions: struct({ ids: vec(ShortId, MAX_TRANSACTIONS) }),
+  haveTransactions: struct({ ids: ShortIds }),
+  wantTransactions: struct({ ids: ShortIds }),
   transactions: struct({ transactions: vec(Transaction, MAX_TRANSACTIONS) }),
   getPeers: struct({}),
   peers: struct({

@@ -36,6 +36,10 @@ export function nibbleAt(key: Nibbles, index: number): number {
   return code < 97 ? code - 48 : code - 87;
 }
 
+/** `startsWith` goes a character at a time, and a leaf has about 90. */
+export const holdsAt = (key: Nibbles, part: Nibbles, at: number) =>
+  key.slice(at, at + part.length) === part;
+
 export function ensureCanonical(condition: unknown): asserts condition {
   if (!condition) throw new Error("a trie node is not in canonical form (T5)");
 }
@@ -44,10 +48,11 @@ const KIND_BY_BYTE = Array.from({ length: 256 }, (_, byte) =>
   KINDS.find(({ high, mask }) => (byte & ~mask) === high),
 );
 
+const BITS_IN_BYTE = new Uint8Array(256).map((_, byte) => byte.toString(2).split("1").length - 1);
+
+/** Of 16. */
 export function countBits(bitmap: number): number {
-  let count = 0;
-  for (; bitmap > 0; count++) bitmap &= bitmap - 1;
-  return count;
+  return BITS_IN_BYTE[bitmap & 255] + BITS_IN_BYTE[bitmap >> 8];
 }
 
 /** In a page, the addresses of its children follow its encoding, and then that of a hashed value. */
@@ -59,6 +64,8 @@ export class Node {
   /** Of the value itself, or its hash. It ends where the references to the children (T3) begin. */
   readonly valueAt: number;
   readonly childrenAt: number;
+  /** By index, those that a trie has remembered. */
+  children: (Node | undefined)[] | undefined;
 
   constructor(
     readonly source: Buffer,
@@ -116,6 +123,13 @@ export class Node {
   addressOf(index: number): Address {
     if (!this.address) return NO_ADDRESS;
     return this.source.readUIntLE(this.end + ADDRESS_BYTES * index, ADDRESS_BYTES);
+  }
+
+  /** Those of the children from one index until another. */
+  copyAddresses(target: Buffer, at: number, first: number, until: number): void {
+    for (let from = ADDRESS_BYTES * first; from < ADDRESS_BYTES * until; from++) {
+      target[at++] = this.address ? this.source[this.end + from] : NO_ADDRESS;
+    }
   }
 
   /** Where the reference begins, with its length. */

@@ -5,6 +5,7 @@ import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.VotePool;
+import kestrel.protocol.vote.Position;
 
 /** When a key may seal: only where no other process with that key still can (S4, S5). */
 public record SealRules(
@@ -42,7 +43,9 @@ public record SealRules(
             || tree.finalized().number() == 0
             || LocalValidators.endsSet(estimate)
             || LocalValidators.endsSet(ghost);
-    return backers(own) >= (needsQuorum ? votes.set().threshold() : votes.set().tolerated() + 1);
+    // One that is behind may be a process that has itself been replaced.
+    return isBackedByQuorum(own)
+        || (!needsQuorum && backers(own, votes.position()) > votes.set().tolerated());
   }
 
   /** S5. */
@@ -68,10 +71,11 @@ public record SealRules(
 
   /** It is asked of every silent key after every input, and there are seldom so many heartbeats. */
   private boolean isBackedByQuorum(LocalValidator own) {
-    return heartbeats.hasQuorum(_ -> true) && backers(own) >= votes.set().threshold();
+    return heartbeats.hasQuorum(_ -> true)
+        && backers(own, Position.ZERO) >= votes.set().threshold();
   }
 
-  private long backers(LocalValidator own) {
-    return heartbeats.countBackers(keys.isMember(own) && !progress.isLeftOut());
+  private long backers(LocalValidator own, Position least) {
+    return heartbeats.countBackers(keys.isMember(own) && !progress.isLeftOut(), least);
   }
 }
