@@ -1,5 +1,7 @@
 package kestrel.store.api;
 
+import java.util.function.Consumer;
+
 /**
  * How a store uses the machine. None of these changes an answer, and all may differ between runs.
  *
@@ -64,121 +66,72 @@ public record StoreOptions(
   }
 
   public StoreOptions withCacheBytes(long bytes) {
-    return new StoreOptions(
-        bytes,
-        directReads,
-        threads,
-        historyBlocks,
-        keptBodies,
-        historyBytes,
-        rowBytes,
-        fileBytes,
-        synced);
+    return with(copy -> copy.cacheBytes = bytes);
   }
 
   public StoreOptions withDirectReads(boolean direct) {
-    return new StoreOptions(
-        cacheBytes,
-        direct,
-        threads,
-        historyBlocks,
-        keptBodies,
-        historyBytes,
-        rowBytes,
-        fileBytes,
-        synced);
+    return with(copy -> copy.directReads = direct);
   }
 
   public StoreOptions withThreads(int count) {
-    return new StoreOptions(
-        cacheBytes,
-        directReads,
-        count,
-        historyBlocks,
-        keptBodies,
-        historyBytes,
-        rowBytes,
-        fileBytes,
-        synced);
+    return with(copy -> copy.threads = count);
   }
 
   public StoreOptions withHistoryBlocks(long blocks) {
-    return new StoreOptions(
-        cacheBytes,
-        directReads,
-        threads,
-        blocks,
-        keptBodies,
-        historyBytes,
-        rowBytes,
-        fileBytes,
-        synced);
+    return with(copy -> copy.historyBlocks = blocks);
   }
 
   public StoreOptions withKeptBodies(long blocks) {
-    return new StoreOptions(
-        cacheBytes,
-        directReads,
-        threads,
-        historyBlocks,
-        blocks,
-        historyBytes,
-        rowBytes,
-        fileBytes,
-        synced);
+    return with(copy -> copy.keptBodies = blocks);
   }
 
   public StoreOptions withHistoryBytes(long bytes) {
-    return new StoreOptions(
-        cacheBytes,
-        directReads,
-        threads,
-        historyBlocks,
-        keptBodies,
-        bytes,
-        rowBytes,
-        fileBytes,
-        synced);
+    return with(copy -> copy.historyBytes = bytes);
   }
 
   public StoreOptions withRowBytes(int bytes) {
-    return new StoreOptions(
-        cacheBytes,
-        directReads,
-        threads,
-        historyBlocks,
-        keptBodies,
-        historyBytes,
-        bytes,
-        fileBytes,
-        synced);
+    return with(copy -> copy.rowBytes = bytes);
   }
 
   public StoreOptions withFileBytes(int bytes) {
-    return new StoreOptions(
-        cacheBytes,
-        directReads,
-        threads,
-        historyBlocks,
-        keptBodies,
-        historyBytes,
-        rowBytes,
-        bytes,
-        synced);
+    return with(copy -> copy.fileBytes = bytes);
   }
 
   /** For tools whose data need not outlive a power cut. */
   public StoreOptions unsynced() {
-    return new StoreOptions(
-        cacheBytes,
-        directReads,
-        threads,
-        historyBlocks,
-        keptBodies,
-        historyBytes,
-        rowBytes,
-        fileBytes,
-        false);
+    return with(copy -> copy.synced = false);
+  }
+
+  private StoreOptions with(Consumer<Builder> change) {
+    Builder copy = new Builder();
+    change.accept(copy);
+    return copy.build();
+  }
+
+  /** It starts as these options. */
+  private final class Builder {
+    long cacheBytes = cacheBytes();
+    boolean directReads = directReads();
+    int threads = threads();
+    long historyBlocks = historyBlocks();
+    long keptBodies = keptBodies();
+    long historyBytes = historyBytes();
+    int rowBytes = rowBytes();
+    int fileBytes = fileBytes();
+    boolean synced = synced();
+
+    StoreOptions build() {
+      return new StoreOptions(
+          cacheBytes,
+          directReads,
+          threads,
+          historyBlocks,
+          keptBodies,
+          historyBytes,
+          rowBytes,
+          fileBytes,
+          synced);
+    }
   }
 
   /** Buffers follow the cache, so that one setting scales the whole store. */

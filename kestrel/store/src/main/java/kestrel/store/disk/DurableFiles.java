@@ -115,8 +115,8 @@ public final class DurableFiles {
     return Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file);
   }
 
-  private static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, READ)) {
+  static void sync(Path fileOrFolder) throws IOException {
+    try (FileChannel channel = FileChannel.open(fileOrFolder, READ)) {
       channel.force(true);
     }
   }

@@ -48,7 +48,7 @@ final class NativeLibrary {
       try (InputStream in = jar.getInputStream()) {
         Files.copy(in, partial, StandardCopyOption.REPLACE_EXISTING);
       }
-      StoreFolder.sync(partial);
+      DurableFiles.sync(partial);
       Files.move(partial, library, StandardCopyOption.ATOMIC_MOVE);
     }
     return folder;

@@ -157,7 +157,7 @@ public final class PagedFile implements AutoCloseable {
       chunk.put(new byte[wholePages(chunk.position()) - chunk.position()]);
       flush();
       channel.force(true);
-      StoreFolder.sync(path.resolveSibling("."));
+      DurableFiles.sync(path.resolveSibling("."));
     }
 
     private void flush() throws IOException {

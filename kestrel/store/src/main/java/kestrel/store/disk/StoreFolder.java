@@ -9,7 +9,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -62,7 +61,7 @@ public record StoreFolder(Path path) {
       // A folder's name is durable only once the folder that holds it is synced.
       for (Path above = path.toAbsolutePath(); above != null; above = above.getParent()) {
         if (Files.isWritable(above)) {
-          sync(above);
+          DurableFiles.sync(above);
         }
       }
     } catch (IOException e) {
@@ -121,12 +120,6 @@ public record StoreFolder(Path path) {
       }
     } catch (IOException e) {
       throw new LocalFault("cannot delete " + root + ": " + e, e);
-    }
-  }
-
-  static void sync(Path fileOrFolder) throws IOException {
-    try (FileChannel channel = FileChannel.open(fileOrFolder, StandardOpenOption.READ)) {
-      channel.force(true);
     }
   }
 }
