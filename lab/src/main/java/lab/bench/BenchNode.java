@@ -1,5 +1,7 @@
 package lab.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -86,6 +88,14 @@ final class BenchNode implements AutoCloseable {
   IllegalStateException failure(String what) {
     return new IllegalStateException(
         "%s %s. With --dir, its log is kept in %s".formatted(plan.name(), what, home));
+  }
+
+  void kill() {
+    requireNonNull(process).kill();
+  }
+
+  Proc proc() {
+    return new Proc(requireNonNull(process).pid());
   }
 
   private void stop() {

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +39,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class JoinBench implements Callable<Integer> {
   private static final int MIN_ACCOUNTS = 100;
   private static final int PORTS_PER_NODE = 3;
+  private static final Duration OUTAGE = Duration.ofMinutes(1);
 
   @Option(names = "--accounts", description = "145000000 make about 40 GB, and need 57 of disk.")
   private int accounts = 1_000_000;
@@ -76,6 +79,13 @@ final class JoinBench implements Callable<Integer> {
   @Option(names = "--kill-every-seconds", description = "Go on killing it this often; 0 not to.")
   private long killEverySeconds;
 
+  @Option(
+      names = "--minutes",
+      description =
+          "Keep the load going for this long in all, through a wallet's node. After the join, a"
+              + " server is killed and started again. It needs four servers.")
+  private long minutes;
+
   // Proves that the joined state is whole; there is no gain to measure. Off, since it reads all of
   // it again. Turn it on after a change to joining, or with kills. See journal/joining.md.
   @Option(names = "--verify", description = "At the end, hash the whole joined state again.")
@@ -103,6 +113,9 @@ final class JoinBench implements Callable<Integer> {
       throw new IllegalArgumentException(
           "it needs %d accounts, 1 to 4 servers, a core and some load".formatted(MIN_ACCOUNTS));
     }
+    if (minutes > 0 && servers < 4) {
+      throw new IllegalArgumentException("with under four servers, killing one stops finality");
+    }
     Workspace workspace = makeState(folder, workload);
     Path homes = folder.resolve("join");
     Folders.delete(homes);
@@ -112,9 +125,15 @@ final class JoinBench implements Callable<Integer> {
     report.put("accounts", accounts).put("servers", servers).put("cores", cores);
     List<BenchNode> validators = validators(workspace, workload, homes, genesisFile);
     List<Address> peers = validators.stream().map(node -> node.plan().listen()).toList();
-    try (ServingChain chain = new ServingChain(validators, genesis, workload, rate);
+    List<BenchNode> walletNodes = new ArrayList<>();
+    if (minutes > 0) {
+      NodePlan plan = plan("wallets", Client.KESTREL, servers + 1, List.of(), peers);
+      walletNodes.add(withState(workspace, plan, homes, genesisFile, servers + 1));
+    }
+    try (ServingChain chain = new ServingChain(validators, walletNodes, genesis, workload, rate);
         NarrowLine line = new NarrowLine(peers, lineMbPerSecond)) {
       chain.start();
+      Instant end = Instant.now().plus(Duration.ofMinutes(minutes));
       NodePlan plan = plan("joiner", Client.KESTREL, servers, List.of(), line.addresses());
       String flags = "-Xmx%dm %s".formatted(heapMb, javaOptions);
       try (BenchNode joiner = new BenchNode(plan, homes, genesisFile, coresOf(0), flags)) {
@@ -124,10 +143,38 @@ final class JoinBench implements Callable<Integer> {
             Duration.ofSeconds(pauseSeconds),
             Duration.ofSeconds(killEverySeconds));
         join.catchUpAndCheck(workload);
+        if (minutes > 0) {
+          goOnUntil(end, chain, report);
+          chain.requireAgreement(joiner, workload);
+          for (BenchNode node : chain.nodes()) {
+            chain.requireAgreement(node, workload);
+          }
+        }
         if (verify) {
           joiner.complete("db", "verify");
         }
       }
+    }
+  }
+
+  private static void goOnUntil(Instant end, ServingChain chain, ObjectNode report)
+      throws IOException, InterruptedException {
+    chain.timeFinality("while_it_catches_up", report);
+    System.err.println("Killing a server...");
+    chain.lastValidator().kill();
+    Thread.sleep(OUTAGE);
+    report.put("restart_catch_up_seconds", chain.timeCatchingUp(chain.lastValidator()));
+    chain.timeFinality("across_the_kill", report);
+
+    Thread.sleep(Duration.between(Instant.now(), end));
+    chain.timeFinality("afterwards", report);
+    for (BenchNode node : chain.nodes()) {
+      report
+          .withObjectProperty("nodes")
+          .putObject(node.plan().name())
+          .put("peak_resident_bytes", node.proc().peakResidentBytes())
+          .put("processor_seconds", node.proc().cpuMillis() / 1e3)
+          .put("disk_bytes_written", node.proc().diskBytesWritten());
     }
   }
 
@@ -164,14 +211,21 @@ final class JoinBench implements Callable<Integer> {
               .toList();
       List<Address> earlier = IntStream.range(0, i).mapToObj(node -> address(node, 0)).toList();
       NodePlan plan = plan("server-" + i, client, i, seeds, earlier);
-      String flags = "-XX:MaxRAM=8g " + serverJavaOptions;
-      nodes[i] = new BenchNode(plan, homes, genesisFile, coresOf(i + 1), flags);
-      if (client == Client.KESTREL) {
-        Files.createDirectories(nodes[i].data());
-        Workspace.copyStore(workspace.base(), nodes[i].data().resolve("chain"));
-      }
+      nodes[i] = withState(workspace, plan, homes, genesisFile, i + 1);
     }
     return List.of(nodes);
+  }
+
+  private BenchNode withState(
+      Workspace workspace, NodePlan plan, Path homes, Path genesisFile, int place)
+      throws IOException {
+    String flags = "-XX:MaxRAM=8g " + serverJavaOptions;
+    BenchNode node = new BenchNode(plan, homes, genesisFile, coresOf(place), flags);
+    if (plan.client() == Client.KESTREL) {
+      Files.createDirectories(node.data());
+      Workspace.copyStore(workspace.base(), node.data().resolve("chain"));
+    }
+    return node;
   }
 
   /** With no discovery, the joining node cannot find a way round its narrow line. */

@@ -4,16 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import kestrel.crypto.Hex;
-import kestrel.crypto.Key;
-import kestrel.wallet.StorageItem;
-import lab.ledger.Accounts;
 import lab.network.NodeProcess;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -26,7 +20,6 @@ final class MeasuredJoin {
   private static final Pattern PIVOT = Pattern.compile("(?:Fetching|Resuming) the state of (.*)");
   private static final long POLL_MILLIS = 50;
   private static final int POLLS_PER_LOOK = 10;
-  private static final int READS = 1000;
 
   private final BenchNode node;
   private final ServingChain chain;
@@ -46,7 +39,7 @@ final class MeasuredJoin {
 
   void fetch(long killAtBytes, Duration pause, Duration killEvery)
       throws IOException, InterruptedException {
-    chain.timeFinality("finality_before", report);
+    chain.timeFinality("before", report);
     System.err.println("Joining...");
     int kills = join(_ -> Workspace.size(node.data()) >= killAtBytes) ? 1 : 0;
     Thread.sleep(pause);
@@ -54,7 +47,7 @@ final class MeasuredJoin {
       kills++;
     }
     report.put("kills", kills);
-    chain.timeFinality("finality_while_serving", report);
+    chain.timeFinality("while_serving", report);
     report.put(
         "pivots", PIVOT.matcher(log).results().map(each -> each.group(1)).distinct().count());
     report.put("join_seconds", seconds).put("bare_mb", bareMb).put("received_mb", receivedMb);
@@ -112,41 +105,9 @@ final class MeasuredJoin {
   /** The node must finalize a block that did not exist when it started, and read as others do. */
   void catchUpAndCheck(Workload workload) throws InterruptedException {
     System.err.println("Catching up...");
-    long startNanos = System.nanoTime();
-    long known = chain.finalizedNumber();
-    node.start("run");
-    JsonNode status =
-        node.awaitStatus(
-            "catch up",
-            each -> each.get("caughtUp").asBoolean() && ServingChain.finalizedNumber(each) > known);
-    double catchUpSeconds = Timings.millisSince(startNanos) / 1000;
+    double catchUpSeconds = chain.timeCatchingUp(node);
     report.put("catch_up_seconds", catchUpSeconds).put("total_seconds", seconds + catchUpSeconds);
-    long number = ServingChain.finalizedNumber(status);
-    chain
-        .first()
-        .awaitStatus("finalize as much", each -> ServingChain.finalizedNumber(each) >= number);
-    String hash = status.at("/finalized/hash").asString();
-    requireSame("chain_getBlockHash", number);
-    requireSame("chain_getHeader", hash);
-    checkReads(workload, hash);
-  }
-
-  private void checkReads(Workload workload, String hash) {
-    SplittableRandom random = new SplittableRandom(workload.seed());
-    Accounts users = workload.genesis().users();
-    for (int i = 0; i < READS; i++) {
-      Key account =
-          i % 2 == 0
-              ? users.key(random.nextInt(users.count()))
-              : Accounts.filler(workload.seed(), random.nextInt(workload.fillers()));
-      requireSame("state_getStorage", Hex.encode(StorageItem.account(account)), hash);
-    }
-    report.put("reads_checked", READS);
-  }
-
-  private void requireSame(String method, Object... params) {
-    if (!node.call(method, params).equals(chain.first().call(method, params))) {
-      throw node.failure("disagrees on " + method + List.of(params));
-    }
+    chain.requireAgreement(node, workload);
+    report.put("reads_checked", ServingChain.READS);
   }
 }
