@@ -64,6 +64,6 @@ public final class NonceIndex {
   }
 
   private static Hash keyOf(Key sender, long nonce) {
-    return Hash.of(new ScaleWriter().key(sender).u64(nonce).toBytes());
+    return Hash.of(new ScaleWriter(Key.BYTES + Long.BYTES).key(sender).u64(nonce).toBytes());
   }
 }

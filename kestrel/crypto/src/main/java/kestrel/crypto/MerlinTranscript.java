@@ -17,15 +17,20 @@ final class MerlinTranscript {
   private static final int FRAMING = 0x12;
   private static final int OUTPUT = 0x07;
 
+  private static final Sponge INITIAL = new MerlinTranscript().sponge;
+
   private final Sponge sponge = new Sponge();
   private int position;
   private int operationStart;
 
-  MerlinTranscript(String protocol) {
+  private MerlinTranscript() {
     absorb(new byte[] {1, (byte) (RATE_BYTES + 2), 1, 0, 1, 96});
     absorb(ascii("STROBEv1.0.2"));
     sponge.permute();
-    position = 0;
+  }
+
+  MerlinTranscript(String protocol) {
+    sponge.copy(INITIAL);
     begin(FRAMING);
     absorb(ascii("Merlin v1.0"));
     append("dom-sep", protocol);
@@ -66,8 +71,13 @@ final class MerlinTranscript {
   }
 
   private void absorb(byte[] bytes) {
-    for (byte each : bytes) {
-      sponge.xor(position++, each);
+    for (int at = 0; at < bytes.length; ) {
+      boolean isWord =
+          position % Long.BYTES == 0
+              && Math.min(bytes.length - at, RATE_BYTES - position) >= Long.BYTES;
+      sponge.xor(position, isWord ? Pack.littleEndianToLong(bytes, at) : bytes[at] & 0xff);
+      position += isWord ? Long.BYTES : 1;
+      at += isWord ? Long.BYTES : 1;
       if (position == RATE_BYTES) {
         endBlock();
       }
@@ -89,15 +99,20 @@ final class MerlinTranscript {
 
   /** Keccak's 200 bytes of state. */
   private static final class Sponge extends KeccakDigest {
-    private final byte[] zeros = new byte[getByteLength()];
+    private static final byte[] ZEROS = new byte[200];
 
-    void xor(int index, int value) {
-      state[index / Long.BYTES] ^= (value & 0xffL) << (Byte.SIZE * (index % Long.BYTES));
+    void copy(Sponge other) {
+      System.arraycopy(other.state, 0, state, 0, state.length);
+    }
+
+    /** The value must fit what is left of its word. */
+    void xor(int index, long value) {
+      state[index / Long.BYTES] ^= value << (Byte.SIZE * (index % Long.BYTES));
     }
 
     /** The library keeps its permutation private, but absorbing a block of zeros is just that. */
     void permute() {
-      absorb(zeros, 0, zeros.length);
+      absorb(ZEROS, 0, getByteLength());
     }
 
     byte[] first(int length) {

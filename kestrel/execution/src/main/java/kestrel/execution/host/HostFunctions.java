@@ -168,7 +168,9 @@ public final class HostFunctions implements Host {
 
   private static long placeOption(byte @Nullable [] value, Instance caller) {
     ScaleWriter out =
-        new ScaleWriter(value == null ? 1 : value.length + 5).option(value, ScaleWriter::bytes);
+        new ScaleWriter(
+                value == null ? 1 : 1 + ScaleWriter.compactLength(value.length) + value.length)
+            .option(value, ScaleWriter::bytes);
     return Instance.span(caller.place(out.toBytes()), out.length());
   }
 }

@@ -121,8 +121,9 @@ public final class ScaleWriter {
     return length;
   }
 
+  /** A buffer that is just full is not copied, since writing more replaces it. */
   public byte[] toBytes() {
-    return Arrays.copyOf(buffer, length);
+    return length == buffer.length ? buffer : Arrays.copyOf(buffer, length);
   }
 
   private ScaleWriter littleEndian(long value, int width) {
