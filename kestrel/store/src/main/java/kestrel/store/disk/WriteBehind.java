@@ -5,6 +5,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import kestrel.protocol.LocalFault;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,16 @@ public final class WriteBehind implements AutoCloseable {
       room.release();
       throw new LocalFault("the store is closed", e);
     }
+  }
+
+  /** Asking for the result waits for it, as {@link #await} does. */
+  public <T> Supplier<T> supply(Supplier<T> work) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    CompletableFuture<Void> done = submit(() -> result.complete(work.get()));
+    return () -> {
+      await(done);
+      return result.resultNow();
+    };
   }
 
   private void run(Runnable work) {

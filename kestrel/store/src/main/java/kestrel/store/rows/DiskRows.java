@@ -201,16 +201,26 @@ public final class DiskRows implements AutoCloseable {
     return part == null ? null : part.extent(id);
   }
 
-  void put(Batch batch, NewRows added) {
+  /**
+   * Durably writes the rows' file, if they get one. They exist once a batch has been given this.
+   */
+  Consumer<Batch> prepare(NewRows added) {
     if (added.bytes() < fileBytes) {
-      unfiled.put(batch, added);
-      return;
+      return batch -> unfiled.put(batch, added);
     }
-    io(() -> {
+    try {
       RowFile file = RowFile.write(folder, added, direct);
-      name(batch, file);
-      admit(file);
-    });
+      return batch -> {
+        name(batch, file);
+        admit(file);
+      };
+    } catch (IOException e) {
+      throw fault(e);
+    }
+  }
+
+  void put(Batch batch, NewRows added) {
+    prepare(added).accept(batch);
   }
 
   private void admit(RowFile file) {

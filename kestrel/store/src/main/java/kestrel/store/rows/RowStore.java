@@ -179,6 +179,11 @@ public final class RowStore implements AutoCloseable {
     disk.put(batch, added);
   }
 
+  /** The slow part of {@link #put}, which several updates may do at once. It gives the rest. */
+  public Consumer<Batch> prepare(NewRows added) {
+    return disk.prepare(added);
+  }
+
   /** Goes with any write of rows, so that no later run gives their ids to others. */
   public void putNextSerial(Batch batch) {
     batch.putNumber(NEXT_SERIAL, nextSerial.get());
@@ -202,11 +207,16 @@ public final class RowStore implements AutoCloseable {
   }
 
   @Nullable Subtree inParallel(int changes, Supplier<@Nullable Subtree> update) {
-    if (changes < MIN_PARALLEL_CHANGES || options.threads() == 1) {
-      return update.get();
+    return (changes < MIN_PARALLEL_CHANGES ? update : inBackground(update)).get();
+  }
+
+  /** Asking for the result, which is done once, waits for it. */
+  Supplier<@Nullable Subtree> inBackground(Supplier<@Nullable Subtree> update) {
+    if (options.threads() == 1) {
+      return update;
     }
     try {
-      return hashers.submit(ForkJoinTask.adapt(update::get)).join();
+      return hashers.submit(ForkJoinTask.adapt(update::get))::join;
     } catch (RejectedExecutionException e) {
       throw new LocalFault("the store is closed", e);
     }

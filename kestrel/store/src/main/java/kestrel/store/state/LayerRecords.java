@@ -4,6 +4,7 @@ import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import kestrel.protocol.block.BlockId;
 import kestrel.store.disk.DatabaseKeys;
@@ -30,11 +31,11 @@ public final class LayerRecords {
   }
 
   /** Writes a block's rows with their records, so that a crash leaves all or none. */
-  void add(BlockId block, long topRow, NewRows added) {
+  void add(BlockId block, long topRow, NewRows added, Consumer<Batch> prepared) {
     long[] replaced = added.replaced().clone();
     Arrays.sort(replaced);
     database.write(batch -> {
-      rows.put(batch, added);
+      prepared.accept(batch);
       rows.putNextSerial(batch);
       putTopRow(batch, block, topRow);
       long[] extent = {added.serial(), added.rows().size()};

@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
@@ -57,6 +59,10 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
   private final StatePruner history;
   private final EarlySync syncs;
   private final WriteBehind writer = new WriteBehind("state-writer", 1, MAX_UNWRITTEN);
+
+  /** One block's file need not wait for another's sync. The writer names them in order. */
+  private final WriteBehind filers = new WriteBehind("state-filer", MAX_UNWRITTEN, MAX_UNWRITTEN);
+
   private final Map<Hash, Layer> live = new ConcurrentHashMap<>();
 
   /** The writer's alone. */
@@ -195,20 +201,22 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
     long topRow = ((RowState) state).topRow();
     NewRows added = origin.added();
     rows.stage(added);
+    Supplier<Consumer<RocksDatabase.Batch>> prepared = filers.supply(() -> rows.prepare(added));
     AtomicLong write = new AtomicLong();
     CompletableFuture<Void> written =
-        writer.submit(() -> write.set(write(header.id(), topRow, added)));
+        writer.submit(() -> write.set(write(header.id(), topRow, added, prepared)));
     live.put(header.hash(), new Layer(header, topRow, written, write));
     return true;
   }
 
-  private long write(BlockId block, long topRow, NewRows added) {
+  private long write(
+      BlockId block, long topRow, NewRows added, Supplier<Consumer<RocksDatabase.Batch>> prepared) {
     rows.cache(added);
     if (!hasWritten) {
       folder.allowPatches();
       hasWritten = true;
     }
-    records.add(block, topRow, added);
+    records.add(block, topRow, added, prepared.get());
     rows.unstage(added);
     return syncs.follow();
   }
@@ -312,6 +320,7 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
   @Override
   public void close() {
     writer.close();
+    filers.close();
     syncs.close();
     history.close();
   }
