@@ -29,6 +29,14 @@ final class TransactionIndex {
   /** A search waits for an index that is no further behind F than this. */
   private static final int MAX_AWAITED_BLOCKS = 16;
 
+  private static final int MAX_BLOCKS_AT_ONCE = 32;
+  private static final int ENOUGH_ENTRIES = 30_000;
+
+  /**
+   * Finality may have to wait for one write. An entry counts only once its block is in the range.
+   */
+  private static final int ENTRIES_PER_WRITE = 512;
+
   /** Nobody can make two transactions agree in this much of their hashes. */
   private static final int HASH_PREFIX_BYTES = 20;
 
@@ -80,7 +88,7 @@ final class TransactionIndex {
     }
   }
 
-  /** Takes in one more finalized block, and says whether there was one. */
+  /** Takes in some more finalized blocks, and says whether there were any. */
   boolean advance() {
     synchronized (source) {
       return advanceOnce();
@@ -97,7 +105,13 @@ final class TransactionIndex {
       return false;
     }
     long first = Math.max(indexed.first, wanted);
-    take(number, new Range(first, number - 1), new Range(first, number));
+    List<KeyValue> entries = entriesOf(source.read(number));
+    long last = number;
+    while (last < Math.min(finalized, number + MAX_BLOCKS_AT_ONCE - 1)
+        && entries.size() < ENOUGH_ENTRIES) {
+      entries.addAll(entriesOf(source.read(++last)));
+    }
+    take(entries, new Range(first, number - 1), new Range(first, last));
     return true;
   }
 
@@ -108,7 +122,7 @@ final class TransactionIndex {
       if (number < Math.max(1, blocks.oldest())) {
         return false;
       }
-      take(number, indexed, new Range(number, indexed.last));
+      take(entriesOf(source.read(number)), indexed, new Range(number, indexed.last));
       return true;
     }
   }
@@ -117,11 +131,18 @@ final class TransactionIndex {
     return letters.isWhole ? 0 : number / SPAN_BLOCKS;
   }
 
-  private void take(long number, Range meanwhile, Range after) {
-    List<KeyValue> entries = entriesOf(source.read(number));
+  private void take(List<KeyValue> entries, Range meanwhile, Range after) {
+    // The database takes a key fastest just after its neighbour.
+    entries.sort((a, b) -> Arrays.compareUnsigned(a.key(), b.key()));
     long oldSpan = spanOf(indexed.first);
     long first = after.first;
     indexed = meanwhile;
+    int from = 0;
+    for (; entries.size() - from > ENTRIES_PER_WRITE; from += ENTRIES_PER_WRITE) {
+      List<KeyValue> some = entries.subList(from, from + ENTRIES_PER_WRITE);
+      database.write(batch -> put(batch, some));
+    }
+    List<KeyValue> rest = entries.subList(from, entries.size());
     database.write(batch -> {
       if (oldSpan < spanOf(first)) {
         batch.deleteRange(
@@ -129,14 +150,17 @@ final class TransactionIndex {
             DatabaseKeys.of(letters.place, oldSpan),
             DatabaseKeys.of(letters.place, spanOf(first)));
       }
-      entries.forEach(entry -> batch.put(RECORDS, entry.key(), entry.value()));
+      put(batch, rest);
       batch.putNumber(letters.first, first);
       batch.putNumber(letters.last, after.last);
     });
     indexed = after;
   }
 
-  /** In the order of their keys, in which the database takes them fastest. */
+  private static void put(RocksDatabase.Batch batch, List<KeyValue> entries) {
+    entries.forEach(entry -> batch.put(RECORDS, entry.key(), entry.value()));
+  }
+
   private List<KeyValue> entriesOf(Block block) {
     long number = block.header().number();
     List<@Nullable Hash> hashes = hashesOf.apply(block.body().transactions());
@@ -147,7 +171,6 @@ final class TransactionIndex {
         entries.add(new KeyValue(key(spanOf(number), each), place));
       }
     }
-    entries.sort((a, b) -> Arrays.compareUnsigned(a.key(), b.key()));
     return entries;
   }
 
