@@ -16,7 +16,8 @@ import lab.ledger.TrafficMix;
 /**
  * The blocks that a node gets after it was killed: one for each of two restarts, some to warm it up
  * again, the {@link CostlyBlocks}, some with wrong roots, three that upgrade the program, and last
- * two forks with no transaction in common, which empty blocks put ahead in turn.
+ * two forks with no transaction in common, which empty blocks put ahead in turn. The node first
+ * hears of the second fork when that is ahead.
  */
 final class Aftermath {
   /** {@code costly} is the number of blocks of each kind. */
@@ -37,6 +38,7 @@ final class Aftermath {
     HAS_WRONG_ROOT,
     FOLLOWS_AT_ONCE,
     FORKS,
+    IS_WITHHELD,
     SWITCHES
   }
 
@@ -131,14 +133,20 @@ final class Aftermath {
     for (int side = 0; side < 2; side++) {
       tip = root;
       for (int height = 0; height < depth; height++) {
-        add(new Part(Role.FORKS, ""), slots[2 * height + side], take(blockSize));
+        add(
+            new Part(side == 0 ? Role.FORKS : Role.IS_WITHHELD, ""),
+            slots[2 * height + side],
+            take(blockSize));
       }
       tips[side] = tip;
     }
     for (int i = 0; i < SWITCHES; i++) {
       int side = 1 - i % 2;
       tip = tips[side];
-      add(new Part(Role.SWITCHES, "fork_switch"), slots[2 * (depth + i / 2) + side], List.of());
+      add(
+          new Part(Role.SWITCHES, i == 0 ? "unseen_fork_switch" : "fork_switch"),
+          slots[2 * (depth + i / 2) + side],
+          List.of());
       tips[side] = tip;
     }
   }

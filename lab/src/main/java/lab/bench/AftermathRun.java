@@ -76,6 +76,7 @@ record AftermathRun(
         stage.peer().finalizeBehind(block);
       }
       case FORKS -> stage.courier().deliver(announcement);
+      case IS_WITHHELD -> {}
       case SWITCHES -> timePool(time(part.name(), announcement));
     }
   }
