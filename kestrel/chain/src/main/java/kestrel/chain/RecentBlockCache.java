@@ -1,7 +1,5 @@
 package kestrel.chain;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** The blocks that the node holds: those in the store, and those still on their way to it. */
 public final class RecentBlockCache implements StoredChain {
   private static final long LEAST_RECENT_BYTES = 2 << 20;
-  private static final int HEADER_WEIGHT = 1024;
+  private static final long WAITING_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 96, 64 << 20);
+  private static final int BLOCKS_LOOKED_AHEAD = Integer.getInteger("x.depth", 3);
 
   /** A shorter answer is mostly the upper branches, which are in the cache. */
   private static final int MIN_SCAN_BYTES = 256 << 10;
@@ -33,31 +33,37 @@ public final class RecentBlockCache implements StoredChain {
   private final Map<Hash, Block> unwritten = new ConcurrentHashMap<>();
 
   /** A new block is executed, served and shown to the pool, and need not be decoded for each. */
-  private final Cache<Hash, Block> recent;
+  private final HeldBlocks recent;
+
+  /** Those that have yet to be executed. */
+  private final HeldBlocks waiting = new HeldBlocks(WAITING_BYTES);
 
   RecentBlockCache(Store store, BlockImporter importer) {
     this.store = store;
     this.importer = importer;
-    long largestWeight = HEADER_WEIGHT + (long) store.genesis().params().maxBodyBytes();
-    recent =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(Math.max(LEAST_RECENT_BYTES, largestWeight))
-            .weigher((Hash _, Block block) -> HEADER_WEIGHT + (int) block.body().encodedLength())
-            .build();
+    recent = new HeldBlocks(Math.max(LEAST_RECENT_BYTES, store.genesis().params().maxBodyBytes()));
   }
 
   /** Makes the block findable at once, and returns the write that is still to be done. */
   @SuppressWarnings("ReferenceEquality") // Two copies of a block are equal.
   public Runnable put(Block block) {
     unwritten.put(block.hash(), block);
-    recent.put(block.hash(), block);
-
+    recent.add(block);
+    waiting.dropUpTo(store.finalized().number());
+    waiting.add(block);
     return () -> {
       store.blocks().put(block);
       // It may have been dropped and put again since, and that copy must stay until its own write.
       unwritten.computeIfPresent(block.hash(), (_, held) -> held == block ? null : held);
     };
+  }
+
+  /** A block's turn has come. Gives the start of a chain that waits for it. */
+  public List<Block> beginExecuting(Hash hash) {
+    if (waiting.remove(hash) instanceof Block block) {
+      recent.add(block);
+    }
+    return waiting.after(hash, BLOCKS_LOOKED_AHEAD);
   }
 
   public @Nullable Block block(Hash hash) {
@@ -121,6 +127,6 @@ public final class RecentBlockCache implements StoredChain {
 
   private @Nullable Block inMemory(Hash hash) {
     Block block = unwritten.get(hash);
-    return block != null ? block : recent.getIfPresent(hash);
+    return block != null ? block : recent.get(hash);
   }
 }

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
@@ -46,6 +48,7 @@ import kestrel.sandbox.Code;
 import kestrel.sandbox.HostFunction;
 import kestrel.sandbox.Instance;
 import kestrel.sandbox.ModuleSource;
+import kestrel.sandbox.NonceProgram;
 import kestrel.store.GenesisFile;
 import kestrel.store.Store;
 import kestrel.store.api.FinalHeader;
@@ -75,9 +78,11 @@ class BlockImporterTest {
   }
 
   private void openWith(byte[] program, Path folder) {
-    List<KeyValue> pairs =
-        List.of(
-            new KeyValue(ProgramCache.CODE, program), new KeyValue(Scribe.SOURCE, new byte[40]));
+    openWith(program, new KeyValue(Scribe.SOURCE, new byte[40]), folder);
+  }
+
+  private void openWith(byte[] program, KeyValue pair, Path folder) {
+    List<KeyValue> pairs = List.of(new KeyValue(ProgramCache.CODE, program), pair);
     Path file = folder.resolve("genesis");
     genesis =
         GenesisFile.write(
@@ -103,6 +108,43 @@ class BlockImporterTest {
           .usingRecursiveComparison()
           .isEqualTo(draft.verdict());
     }
+  }
+
+  @Test
+  void trialsOnAnOlderStateChangeNoVerdictOnABlockThatWaited(@TempDir Path folder) {
+    store.close();
+    byte[] sender = new byte[Key.BYTES];
+    sender[0] = 'z';
+    openWith(NonceProgram.program(), new KeyValue(sender, new byte[Long.BYTES]), folder);
+    importer = new BlockImporter(store, new ExecutionOptions(8, true));
+    BlockExecutor plain = new BlockExecutor(new ExecutionOptions(1, false));
+    BlockContext context = new BlockContext(genesis, genesis, store.state(genesis.hash()));
+    List<BuildResult.Draft> drafts = new ArrayList<>();
+    for (long slot = 1; slot <= 3; slot++) {
+      List<Transaction> run =
+          LongStream.range(600 * (slot - 1), 600 * slot)
+              .mapToObj(nonce -> Transaction.ofContent(NonceProgram.content(sender, nonce, 0)))
+              .toList();
+      Authorship turn = new Authorship(slot, 0, AUTHOR, null);
+      var draft = (BuildResult.Draft) plain.build(context, turn, Candidates.of(run), () -> false);
+      drafts.add(draft);
+      context = new BlockContext(genesis, sealed(draft).header(), draft.state());
+    }
+    List<Block> chain = new ArrayList<>(drafts.stream().map(BlockImporterTest::sealed).toList());
+    // Its transactions are valid on genesis, where they are first tried.
+    Body replayed = chain.getFirst().body();
+    Header tip = context.parent();
+    var last = new UnsealedHeader(tip.hash(), 4, tip.stateRoot(), replayed.root(), 4, 0, null);
+    chain.add(new Block(seal(last), replayed));
+
+    for (BuildResult.Draft draft : drafts) {
+      assertThat(draft.body().size()).isEqualTo(600);
+      assertThat(verdictOf(importer.importQuickly(chain.removeFirst(), chain)))
+          .usingRecursiveComparison()
+          .isEqualTo(draft.verdict());
+    }
+    assertThat(verdictOf(importer.importQuickly(chain.getFirst())))
+        .isEqualTo(new Verdict.Rejected(Rule.ADMIT, "transaction 0: stale", null));
   }
 
   @Test

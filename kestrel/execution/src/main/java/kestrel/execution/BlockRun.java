@@ -126,6 +126,7 @@ final class BlockRun {
     receipts.add(
         new Receipt(
             admission.note(), outcome, dispatch.output(), admit.fuelUsed(), dispatch.fuelUsed()));
+    session.included(transactions.size());
   }
 
   /** Undoes all but the first so many transactions, as if the others had never been tried. */
@@ -209,6 +210,7 @@ final class BlockRun {
 
   /** If it fails, only {@link #keepFirst} with fewer transactions can follow. */
   Ended end() throws Rejection {
+    session.beforeEnd();
     CallResult end = callEnd();
     Outlook outlook = outlookOf(end);
     ScheduleSeed seed =

@@ -21,6 +21,10 @@ public final class CallSession {
   /** X4: a longer output counts as an abort. */
   private static final int MAX_DISPATCH_OUTPUT_BYTES = 4096;
 
+  private static final int KEYS_PER_TRANSACTION = 3;
+  private static final int LEAST_IN_PARTS = 512;
+  private static final int X = Integer.getInteger("x.part", 60);
+
   /** A call that has begun, with the storage's mark from before it. */
   private record Call(
       String entry,
@@ -38,19 +42,23 @@ public final class CallSession {
   private final @Nullable Speculator scout;
   private final List<CallTrace> calls = new ArrayList<>();
 
+  /** After how many transactions the trie begins, or 0 if it waits for the block's end. */
+  private int firstPart;
+
   public CallSession(
       Program program, SignatureJudge signatures, StorageOverlay storage, Detail detail) {
     this(program, signatures, storage, detail, null);
   }
 
-  /** On a scout's state, and with its help. */
-  public CallSession(Speculator scout) {
+  /** On a scout's state, and with its help, for about so many transactions. */
+  public CallSession(Speculator scout, int transactions) {
     this(
         scout.program(),
         scout.signatures(),
-        new StorageOverlay(scout.state()),
+        new StorageOverlay(scout.state(), KEYS_PER_TRANSACTION * transactions),
         Detail.NOTHING,
         scout);
+    firstPart = transactions < LEAST_IN_PARTS || X == 0 ? 0 : transactions * X / 100;
   }
 
   private CallSession(
@@ -64,6 +72,20 @@ public final class CallSession {
     this.signatures = signatures;
     this.storage = storage;
     this.detail = detail;
+  }
+
+  /** The block now has so many transactions. */
+  void included(int count) {
+    if (count == firstPart) {
+      storage.commitAhead();
+    }
+  }
+
+  /** The trie takes the rest of them while end runs. */
+  void beforeEnd() {
+    if (firstPart > 0) {
+      storage.commitAhead();
+    }
   }
 
   List<CallTrace> calls() {

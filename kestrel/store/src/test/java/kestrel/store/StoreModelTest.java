@@ -57,18 +57,26 @@ class StoreModelTest {
   @ParameterizedTest
   @MethodSource("settings")
   void forksFinalityPruningAndRestartsAgreeWithTheModel(StoreOptions options) throws Exception {
-    agreeWithTheModel(options, false);
+    agreeWithTheModel(options, false, 1);
   }
 
   @ParameterizedTest
   @MethodSource("settings")
   void theyAlsoAgreeWhenMostChangesAreOverwrites(StoreOptions options) throws Exception {
-    agreeWithTheModel(options, true);
+    agreeWithTheModel(options, true, 1);
   }
 
-  private void agreeWithTheModel(StoreOptions options, boolean mostlyOverwrites) throws Exception {
+  @ParameterizedTest
+  @MethodSource("settings")
+  void theyAlsoAgreeWhenABlocksChangesComeInParts(StoreOptions options) throws Exception {
+    agreeWithTheModel(options.unsynced().withDirectReads(false), true, 3);
+  }
+
+  private void agreeWithTheModel(StoreOptions options, boolean mostlyOverwrites, int parts)
+      throws Exception {
     try (TestChain chain = new TestChain(temp, options.rowBytes(), options)) {
       chain.mostlyOverwrites = mostlyOverwrites;
+      chain.parts = parts;
       Random random = chain.random;
       List<Header> all = new ArrayList<>(List.of(chain.genesis));
       List<Header> live = new ArrayList<>(all);

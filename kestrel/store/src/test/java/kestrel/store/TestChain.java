@@ -24,6 +24,7 @@ import kestrel.store.disk.DatabaseKeys;
 import kestrel.trie.Changes;
 import kestrel.trie.Model;
 import kestrel.trie.State;
+import kestrel.trie.StateUpdate;
 import org.jspecify.annotations.Nullable;
 
 /** A store that grows blocks of random changes, with a model of each block's state. */
@@ -38,6 +39,10 @@ public final class TestChain implements AutoCloseable {
   final Header genesis;
   Store store;
   boolean mostlyOverwrites;
+
+  /** In how many parts each block's changes come. */
+  int parts = 1;
+
   private final StoreOptions options;
   private final Map<Hash, Model> models = new HashMap<>();
   private long nextSlot = 1;
@@ -79,17 +84,34 @@ public final class TestChain implements AutoCloseable {
   }
 
   Header grow(Header parent, @Nullable ValidatorSet announcement) {
-    int count = random.nextInt(20) == 0 ? 150 : random.nextInt(12);
-    Changes changes =
-        mostlyOverwrites
-            ? model(parent).mostlyOverwrites(random, count)
-            : model(parent).randomChanges(random, count);
-    State state = store.state(parent.hash()).apply(changes);
+    StateUpdate update = store.state(parent.hash()).beginUpdate();
+    Model model = model(parent);
+    for (int part = 1; part < parts; part++) {
+      Changes changes = changesTo(model);
+      update.add(builderOf(changes));
+      model = model.apply(changes);
+    }
+    Changes changes = changesTo(model);
+    State state =
+        parts == 1 ? store.state(parent.hash()).apply(changes) : update.finish(builderOf(changes));
     Block block = child(parent, state.root(), announcement);
     store.blocks().put(block);
     assertThat(store.putState(block.header(), state)).isTrue();
-    expect(block.header(), model(parent).apply(changes));
+    expect(block.header(), model.apply(changes));
     return block.header();
+  }
+
+  private Changes changesTo(Model model) {
+    int count = random.nextInt(20) == 0 ? 150 : random.nextInt(12);
+    return mostlyOverwrites
+        ? model.mostlyOverwrites(random, count)
+        : model.randomChanges(random, count);
+  }
+
+  private static Changes.Builder builderOf(Changes changes) {
+    Changes.Builder builder = Changes.builder();
+    changes.list().forEach(builder::add);
+    return builder;
   }
 
   Header growBy(Header parent, int blocks) {

@@ -49,6 +49,10 @@ public interface State {
   /** The state after these changes, with its root computed. This one is untouched. */
   State apply(Changes changes);
 
+  default StateUpdate beginUpdate() {
+    return StateUpdate.inSteps(this);
+  }
+
   /** The same state read with no cache, each node being checked against its hash. */
   default State checked() {
     return this;

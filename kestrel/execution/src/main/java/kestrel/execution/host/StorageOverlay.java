@@ -13,6 +13,7 @@ import kestrel.trie.PathShape;
 import kestrel.trie.ProofBuilder;
 import kestrel.trie.Reading;
 import kestrel.trie.State;
+import kestrel.trie.StateUpdate;
 import org.jspecify.annotations.Nullable;
 
 /** The parent's state under a block's writes so far (H2), with a journal for undoing them. */
@@ -23,6 +24,9 @@ public final class StorageOverlay implements Storage {
   private static final class Cell extends WrittenKeys.Leaf {
     /** In the parent's state. Null until it has been walked. */
     @Nullable PathShape path;
+
+    /** The last list of writes that took it, so that each takes it once. */
+    int listedIn;
 
     Cell(byte[] key) {
       super(key);
@@ -39,7 +43,7 @@ public final class StorageOverlay implements Storage {
   private final @Nullable ProofBuilder witness;
 
   /** Every key that was reached. Its order must reach no result. */
-  private final Map<StorageKey, Cell> cells = new HashMap<>();
+  private final Map<StorageKey, Cell> cells;
 
   private final WrittenKeys writtenKeys = new WrittenKeys();
   private final List<Undo> journal = new ArrayList<>();
@@ -47,12 +51,28 @@ public final class StorageOverlay implements Storage {
   private @Nullable KnownKey expected;
   private @Nullable Cell expectedCell;
 
+  /** It has the writes up to {@link #updatedMark}. */
+  private @Nullable StateUpdate update;
+
+  private int updatedMark;
+  private int lists;
+
   public StorageOverlay(State parent) {
-    this(parent, null);
+    this(parent, 0);
+  }
+
+  /** With room for so many keys. */
+  public StorageOverlay(State parent, int keys) {
+    this(parent, keys, null);
   }
 
   /** The witness is given all that X8 lets another executor need. */
   public StorageOverlay(State parent, @Nullable ProofBuilder witness) {
+    this(parent, 0, witness);
+  }
+
+  private StorageOverlay(State parent, int keys, @Nullable ProofBuilder witness) {
+    this.cells = HashMap.newHashMap(keys);
     this.parent = parent;
     this.witness = witness;
   }
@@ -131,6 +151,10 @@ public final class StorageOverlay implements Storage {
 
   @Override
   public void undoTo(int mark) {
+    if (mark < updatedMark) {
+      update = null;
+      updatedMark = 0;
+    }
     while (journal.size() > mark) {
       Undo undo = journal.removeLast();
       writtenKeys.assign(undo.cell, undo.written, undo.value);
@@ -138,16 +162,35 @@ public final class StorageOverlay implements Storage {
   }
 
   public Changes changesSince(int mark) {
+    return writesSince(mark).build();
+  }
+
+  private Changes.Builder writesSince(int mark) {
     Changes.Builder changes = Changes.builder();
+    lists++;
     for (Undo undo : journal.subList(mark, journal.size())) {
-      changes.put(undo.cell.key, undo.cell.value);
+      if (undo.cell.listedIn != lists) {
+        undo.cell.listedIn = lists;
+        changes.put(undo.cell.key, undo.cell.value);
+      }
     }
-    return changes.build();
+    return changes;
+  }
+
+  /** Has the trie begin on the writes so far. If any is then undone, that work is lost. */
+  public void commitAhead() {
+    if (update == null) {
+      update = parent.beginUpdate();
+    }
+    update.add(writesSince(updatedMark));
+    updatedMark = mark();
   }
 
   /** The state that the writes lead to, with its root. */
   public State commit() {
-    return parent.apply(writtenKeys.changes());
+    return update == null
+        ? parent.apply(writtenKeys.changes())
+        : update.finish(writesSince(updatedMark));
   }
 
   /** X2: the value of {@code :code}, or null if that is still the parent's. */

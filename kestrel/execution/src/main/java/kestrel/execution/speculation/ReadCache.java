@@ -10,6 +10,7 @@ import kestrel.trie.Changes;
 import kestrel.trie.PathShape;
 import kestrel.trie.Reading;
 import kestrel.trie.State;
+import kestrel.trie.StateUpdate;
 import kestrel.trie.Subtree;
 import kestrel.trie.TrieLookup;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +144,11 @@ final class ReadCache implements State {
   @Override
   public State apply(Changes changes) {
     return state.apply(changes);
+  }
+
+  @Override
+  public StateUpdate beginUpdate() {
+    return state.beginUpdate();
   }
 
   @Override

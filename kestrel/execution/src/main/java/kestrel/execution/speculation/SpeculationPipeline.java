@@ -7,6 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import kestrel.protocol.Setback;
 import kestrel.protocol.block.Transaction;
 
@@ -23,8 +25,12 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
 
   private static final int GROUPS_WANTED = 32;
 
+  private interface Explorer {
+    List<SpeculatedTransaction> explore(int from, int until);
+  }
+
   private final List<Transaction> transactions;
-  private final Function<List<Transaction>, List<SpeculatedTransaction>> explore;
+  private final Explorer explorer;
   private final int groupSize;
 
   /** A group whose trials failed has none. */
@@ -39,18 +45,46 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
   public SpeculationPipeline(
       List<Transaction> transactions,
       Function<List<Transaction>, List<SpeculatedTransaction>> explore) {
+    this(transactions, groupSizeFor(transactions), explore);
+  }
+
+  SpeculationPipeline(
+      List<Transaction> transactions,
+      int groupSize,
+      Function<List<Transaction>, List<SpeculatedTransaction>> explore) {
+    this(
+        transactions, groupSize, (from, until) -> explore.apply(transactions.subList(from, until)));
+  }
+
+  private SpeculationPipeline(List<Transaction> transactions, int groupSize, Explorer explorer) {
     this.transactions = transactions;
-    this.explore = explore;
-    groupSize = Math.clamp(transactions.size() / GROUPS_WANTED, MIN_GROUP, MAX_GROUP);
+    this.explorer = explorer;
+    this.groupSize = groupSize;
     for (int i = Math.ceilDiv(transactions.size(), groupSize); i > 0; i--) {
       groups.add(new CompletableFuture<>());
     }
   }
 
-  /** The workers stop after so many transactions, and any others are tried as they are wanted. */
-  void start(Executor workers, int threads, int count) {
-    int wanted = Math.min(groups.size(), Math.ceilDiv(count, groupSize));
-    for (int i = Math.min(threads, wanted - 1); i > 0; i--) {
+  private static int groupSizeFor(List<Transaction> transactions) {
+    return Math.clamp(transactions.size() / GROUPS_WANTED, MIN_GROUP, MAX_GROUP);
+  }
+
+  /** Begins no further group, and gives a pipeline that goes on from what this one has done. */
+  SpeculationPipeline then(UnaryOperator<List<SpeculatedTransaction>> again) {
+    stop();
+    return new SpeculationPipeline(
+        transactions,
+        groupSizeFor(transactions),
+        (from, until) -> again.apply(IntStream.range(from, until).mapToObj(this::trial).toList()));
+  }
+
+  int groupsIn(int count) {
+    return Math.min(groups.size(), Math.ceilDiv(count, groupSize));
+  }
+
+  /** The workers stop after so many groups, and any others are tried as they are wanted. */
+  void start(Executor workers, int threads, int wanted) {
+    for (int i = threads; i > 0; i--) {
       workers.execute(() -> {
         for (int group; (group = unclaimed.get()) < wanted; ) {
           tryIfUnclaimed(group);
@@ -71,11 +105,13 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
     int group = index / groupSize;
     if (index % groupSize == 0) {
       tryIfUnclaimed(group);
+      warmed += CacheWarming.read(groups.get(group).join());
     }
-    List<SpeculatedTransaction> tried = groups.get(group).join();
-    if (index % groupSize == 0) {
-      warmed += CacheWarming.read(tried);
-    }
+    return trial(index);
+  }
+
+  private SpeculatedTransaction trial(int index) {
+    List<SpeculatedTransaction> tried = groups.get(index / groupSize).join();
     return tried.isEmpty()
         ? SpeculatedTransaction.untried(transactions.get(index))
         : tried.get(index % groupSize);
@@ -84,7 +120,15 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
   /** Once this returns nothing reads the state, and the caller is free to close the store. */
   @Override
   public void close() {
-    groups.subList(0, unclaimed.getAndSet(groups.size())).forEach(CompletableFuture::join);
+    stop();
+    groups.forEach(CompletableFuture::join);
+  }
+
+  /** Groups that are under way go on. */
+  void stop() {
+    groups
+        .subList(unclaimed.getAndSet(groups.size()), groups.size())
+        .forEach(group -> group.complete(List.of()));
   }
 
   private void tryIfUnclaimed(int group) {
@@ -94,7 +138,7 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
     int from = group * groupSize;
     int until = Math.min(from + groupSize, transactions.size());
     try {
-      groups.get(group).complete(explore.apply(transactions.subList(from, until)));
+      groups.get(group).complete(explorer.explore(from, until));
     } catch (RuntimeException e) {
       // A trial may go where the block does not. If the fault is real, the real run meets it.
       Setback.SPECULATION.note(e);

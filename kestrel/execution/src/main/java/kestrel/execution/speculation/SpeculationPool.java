@@ -15,6 +15,7 @@ import kestrel.crypto.Hash;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.host.ProgramCache;
 import kestrel.execution.host.SignatureCache;
+import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
 import kestrel.sandbox.SandboxThread;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ public final class SpeculationPool {
   /** A worker spends part of its time waiting for the disk. */
   private static final int WORKERS_PER_CORE = 2;
 
+  /** Looking ahead walks each key twice, and fewer cores are nearly full without it. */
+  private static final int LEAST_CORES_TO_LOOK_AHEAD = Integer.getInteger("x.cores", 6);
+
   private static final int MAX_WORKERS = 32;
   private static final int QUEUED_TASKS = 1024;
 
@@ -43,6 +47,7 @@ public final class SpeculationPool {
   private final SignatureCache signatures;
   private final long forecastBytes;
   private final ThreadPoolExecutor workers;
+  private final Lookahead lookahead;
 
   /** For the pool's head. */
   private final AtomicReference<@Nullable Forecast> latest = new AtomicReference<>();
@@ -53,18 +58,28 @@ public final class SpeculationPool {
     this.programs = programs;
     this.signatures = signatures;
     this.forecastBytes = forecastBytes;
-    int count = Math.min(WORKERS_PER_CORE * cores, MAX_WORKERS);
-    // Nothing depends on work done ahead, so what does not fit the queue is dropped.
-    workers =
+    workers = pool("ahead", Math.min(WORKERS_PER_CORE * cores, MAX_WORKERS));
+    lookahead =
+        new Lookahead(
+            pool(
+                "lookahead",
+                Integer.getInteger("x.threads", Math.clamp(cores - 1, 1, MAX_WORKERS))),
+            this::forBlock);
+  }
+
+  /** Nothing depends on work done ahead, so what does not fit the queue is dropped. */
+  private static ThreadPoolExecutor pool(String name, int threads) {
+    ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
-            count,
-            count,
+            threads,
+            threads,
             60,
             SECONDS,
             new ArrayBlockingQueue<>(QUEUED_TASKS),
-            SandboxThread.factory("ahead"),
+            SandboxThread.factory(name),
             new ThreadPoolExecutor.DiscardPolicy());
-    workers.allowCoreThreadTimeOut(true);
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   /** Its threads end by themselves when idle, and it may drop a task. */
@@ -131,6 +146,17 @@ public final class SpeculationPool {
     return ahead(scout, transactions, group -> explore(scout, group));
   }
 
+  /** The same for a block that may have waited, and behind which these others wait, in order. */
+  public SpeculationPipeline aheadOfImporting(Speculator scout, Block block, List<Block> waiting) {
+    SpeculationPipeline early =
+        cores >= LEAST_CORES_TO_LOOK_AHEAD
+            ? lookahead.advance(scout.context(), block, waiting)
+            : null;
+    return early == null
+        ? aheadOfImporting(scout, block.body().transactions())
+        : started(scout, early.then(scout::exploreAgain));
+  }
+
   /** Spends nothing on candidates that the builder will pass over. */
   private List<SpeculatedTransaction> exploreWanted(
       Speculator scout, List<Transaction> group, Candidates candidates) {
@@ -148,10 +174,14 @@ public final class SpeculationPool {
       Speculator scout,
       List<Transaction> transactions,
       Function<List<Transaction>, List<SpeculatedTransaction>> explore) {
-    SpeculationPipeline ahead = new SpeculationPipeline(transactions, explore);
+    return started(scout, new SpeculationPipeline(transactions, explore));
+  }
+
+  /** The block's own thread takes a group too. */
+  private SpeculationPipeline started(Speculator scout, SpeculationPipeline ahead) {
     if (cores > 1) {
-      int fitting = scout.context().params().maxTransactions();
-      ahead.start(workers, workers.getMaximumPoolSize(), fitting);
+      int groups = ahead.groupsIn(scout.context().params().maxTransactions());
+      ahead.start(workers, Math.min(workers.getMaximumPoolSize(), groups - 1), groups);
     }
     return ahead;
   }

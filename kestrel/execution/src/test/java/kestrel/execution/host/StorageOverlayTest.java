@@ -30,8 +30,11 @@ class StorageOverlayTest {
       State parent = stateOf(pairs);
       ProofBuilder witness = new ProofBuilder(parent);
       witness.addPath(new byte[0]);
-      exercise(new StorageOverlay(parent, witness), pairs, seed);
-      exercise(new StorageOverlay(State.ofProof(parent.root(), witness.build())), pairs, seed);
+
+      exercise(new StorageOverlay(parent), pairs, seed, true);
+      exercise(new StorageOverlay(parent, witness), pairs, seed, false);
+      exercise(
+          new StorageOverlay(State.ofProof(parent.root(), witness.build())), pairs, seed, false);
     }
   }
 
@@ -99,13 +102,16 @@ class StorageOverlayTest {
   }
 
   private static void exercise(
-      StorageOverlay overlay, NavigableMap<byte[], byte[]> parent, int seed) {
+      StorageOverlay overlay, NavigableMap<byte[], byte[]> parent, int seed, boolean commitsAhead) {
     Random random = new Random(~seed);
     NavigableMap<byte[], byte[]> model = new TreeMap<>(parent);
     NavigableMap<byte[], byte[]> saved = new TreeMap<>(parent);
     int mark = 0;
     for (int step = random.nextInt(80); step > 0; step--) {
       byte[] key = key(random);
+      if (commitsAhead && step % 9 == 0) {
+        overlay.commitAhead();
+      }
       switch (random.nextInt(12)) {
         case 0 -> assertThat(overlay.get(key, FREE)).isEqualTo(model.get(key));
         case 1, 2 -> {

@@ -118,11 +118,12 @@ public final class BlockService {
 
   private void beginImport(Header header) {
     importing.execute(() -> {
+      List<Block> waiting = blocks.beginExecuting(header.hash());
       Block block = blocks.block(header.hash());
       if (block == null) {
         reasons.dropped(Drop.BLOCK_ORPHANED, header);
       } else {
-        judge(block);
+        judge(block, waiting);
       }
     });
   }
@@ -161,7 +162,7 @@ public final class BlockService {
     }
   }
 
-  private void judge(Block block) {
+  private void judge(Block block, List<Block> waiting) {
     Header header = block.header();
     if (store.hasState(header.hash())) {
       events.accept(new Event.Executed(header.hash(), true));
@@ -172,7 +173,7 @@ public final class BlockService {
       return;
     }
     long startedMillis = clock.timerMillis();
-    switch (importer.importQuickly(block)) {
+    switch (importer.importQuickly(block, waiting)) {
       case ImportResult.Executed(Verdict.Valid valid, _) -> {
         announce("Imported", block, clock.timerMillis() - startedMillis);
         events.accept(new Event.Executed(header.hash(), true, valid.transactionsFuel()));

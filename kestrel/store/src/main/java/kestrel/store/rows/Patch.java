@@ -59,6 +59,21 @@ final class Patch {
     }
   }
 
+  /** Notes the words that would change if these bytes were written at this place in the row. */
+  static void markDifferences(byte[] mask, Row row, int at, byte[] bytes) {
+    int start = row.start() + at;
+    for (int from = 0; from < bytes.length; ) {
+      int same =
+          Arrays.mismatch(
+              bytes, from, bytes.length, row.bytes(), start + from, start + bytes.length);
+      if (same < 0) {
+        return;
+      }
+      mark(mask, at + from + same, 1);
+      from = ((at + from + same) | 7) + 1 - at;
+    }
+  }
+
   static boolean isWorthIt(byte[] mask, int rowLength) {
     long bytes = 0;
     for (byte bits : mask) {

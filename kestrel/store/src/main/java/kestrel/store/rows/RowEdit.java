@@ -151,11 +151,7 @@ final class RowEdit {
       }
       if (each.value instanceof byte[] value) {
         int at = each.node.valueAt();
-        for (int i = 0; i < value.length; i++) {
-          if (value[i] != old.bytes()[at + i]) {
-            Patch.mark(marks, at + i - old.start(), 1);
-          }
-        }
+        Patch.markDifferences(marks, old, at - old.start(), value);
       }
     }
     mask = Patch.isWorthIt(marks, old.length()) ? marks : null;

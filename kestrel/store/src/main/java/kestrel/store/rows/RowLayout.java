@@ -2,10 +2,12 @@ package kestrel.store.rows;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import kestrel.crypto.Hash;
 import kestrel.store.rows.RowReader.Embedded;
 import kestrel.store.rows.RowReader.Linked;
@@ -27,14 +29,20 @@ final class RowLayout implements NodeSink {
   /** A longer value gets a row, so that it is not copied whenever a neighbour changes. */
   private static final int MAX_EMBEDDED_VALUE_BYTES = 512;
 
-  private final RowReader reader;
+  private record Run(int firstPlace, Row[] rows) {}
+
   private final RowCache cache;
   private final long serial;
   private final int rowBytes;
-  private final List<@Nullable Row> rows = new ArrayList<>();
-  private final LongStream.Builder replaced = LongStream.builder();
-  private final LongStream.Builder outdated = LongStream.builder();
-  private long addedBytes;
+
+  // Many threads add to these, and a lock would have them queue.
+  private final AtomicInteger nextPlace = new AtomicInteger();
+  private final LongAdder addedBytes = new LongAdder();
+  private final Queue<Run> added = new ConcurrentLinkedQueue<>();
+  private final Queue<long[]> replaced = new ConcurrentLinkedQueue<>();
+  private final Queue<long[]> outdated = new ConcurrentLinkedQueue<>();
+
+  private RowReader reader;
 
   RowLayout(RowReader reader, RowCache cache, long serial, int rowBytes) {
     this.reader = reader;
@@ -87,9 +95,52 @@ final class RowLayout implements NodeSink {
     return top == null ? NewRows.NO_ROW : link(top).id;
   }
 
-  synchronized NewRows finish() {
-    return new NewRows(
-        serial, rows, addedBytes, replaced.build().toArray(), outdated.build().toArray());
+  RowReader reader() {
+    return reader;
+  }
+
+  /**
+   * Makes the rows so far readable, for another part of the update. Gives the top to apply it to.
+   */
+  @Nullable Subtree goOnFrom(@Nullable Subtree top) {
+    long id = topRow(top);
+    reader = new RowReader(new RowSource.WithNew(reader.source(), finish()), reader.checked());
+    return top == null ? null : reader.new Linked(top.reference(), 0, top.referenceLength(), id);
+  }
+
+  /** A patch on a row of this same update would only add to what is written. */
+  boolean mayPatch(RowEdit edit) {
+    return edit.old.isPatched() || NewRows.serialOf(edit.oldId) != serial;
+  }
+
+  NewRows finish() {
+    @Nullable Row[] rows = new Row[nextPlace.get()];
+    for (Run run : added) {
+      System.arraycopy(run.rows, 0, rows, run.firstPlace, run.rows.length);
+    }
+    long bytes = addedBytes.sum();
+    for (long[] ids : replaced) {
+      for (long id : ids) {
+        if (NewRows.serialOf(id) == serial) {
+          bytes -= requireNonNull(rows[NewRows.placeOf(id)]).length();
+          rows[NewRows.placeOf(id)] = null;
+        }
+      }
+    }
+    return new NewRows(serial, Arrays.asList(rows), bytes, ofParent(replaced), ofParent(outdated));
+  }
+
+  private long[] ofParent(Queue<long[]> lists) {
+    long[] all = new long[lists.stream().mapToInt(ids -> ids.length).sum()];
+    int count = 0;
+    for (long[] ids : lists) {
+      for (long id : ids) {
+        if (id != NewRows.NO_ROW && NewRows.serialOf(id) != serial) {
+          all[count++] = id;
+        }
+      }
+    }
+    return Arrays.copyOf(all, count);
   }
 
   Linked link(Subtree subtree) {
@@ -111,53 +162,39 @@ final class RowLayout implements NodeSink {
    * first of their ids, which follow one another.
    */
   long succeed(List<RowEdit> edits, Row[] room) {
-    long[] bases = new long[room.length];
+    long[] olds = new long[room.length];
+    long[] unneeded = new long[2 * room.length];
+    long bytes = 0;
     for (int i = 0; i < room.length; i++) {
-      bases[i] = Patch.baseOf(edits.get(i).old);
-    }
-    long firstId = takeIds(edits, bases);
-    cache.reserve(firstId, edits, room);
-    synchronized (this) {
-      for (int i = 0; i < room.length; i++) {
-        rows.set(NewRows.placeOf(firstId) + i, room[i]);
-      }
-    }
-    return firstId;
-  }
-
-  /** For the moment each id stands for the old row, which is as long. */
-  private synchronized long takeIds(List<RowEdit> edits, long[] bases) {
-    long firstId = NewRows.id(serial, rows.size());
-    for (int i = 0; i < bases.length; i++) {
       RowEdit edit = edits.get(i);
-      add(edit.old);
-      if (edit.mask == null) {
-        replace(edit.oldId, bases[i]);
-      } else if (bases[i] != NewRows.NO_ROW) {
-        replace(edit.oldId, NewRows.NO_ROW);
-      } else {
-        outdated.add(edit.oldId);
-      }
+      boolean becomesABase = edit.mask != null && !edit.old.isPatched();
+      olds[i] = edit.oldId;
+      unneeded[2 * i] = becomesABase ? NewRows.NO_ROW : edit.oldId;
+      unneeded[2 * i + 1] = edit.mask == null ? Patch.baseOf(edit.old) : NewRows.NO_ROW;
+      bytes += edit.old.length();
     }
+    outdated.add(olds);
+    replaced.add(unneeded);
+    long firstId = add(room, bytes);
+    cache.reserve(firstId, edits, room);
     return firstId;
   }
 
-  private synchronized long add(Row row) {
-    rows.add(row);
-    addedBytes += row.length();
-    return NewRows.id(serial, rows.size() - 1);
+  private long add(Row row) {
+    return add(new Row[] {row}, row.length());
+  }
+
+  private long add(Row[] rows, long bytes) {
+    int first = nextPlace.getAndAdd(rows.length);
+    added.add(new Run(first, rows));
+    addedBytes.add(bytes);
+    // By way of the end, so that the last row's id is checked too.
+    return NewRows.id(serial, first + rows.length) - rows.length;
   }
 
   /** {@code base} goes with it, if it is a row. */
-  private synchronized void replace(long id, long base) {
-    if (NewRows.serialOf(id) == serial) {
-      rows.set(NewRows.placeOf(id), null);
-    } else {
-      replaced.add(id);
-      outdated.add(id);
-    }
-    if (base != NewRows.NO_ROW) {
-      replaced.add(base);
-    }
+  private void replace(long id, long base) {
+    replaced.add(new long[] {id, base});
+    outdated.add(new long[] {id});
   }
 }

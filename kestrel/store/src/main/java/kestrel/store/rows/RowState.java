@@ -2,9 +2,11 @@ package kestrel.store.rows;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import kestrel.crypto.Hash;
 import kestrel.trie.Changes;
 import kestrel.trie.State;
+import kestrel.trie.StateUpdate;
 import kestrel.trie.Subtree;
 import kestrel.trie.TrieUpdate;
 import org.jspecify.annotations.Nullable;
@@ -29,18 +31,41 @@ public record RowState(
 
   @Override
   public State apply(Changes changes) {
+    RowLayout layout = rows.layout(reader, rows.nextSerial());
+    return after(layout, rows.inParallel(changes.size(), () -> rewrite(top(), changes, layout)));
+  }
+
+  private @Nullable Subtree rewrite(@Nullable Subtree top, Changes changes, RowLayout layout) {
     // A rejection is confirmed on a checked state, which thus shares no shortcut with the
     // suspicion.
     boolean isPlain = reader.checked() || changes.hasGrafts() || changes.size() == 0;
-    RowLayout layout = rows.layout(reader, rows.nextSerial());
-    return after(
-        layout,
-        rows.inParallel(
-            changes.size(),
-            () ->
-                !isPlain && top() instanceof RowReader.Linked top
-                    ? new RowUpdate(rows, reader, layout, changes).apply(top)
-                    : TrieUpdate.apply(top(), changes, layout)));
+    return !isPlain && top instanceof RowReader.Linked linked
+        ? new RowUpdate(rows, layout.reader(), layout, changes).apply(linked)
+        : TrieUpdate.apply(top, changes, layout);
+  }
+
+  @Override
+  public StateUpdate beginUpdate() {
+    return new InParts();
+  }
+
+  /** The hashers take one part at a time. A row that a later part replaces is never written. */
+  private final class InParts implements StateUpdate {
+    private final RowLayout layout = rows.layout(reader, rows.nextSerial());
+    private Supplier<@Nullable Subtree> topSoFar = RowState.this::top;
+
+    @Override
+    public void add(Changes.Builder part) {
+      Subtree top = topSoFar.get();
+      topSoFar = rows.inBackground(() -> layout.goOnFrom(rewrite(top, part.build(), layout)));
+    }
+
+    @Override
+    public State finish(Changes.Builder last) {
+      Changes changes = last.build();
+      Subtree top = topSoFar.get();
+      return after(layout, rows.inParallel(changes.size(), () -> rewrite(top, changes, layout)));
+    }
   }
 
   /**

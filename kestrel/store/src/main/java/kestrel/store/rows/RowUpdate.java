@@ -118,7 +118,9 @@ final class RowUpdate {
       if (!edit.keepsShape()) {
         reshape(edit);
       } else if (edit.changes()) {
-        edit.weighPatch();
+        if (layout.mayPatch(edit)) {
+          edit.weighPatch();
+        }
         copied.add(edit);
         deepest = Math.max(deepest, edit.deepestLevel());
       }

@@ -1,0 +1,65 @@
+package kestrel.execution.speculation;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.BiFunction;
+import kestrel.crypto.Hash;
+import kestrel.execution.host.BlockContext;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * First trials of the blocks that wait behind the one being executed. Their parents have no state
+ * yet, so they run on an older one. That checks their signatures and fetches their rows, and most
+ * recordings still hold when their block's turn comes.
+ */
+final class Lookahead {
+  /** Nobody is waiting for these, so a group is as large as signatures gain from. */
+  private static final int GROUP = 128;
+
+  private final ThreadPoolExecutor workers;
+  private final BiFunction<BlockContext, Integer, Speculator> scouts;
+  private Map<Hash, SpeculationPipeline> begun = new HashMap<>();
+
+  Lookahead(ThreadPoolExecutor workers, BiFunction<BlockContext, Integer, Speculator> scouts) {
+    this.workers = workers;
+    this.scouts = scouts;
+  }
+
+  /**
+   * Moves on to a block and the chain that waits on it, and gives up all others.
+   *
+   * @return what had been begun for that block
+   */
+  synchronized @Nullable SpeculationPipeline advance(
+      BlockContext context, Block block, List<Block> waiting) {
+    Map<Hash, SpeculationPipeline> before = begun;
+    begun = new HashMap<>();
+    Header parent = block.header();
+    for (Block next : waiting) {
+      SpeculationPipeline trials = before.remove(next.hash());
+      BlockContext guessed = new BlockContext(context.genesis(), parent, context.state());
+      begun.put(next.hash(), trials != null ? trials : begin(guessed, next));
+      parent = next.header();
+    }
+    before.values().forEach(SpeculationPipeline::stop);
+    return before.get(block.hash());
+  }
+
+  private SpeculationPipeline begin(BlockContext guessed, Block block) {
+    List<Transaction> all = block.body().transactions();
+    Speculator scout = scouts.apply(guessed, all.size());
+    SpeculationPipeline trials =
+        new SpeculationPipeline(
+            all,
+            GROUP,
+            group -> scout.explore(group.stream().map(SpeculatedTransaction::untried).toList()));
+    int groups = trials.groupsIn(guessed.params().maxTransactions());
+    trials.start(workers, Math.min(workers.getMaximumPoolSize(), groups), groups);
+    return trials;
+  }
+}
