@@ -21,9 +21,10 @@ import type { ChainStore } from "../src/chain/store.js";
 import type { Consensus } from "../src/consensus/consensus.js";
 import { ifIntact, withChecksum } from "../src/disk.js";
 import { RoundsStore } from "../src/signing/rounds.js";
-import { SigningFolder, type FolderOptions } from "../src/signing/folder.js";
+import { SigningFolder } from "../src/signing/folder.js";
 import type { SigningLog } from "../src/signing/log.js";
 import { member } from "./testnet.js";
+import type { FolderOptions } from "../src/signing/mirrors.js";
 
 const { key } = member(0);
 const ballot = (kind: number, round: number, targetNumber = 1) => {
@@ -52,7 +53,10 @@ async function machine(context: TestContext) {
       act(logs.log(key));
       await logs.save();
     });
-  const copy = (from: string, to: string) => cpSync(join(from, "logs"), join(to, "logs"));
+  function copy(from: string, to: string): void {
+    rmSync(to, { recursive: true, force: true });
+    cpSync(from, to, { recursive: true });
+  }
   /** A process that prevotes in each of those rounds, and is killed. */
   const crash = (...rounds: number[]) =>
     run(async (logs) => {
@@ -89,6 +93,31 @@ test("after a kill, a backup takes its last vote from the mirror, whatever other
       restore();
       assert.deepEqual((await run(undefined, { keys })).toJSON(), latest.toJSON());
     }
+  }
+});
+
+test("after a kill, either of the log and its mirror has each key's own last votes", async (context) => {
+  const keys = [0, 1, 2, 3].map((index) => member(index).key);
+  for (const damaged of ["folder", "mirror"] as const) {
+    const { run, ...places } = await machine(context);
+    const signed: unknown[] = [];
+    const note = async ({ own }: SigningFolder) =>
+      void signed.push(own.map((log) => ({ ...log.toJSON(), trusted: false })));
+    await run(
+      async (logs) => {
+        logs.close = () => logs["lock"].close();
+        await logs.save();
+        for (const [index, log] of logs.own.entries()) {
+          log.record(ballot(PREVOTE, 9, index >> 1));
+          log.recordSlots([1 + index]);
+        }
+        await logs.save().then(() => note(logs));
+      },
+      { keys },
+    );
+    for (const file of bundleIn(places[damaged])) writeFileSync(file, "torn", { flag: "r+" });
+    assert.equal((await run(note, { keys })).trusted, damaged === "folder");
+    assert.deepEqual(signed[1], signed[0]);
   }
 });
 
@@ -339,7 +368,7 @@ test("the justifications outlast a save from a lower F, and a skip saves them", 
   function saveAt(change: number, number: number) {
     const tree = { finalized: { header: { number } } };
     const justifications = [change, number].map(justificationOf);
-    const node = { tree, rounds: { votes: () => [] }, position: { setId: 1, round: 1 } };
+    const node = { tree, rounds: { targets: () => [] }, position: { setId: 1, round: 1 } };
     return run((store) => store.save({ ...node, justifications } as unknown as Consensus));
   }
   assert.deepEqual(
@@ -360,11 +389,11 @@ test("the saved votes are those of the last save's two rounds, each once", async
   /** One process saves with so many of them held, for each count. Gives what the next one finds. */
   async function saving(...counts: number[]) {
     const store = await open();
+    const targets = [0, 1, 2, 3].map(() => ({ votes: new Map() }));
     for (const count of counts) {
       const tree = { finalized: { header: { number: 0 } }, standsFor() {} };
-      const rounds = {
-        votes: (round: number) => votes.slice(0, count).filter((it) => it.round === round),
-      };
+      votes.slice(0, count).forEach((vote, index) => targets[vote.round].votes.set(index, vote));
+      const rounds = { targets: (round: number) => [targets[round]] };
       await store.save({
         tree,
         rounds,

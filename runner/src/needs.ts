@@ -32,10 +32,11 @@ const ROWS: [RegExp, Partial<Needs>][] = [
   [/^kestrel\/execution\/|\/VectorsTest/, { cores: 4, seconds: 15 }],
 
   [/^checks\//, { seconds: 20, uses: ["programs"] }],
+  [/^checks\/spec\//, { cores: 1, seconds: 5, uses: [] }],
   [/^checks\/history\/(doctored|model)\./, { cores: 1, seconds: 120 }],
   [/^checks\/clients\/rivals\./, { seconds: 70 }],
   [/^checks\/bugs\/suite/, { seconds: 60, isSplit: true }],
-  [/^checks\/clients\/(libraries|mixed-network|quotes)\./, { cores: 3, seconds: 110 }],
+  [/^checks\/clients\/(libraries|mixed-network|quotes|rust)\./, { cores: 3, seconds: 110 }],
   [
     /^checks\/clients\/(guides|exposed-guides|pairs-guide|operator|commands)\./,
     { cores: 4, seconds: 130 },

@@ -4,10 +4,10 @@
  * not. Inputs may arrive during such a wait (F10), but only rules move F and the position.
  */
 
-import { sealHeader, type Header, type Key } from "../codec/block.js";
+import { sealHeader, type Key } from "../codec/block.js";
 import { passOf, PRECOMMIT, PREVOTE, PROPOSAL } from "../codec/votes.js";
 import type { UnsealedHeader } from "../codec/block.js";
-import type { Ballot, Beat, Heartbeat, Justification, Vote } from "../codec/votes.js";
+import type { Ballot } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
 import { beat } from "./beating.js";
 import type { Consensus, Duty } from "./consensus.js";
@@ -16,27 +16,8 @@ import { claim, clear, resume, tellRejoined } from "./returning.js";
 import { maySeal } from "./seals.js";
 import { comparePositions } from "./set.js";
 import type { TreeBlock } from "./tree.js";
+import type { Effect, Firing } from "./effects.js";
 
-export type Effect =
-  /** S3.2, with the vote that is about to be signed. */
-  | { type: "saveRounds"; ballot?: Ballot }
-  /** Steps 2 and 3 of S3.1. */
-  | { type: "saveLogs" }
-  /** F11. F moves only afterwards. */
-  | { type: "saveFinalized"; block: TreeBlock; justification: Justification }
-  | { type: "diverged"; rejected: TreeBlock; justification: Justification }
-  /** The caller sets `duty.built`, now or later. */
-  | { type: "build"; duty: Duty }
-  | { type: "sealed"; header: Header }
-  | { type: "voted"; vote: Vote }
-  | { type: "beat"; heartbeat: Heartbeat }
-  /** In place of the last three, when a signer holds the keys (G2, G9). */
-  | { type: "wishSeal"; key: Key; header: UnsealedHeader }
-  | { type: "wishVote"; keys: Key[]; ballot: Ballot }
-  | { type: "wishBeat"; key: Key; beat: Beat }
-  | { type: "rejoined" };
-
-export type Firing = Iterable<Effect>;
 type Cast = { signer: Signer; ballot: Ballot };
 type Rule = (node: Consensus) => Firing | undefined;
 
@@ -216,10 +197,9 @@ function wake(node: Consensus): Firing | undefined {
 
 function propose(node: Consensus): Firing | undefined {
   const { rounds, tree } = node;
-  const primary = voters(node, PROPOSAL).filter((signer) => {
-    const isPrimary = signer.key === node.set.primary(rounds.current);
-    return isPrimary && !hasPrevoted(node, signer) && !signer.passesAt(node.position);
-  });
+  const signer = node.signer(node.set.primary(rounds.current));
+  if (!signer || hasPrevoted(node, signer) || signer.passesAt(node.position)) return undefined;
+  const primary = voters(node, PROPOSAL, [signer]);
   if (primary.length === 0 || node.wakeTimer === undefined) return undefined;
   const estimate = rounds.estimate(rounds.current - 1);
   if (estimate === tree.finalized || !tree.isUsable(estimate)) return undefined;
@@ -243,10 +223,11 @@ function prevote(node: Consensus): Firing | undefined {
 function precommit(node: Consensus): Firing | undefined {
   const { rounds, tree } = node;
   const round = rounds.current;
-  const signers = voters(node, PRECOMMIT).filter((signer) => hasPrevoted(node, signer));
-  const ghost = signers.length > 0 ? rounds.ghost(round) : undefined;
+  const ghost = rounds.ghost(round);
   if (!ghost || !tree.isUsable(ghost) || !ghost.reaches(rounds.estimate(round - 1)))
     return undefined;
+  const signers = voters(node, PRECOMMIT).filter((signer) => hasPrevoted(node, signer));
+  if (signers.length === 0) return undefined;
   const isAdvancing = tree.finalized.header.number > node.heights.h1;
   const isDue =
     rounds.isCompletable(round) ||
@@ -265,13 +246,13 @@ function leave(node: Consensus): Firing | undefined {
   return FIRED;
 }
 
-function voters(node: Consensus, kind: number): Signer[] {
+function voters(node: Consensus, kind: number, among = node.signers): Signer[] {
   const { set, position, slot } = node;
   if (slot < 0) return [];
   const next = { ...position, kind };
-  const able = node.signers.filter((signer) => {
+  const able = among.filter((signer) => {
     const { key, voting, log } = signer;
-    return voting && set.has(key) && !signer.isListening(node) && log.allows(next);
+    return voting && log.allows(next) && set.has(key) && !signer.isListening(node);
   });
   return able.length > 0 && isOpen(node) ? able : [];
 }
