@@ -66,6 +66,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BlockImporterTest {
   private static final Key AUTHOR = SmallChain.MEMBER.key();
+  private static final KeyValue SOURCE = new KeyValue(Scribe.SOURCE, new byte[40]);
 
   private final BlockExecutor executor = new BlockExecutor(new ExecutionOptions(4, true));
   private Store store;
@@ -74,11 +75,11 @@ class BlockImporterTest {
 
   @BeforeEach
   void open(@TempDir Path folder) {
-    openWith(Scribe.program(), folder);
+    openWith(Scribe.program(), SOURCE, folder);
   }
 
   private void openWith(byte[] program, Path folder) {
-    openWith(program, new KeyValue(Scribe.SOURCE, new byte[40]), folder);
+    openWith(program, SOURCE, folder);
   }
 
   private void openWith(byte[] program, KeyValue pair, Path folder) {
