@@ -126,7 +126,7 @@ public final class BlockStore {
 
   public @Nullable Block block(Hash hash) {
     Header header = header(hash);
-    if (header == null) {
+    if (header == null || (header.number() > 0 && header.number() < forgottenBelow)) {
       return null;
     }
     boolean wasFinal = header.number() <= finalized().number();
@@ -385,8 +385,6 @@ public final class BlockStore {
         database.scan(
             DatabaseKeys.of(HASH_BY_NUMBER, forgottenBelow),
             DatabaseKeys.of(HASH_BY_NUMBER, number));
-    byte[] firstBody = DatabaseKeys.of(BODY, 0);
-    byte[] firstKeptBody = DatabaseKeys.of(BODY, number);
     forgottenBelow = number;
     database.writeDurably(batch -> {
       for (KeyValue record : hashes) {
@@ -396,10 +394,10 @@ public final class BlockStore {
           forget(batch, block);
         }
       }
-      batch.deleteRange(BULK, firstBody, firstKeptBody);
       batch.putNumber(OLDEST, number);
     });
-    database.reclaim(BULK, firstBody, firstKeptBody);
+    // Bodies go a file at a time. A deletion among the new ones would have all rewritten, and often.
+    database.reclaim(BULK, DatabaseKeys.of(BODY, 0), DatabaseKeys.of(BODY, number));
   }
 
   /**

@@ -265,7 +265,7 @@ public final class RocksDatabase implements AutoCloseable {
     });
   }
 
-  /** Frees at once the files that lie wholly in a range, which must already be durably deleted. */
+  /** Frees at once the files that lie wholly in a range, which nobody may read again. */
   public void reclaim(Table table, byte[] from, byte[] until) {
     run(() -> rocks.deleteFilesInRanges(handle(table), List.of(from, until), false));
   }

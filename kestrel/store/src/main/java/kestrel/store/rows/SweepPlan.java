@@ -16,7 +16,7 @@ final class SweepPlan {
   private static final long SPARE_BYTES = 1L << 30;
 
   /** A file this dead is cheap to rewrite, so it need not wait until room is short. */
-  private static final double CHEAP_DEAD_SHARE = 0.8;
+  private static final double CHEAP_DEAD_SHARE = 0.95;
 
   /** A merged file is this many times as large as the least update that gets a file. */
   private static final int MERGED_SIZE = 8;
