@@ -16,7 +16,7 @@ public final class Changes {
   }
 
   private static final Comparator<Change> BY_KEY =
-      Comparator.comparing(Change::key, State.KEY_ORDER);
+      (a, b) -> State.KEY_ORDER.compare(a.key, b.key);
 
   private final List<Change> sorted;
   private final boolean hasGrafts;

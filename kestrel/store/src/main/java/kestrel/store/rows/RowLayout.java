@@ -104,7 +104,8 @@ final class RowLayout implements NodeSink {
    */
   @Nullable Subtree goOnFrom(@Nullable Subtree top) {
     long id = topRow(top);
-    reader = new RowReader(new RowSource.WithNew(reader.source(), finish()), reader.checked());
+    NewRows soFar = new NewRows(serial, Arrays.asList(allRows()), 0, new long[0], new long[0]);
+    reader = new RowReader(new RowSource.WithNew(reader.source(), soFar), reader.checked());
     return top == null ? null : reader.new Linked(top.reference(), 0, top.referenceLength(), id);
   }
 
@@ -113,11 +114,16 @@ final class RowLayout implements NodeSink {
     return edit.old.isPatched() || NewRows.serialOf(edit.oldId) != serial;
   }
 
-  NewRows finish() {
+  private @Nullable Row[] allRows() {
     @Nullable Row[] rows = new Row[nextPlace.get()];
     for (Run run : added) {
       System.arraycopy(run.rows, 0, rows, run.firstPlace, run.rows.length);
     }
+    return rows;
+  }
+
+  NewRows finish() {
+    @Nullable Row[] rows = allRows();
     long bytes = addedBytes.sum();
     for (long[] ids : replaced) {
       for (long id : ids) {
