@@ -23,7 +23,7 @@ public final class RecentBlockCache implements StoredChain {
   private static final long LEAST_RECENT_BYTES = 2 << 20;
   private static final long WAITING_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 96, 64 << 20);
-  private static final int BLOCKS_LOOKED_AHEAD = Integer.getInteger("x.depth", 3);
+  private static final int BLOCKS_LOOKED_AHEAD = 3;
 
   /** A shorter answer is mostly the upper branches, which are in the cache. */
   private static final int MIN_SCAN_BYTES = 256 << 10;

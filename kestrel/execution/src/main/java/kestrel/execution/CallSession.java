@@ -22,8 +22,12 @@ public final class CallSession {
   private static final int MAX_DISPATCH_OUTPUT_BYTES = 4096;
 
   private static final int KEYS_PER_TRANSACTION = 3;
+
+  /** Each part hashes the upper branches again, which a smaller block would not win back. */
   private static final int LEAST_IN_PARTS = 512;
-  private static final int X = Integer.getInteger("x.part", 60);
+
+  /** The trie takes about as long for the rest as end does. */
+  private static final int FIRST_PART_PERCENT = 60;
 
   /** A call that has begun, with the storage's mark from before it. */
   private record Call(
@@ -58,7 +62,7 @@ public final class CallSession {
         new StorageOverlay(scout.state(), KEYS_PER_TRANSACTION * transactions),
         Detail.NOTHING,
         scout);
-    firstPart = transactions < LEAST_IN_PARTS || X == 0 ? 0 : transactions * X / 100;
+    firstPart = transactions < LEAST_IN_PARTS ? 0 : transactions * FIRST_PART_PERCENT / 100;
   }
 
   private CallSession(

@@ -15,8 +15,7 @@ public final class Changes {
     }
   }
 
-  private static final Comparator<Change> BY_KEY =
-      (a, b) -> State.KEY_ORDER.compare(a.key, b.key);
+  private static final Comparator<Change> BY_KEY = (a, b) -> State.KEY_ORDER.compare(a.key, b.key);
 
   private final List<Change> sorted;
   private final boolean hasGrafts;

@@ -37,7 +37,7 @@ public final class SpeculationPool {
   private static final int WORKERS_PER_CORE = 2;
 
   /** Looking ahead walks each key twice, and fewer cores are nearly full without it. */
-  private static final int LEAST_CORES_TO_LOOK_AHEAD = Integer.getInteger("x.cores", 6);
+  private static final int LEAST_CORES_TO_LOOK_AHEAD = 6;
 
   private static final int MAX_WORKERS = 32;
   private static final int QUEUED_TASKS = 1024;
@@ -60,11 +60,7 @@ public final class SpeculationPool {
     this.forecastBytes = forecastBytes;
     workers = pool("ahead", Math.min(WORKERS_PER_CORE * cores, MAX_WORKERS));
     lookahead =
-        new Lookahead(
-            pool(
-                "lookahead",
-                Integer.getInteger("x.threads", Math.clamp(cores - 1, 1, MAX_WORKERS))),
-            this::forBlock);
+        new Lookahead(pool("lookahead", Math.clamp(cores - 1, 1, MAX_WORKERS)), this::forBlock);
   }
 
   /** Nothing depends on work done ahead, so what does not fit the queue is dropped. */

@@ -396,7 +396,8 @@ public final class BlockStore {
       }
       batch.putNumber(OLDEST, number);
     });
-    // Bodies go a file at a time. A deletion among the new ones would have all rewritten, and often.
+    // Bodies go a file at a time. A deletion among the new ones would have all rewritten, and
+    // often.
     database.reclaim(BULK, DatabaseKeys.of(BODY, 0), DatabaseKeys.of(BODY, number));
   }
 
