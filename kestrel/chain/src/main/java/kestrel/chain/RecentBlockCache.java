@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.StoredChain;
+import kestrel.execution.speculation.SpeculationPool;
 import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
@@ -23,7 +24,6 @@ public final class RecentBlockCache implements StoredChain {
   private static final long LEAST_RECENT_BYTES = 2 << 20;
   private static final long WAITING_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 96, 64 << 20);
-  private static final int BLOCKS_LOOKED_AHEAD = 3;
 
   /** A shorter answer is mostly the upper branches, which are in the cache. */
   private static final int MIN_SCAN_BYTES = 256 << 10;
@@ -63,7 +63,7 @@ public final class RecentBlockCache implements StoredChain {
     if (waiting.remove(hash) instanceof Block block) {
       recent.add(block);
     }
-    return waiting.after(hash, BLOCKS_LOOKED_AHEAD);
+    return waiting.after(hash, SpeculationPool.BLOCKS_LOOKED_AHEAD);
   }
 
   public @Nullable Block block(Hash hash) {

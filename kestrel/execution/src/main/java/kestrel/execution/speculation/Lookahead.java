@@ -3,7 +3,7 @@ package kestrel.execution.speculation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import kestrel.crypto.Hash;
 import kestrel.execution.host.BlockContext;
@@ -21,33 +21,37 @@ final class Lookahead {
   /** Nobody is waiting for these, so a group is as large as signatures gain from. */
   private static final int GROUP = 128;
 
-  private final ThreadPoolExecutor workers;
+  /** With how many threads it tries what share of how many blocks. */
+  record Reach(int threads, int percent, int blocks) {}
+
+  private final Executor workers;
+  private final Reach reach;
   private final BiFunction<BlockContext, Integer, Speculator> scouts;
   private Map<Hash, SpeculationPipeline> begun = new HashMap<>();
 
-  Lookahead(ThreadPoolExecutor workers, BiFunction<BlockContext, Integer, Speculator> scouts) {
+  Lookahead(Executor workers, Reach reach, BiFunction<BlockContext, Integer, Speculator> scouts) {
     this.workers = workers;
+    this.reach = reach;
     this.scouts = scouts;
   }
 
-  /**
-   * Moves on to a block and the chain that waits on it, and gives up all others.
-   *
-   * @return what had been begun for that block
-   */
-  synchronized @Nullable SpeculationPipeline advance(
-      BlockContext context, Block block, List<Block> waiting) {
+  /** What has been begun for a block whose turn has come. */
+  synchronized @Nullable SpeculationPipeline take(Block block) {
+    return begun.remove(block.hash());
+  }
+
+  /** Begins on the chain that waits for a block, and gives up all others. */
+  synchronized void advance(BlockContext context, Block block, List<Block> waiting) {
     Map<Hash, SpeculationPipeline> before = begun;
     begun = new HashMap<>();
     Header parent = block.header();
-    for (Block next : waiting) {
+    for (Block next : waiting.subList(0, Math.min(waiting.size(), reach.blocks))) {
       SpeculationPipeline trials = before.remove(next.hash());
       BlockContext guessed = new BlockContext(context.genesis(), parent, context.state());
       begun.put(next.hash(), trials != null ? trials : begin(guessed, next));
       parent = next.header();
     }
     before.values().forEach(SpeculationPipeline::stop);
-    return before.get(block.hash());
   }
 
   private SpeculationPipeline begin(BlockContext guessed, Block block) {
@@ -58,8 +62,9 @@ final class Lookahead {
             all,
             GROUP,
             group -> scout.explore(group.stream().map(SpeculatedTransaction::untried).toList()));
-    int groups = trials.groupsIn(guessed.params().maxTransactions());
-    trials.start(workers, Math.min(workers.getMaximumPoolSize(), groups), groups);
+    int groups =
+        Math.ceilDiv(trials.groupsIn(guessed.params().maxTransactions()) * reach.percent, 100);
+    trials.start(workers, Math.min(reach.threads, groups), groups);
     return trials;
   }
 }

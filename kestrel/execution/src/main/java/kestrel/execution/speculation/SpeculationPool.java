@@ -36,8 +36,16 @@ public final class SpeculationPool {
   /** A worker spends part of its time waiting for the disk. */
   private static final int WORKERS_PER_CORE = 2;
 
-  /** Looking ahead walks each key twice, and fewer cores are nearly full without it. */
-  private static final int LEAST_CORES_TO_LOOK_AHEAD = 6;
+  /** How many of the blocks that wait it can use. */
+  public static final int BLOCKS_LOOKED_AHEAD = 3;
+
+  /**
+   * Looking ahead walks each key twice. So fewer cores than this do only as much of it as fills the
+   * gap between two blocks, and only once the present block's trials are under way.
+   */
+  private static final int MANY_CORES = 6;
+
+  private static final int FEW_CORES_PERCENT = 30;
 
   private static final int MAX_WORKERS = 32;
   private static final int QUEUED_TASKS = 1024;
@@ -59,8 +67,17 @@ public final class SpeculationPool {
     this.signatures = signatures;
     this.forecastBytes = forecastBytes;
     workers = pool("ahead", Math.min(WORKERS_PER_CORE * cores, MAX_WORKERS));
+    int others = Math.min(cores - 1, MAX_WORKERS);
     lookahead =
-        new Lookahead(pool("lookahead", Math.clamp(cores - 1, 1, MAX_WORKERS)), this::forBlock);
+        cores >= MANY_CORES
+            ? new Lookahead(
+                pool("lookahead", others),
+                new Lookahead.Reach(others, 100, BLOCKS_LOOKED_AHEAD),
+                this::forBlock)
+            : new Lookahead(
+                workers,
+                new Lookahead.Reach(others, FEW_CORES_PERCENT, Math.min(others, 1)),
+                this::forBlock);
   }
 
   /** Nothing depends on work done ahead, so what does not fit the queue is dropped. */
@@ -150,13 +167,12 @@ public final class SpeculationPool {
 
   /** The same for a block that may have waited, and behind which these others wait, in order. */
   public SpeculationPipeline aheadOfImporting(Speculator scout, Block block, List<Block> waiting) {
-    SpeculationPipeline early =
-        cores >= LEAST_CORES_TO_LOOK_AHEAD
-            ? lookahead.advance(scout.context(), block, waiting)
-            : null;
-    return early == null
-        ? aheadOfImporting(scout, block.body().transactions())
-        : started(scout, early.then(scout::exploreAgain));
+    SpeculationPipeline ahead =
+        lookahead.take(block) instanceof SpeculationPipeline early
+            ? started(scout, early.then(scout::exploreAgain))
+            : aheadOfImporting(scout, block.body().transactions());
+    lookahead.advance(scout.context(), block, waiting);
+    return ahead;
   }
 
   /** Spends nothing on candidates that the builder will pass over. */
