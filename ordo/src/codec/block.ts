@@ -16,6 +16,7 @@ export type Challenge = Hex;
 export const Challenge = scale.fixedHex(16);
 
 const hashesByBody = new WeakMap<Body, Hash[]>();
+const someHashesByBody = new WeakMap<Body, (Hash | undefined)[]>();
 
 export const ZERO_CHALLENGE: Challenge = scale.toHex(Buffer.alloc(16));
 export const ZERO_HASH: Hash = scale.toHex(Buffer.alloc(32));
@@ -145,7 +146,8 @@ export const Header: Codec<Header> = {
     const blank = preamble.parentHash === ZERO_HASH && preamble.bodyRoot === EMPTY_BODY_ROOT;
     ensure(preamble.number > 0 || blank, "genesis has a parent or a body");
     const bytes = Buffer.from(reader.source.subarray(start, reader.offset));
-    return { ...preamble, ...digest, bytes, hash: hashOf(bytes) };
+    // With a spread first, V8 gives each header a class of its own, and compiles its users again.
+    return { bytes, hash: hashOf(bytes), ...preamble, ...digest };
   },
   write: (header) => header.bytes,
 };
@@ -233,8 +235,20 @@ export function bodyRoot(body: Body, inherent?: Transaction): Hash {
 
 /** Several parts of the node need them. The body must not change afterwards. */
 export function hashesOf(body: Body): Hash[] {
-  if (!hashesByBody.has(body)) hashesByBody.set(body, body.map(hashOf));
+  if (!hashesByBody.has(body)) {
+    const known = someHashesByBody.get(body);
+    hashesByBody.set(
+      body,
+      body.map((transaction, index) => known?.[index] ?? hashOf(transaction)),
+    );
+  }
   return hashesByBody.get(body)!;
+}
+
+/** For a body that is put together from the pool. */
+export function noteHashes(body: Body, hashes: (Hash | undefined)[]): Body {
+  someHashesByBody.set(body, hashes);
+  return body;
 }
 
 export function withHashesOf(body: Body, copy: Body): Body {
