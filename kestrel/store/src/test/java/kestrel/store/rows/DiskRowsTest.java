@@ -130,10 +130,9 @@ class DiskRowsTest {
   @Test
   void filesAreMergedAndAJoinDeletesOnlyItsOwnUpdatesFromTheResult() throws IOException {
     for (long serial = 8; serial <= 10; serial++) {
-      NewRows more =
-          new NewRows(serial, added.rows().subList(0, 400), 240_000, new long[0], new long[0]);
+      NewRows more = new NewRows(serial, added.rows(), added.bytes(), new long[0], new long[0]);
       int kept = serial == 10 ? 3 : 150;
-      long[] dead = LongStream.range(NewRows.id(serial, kept), NewRows.id(serial, 400)).toArray();
+      long[] dead = LongStream.range(NewRows.id(serial, kept), NewRows.id(serial, ROWS)).toArray();
       database.write(batch -> disk.put(batch, more));
       database.write(batch -> disk.delete(batch, dead));
     }
