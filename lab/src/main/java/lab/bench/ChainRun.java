@@ -152,6 +152,10 @@ final class ChainRun {
       } else if (builds) {
         timeBuild(block, pace);
         courier.deliver(announcement);
+        if (System.nanoTime() > pace.nextDueNanos()) {
+          // The next block has been held back for the node's window, which is no part of importing.
+          pace = new Pace(MILLISECONDS.toNanos(intervalMillis));
+        }
       } else {
         timeImport(announcement, pace, pooled, pooledOwn);
         if (poolsNext) {
@@ -272,10 +276,16 @@ final class ChainRun {
     long openedNanos = Math.min(node.nanosAt(backupMillis(held)), pace.await());
     node.await("author in slot " + held.slot(), () -> peer.authored(held.slot()) != null);
     LabPeer.Authored own = requireNonNull(peer.authored(held.slot()));
-    built.add(Timings.millisBetween(openedNanos, own.heardNanos()));
-    shortBuilds += own.transactions() < blockSize ? 1 : 0;
     node.await("adopt " + own.header(), () -> peer.headNanos(own.header()) != null);
     JsonNode times = node.timesOf(own.header());
+    boolean isShort = own.transactions() < blockSize;
+    // A skip of its clock can look like overload. The node then halves its block, and waits (N13).
+    long halfSlotNanos =
+        node.nanosAt(params.slotStartMillis(held.slot()) + params.slotMillis() / 2);
+    boolean hasShed =
+        isShort && node.nanosAt(times.get("buildStarted").asLong() + 1) > halfSlotNanos;
+    built.add(Timings.millisBetween(hasShed ? halfSlotNanos : openedNanos, own.heardNanos()));
+    shortBuilds += isShort ? 1 : 0;
     builtOwn.add((double) (times.get("built").asLong() - times.get("buildStarted").asLong()));
   }
 }
