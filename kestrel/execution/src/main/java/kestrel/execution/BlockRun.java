@@ -37,7 +37,6 @@ final class BlockRun {
   private record Step(int storageMark, long transactionBytes, long fuelUsed) {}
 
   private static final int END_FUEL_PER_BYTE = 200;
-  private static final int USUAL_RECEIPT_BYTES = 192;
   private static final int FAILED_PROBATION = 1;
   private static final byte[] INHERENT_TAG = new ScaleWriter().ascii("TSRT").toBytes();
 
@@ -54,6 +53,10 @@ final class BlockRun {
   private final List<Transaction> transactions = new ArrayList<>();
   private final List<Receipt> receipts = new ArrayList<>();
   private final List<Step> steps = new ArrayList<>();
+
+  /** Each receipt is encoded as it comes, while its bytes are still in the core's cache. */
+  private ScaleWriter encodedReceipts = new ScaleWriter();
+
   private long transactionBytes;
   private long fuelUsed;
 
@@ -126,6 +129,7 @@ final class BlockRun {
     receipts.add(
         new Receipt(
             admission.note(), outcome, dispatch.output(), admit.fuelUsed(), dispatch.fuelUsed()));
+    encodedReceipts.put(receipts.getLast());
     session.included(transactions.size());
   }
 
@@ -139,6 +143,8 @@ final class BlockRun {
       for (List<?> list : List.of(transactions, receipts, steps)) {
         list.subList(count, list.size()).clear();
       }
+      encodedReceipts = new ScaleWriter();
+      receipts.forEach(encodedReceipts::put);
     }
   }
 
@@ -158,10 +164,11 @@ final class BlockRun {
   /** X2.1: if new code cannot run a block, the program is told, and ends this one again. */
   private CallResult callEnd() throws Rejection {
     ScaleWriter input =
-        new ScaleWriter(USUAL_RECEIPT_BYTES * (receipts.size() + 1))
+        new ScaleWriter()
             .raw(sharedInput)
             .u64(beginFuel)
-            .list(receipts, ScaleWriter::put);
+            .compact(receipts.size())
+            .raw(encodedReceipts);
     int mark = session.storage.mark();
     CallResult end = callEnd(session, input.toBytes());
     outlookOf(end);

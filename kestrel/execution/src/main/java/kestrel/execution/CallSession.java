@@ -54,15 +54,20 @@ public final class CallSession {
     this(program, signatures, storage, detail, null);
   }
 
-  /** On a scout's state, and with its help, for about so many transactions. */
-  public CallSession(Speculator scout, int transactions) {
+  /**
+   * On a scout's state, and with its help, for about so many transactions.
+   *
+   * @param inParts whether the trie may begin before the block ends, which takes more work in all
+   */
+  public CallSession(Speculator scout, int transactions, boolean inParts) {
     this(
         scout.program(),
         scout.signatures(),
         new StorageOverlay(scout.state(), KEYS_PER_TRANSACTION * transactions),
         Detail.NOTHING,
         scout);
-    firstPart = transactions < LEAST_IN_PARTS ? 0 : transactions * FIRST_PART_PERCENT / 100;
+    firstPart =
+        !inParts || transactions < LEAST_IN_PARTS ? 0 : transactions * FIRST_PART_PERCENT / 100;
   }
 
   private CallSession(

@@ -24,10 +24,12 @@ final class Lookahead {
   /** With how many threads it tries what share of how many blocks. */
   record Reach(int threads, int percent, int blocks) {}
 
+  record Begun(SpeculationPipeline trials, boolean isOnItsParent) {}
+
   private final Executor workers;
   private final Reach reach;
   private final BiFunction<BlockContext, Integer, Speculator> scouts;
-  private Map<Hash, SpeculationPipeline> begun = new HashMap<>();
+  private Map<Hash, Begun> begun = new HashMap<>();
 
   Lookahead(Executor workers, Reach reach, BiFunction<BlockContext, Integer, Speculator> scouts) {
     this.workers = workers;
@@ -36,22 +38,27 @@ final class Lookahead {
   }
 
   /** What has been begun for a block whose turn has come. */
-  synchronized @Nullable SpeculationPipeline take(Block block) {
+  synchronized @Nullable Begun take(Block block) {
     return begun.remove(block.hash());
+  }
+
+  /** Holds trials on the block's own parent, until its turn or until it is given up. */
+  synchronized void hold(Block block, SpeculationPipeline trials) {
+    begun.put(block.hash(), new Begun(trials, true));
   }
 
   /** Begins on the chain that waits for a block, and gives up all others. */
   synchronized void advance(BlockContext context, Block block, List<Block> waiting) {
-    Map<Hash, SpeculationPipeline> before = begun;
+    Map<Hash, Begun> before = begun;
     begun = new HashMap<>();
     Header parent = block.header();
     for (Block next : waiting.subList(0, Math.min(waiting.size(), reach.blocks))) {
-      SpeculationPipeline trials = before.remove(next.hash());
+      Begun earlier = before.remove(next.hash());
       BlockContext guessed = new BlockContext(context.genesis(), parent, context.state());
-      begun.put(next.hash(), trials != null ? trials : begin(guessed, next));
+      begun.put(next.hash(), earlier != null ? earlier : new Begun(begin(guessed, next), false));
       parent = next.header();
     }
-    before.values().forEach(SpeculationPipeline::stop);
+    before.values().forEach(unwanted -> unwanted.trials.stop());
   }
 
   private SpeculationPipeline begin(BlockContext guessed, Block block) {

@@ -82,10 +82,15 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
     return Math.min(groups.size(), Math.ceilDiv(count, groupSize));
   }
 
-  /** The workers stop after so many groups, and any others are tried as they are wanted. */
+  /**
+   * The workers stop after so many groups, and any others are tried as they are wanted. Waking a
+   * thread is slow, so they wake one another, and only while there is work.
+   */
   void start(Executor workers, int threads, int wanted) {
-    for (int i = threads; i > 0; i--) {
+    if (threads > 0 && unclaimed.get() < wanted) {
       workers.execute(() -> {
+        start(workers, threads / 2, wanted);
+        start(workers, (threads - 1) / 2, wanted);
         for (int group; (group = unclaimed.get()) < wanted; ) {
           tryIfUnclaimed(group);
         }

@@ -67,9 +67,9 @@ public final class SpeculationPool {
     this.signatures = signatures;
     this.forecastBytes = forecastBytes;
     workers = pool("ahead", Math.min(WORKERS_PER_CORE * cores, MAX_WORKERS));
-    int others = Math.min(cores - 1, MAX_WORKERS);
+    int others = Math.min(hasCoresToSpare() ? cores * 2 / 3 : cores - 1, MAX_WORKERS);
     lookahead =
-        cores >= MANY_CORES
+        hasCoresToSpare()
             ? new Lookahead(
                 pool("lookahead", others),
                 new Lookahead.Reach(others, 100, BLOCKS_LOOKED_AHEAD),
@@ -167,12 +167,29 @@ public final class SpeculationPool {
 
   /** The same for a block that may have waited, and behind which these others wait, in order. */
   public SpeculationPipeline aheadOfImporting(Speculator scout, Block block, List<Block> waiting) {
-    SpeculationPipeline ahead =
-        lookahead.take(block) instanceof SpeculationPipeline early
-            ? started(scout, early.then(scout::exploreAgain))
-            : aheadOfImporting(scout, block.body().transactions());
+    SpeculationPipeline ahead = onItsParent(scout, block);
     lookahead.advance(scout.context(), block, waiting);
     return ahead;
+  }
+
+  /** A block's parent has just got its root, and the block's own turn should come in a moment. */
+  public void expectNext(BlockContext context, Block block) {
+    lookahead.hold(block, onItsParent(forBlock(context, block.body().size()), block));
+  }
+
+  private SpeculationPipeline onItsParent(Speculator scout, Block block) {
+    Lookahead.Begun begun = lookahead.take(block);
+    if (begun == null) {
+      return aheadOfImporting(scout, block.body().transactions());
+    }
+    return begun.isOnItsParent()
+        ? begun.trials()
+        : started(scout, begun.trials().then(scout::exploreAgain));
+  }
+
+  /** Whether some cores are idle even while blocks wait. */
+  public boolean hasCoresToSpare() {
+    return cores >= MANY_CORES;
   }
 
   /** Spends nothing on candidates that the builder will pass over. */

@@ -47,7 +47,7 @@ class SpeculatorTest {
   @ValueSource(longs = {Scribe.FUEL_LIMIT, AMPLE_FUEL})
   void aCallWhoseRecordingHasGoneStaleSeesTheBlocksOwnWrites(long fuel) {
     CallRecording stale = requireNonNull(explore(1).getFirst().dispatch());
-    CallSession session = new CallSession(scout, 1);
+    CallSession session = new CallSession(scout, 1, false);
     session.storage.set(Scribe.SOURCE, new byte[7], FREE);
     long used = session.call(Entry.DISPATCH, 0, stale.input(), fuel, stale).fuelUsed();
     assertThat(session.storage.get(Scribe.COPY, FREE)).hasSize(2 + 7);
@@ -56,7 +56,7 @@ class SpeculatorTest {
 
   @Test
   void aWrongGuessOnTheBlocksOwnThreadIsNeverWritten() {
-    CallSession session = new CallSession(scout, 1);
+    CallSession session = new CallSession(scout, 1, false);
     session.call(Entry.DISPATCH, new byte[1], AMPLE_FUEL);
     assertThat(parent.batchSizes).containsExactly(2);
     assertThat(session.storage.get(Scribe.COPY, FREE)).hasSize(2 + 40);

@@ -74,6 +74,11 @@ public final class ScaleWriter {
     return this;
   }
 
+  /** What another has been given so far. */
+  public ScaleWriter raw(ScaleWriter other) {
+    return raw(other.buffer, 0, other.length);
+  }
+
   public ScaleWriter ascii(String text) {
     return raw(text.getBytes(US_ASCII));
   }
