@@ -21,6 +21,14 @@ public final class CallSession {
   /** X4: a longer output counts as an abort. */
   private static final int MAX_DISPATCH_OUTPUT_BYTES = 4096;
 
+  private static final int KEYS_PER_TRANSACTION = 3;
+
+  /** Each part hashes the upper branches again, which a smaller block would not win back. */
+  private static final int LEAST_IN_PARTS = 512;
+
+  /** The trie takes about as long for the rest as end does. */
+  private static final int FIRST_PART_PERCENT = 60;
+
   /** A call that has begun, with the storage's mark from before it. */
   private record Call(
       String entry,
@@ -38,19 +46,28 @@ public final class CallSession {
   private final @Nullable Speculator scout;
   private final List<CallTrace> calls = new ArrayList<>();
 
+  /** After how many transactions the trie begins, or 0 if it waits for the block's end. */
+  private int firstPart;
+
   public CallSession(
       Program program, SignatureJudge signatures, StorageOverlay storage, Detail detail) {
     this(program, signatures, storage, detail, null);
   }
 
-  /** On a scout's state, and with its help. */
-  public CallSession(Speculator scout) {
+  /**
+   * On a scout's state, and with its help, for about so many transactions.
+   *
+   * @param inParts whether the trie may begin before the block ends, which takes more work in all
+   */
+  public CallSession(Speculator scout, int transactions, boolean inParts) {
     this(
         scout.program(),
         scout.signatures(),
-        new StorageOverlay(scout.state()),
+        new StorageOverlay(scout.state(), KEYS_PER_TRANSACTION * transactions),
         Detail.NOTHING,
         scout);
+    firstPart =
+        !inParts || transactions < LEAST_IN_PARTS ? 0 : transactions * FIRST_PART_PERCENT / 100;
   }
 
   private CallSession(
@@ -64,6 +81,20 @@ public final class CallSession {
     this.signatures = signatures;
     this.storage = storage;
     this.detail = detail;
+  }
+
+  /** The block now has so many transactions. */
+  void included(int count) {
+    if (count == firstPart) {
+      storage.commitAhead();
+    }
+  }
+
+  /** The trie takes the rest of them while end runs. */
+  void beforeEnd() {
+    if (firstPart > 0) {
+      storage.commitAhead();
+    }
   }
 
   List<CallTrace> calls() {

@@ -15,6 +15,7 @@ import kestrel.crypto.Hash;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.host.ProgramCache;
 import kestrel.execution.host.SignatureCache;
+import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
 import kestrel.sandbox.SandboxThread;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,17 @@ public final class SpeculationPool {
   /** A worker spends part of its time waiting for the disk. */
   private static final int WORKERS_PER_CORE = 2;
 
+  /** How many of the blocks that wait it can use. */
+  public static final int BLOCKS_LOOKED_AHEAD = 3;
+
+  /**
+   * Looking ahead walks each key twice. So fewer cores than this do only as much of it as fills the
+   * gap between two blocks, and only once the present block's trials are under way.
+   */
+  private static final int MANY_CORES = 6;
+
+  private static final int FEW_CORES_PERCENT = 30;
+
   private static final int MAX_WORKERS = 32;
   private static final int QUEUED_TASKS = 1024;
 
@@ -43,6 +55,7 @@ public final class SpeculationPool {
   private final SignatureCache signatures;
   private final long forecastBytes;
   private final ThreadPoolExecutor workers;
+  private final Lookahead lookahead;
 
   /** For the pool's head. */
   private final AtomicReference<@Nullable Forecast> latest = new AtomicReference<>();
@@ -53,18 +66,33 @@ public final class SpeculationPool {
     this.programs = programs;
     this.signatures = signatures;
     this.forecastBytes = forecastBytes;
-    int count = Math.min(WORKERS_PER_CORE * cores, MAX_WORKERS);
-    // Nothing depends on work done ahead, so what does not fit the queue is dropped.
-    workers =
+    workers = pool("ahead", Math.min(WORKERS_PER_CORE * cores, MAX_WORKERS));
+    int others = Math.min(hasCoresToSpare() ? cores * 2 / 3 : cores - 1, MAX_WORKERS);
+    lookahead =
+        hasCoresToSpare()
+            ? new Lookahead(
+                pool("lookahead", others),
+                new Lookahead.Reach(others, 100, BLOCKS_LOOKED_AHEAD),
+                this::forBlock)
+            : new Lookahead(
+                workers,
+                new Lookahead.Reach(others, FEW_CORES_PERCENT, Math.min(others, 1)),
+                this::forBlock);
+  }
+
+  /** Nothing depends on work done ahead, so what does not fit the queue is dropped. */
+  private static ThreadPoolExecutor pool(String name, int threads) {
+    ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
-            count,
-            count,
+            threads,
+            threads,
             60,
             SECONDS,
             new ArrayBlockingQueue<>(QUEUED_TASKS),
-            SandboxThread.factory("ahead"),
+            SandboxThread.factory(name),
             new ThreadPoolExecutor.DiscardPolicy());
-    workers.allowCoreThreadTimeOut(true);
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   /** Its threads end by themselves when idle, and it may drop a task. */
@@ -137,6 +165,33 @@ public final class SpeculationPool {
     return ahead(scout, transactions, group -> explore(scout, group));
   }
 
+  /** The same for a block that may have waited, and behind which these others wait, in order. */
+  public SpeculationPipeline aheadOfImporting(Speculator scout, Block block, List<Block> waiting) {
+    SpeculationPipeline ahead = onItsParent(scout, block);
+    lookahead.advance(scout.context(), block, waiting);
+    return ahead;
+  }
+
+  /** A block's parent has just got its root, and the block's own turn should come in a moment. */
+  public void expectNext(BlockContext context, Block block) {
+    lookahead.hold(block, onItsParent(forBlock(context, block.body().size()), block));
+  }
+
+  private SpeculationPipeline onItsParent(Speculator scout, Block block) {
+    Lookahead.Begun begun = lookahead.take(block);
+    if (begun == null) {
+      return aheadOfImporting(scout, block.body().transactions());
+    }
+    return begun.isOnItsParent()
+        ? begun.trials()
+        : started(scout, begun.trials().then(scout::exploreAgain));
+  }
+
+  /** Whether some cores are idle even while blocks wait. */
+  public boolean hasCoresToSpare() {
+    return cores >= MANY_CORES;
+  }
+
   /** Spends nothing on candidates that the builder will pass over. */
   private List<SpeculatedTransaction> exploreWanted(
       Speculator scout, List<Transaction> group, Candidates candidates) {
@@ -154,10 +209,14 @@ public final class SpeculationPool {
       Speculator scout,
       List<Transaction> transactions,
       Function<List<Transaction>, List<SpeculatedTransaction>> explore) {
-    SpeculationPipeline ahead = new SpeculationPipeline(transactions, explore);
+    return started(scout, new SpeculationPipeline(transactions, explore));
+  }
+
+  /** The block's own thread takes a group too. */
+  private SpeculationPipeline started(Speculator scout, SpeculationPipeline ahead) {
     if (cores > 1) {
-      int fitting = scout.context().params().maxTransactions();
-      ahead.start(workers, workers.getMaximumPoolSize(), fitting);
+      int groups = ahead.groupsIn(scout.context().params().maxTransactions());
+      ahead.start(workers, Math.min(workers.getMaximumPoolSize(), groups - 1), groups);
     }
     return ahead;
   }

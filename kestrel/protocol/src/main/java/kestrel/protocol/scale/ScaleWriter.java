@@ -74,6 +74,11 @@ public final class ScaleWriter {
     return this;
   }
 
+  /** What another has been given so far. */
+  public ScaleWriter raw(ScaleWriter other) {
+    return raw(other.buffer, 0, other.length);
+  }
+
   public ScaleWriter ascii(String text) {
     return raw(text.getBytes(US_ASCII));
   }
@@ -121,8 +126,9 @@ public final class ScaleWriter {
     return length;
   }
 
+  /** A buffer that is just full is not copied, since writing more replaces it. */
   public byte[] toBytes() {
-    return Arrays.copyOf(buffer, length);
+    return length == buffer.length ? buffer : Arrays.copyOf(buffer, length);
   }
 
   private ScaleWriter littleEndian(long value, int width) {
