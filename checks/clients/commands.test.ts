@@ -1,7 +1,8 @@
 // The commands that outside scripts rely on: their flags, report fields and refusals.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { execFileSync } from "node:child_process";
+import { chmodSync, existsSync, mkdirSync, readFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { describe, test } from "node:test";
 import { claimPorts } from "./ports.js";
@@ -117,4 +118,15 @@ describe("commands", SIDE_BY_SIDE, () => {
       script.forEach(([, wanted], index) => assert.match(answers[index], wanted));
     });
   }
+});
+
+test("a new key goes where it was asked for, though that folder cannot be listed", () => {
+  const cwd = `${shell.folder}/unlisted`;
+  mkdirSync(cwd, 0o300);
+  const asUser =
+    process.getuid!() === 0 ? ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] : [];
+  const [program, ...words] = [...asUser, `${ROOT}bin/kestrel`, "validator", "new-account"];
+  execFileSync(program, [...words, "--account", "new.key"], { cwd });
+  chmodSync(cwd, 0o700);
+  assert.ok(existsSync(`${cwd}/new.key`));
 });

@@ -32,6 +32,7 @@ import lab.network.NodePlan;
 import lab.network.SignerPlan;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -54,13 +55,15 @@ public final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--kestrel",
       paramLabel = "N",
-      description = "Kestrel validators. Default: 4, or 0 with pairs.")
+      description = "Kestrel validators. Default: 4, or 0 with pairs.",
+      showDefaultValue = Visibility.NEVER)
   private int kestrels = UNSET;
 
   @Option(
       names = "--ordo",
       paramLabel = "N",
-      description = "Ordo validators. Default: 6, or 0 with pairs.")
+      description = "Ordo validators. Default: 6, or 0 with pairs.",
+      showDefaultValue = Visibility.NEVER)
   private int ordos = UNSET;
 
   @Option(

@@ -84,7 +84,10 @@ final class Errors {
   }
 
   static RpcError pruned() {
-    return new RpcError(4002, "pruned", "this node does not keep that block; ask an archive node");
+    return new RpcError(
+        4002,
+        "pruned",
+        "this node does not keep that block; ask an archive that was running by then");
   }
 
   static RpcError justificationPruned() {

@@ -241,7 +241,8 @@ final class SyncLinks implements SyncPeers {
     }
     dialMore();
     if (links.isEmpty() && second % SECONDS_BETWEEN_WARNINGS == 0) {
-      log.warn("No peer is connected. Check network.boot_nodes.");
+      log.warn(
+          "No peer is connected. Check that network.boot_nodes are up, and take callers that they have not pinned.");
     }
     notifyAll();
   }

@@ -45,7 +45,7 @@ final class RemoteClaims {
     STARTED
   }
 
-  private record Move(List<Header> blocks, Position mark) {}
+  private record Move(List<Header> blocks, Position mark, boolean isBacklog) {}
 
   private final KeyHolder.Parts parts;
   private final SignerSession session;
@@ -152,10 +152,10 @@ final class RemoteClaims {
   void noteFinalized(List<Header> blocks, Position mark) {
     if (state == State.AWAITING_TERMS || state == State.STARTED) {
       blocks.forEach(this::isAnswered);
-      moves.add(new Move(blocks, mark));
+      moves.add(new Move(blocks, mark, false));
       settleMoves();
     } else {
-      addToBacklog(new Move(blocks, mark));
+      addToBacklog(new Move(blocks, mark, false));
     }
   }
 
@@ -165,7 +165,7 @@ final class RemoteClaims {
       int candidates = candidatesOf(block).size();
       if (candidates > 0 && backlogCandidates < BACKLOG_CANDIDATES) {
         backlogCandidates += candidates;
-        moves.add(new Move(List.of(block), move.mark));
+        moves.add(new Move(List.of(block), move.mark, true));
       }
     }
   }
@@ -176,7 +176,8 @@ final class RemoteClaims {
         && move.blocks.stream().allMatch(this::isAnswered)) {
       moves.remove();
       keys.forEach((key, shared) -> {
-        if (shared.noteFinalized(move.blocks, move.mark, parts.clock().timerMillis())) {
+        if (shared.noteFinalized(
+            move.blocks, move.mark, move.isBacklog, parts.clock().timerMillis())) {
           tellOvertaken(key, shared);
         }
       });

@@ -93,7 +93,8 @@ public final class SharedValidator extends LocalValidator {
    * S14 and S15, once the signer has read the blocks by which F has moved. Says whether they count
    * a claim that the log does not know.
    */
-  public boolean noteFinalized(List<Header> blocks, Position mark, long timerMillis) {
+  public boolean noteFinalized(
+      List<Header> blocks, Position mark, boolean isBacklog, long timerMillis) {
     List<Claim> counted =
         blocks.stream().flatMap(block -> claimant.secret.countedBy(block).stream()).toList();
     Claim greatest =
@@ -104,7 +105,9 @@ public final class SharedValidator extends LocalValidator {
     if (greatest != null) {
       overtaker = greatest;
       isOvertaken = true;
-      claimant.noteOvertaken();
+      if (!isBacklog) {
+        claimant.noteOvertaken();
+      }
       silence(timerMillis);
     }
     claimant.noteFinalized(claimant.counted.settle(counted), mark);
