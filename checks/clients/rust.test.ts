@@ -7,7 +7,7 @@ import { u8aToHex } from "@polkadot/util";
 import { Network } from "./network.js";
 import { connect, sendUntilFinal } from "./payments.js";
 import { type Hex, program, ROOT } from "./repository.js";
-import { eventually } from "./shell.js";
+import { eventually, Shell } from "./shell.js";
 import { account, person, soleCouncillor } from "./wallet.js";
 
 const NOTICE = 12;
@@ -58,5 +58,11 @@ test("the Rust template is enacted on both clients, pays, and is replaced", { sk
   assert.equal(nonce.toNumber(), 1);
   const fee = SUM - data.free.toBigInt();
   assert.ok(fee > 0n && fee < SUM / 1000n, "an overdraft costs only its fee");
+
+  const shell = Shell.temporary();
+  shell.write("alice.key", alice.seed);
+  const approve = `kestrel council approve --account alice.key --rpc 127.0.0.1:${network.nodes[0].port}`;
+  const said = await shell.succeeds(approve, `${ROOT}runtime/build/tessera-v3.wasm`);
+  assert.match(said, /does not say whether it succeeded/);
   await upgradeTo(program(3), 3);
 });

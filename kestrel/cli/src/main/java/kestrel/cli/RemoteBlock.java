@@ -80,10 +80,10 @@ record RemoteBlock(RunningNode node, String hash, long number, @Nullable Hash st
     return reply.at("/error/code").asInt(0) == PRUNED;
   }
 
-  /** Those of every page. */
+  /** Those of every page. Another program than the shipped one may write none. */
   List<ProgramEvent> events() throws InterruptedException {
     List<ProgramEvent> events =
-        new ArrayList<>(ProgramEvent.decodeAll(read(StorageItem.EVENTS.key()).orElseThrow()));
+        new ArrayList<>(read(StorageItem.EVENTS.key()).map(ProgramEvent::decodeAll).orElse(List.of()));
     long pages = read(StorageItem.EVENT_PAGES, ScaleReader::u32).orElse(0L);
     for (long page = 1; page <= pages; page++) {
       events.addAll(ProgramEvent.decodeAll(read(StorageItem.moreEvents(page)).orElseThrow()));

@@ -192,6 +192,9 @@ final class Submission {
 
   private static void report(Outcome outcome, Path file) {
     switch (outcome) {
+      case Included(long number, _, List<ProgramEvent> events) when events.isEmpty() ->
+          System.out.println(
+              "Final, in block " + number + ". This program does not say whether it succeeded.");
       case Included(long number, int index, List<ProgramEvent> events) -> {
         for (ProgramEvent event : events) {
           if (event.transaction() == index && event.kind() == ProgramEvent.Kind.EXTRINSIC_FAILED) {
