@@ -126,7 +126,9 @@ test("a new key goes where it was asked for, though that folder cannot be listed
   const asUser =
     process.getuid!() === 0 ? ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] : [];
   const [program, ...words] = [...asUser, `${ROOT}bin/kestrel`, "validator", "new-account"];
-  execFileSync(program, [...words, "--account", "new.key"], { cwd });
+  shell.write("password", "a long enough password");
+  const flags = ["--account", "new.key", "--password-file", `${shell.folder}/password`];
+  execFileSync(program, [...words, ...flags], { cwd });
   chmodSync(cwd, 0o700);
   assert.ok(existsSync(`${cwd}/new.key`));
 });
