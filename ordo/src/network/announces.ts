@@ -24,7 +24,7 @@ import type { Sync } from "./sync.js";
 import type { TransactionGossip } from "./transactions.js";
 
 const REMEMBERED_ANNOUNCES = 16;
-const AUTHOR_PEERS = 8;
+const AUTHOR_PEERS = 16;
 
 const checkInput = Buffer.alloc(64);
 

@@ -74,7 +74,7 @@ export class Arrivals {
 
   /** Another origin has it too. Being first with a transaction must be no way to bury it in junk. */
   hasten(id: string, origin: string): void {
-    const item = this.waiting.get(id);
+    const item = this.weight > this.capacity / 256 && this.waiting.get(id);
     if (!item) return;
     const { weight = 0 } = this.queues.get(bySize(origin, item)) ?? {};
     if (item.queue!.weight > 2 * weight + this.capacity / 256) this.enqueue(item, origin);

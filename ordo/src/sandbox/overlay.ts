@@ -23,6 +23,10 @@ type Place = Address | Nibbles;
 type Path = { key: Nibbles; nodes: Node[]; holder: Node | undefined };
 
 const KEPT_PATHS = 4;
+/** Stands for that of a written key with no toll for its depth, which has nothing left to pay. */
+const PAID: Path = { key: "", nodes: [], holder: undefined };
+/** Looking at so many keys costs less than keeping those of a full block in order. */
+const MAX_SEARCHED_KEYS = 2 ** 16;
 
 function placeOf({ key, nodes }: Path, index: number): Place {
   if (nodes[index].address) return nodes[index].address;
@@ -38,8 +42,11 @@ export class Overlay {
   private readonly rewritten = new Set<Place>();
   /** The same in the order they came. The journal says how many there were before each write. */
   private readonly places: Place[] = [];
-  /** The keys that `writes` sets, in order, once a program has asked for a next key. */
+  /** The keys that `writes` sets, in order, once a program has often asked for a next key. */
   private present?: btree.default<Nibbles>;
+  private searchedKeys = 0;
+  /** The keys that have been written, and pay a toll for their depth. */
+  private deep?: Set<Nibbles>;
   /** A call uses a few keys several times each. */
   private readonly paths: Path[] = [];
   private walks = 0;
@@ -55,6 +62,7 @@ export class Overlay {
 
   private pathTo(key: Nibbles): Path {
     for (const path of this.paths) if (path.key === key) return path;
+    if (this.writes.has(key) && !this.deep?.has(key)) return PAID;
     const nodes: Node[] = [];
     const holder = this.parent.find(key, (node) => nodes.push(node));
     return (this.paths[this.walks++ % KEPT_PATHS] = { key, nodes, holder });
@@ -62,6 +70,7 @@ export class Overlay {
 
   write(key: Nibbles, value: Buffer | null): void {
     const path = this.pathTo(key);
+    if (path.nodes.length > toll.freeNodes) (this.deep ??= new Set()).add(key);
     this.journal.push({ key, before: this.writes.get(key), places: this.places.length });
     for (let index = this.countRewritten(path); index < path.nodes.length; index++) {
       const place = placeOf(path, index);
@@ -117,6 +126,13 @@ export class Overlay {
   }
 
   firstSetAfter(after: Nibbles): Nibbles | undefined {
+    if ((this.searchedKeys += this.writes.size) < MAX_SEARCHED_KEYS) {
+      let first: Nibbles | undefined;
+      for (const [key, value] of this.writes) {
+        if (value && key > after && (first === undefined || key < first)) first = key;
+      }
+      return first;
+    }
     if (!this.present) {
       this.present = new btree.default<Nibbles>();
       for (const [key, value] of this.writes) if (value) this.present.set(key, undefined);

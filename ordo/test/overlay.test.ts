@@ -1,0 +1,36 @@
+/** The overlay's shortcuts, and the walk that stores its writes, change no answer. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { blake2b } from "../src/crypto.js";
+import { Overlay } from "../src/sandbox/overlay.js";
+import { finish } from "../src/steps.js";
+import { Edit, trieInMemory } from "../src/trie/edit.js";
+
+let draws = 0;
+const below = (bound: number) => blake2b(Buffer.from(`${draws++}`)).readUInt32LE() % bound;
+/** They branch off one long path, so that many pay a toll. */
+const anyKey = () => "00".repeat(below(30)) + ["", "01", "10", "1f", "f0aa"][below(5)];
+const anyValue = () => Buffer.alloc(below(40), below(256));
+
+test("tolls, next keys and roots are those of the plain rules, through writes and undoing", () => {
+  for (let round = 0; round < 8; round++) {
+    const pairs = new Map(Array.from({ length: 15 * round }, () => [anyKey(), anyValue()]));
+    const parent = trieInMemory(pairs);
+    const state = new Overlay(parent);
+    for (let step = 0; step < 1500; step++) {
+      if (below(10) === 0) state.undoTo(Math.max(state.checkpoint() - below(8), 0));
+      else state.write(anyKey(), below(3) === 0 ? null : anyValue());
+
+      const key = anyKey();
+      assert.equal(state.depthToll(key), new Overlay(parent).depthToll(key));
+      const set = [...state.writes.keys()].filter((it) => state.writes.get(it) && it > key);
+      assert.equal(state.firstSetAfter(key), set.sort().at(0));
+      if (step > 50 && step % 50 > 0) continue;
+      const left = [...new Map([...pairs, ...state.writes])].filter(([, value]) => value);
+      const { root } = finish(new Edit(parent).applying(state.writes));
+      assert.equal(root, trieInMemory(new Map(left)).root);
+    }
+    assert.ok(state["present"], "it came to keep the keys in order");
+  }
+});
