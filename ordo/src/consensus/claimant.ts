@@ -141,7 +141,7 @@ export abstract class Claimant {
   }
 
   /** S15's first case, and S14's claim anchor. */
-  takeMove({ mark, counted }: Move): void {
+  takeMove({ mark, counted, isBacklog }: Move): void {
     const { signer } = this;
     const { log } = signer;
     const claims = this.ownAmong(counted);
@@ -150,7 +150,8 @@ export abstract class Claimant {
       (it) => this.isForeign(it) && log.exceedsTerm(it) && !log.knows(it),
     );
     if (unknown.length === 0) return;
-    this.isReplaced = signer.wasAdmitted;
+    // G13.1: a key that learns of it only at a start is like one that has restarted.
+    if (!isBacklog) this.isReplaced = signer.wasAdmitted;
     this.noteOvertaken(unknown.sort(compareClaims).at(-1)!);
     signer.doubt();
   }

@@ -18,6 +18,7 @@ export type Reader = (header: Header, candidates: Challenge[]) => Counted[] | un
 export interface Move {
   readonly mark: Position;
   readonly counted: Counted[];
+  readonly isBacklog: boolean;
 }
 
 /** Whether a block of that number would count the claim. */
@@ -45,7 +46,7 @@ export class Counting {
   /** What F's chain counts, up to the last move that has been read. */
   private final: Counted[] = [];
   /** Oldest first. They keep their headers, since F forgets its ancestors. */
-  private readonly unread: { block: TreeBlock; headers: Header[]; mark: Position }[] = [];
+  private readonly unread: ({ block: TreeBlock; headers: Header[] } & Omit<Move, "counted">)[] = [];
 
   /** It reads only the blocks above `finalized`. */
   constructor(
@@ -81,29 +82,29 @@ export class Counting {
   noteBacklog(headers: Header[], mark: Position): void {
     if (headers.length === 0) return;
     this.byChain.delete(this.finalized);
-    this.ask(headers, mark);
+    this.ask(headers, mark, true);
   }
 
   get unreadHeaders(): Header[] {
     return this.unread.flatMap(({ headers }) => headers);
   }
 
-  private ask(headers: Header[], mark: Position): void {
+  private ask(headers: Header[], mark: Position, isBacklog = false): void {
     for (const header of headers) this.ofBlock(header);
-    this.unread.push({ block: this.finalized, headers, mark });
+    this.unread.push({ block: this.finalized, headers, mark, isBacklog });
   }
 
   /** The moves that have now been read, in their order. */
   *takeMoves(): Generator<Move> {
     while (this.unread.length > 0) {
-      const [{ block, headers, mark }] = this.unread;
+      const [{ block, headers, ...move }] = this.unread;
       const answers = headers.map((header) => this.ofBlock(header));
       if (!answers.every((answer) => !!answer)) return;
       this.unread.shift();
       const counted = answers.flat();
       this.final = withNew(this.final, counted);
       this.byChain.set(block, this.final);
-      yield { mark, counted };
+      yield { ...move, counted };
     }
   }
 
