@@ -3,7 +3,7 @@ package kestrel.execution.speculation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.BiFunction;
 import kestrel.crypto.Hash;
 import kestrel.execution.host.BlockContext;
@@ -21,19 +21,14 @@ final class Lookahead {
   /** Nobody is waiting for these, so a group is as large as signatures gain from. */
   private static final int GROUP = 128;
 
-  /** With how many threads it tries what share of how many blocks. */
-  record Reach(int threads, int percent, int blocks) {}
-
   record Begun(SpeculationPipeline trials, boolean isOnItsParent) {}
 
-  private final Executor workers;
-  private final Reach reach;
+  private final ThreadPoolExecutor workers;
   private final BiFunction<BlockContext, Integer, Speculator> scouts;
   private Map<Hash, Begun> begun = new HashMap<>();
 
-  Lookahead(Executor workers, Reach reach, BiFunction<BlockContext, Integer, Speculator> scouts) {
+  Lookahead(ThreadPoolExecutor workers, BiFunction<BlockContext, Integer, Speculator> scouts) {
     this.workers = workers;
-    this.reach = reach;
     this.scouts = scouts;
   }
 
@@ -52,7 +47,7 @@ final class Lookahead {
     Map<Hash, Begun> before = begun;
     begun = new HashMap<>();
     Header parent = block.header();
-    for (Block next : waiting.subList(0, Math.min(waiting.size(), reach.blocks))) {
+    for (Block next : waiting) {
       Begun earlier = before.remove(next.hash());
       BlockContext guessed = new BlockContext(context.genesis(), parent, context.state());
       begun.put(next.hash(), earlier != null ? earlier : new Begun(begin(guessed, next), false));
@@ -69,9 +64,8 @@ final class Lookahead {
             all,
             GROUP,
             group -> scout.explore(group.stream().map(SpeculatedTransaction::untried).toList()));
-    int groups =
-        Math.ceilDiv(trials.groupsIn(guessed.params().maxTransactions()) * reach.percent, 100);
-    trials.start(workers, Math.min(reach.threads, groups), groups);
+    int groups = trials.groupsIn(guessed.params().maxTransactions());
+    trials.start(workers, Math.min(workers.getMaximumPoolSize(), groups), groups);
     return trials;
   }
 }

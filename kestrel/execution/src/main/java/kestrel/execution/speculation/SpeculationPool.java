@@ -39,13 +39,8 @@ public final class SpeculationPool {
   /** How many of the blocks that wait it can use. */
   public static final int BLOCKS_LOOKED_AHEAD = 3;
 
-  /**
-   * Looking ahead walks each key twice. So fewer cores than this do only as much of it as fills the
-   * gap between two blocks, and only once the present block's trials are under way.
-   */
+  /** Looking ahead walks each key twice, and fewer cores are nearly full without it. */
   private static final int MANY_CORES = 6;
-
-  private static final int FEW_CORES_PERCENT = 30;
 
   private static final int MAX_WORKERS = 32;
   private static final int QUEUED_TASKS = 1024;
@@ -67,17 +62,10 @@ public final class SpeculationPool {
     this.signatures = signatures;
     this.forecastBytes = forecastBytes;
     workers = pool("ahead", Math.min(WORKERS_PER_CORE * cores, MAX_WORKERS));
-    int others = Math.min(hasCoresToSpare() ? cores * 2 / 3 : cores - 1, MAX_WORKERS);
+    // A third of the cores are left for the block whose turn it is.
     lookahead =
-        hasCoresToSpare()
-            ? new Lookahead(
-                pool("lookahead", others),
-                new Lookahead.Reach(others, 100, BLOCKS_LOOKED_AHEAD),
-                this::forBlock)
-            : new Lookahead(
-                workers,
-                new Lookahead.Reach(others, FEW_CORES_PERCENT, Math.min(others, 1)),
-                this::forBlock);
+        new Lookahead(
+            pool("lookahead", Math.clamp(cores * 2L / 3, 1, MAX_WORKERS)), this::forBlock);
   }
 
   /** Nothing depends on work done ahead, so what does not fit the queue is dropped. */
@@ -168,7 +156,7 @@ public final class SpeculationPool {
   /** The same for a block that may have waited, and behind which these others wait, in order. */
   public SpeculationPipeline aheadOfImporting(Speculator scout, Block block, List<Block> waiting) {
     SpeculationPipeline ahead = onItsParent(scout, block);
-    lookahead.advance(scout.context(), block, waiting);
+    lookahead.advance(scout.context(), block, hasCoresToSpare() ? waiting : List.of());
     return ahead;
   }
 
