@@ -45,7 +45,7 @@ The walks are half of a trial, and would have stayed. H5's toll is now 0.3 µs o
 ## The real node
 
 One run of `bin/lab bench import --accounts 10000000 --blocks 520 --paced 36 --interval-millis 500 --fork-depth 1 --costly 1 --program-of 25bae47e`, at about d3172ab0, with the lanes on, a profiler attached, and one core for the lab.
-It includes the store's gains. The old node's run was made earlier, and not in turn with it, so [the results](../docs/results/import.md) are the better comparison.
+It includes the store's gains. The old node's run was made earlier, and not in turn with it, so [the results](earlier-import-results.md) are the better comparison.
 
 | | 25bae47e | Now |
 |---|---|---|

@@ -13,7 +13,7 @@ It now draws 4,096 at a time, under one taking of the lock (`770af9f`). A block 
 largest block, where they had been sized for 2,000 transactions: the block's reads, the pool's recordings, and the decoded blocks. The last held 2 MiB, so a larger
 block was decoded again for each part of the node that wanted it. We did not measure these four changes apart.
 
-On a fresh machine the rate went from 4,430–5,040 to 5,740–7,330 a second ([the runs](../docs/results/import.md#since-stake-default-settings-a-wrong-root-and-8000-transactions-a-second)). That still misses 8,000.
+On a fresh machine the rate went from 4,430–5,040 to 5,740–7,330 a second ([the runs](earlier-import-results.md#since-stake-default-settings-a-wrong-root-and-8000-transactions-a-second)). That still misses 8,000.
 
 | The build thread afterwards, of 203 samples on a busy machine | |
 |---|---|

@@ -3,7 +3,7 @@
 **Problem.** With 500 indexers fetching each block, everyone else's reads waited for hundreds of milliseconds. All requests shared one queue, each fetch encoded the
 block again, and one thread did all the writing, with a system call for each answer. A client with 16 MiB unread was dropped, though it was only slow.
 
-**Choice.** Four changes, [measured together](../docs/results/serving.md) and not one by one:
+**Choice.** Four changes, [measured together](earlier-import-results.md#serving-500-indexers) and not one by one:
 
 - **Encode once.** Blocks and large values are kept as JSON, and each client gets its own envelope around the same bytes. The cache goes by recency alone, since the block that
   everyone is about to ask for has never been asked for.

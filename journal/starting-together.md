@@ -25,6 +25,6 @@ So the slack had always been thin, and three fifths of a starting node's work wa
 
 The failed seeds then passed: `crash-loop` in 9.9 and 10.5 s, and `long-stall` in 38 s against 60. That is still not much slack on 8 cores.
 
-**What it costs.** In [one long import run](../docs/results/import.md) against the three before, the medians and catching up did not move. Code that has just become hot is slower for longer: the first block after
+**What it costs.** In [one long import run](earlier-import-results.md) against the three before, the medians and catching up did not move. Code that has just become hot is slower for longer: the first block after
 a restart took 575 ms against 485 and 505, the first after an upgrade 340 against 117 and 234, and a first block of loops 623 against 90 and 118. That run's last part also shared the VM with a simulation.
 We would rather have finality back sooner.

@@ -39,7 +39,7 @@ Subtree rows halve the reads and write 75% more row bytes. We take that trade be
 for its reads, which a profile put at about 45 µs of CPU each, and its writes go behind.
 
 **Measured again** (f34089c), on a quiet VM with memory scaled down, the gap is smaller: 4.9 to 5.2 blocks a second
-against 4.2 to 4.4. See [the table](../docs/results/import.md#two-layouts). By then rows had moved to [files](row-files.md),
+against 4.2 to 4.4. See [the table](earlier-import-results.md#two-layouts). By then rows had moved to [files](row-files.md),
 and the cache below had been replaced.
 
 **Costs.**

@@ -51,4 +51,4 @@ Catching up on 12,000 blocks of five transactions was bound by the consensus thr
 The walk over all bodiless headers is still there.
 
 In a join of 0.8 GB, the servers spent 5 s on AES-GCM in plain Java, since only C2 uses the processor's instructions, and the joining node 2 s of its 33 on hashing proofs, and 10.5 on compiling.
-The first has a flag now (400 MB took 0.8 s with it, and 2.7 without), and proofs are hashed in lanes. [The results](../docs/results/import.md) have both as a whole.
+The first has a flag now (400 MB took 0.8 s with it, and 2.7 without), and proofs are hashed in lanes. [The results](earlier-import-results.md) have both as a whole.

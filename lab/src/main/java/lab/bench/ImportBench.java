@@ -103,8 +103,8 @@ final class ImportBench implements Callable<Integer> {
   private long intervalMillis = 1000;
 
   // Keeps a large state out of the page cache, for a peak of 6.8 to 7.1 GB
-  // (docs/results/import.md). Off, as in a node. Turn it on for a state far larger than the memory.
-  // See journal/measuring-the-real-node.md.
+  // (journal/earlier-import-results.md). Off, as in a node. Turn it on for a state far larger than
+  // the memory. See journal/measuring-the-real-node.md.
   @Option(
       names = "--direct-reads",
       description = "Have Kestrel bypass the page cache, which by default it does not.")

@@ -251,10 +251,9 @@ public record Config(
           // journal/state-layout.md.
           table.flag("archive", false),
           // On, rows bypass the page cache, which bounds the memory that a large state takes: the
-          // peak was 6.8 to 7.1 GB over 145 million accounts (docs/results/import.md). The same run
-          // without it was not measured. Off, since a state that fits in memory would then be read
-          // from the disk. Turn it on if the state is far larger than the memory. See
-          // journal/replaying-calls.md.
+          // peak was 6.8 to 7.1 GB over 145 million accounts (journal/earlier-import-results.md).
+          // Off, since a state that fits in memory would then be read from the disk. Turn it on if
+          // the state is far larger than the memory. See journal/replaying-calls.md.
           table.flag("direct_reads", false));
     }
   }
