@@ -17,6 +17,6 @@ But the p99 of the two faults was 30 and 31 s. Traffic is uneven, and with turns
 A sender can now delay others of its own priority by up to two slots, by keeping just under three blocks' worth pooled. It pays the fees of full blocks to do so, and any tip gets past it.
 After a long outage the queue is longer than three blocks, and the busiest senders again bear most of it until it has shrunk.
 
-[docs/results/outages.md](../docs/results/outages.md) has the figures with that rule.
+[The first measurements](first-outages.md) have the figures with that rule.
 
 **Later** that proved worse than it sounds: after ten lost slots, the busiest senders' payments expired. X11 now gives half of each block to either rule, and [the comparison](fees-in-a-flood.md#why-payments-expire-after-an-outage) says what that costs.

@@ -51,4 +51,4 @@ Voters first stays. It is the best in the usual fault, and one who floods each f
 Patient backups win back about half of the loss, but only when round trips take over 1.5 s. We left them out. They would add a time of arrival to B7 in both clients,
 which nothing else in authoring depends on.
 
-[docs/results/outages.md](../docs/results/outages.md) has the same outage on real nodes.
+[The first measurements](first-outages.md) have the same outage on real nodes.

@@ -1,10 +1,12 @@
-# What users wait while machines fail
+# The first measurements of outages
+
+*These are of `a18ac70`. [The results](../docs/results/outages.md) have today's.*
 
 When 30% of the validators lose power, the p99 from submitting to finality is now under 9 s, against 10 to 19 s in the first version. A cut heals in under 8 s.
 Killing the wallets' nodes misses its bound, as does the tail of the time to finality, and three cases could not be measured fairly. **No row yet rests on the ten faults or 300 slots that we want.**
 
 The scenarios are `lab/scenarios/outages.toml` and those in `lab/scenarios/outages/`. All have 600 keys, three regions and 300 transactions a second.
-"Now" is `a18ac70`, which is older than the [throttle](overload.md). "Before" is `96f1a63`, run at the same time on like VMs, whose processors can differ by a factor of two.
+"Now" is `a18ac70`, which is older than the [throttle](../docs/results/overload.md). "Before" is `96f1a63`, run at the same time on like VMs, whose processors can differ by a factor of two.
 
 ## Results
 
@@ -40,8 +42,8 @@ The upgrade scenario has since gained a candidate so that the set changes, and h
 
 These traces were made on a busy shared machine.
 
-**Wallets' nodes.** One block's worth of room is lost, and the lab's wallets retry only every 5 s by then. At that commit a node [accepted before it was caught up](../../journal/accepted-transactions.md), which it no longer does,
-and the queue is [shared by all senders](../../journal/sharing-a-queue.md). The faults came a minute apart, which is barely time for a queue to drain.
+**Wallets' nodes.** One block's worth of room is lost, and the lab's wallets retry only every 5 s by then. At that commit a node [accepted before it was caught up](accepted-transactions.md), which it no longer does,
+and the queue is [shared by all senders](sharing-a-queue.md). The faults came a minute apart, which is barely time for a queue to drain.
 
 **A heal.** In one trace the interrupted round ended 0.6 s after the heal. Kestrel began on the other side's fork after 1 s, and had its ten blocks after 5 s. One Ordo began only after 8 s; Ordo has since
 changed how it asks. The lab's relay does not have TCP's timers, so a real cut may take longer. The queue is a separate matter: a minute's cut left a p99 of 68 s in both versions,
@@ -53,4 +55,4 @@ and with only 30 s between cuts the queue never drained.
 
 At `a18ac70`, `bin/lab sim --runs 33400` with seeds 136, 137 and 138 made 100,200 fresh runs. None broke a promise of safety, and in none did finality fail to resume.
 In six, it came back later than the ten slots allowed after wrong clocks are set right, by 3% to 68%: runs 15635 and 28001 of seed 137, and 4016, 7494, 10758 and 11156 of seed 138.
-[Two causes](../../journal/liars-in-the-simulator.md) have since been mended, and [later rounds](simulation.md) kept the bound. [The journal](../../journal/parted-clocks.md) has the halts that were mended before these runs.
+[Two causes](liars-in-the-simulator.md) have since been mended, and [later rounds](../docs/results/simulation.md) kept the bound. [The journal](parted-clocks.md) has the halts that were mended before these runs.
