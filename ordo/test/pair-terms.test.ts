@@ -6,10 +6,17 @@ import { test, type TestContext } from "node:test";
 import type { Challenge } from "../src/codec/block.js";
 import { toHex } from "../src/codec/scale.js";
 import { PREVOTE } from "../src/codec/votes.js";
+import { Counting } from "../src/consensus/counting.js";
+import { Slots } from "../src/consensus/slots.js";
+import { TreeBlock } from "../src/consensus/tree.js";
 import { withFeatures } from "../src/network/features.js";
+import { PairClaimant } from "../src/pairing/claimant.js";
 import type { SignerMessage } from "../src/pairing/messages.js";
-import { baseOf, runOf } from "../src/signing/claim.js";
+import { baseOf, runOf, termAbove } from "../src/signing/claim.js";
+import { SigningLog } from "../src/signing/log.js";
+import { Signer } from "../src/signing/signer.js";
 import { hasKeys, start, waitFor } from "./fake-signer.js";
+import { FULL_PRESET } from "./program.js";
 import { dialler } from "./stranger.js";
 import { until } from "./testnet.js";
 
@@ -92,6 +99,32 @@ test("a key whose signer was long away signs nothing beside the standby that has
   assert.doesNotMatch(others.output, /has signed twice/);
 });
 
+test("the signer is told of a claim that was finalized while it was away", async (context) => {
+  const { net, signer, node, others } = await offered(context);
+  await signer.hears("admitted");
+  signer.isDown = true;
+  signer.link.close("to be away");
+  const standby = net.add([0]).start();
+  const { finalized } = await standby.votes();
+  await node.reaches("it has the claim", (it) => it.finalized.number > finalized.number);
+  const [{ term }] = (await standby.call("tessera_signingHistory")).logs;
+  for (const it of [standby, others]) await it.stop();
+  Object.assign(signer, { isDown: false, heard: [] });
+  assert.equal((await signer.hears("overtaken")).claim, term);
+  assert.ok(!signer.heard.some(isSigning));
+});
+
+test("and of one whose Read it never answered", async (context) => {
+  const { signer, node, terms, claimElsewhere } = await offered(context);
+  await signer.hears("admitted");
+  terms.held = [];
+  const claim = await claimElsewhere();
+  await node.finalizesMore(6);
+  signer.link.close("to reconnect");
+  terms.held = undefined;
+  assert.equal((await signer.hears("overtaken")).claim, claim);
+});
+
 test("it wishes nothing while a block is unread, and gives way to the claim in it", async (context) => {
   const { signer, node, others, terms, claimElsewhere } = await offered(context);
   await signer.hears("admitted");
@@ -131,4 +164,27 @@ test("a key that was never voting withdraws in a stall, and beats with what the 
   assert.equal((await signer.hears("draw", ({ withdraw }) => withdraw)).base, draw.base);
   const withdrawal = terms.secret.withdrawal(terms.claims[0]);
   await signer.hears("sign", ({ message }) => toHex(message).includes(withdrawal.slice(2)));
+});
+
+test("a claim in the backlog overtakes a key, but only one in a move makes it replaced", () => {
+  function outcome(isBacklog: boolean) {
+    const [key, claim, mark] = ["0x01", termAbove(1), { setId: 0, round: 1 }];
+    const signer = new Signer(undefined, new SigningLog(key));
+    signer.admit();
+    const claimant = new PairClaimant(
+      { tree: {} } as never,
+      signer,
+      { send() {} } as never,
+      () => {},
+    );
+    const block = new TreeBlock({ number: 2, echo: [claim] } as never);
+    block.parent = new TreeBlock({ number: 1 } as never);
+    const counting = new Counting(new Slots(FULL_PRESET), () => [{ key, claim }], block.parent);
+    if (isBacklog) counting.noteBacklog([block.header], mark);
+    else counting.noteMove(block, mark);
+    for (const move of counting.takeMoves()) claimant.takeMove(move);
+    return { admitted: signer.admitted, replaced: claimant["isReplaced"] };
+  }
+  assert.deepEqual(outcome(true), { admitted: false, replaced: false });
+  assert.deepEqual(outcome(false), { admitted: false, replaced: true });
 });

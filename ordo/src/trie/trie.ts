@@ -4,10 +4,20 @@ import type { Hash } from "../codec/block.js";
 import { fromHex, toHex } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
 import { ensureCanonical, fromBinary, HASH_BYTES, layout, nibbleAt, NO_ADDRESS } from "./node.js";
-import { Node, toBinary, type Address, type Binary, type Nibbles } from "./node.js";
+import {
+  countBits,
+  holdsAt,
+  Node,
+  toBinary,
+  type Address,
+  type Binary,
+  type Nibbles,
+} from "./node.js";
 import { entryAt, nodeAt, type Pages } from "./pages.js";
 
 export const EMPTY_ROOT = hashOf(Buffer.of(0));
+/** The first to be read are those near the top. More would cost the collector more than they save. */
+const REMEMBERED_BRANCHES = 256;
 
 /** Where the entries of states are: in a database, in memory, or in a proof. */
 export interface Entries extends Pages {
@@ -32,6 +42,7 @@ const encodingOf = ({ source, start, end }: Node) => source.subarray(start, end)
 
 export class Trie {
   readonly top: Node | undefined;
+  private remembered = 0;
 
   constructor(
     readonly root: Hash,
@@ -53,6 +64,16 @@ export class Trie {
 
   child(parent: Node, nibble: number): Node {
     const index = parent.indexOf(nibble);
+    const known = parent.children?.[index];
+    if (known) return known;
+    const child = this.readChild(parent, index);
+    if (!child.bitmap || this.remembered === REMEMBERED_BRANCHES) return child;
+    this.remembered++;
+    parent.children ??= new Array(countBits(parent.bitmap));
+    return (parent.children[index] = child);
+  }
+
+  private readChild(parent: Node, index: number): Node {
     const address = parent.addressOf(index);
     let child;
     if (address) {
@@ -93,10 +114,10 @@ export class Trie {
   }
 
   /** Visits the path to a key (T5), and gives the node that holds its value. A hashed one is not fetched. */
-  find(key: Nibbles, visit?: (node: Node, depthNibbles: number) => void): Node | undefined {
+  find(key: Nibbles, visit?: (node: Node) => void): Node | undefined {
     for (let node = this.top, at = 0; node;) {
-      visit?.(node, at);
-      if (!key.startsWith(node.partial, at)) break;
+      visit?.(node);
+      if (node.partial && !holdsAt(key, node.partial, at)) break;
       at += node.partial.length;
       if (at === key.length) return node.hasValue ? node : undefined;
       const nibble = nibbleAt(key, at++);

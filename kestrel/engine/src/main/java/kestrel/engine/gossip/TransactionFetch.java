@@ -123,6 +123,7 @@ public final class TransactionFetch {
     Peer source = context.connections.get(entry.source);
     if (source != null) {
       offerSources.wasFirst(source);
+      entry.isAbroad = source.isActive() && source.relays() && !source.route.asks();
       source.account.refund(Budget.REFUSALS, Prices.ofValidating(entry.transaction));
     }
     entry.source = null;
@@ -167,7 +168,9 @@ public final class TransactionFetch {
       }
     }
     if (isStockDue) {
-      stockTimer.after(context.betweenBlocks(context.params.gossipMillis() / 2));
+      stockTimer.after(
+          Math.max(
+              context.betweenBlocks(context.params.gossipMillis() / 2), recent.restMillis() / 2));
       admission.takeStock();
       takeUpDeferred(asking);
     }

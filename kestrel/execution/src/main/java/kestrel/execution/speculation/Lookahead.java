@@ -1,0 +1,77 @@
+package kestrel.execution.speculation;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import kestrel.crypto.Hash;
+import kestrel.execution.host.BlockContext;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * First trials of the blocks that wait behind the one being executed. Their parents have no state
+ * yet, so they run on an older one. That checks their signatures and fetches their rows, and most
+ * recordings still hold when their block's turn comes.
+ */
+final class Lookahead {
+  /** Nobody is waiting for these, so a group is as large as signatures gain from. */
+  private static final int GROUP = 128;
+
+  /** With how many threads it tries what share of how many blocks. */
+  record Reach(int threads, int percent, int blocks) {}
+
+  record Begun(SpeculationPipeline trials, boolean isOnItsParent) {}
+
+  private final Executor workers;
+  private final Reach reach;
+  private final BiFunction<BlockContext, Integer, Speculator> scouts;
+  private Map<Hash, Begun> begun = new HashMap<>();
+
+  Lookahead(Executor workers, Reach reach, BiFunction<BlockContext, Integer, Speculator> scouts) {
+    this.workers = workers;
+    this.reach = reach;
+    this.scouts = scouts;
+  }
+
+  /** What has been begun for a block whose turn has come. */
+  synchronized @Nullable Begun take(Block block) {
+    return begun.remove(block.hash());
+  }
+
+  /** Holds trials on the block's own parent, until its turn or until it is given up. */
+  synchronized void hold(Block block, SpeculationPipeline trials) {
+    begun.put(block.hash(), new Begun(trials, true));
+  }
+
+  /** Begins on the chain that waits for a block, and gives up all others. */
+  synchronized void advance(BlockContext context, Block block, List<Block> waiting) {
+    Map<Hash, Begun> before = begun;
+    begun = new HashMap<>();
+    Header parent = block.header();
+    for (Block next : waiting.subList(0, Math.min(waiting.size(), reach.blocks))) {
+      Begun earlier = before.remove(next.hash());
+      BlockContext guessed = new BlockContext(context.genesis(), parent, context.state());
+      begun.put(next.hash(), earlier != null ? earlier : new Begun(begin(guessed, next), false));
+      parent = next.header();
+    }
+    before.values().forEach(unwanted -> unwanted.trials.stop());
+  }
+
+  private SpeculationPipeline begin(BlockContext guessed, Block block) {
+    List<Transaction> all = block.body().transactions();
+    Speculator scout = scouts.apply(guessed, all.size());
+    SpeculationPipeline trials =
+        new SpeculationPipeline(
+            all,
+            GROUP,
+            group -> scout.explore(group.stream().map(SpeculatedTransaction::untried).toList()));
+    int groups =
+        Math.ceilDiv(trials.groupsIn(guessed.params().maxTransactions()) * reach.percent, 100);
+    trials.start(workers, Math.min(reach.threads, groups), groups);
+    return trials;
+  }
+}
