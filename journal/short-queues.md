@@ -31,4 +31,4 @@ In both worse runs the second block was Ordo's, and held 514 or 631.
 ## What is left: wallets' nodes that restart
 
 With both killed for 5 s, the p99 was 31.9 s in one run without the last rule. A node answers 4001 until a block has echoed its challenge, so that block goes out empty, and the queue is then 2,500.
-That is too long for the rule, and by our arithmetic even perfect order would give 19 s. The node would have to take and gossip a submission at once, and hold only its answer until it has caught up. We have not built that.
+That is too long for the rule, and by our arithmetic even perfect order would give 19 s. The node would have to take and gossip a submission at once, and hold only its answer until it has caught up. That [came later](early-submissions.md).
