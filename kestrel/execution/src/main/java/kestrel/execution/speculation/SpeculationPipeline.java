@@ -78,6 +78,10 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
         (from, until) -> again.apply(IntStream.range(from, until).mapToObj(this::trial).toList()));
   }
 
+  boolean isAllBegun() {
+    return unclaimed.get() == groups.size();
+  }
+
   int groupsIn(int count) {
     return Math.min(groups.size(), Math.ceilDiv(count, groupSize));
   }

@@ -62,10 +62,9 @@ public final class SpeculationPool {
     this.signatures = signatures;
     this.forecastBytes = forecastBytes;
     workers = pool("ahead", Math.min(WORKERS_PER_CORE * cores, MAX_WORKERS));
-    // A third of the cores are left for the block whose turn it is.
+    // Half of the cores are left for the block whose turn it is.
     lookahead =
-        new Lookahead(
-            pool("lookahead", Math.clamp(cores * 2L / 3, 1, MAX_WORKERS)), this::forBlock);
+        new Lookahead(pool("lookahead", Math.clamp(cores / 2, 1, MAX_WORKERS)), this::forBlock);
   }
 
   /** Nothing depends on work done ahead, so what does not fit the queue is dropped. */
@@ -170,9 +169,13 @@ public final class SpeculationPool {
     if (begun == null) {
       return aheadOfImporting(scout, block.body().transactions());
     }
-    return begun.isOnItsParent()
-        ? begun.trials()
-        : started(scout, begun.trials().then(scout::exploreAgain));
+    if (begun.isOnItsParent()) {
+      return begun.trials();
+    }
+    // A few threads keep second trials ahead of the block's own, and more would take its core.
+    int threads =
+        begun.trials().isAllBegun() ? Math.max(2, cores / 4) : workers.getMaximumPoolSize();
+    return started(scout, begun.trials().then(scout::exploreAgain), threads);
   }
 
   /** Whether some cores are idle even while blocks wait. */
@@ -197,14 +200,15 @@ public final class SpeculationPool {
       Speculator scout,
       List<Transaction> transactions,
       Function<List<Transaction>, List<SpeculatedTransaction>> explore) {
-    return started(scout, new SpeculationPipeline(transactions, explore));
+    return started(
+        scout, new SpeculationPipeline(transactions, explore), workers.getMaximumPoolSize());
   }
 
   /** The block's own thread takes a group too. */
-  private SpeculationPipeline started(Speculator scout, SpeculationPipeline ahead) {
+  private SpeculationPipeline started(Speculator scout, SpeculationPipeline ahead, int threads) {
     if (cores > 1) {
       int groups = ahead.groupsIn(scout.context().params().maxTransactions());
-      ahead.start(workers, Math.min(workers.getMaximumPoolSize(), groups - 1), groups);
+      ahead.start(workers, Math.min(threads, groups - 1), groups);
     }
     return ahead;
   }
