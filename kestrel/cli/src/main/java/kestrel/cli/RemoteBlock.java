@@ -83,7 +83,8 @@ record RemoteBlock(RunningNode node, String hash, long number, @Nullable Hash st
   /** Those of every page. Another program than the shipped one may write none. */
   List<ProgramEvent> events() throws InterruptedException {
     List<ProgramEvent> events =
-        new ArrayList<>(read(StorageItem.EVENTS.key()).map(ProgramEvent::decodeAll).orElse(List.of()));
+        new ArrayList<>(
+            read(StorageItem.EVENTS.key()).map(ProgramEvent::decodeAll).orElse(List.of()));
     long pages = read(StorageItem.EVENT_PAGES, ScaleReader::u32).orElse(0L);
     for (long page = 1; page <= pages; page++) {
       events.addAll(ProgramEvent.decodeAll(read(StorageItem.moreEvents(page)).orElseThrow()));
