@@ -1,8 +1,8 @@
 // The commands that outside scripts rely on: their flags, report fields and refusals.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { chmodSync, existsSync, mkdirSync, readFileSync } from "node:fs";
+import { spawnSync } from "node:child_process";
+import { chmodSync, mkdirSync, readFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { describe, test } from "node:test";
 import { claimPorts } from "./ports.js";
@@ -120,7 +120,7 @@ describe("commands", SIDE_BY_SIDE, () => {
   }
 });
 
-test("a new key goes where it was asked for, though that folder cannot be listed", () => {
+test("a new key is refused in a folder that cannot be listed, and not put elsewhere", () => {
   const cwd = `${shell.folder}/unlisted`;
   mkdirSync(cwd, 0o300);
   const asUser =
@@ -128,7 +128,8 @@ test("a new key goes where it was asked for, though that folder cannot be listed
   const [program, ...words] = [...asUser, `${ROOT}bin/kestrel`, "validator", "new-account"];
   shell.write("password", "a long enough password");
   const flags = ["--account", "new.key", "--password-file", `${shell.folder}/password`];
-  execFileSync(program, [...words, ...flags], { cwd });
+  const { status, stderr } = spawnSync(program, [...words, ...flags], { cwd, encoding: "utf8" });
   chmodSync(cwd, 0o700);
-  assert.ok(existsSync(`${cwd}/new.key`));
+  assert.equal(status, 1);
+  assert.match(stderr, /unlisted/);
 });

@@ -3,11 +3,12 @@ import { execFileSync } from "node:child_process";
 import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
-import { u8aToHex } from "@polkadot/util";
+import { hexToU8a, u8aToHex } from "@polkadot/util";
 import { Network } from "./network.js";
 import { connect, sendUntilFinal } from "./payments.js";
 import { type Hex, program, ROOT } from "./repository.js";
 import { eventually, Shell } from "./shell.js";
+import { programWith } from "./small-program.js";
 import { account, person, soleCouncillor } from "./wallet.js";
 
 const NOTICE = 12;
@@ -61,8 +62,9 @@ test("the Rust template is enacted on both clients, pays, and is replaced", { sk
 
   const shell = Shell.temporary();
   shell.write("alice.key", alice.seed);
-  const approve = `kestrel council approve --account alice.key --rpc 127.0.0.1:${network.nodes[0].port}`;
-  const said = await shell.succeeds(approve, `${ROOT}runtime/build/tessera-v3.wasm`);
+  shell.write("next.wasm", hexToU8a(await programWith("(i64.const 0)")));
+  const approve = `kestrel council approve next.wasm --account alice.key --rpc 127.0.0.1:${network.nodes[0].port}`;
+  const said = await shell.succeeds(approve);
   assert.match(said, /does not say whether it succeeded/);
   await upgradeTo(program(3), 3);
 });

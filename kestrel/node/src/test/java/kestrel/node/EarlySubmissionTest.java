@@ -66,6 +66,7 @@ class EarlySubmissionTest {
     node.wires().lose(message -> message instanceof Blocks || message instanceof Announce);
     network.settle();
     var answer = node.rpc().begin(SUBMIT, hexOf(0));
+    assertThat(node.rpc().errorOf(SUBMIT, hexOf(0))).isEqualTo(4006);
 
     node.wires().lose(_ -> false);
     assertThat(await(answer).at("/error/code").asInt(0)).isEqualTo(4006);

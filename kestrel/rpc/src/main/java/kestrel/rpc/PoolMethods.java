@@ -101,6 +101,11 @@ record PoolMethods(
   private CompletableFuture<Optional<RpcError>> attempt(Submission submission) {
     Copies.Standing standing = copies.standing();
     if (standing == Copies.Standing.HAS_CANDIDATE && keepEarly(submission)) {
+      if (submission.arguments.acceptedOnConnection().contains(submission.transaction.hash())) {
+        // 1013 would call it accepted, on the word of an old block (R5.6).
+        pool.unwatch(submission.transaction.hash(), submission.watcher);
+        throw Errors.unconfirmed();
+      }
       return answer(
           submission,
           () ->
