@@ -41,7 +41,7 @@ record AftermathRun(
     stage.courier().followHeads();
   }
 
-  /** The node may not tell clients of a head yet (S9), so the time ends when it tells its peer. */
+  /** The node may not tell clients of a head yet (S9), so the lab asks for its status. */
   private void timeFirstBlock(Announce announcement, String name) {
     long sentNanos = System.nanoTime();
     report.put(

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import kestrel.protocol.block.Block;
-import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.Announce;
@@ -19,6 +18,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Takes a node through the prepared chain: it catches up, rejoins, and then keeps pace. */
 final class ChainRun {
+  private static final long CATCH_UP_POLL_MILLIS = 50;
   private static final long POOL_POLL_MILLIS = 40;
   private static final long POOL_PATIENCE_MILLIS = 1500;
   private static final long MAX_SLOTS_SKIPPED = 6;
@@ -72,16 +72,10 @@ final class ChainRun {
   void catchUp(List<Header> blocks) throws IOException {
     long startNanos = courier.awaitGreeting();
     Usage cold = Usage.of(node.proc(), 0);
-    Usage half = cold;
     Header last = blocks.getLast();
-    for (BlockId head = peer.heard().head(); !hasReached(last); head = peer.heard().head()) {
-      BlockId before = head;
-      if (before.number() <= blocks.size() / 2) {
-        half = Usage.of(node.proc(), before.number());
-      }
-      progress.accept(before.number());
-      node.await("catch up", () -> hasReached(last) || !peer.heard().head().equals(before));
-    }
+    awaitHead(blocks.size() / 2);
+    Usage half = Usage.of(node.proc(), Math.min(node.headNumber(), blocks.size() - 1));
+    awaitHead(last.number());
     long finalized = last.number() - Plan.FINALITY_LAG_BLOCKS;
     node.await("finalize", () -> peer.heard().finalized().number() >= finalized);
     catchUpBlocksPerSecond = 1000.0 * blocks.size() / Timings.millisSince(startNanos);
@@ -219,9 +213,15 @@ final class ChainRun {
     return announcement;
   }
 
-  /** The node may have authored on top of the block before it told of it. */
-  private boolean hasReached(Header block) {
-    return peer.headNanos(block) != null || peer.heard().head().number() > block.number();
+  private void awaitHead(long number) {
+    node.await(
+        "catch up",
+        CATCH_UP_POLL_MILLIS,
+        () -> {
+          long head = node.headNumber();
+          progress.accept(head);
+          return head >= number;
+        });
   }
 
   /**
@@ -276,7 +276,7 @@ final class ChainRun {
     long openedNanos = Math.min(node.nanosAt(backupMillis(held)), pace.await());
     node.await("author in slot " + held.slot(), () -> peer.authored(held.slot()) != null);
     LabPeer.Authored own = requireNonNull(peer.authored(held.slot()));
-    node.await("adopt " + own.header(), () -> peer.headNanos(own.header()) != null);
+    courier.awaitImport(own.header());
     JsonNode times = node.timesOf(own.header());
     boolean isShort = own.transactions() < blockSize;
     // A skip of its clock can look like overload. The node then halves its block, and waits (N13).

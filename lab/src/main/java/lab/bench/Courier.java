@@ -23,6 +23,8 @@ final class Courier implements RpcClient.Listener {
   /** Its value starts with the block's slot, so no other block's state gives the same. */
   private static final byte[] KEY = StorageItem.LAST_BLOCK.key();
 
+  private static final long IMPORT_POLL_MILLIS = 5;
+
   private final MeasuredNode node;
   private final LabPeer peer;
   private final Library library;
@@ -57,13 +59,20 @@ final class Courier implements RpcClient.Listener {
     return LabPeer.announcementOf(library.prepare(block));
   }
 
-  /** Gives the time at which the node told its peer that the block was valid. */
+  /** Gives the time by which the block was valid, and the head as high. */
   long deliver(Announce announcement) {
     Header block = announcement.header();
     peer.announce(announcement);
-    node.await("import " + block, () -> peer.headNanos(block) != null || isValidButNotHead(block));
-    Long headNanos = peer.headNanos(block);
-    return headNanos == null ? System.nanoTime() : headNanos;
+    return awaitImport(block);
+  }
+
+  long awaitImport(Header block) {
+    node.awaitRpc();
+    node.await(
+        "import " + block,
+        IMPORT_POLL_MILLIS,
+        () -> node.timesOf(block).hasNonNull("imported") && node.headNumber() >= block.number());
+    return System.nanoTime();
   }
 
   /** Gives the time at which a client, told of the new head, had read from its state. */

@@ -134,6 +134,11 @@ final class MeasuredNode implements AutoCloseable {
     return rpc.call("tessera_blockTimes", block.hash().toString()).join();
   }
 
+  /** It asks, since a node may wait before it tells its peers of a new head (N3). */
+  long headNumber() {
+    return rpc.call("tessera_status").join().requiredAt("/progress/head/number").asLong();
+  }
+
   JsonNode overview() {
     return Json.parse(fetch("/status.json"));
   }
@@ -149,9 +154,13 @@ final class MeasuredNode implements AutoCloseable {
 
   /** Throws, with the end of the log, if the node ends or hangs first. */
   void await(String what, BooleanSupplier done) {
+    await(what, 1, done);
+  }
+
+  void await(String what, long pollMillis, BooleanSupplier done) {
     for (long start = System.nanoTime();
         !done.getAsBoolean();
-        LockSupport.parkNanos(MILLISECONDS.toNanos(1))) {
+        LockSupport.parkNanos(MILLISECONDS.toNanos(pollMillis))) {
       if (!process.isAlive() || System.nanoTime() - start > PATIENCE_NANOS) {
         throw new IllegalStateException("the node did not " + what + ":\n" + endOfLog());
       }
