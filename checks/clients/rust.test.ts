@@ -3,11 +3,12 @@ import { execFileSync } from "node:child_process";
 import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
-import { u8aToHex } from "@polkadot/util";
+import { hexToU8a, u8aToHex } from "@polkadot/util";
 import { Network } from "./network.js";
 import { connect, sendUntilFinal } from "./payments.js";
 import { type Hex, program, ROOT } from "./repository.js";
-import { eventually } from "./shell.js";
+import { eventually, Shell } from "./shell.js";
+import { programWith } from "./small-program.js";
 import { account, person, soleCouncillor } from "./wallet.js";
 
 const NOTICE = 12;
@@ -58,5 +59,12 @@ test("the Rust template is enacted on both clients, pays, and is replaced", { sk
   assert.equal(nonce.toNumber(), 1);
   const fee = SUM - data.free.toBigInt();
   assert.ok(fee > 0n && fee < SUM / 1000n, "an overdraft costs only its fee");
+
+  const shell = Shell.temporary();
+  shell.write("alice.key", alice.seed);
+  shell.write("next.wasm", hexToU8a(await programWith("(i64.const 0)")));
+  const approve = `kestrel council approve next.wasm --account alice.key --rpc 127.0.0.1:${network.nodes[0].port}`;
+  const said = await shell.succeeds(approve);
+  assert.match(said, /does not say whether it succeeded/);
   await upgradeTo(program(3), 3);
 });
