@@ -56,6 +56,36 @@ So **500 ms was the steadier, and alone met 1.2 s on every seed,** though it can
 
 Earlier mixed runs gave 2.1 to 2.9 s, with Ordo's one thread full. It wrote a mirror file for each of its keys at every vote, which it no longer does.
 
+### Settled at 500 ms
+
+We then ran `fast/mixed-rows.toml` at `9f8b993f` with both lengths in turn, on seeds 1 to 3. The widths differ too, so this does not part the two.
+
+| p99, s | 400 ms, a backup after 200 | 500 ms, a backup after 300 |
+|---|---|---|
+| 500 a second | 1.15, 0.86, 0.86 | 0.96, 1.05, 0.95 |
+| 1,500 a second | 2.94, 1.60, 1.51 | 1.33, 16.1, 1.26 |
+| 30% hang, the worse of two | 1.77, 2.52, 2.42 | 1.02, 1.29, 1.22 |
+| 30% crash, the worse of two | 2.10, 1.72, 1.86 | 1.13, 16.7, 1.04 |
+| Blocks that lost | 20, 8, 29 | 1, 3, 2 |
+| An Ordo's cores at 500 a second | 0.90, 0.89, 0.85 | 0.74, 0.87, 0.74 |
+
+400 is 0.1 s quicker when calm, and worse in all else but the one run with 500 that stalled. So the preset has 500. [The results](../docs/results/fast.md#what-went-wrong) say what we know of that stall, and of four violations in the third run with 400.
+We kept only each run's figures, and so could trace neither. That was a mistake.
+
+[Late rivals](late-rivals.md) and [the backlog](backlog-on-short-slots.md) have entries of their own.
+
+### Kestrel alone at 5,000 a second
+
+| Tried | Result |
+|---|---|
+| Nine nodes on 14 cores, from 500 to 5,000 at 20 s | A backlog that grew by 3,500 a second |
+| Nine on 16 cores, in steps up to 40 s, with that mended, fewer messages, less inlining, and threads for four cores | No wait over 1.1 s |
+| Eighteen on 32 cores, in steps up to 33 s | A p99 of 7.9 s at best. With 400 ms all three runs had waits of over 25 s |
+
+We had expected the second to predict the third, at 20 cores. The nodes took 26.
+
+Not tried: saving each vote only once. By our count the saved rounds write 1.1 MB a second, and a third would do, but they take only 7 ms a second.
+
 ## Split prevotes
 
 With short slots a block often arrives while members prevote, so that some name it and some its parent. With all members up, the remaining votes settle that.
@@ -81,6 +111,11 @@ Those runs had 250 ms slots. With 400 ms it is still missed: in 1 of 1,498 runs,
 At 250 ms two more promises broke, once each in 1,500 runs, and neither is mended. Twins whose clocks were 600 ms apart both signed a pass in a stall. And finality took 12.5 s to return after wrong clocks, where 11 are allowed.
 
 Pairs miss their bounds on time: the signer's alarm waits 7T, which is 3.5U, and one client's bug costs more slots than is allowed. `--pairs` plays the fast preset only with `--preset fast`.
+
+Later, with 500 ms, liars broke their bound in 1 of 150 such runs. We traced four of the older failures. In two a traitor's rival blocks split a round, and the next split too or waited 2T. In one a new set's first round took 4T. In the fourth a new member started silent, and passed twice.
+[The twins' hole](hidden-answer.md) is mended.
+
+One of the pairs' misses was a real fault. The second node drafted only after T, which is a whole slot here, so a drafter that hung was never replaced, and a set of one made no more blocks. It now drafts after a third of a slot (G6).
 
 ## The history checker
 
