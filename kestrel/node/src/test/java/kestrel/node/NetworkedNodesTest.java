@@ -101,12 +101,11 @@ class NetworkedNodesTest {
 
     network.runUntil(() -> full.pool().head().number() == 4);
     assertThat(full.rpc().errorOf("author_submitExtrinsic", refused)).isEqualTo(4001);
-    var healthWhenAnswered =
-        full.newConnection()
-            .begin("author_submitExtrinsic", TRANSACTION)
-            .thenApply(_ -> full.rpc().call("system_health"));
+    var answer = full.newConnection().begin("author_submitExtrinsic", TRANSACTION);
+    var healthWhenAnswered = answer.thenApply(_ -> full.rpc().call("system_health"));
 
     network.runUntil(healthWhenAnswered::isDone);
+    assertThat(answer.join().get("error")).isNull();
     assertThat(healthWhenAnswered.join().get("isSyncing").asBoolean()).isFalse();
     var fates = full.rpc().subscribe("author_submitAndWatchExtrinsic", TRANSACTION);
     network.runUntil(() -> fates.get().getLast().has("finalized"));
