@@ -1,7 +1,8 @@
 // The commands that outside scripts rely on: their flags, report fields and refusals.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { spawnSync } from "node:child_process";
+import { chmodSync, mkdirSync, readFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { describe, test } from "node:test";
 import { claimPorts } from "./ports.js";
@@ -117,4 +118,18 @@ describe("commands", SIDE_BY_SIDE, () => {
       script.forEach(([, wanted], index) => assert.match(answers[index], wanted));
     });
   }
+});
+
+test("a new key is refused in a folder that cannot be listed, and not put elsewhere", () => {
+  const cwd = `${shell.folder}/unlisted`;
+  mkdirSync(cwd, 0o300);
+  const asUser =
+    process.getuid!() === 0 ? ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] : [];
+  const [program, ...words] = [...asUser, `${ROOT}bin/kestrel`, "validator", "new-account"];
+  shell.write("password", "a long enough password");
+  const flags = ["--account", "new.key", "--password-file", `${shell.folder}/password`];
+  const { status, stderr } = spawnSync(program, [...words, ...flags], { cwd, encoding: "utf8" });
+  chmodSync(cwd, 0o700);
+  assert.equal(status, 1);
+  assert.match(stderr, /unlisted/);
 });
