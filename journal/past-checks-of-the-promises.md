@@ -4,6 +4,139 @@ This was the page of results until 8 January 2027, and "current" and "latest" sp
 
 [The list of promises](../docs/promises.md) is checked in two ways: by `bin/promises`, and by the lab's scenarios.
 
+## 8 January 2027, at `480cbca0` and `de773276`
+
+**The records broke P38, by the new bug `late-usurped`, and P11, by the open bug `unseen-rollback`.** P20 falls with P11. No accepted transaction was lost, and no answer was wrong.
+Nothing broke in 269 power cuts under load, 47 of them of a signer, or in the upgrade from `25bae47e`.
+
+The runs were made on 8 January 2027, on new seeds, by a tester who wrote none of the changes since `25bae47e`. Most are at `480cbca0`. Short ones at `de773276` followed a fix to relaying.
+Two networks at once shared 6 cores with other jobs, at a load of about 70 on 32 cores. The records and cuts had slots of 1 s on the full preset, and 400 ms on the fast one.
+
+### The verdicts
+
+The counts are pieces of evidence, in two records on each preset.
+"Held" speaks only of these runs. The last column names [open bugs](../docs/known-issues.md), staged here or not, and the list has each promise's other known breaches.
+
+| | Promise | Verdict | Full | Fast | Open bugs |
+|---|---|---|---|---|---|
+| P1 | One block for each finalized height | Held | 272,652 | 158,176 |  |
+| P2 | One chain | Held | 149,037 | 88,936 | `offence-without-evidence` |
+| P3 | Finality is real | Held | 12,711 | 9,848 |  |
+| P4 | Same execution | Held | 67,059 | 32,137 |  |
+| P5 | Same fork choice and votes | Not exercised |  |  |  |
+| P6 | Finalized blocks are well formed | Held | 4,991 | 3,726 |  |
+| P7 | An upgrade switches at one block | Held | 21,030 | 11,351 |  |
+| P8 | A reorg rolls back exactly | Held |  | 11,498 |  |
+| P9 | One block a slot | Held | 1,024 | 1,110 | `failover`, `other-ways-to-sign-twice`, `unseen-rollback` |
+| P10 | One vote a round | Held | 20,525 | 18,900 | `unseen-rollback` |
+| P11 | Durable before sent | **Broken** by `unseen-rollback`. Held through every power cut | 101,611 | 1,462 broken of 83,861 | `unseen-rollback` |
+| P12 | An old or empty disk does not vote | Held | 40 | 26 | `lost-chain-signs-and-accepts`, `unseen-rollback` |
+| P13 | A twin is noticed | Not exercised |  |  | `failover` |
+| P14 | Moving a key is safe | Held | 1,141 |  |  |
+| P15 | No honest validator is punished | Held | 202 | 399 | As P9 and P10 |
+| P16 | Finalized height never falls | Held, also in 228 audits after a cut or a kill | 117,030 | 69,660 |  |
+| P17 | Finalized state survives | Held. In the power cuts 595 states were also proved | 26,389 | 10,455 |  |
+| P18 | An old or empty disk does not answer | Held | 74,487 | 34,405 |  |
+| P19 | Caught up means fresh | Held | 62,331 | 21,507 |  |
+| P20 | Faults cost time, never a right answer | **Broken,** by P11. No read or receipt was wrong |  |  | As P9 to P12 |
+| P21 | A node recovers by itself | Held, within 48.6 s | 264 | 165 | `pruned-peers`, `untrusted-pair-stalls` |
+| P22 | A node neither crashes nor hangs | Held | 441,263 | 218,181 |  |
+| P23 | Wrong clocks are harmless | Held | 1 |  | `clock-step-past-lock` |
+| P24 | Finalized reads never change | Held | 46,679 | 22,202 |  |
+| P25 | Finalized reads are right | Held | 61,074 | 32,636 |  |
+| P26 | Reads at the head come from one valid block | Held | 42,378 | 23,469 |  |
+| P27 | Null means "does not exist" | Held | 16,955 | 9,041 |  |
+| P28 | Errors are the documented ones | Held | 434,214 | 234,101 |  |
+| P29 | History is kept for as long as stated | Held | 62,979 | 30,359 |  |
+| P30 | Proofs are true | Held | 10,763 | 5,940 |  |
+| P31 | The finalized feed has no gaps | Held | 8,186 | 9,647 |  |
+| P32 | The other feeds are true | Held | 17,375 | 18,407 |  |
+| P33 | The next nonce is usable | Held | 142,140 | 73,320 |  |
+| P34 | Accepted means kept | Held. In the power cuts all 15,174 were finalized | 29,505 | 13,988 |  |
+| P35 | Accepted transactions move with the operator | Held | 45 |  |  |
+| P36 | Receipts are honest | Held | 48,109 | 23,007 |  |
+| P37 | "Invalid" is final | Held, on next to no evidence |  | 1 |  |
+| P38 | A watch tells the truth, in order, and ends | **Broken** on Kestrel (note 1) | 2 broken of 106,525 | 50,044 | `late-usurped` |
+| P39 | A refusal is true | Held | 37,146 | 16,996 |  |
+| P40 | Finality pauses only without a quorum | Held. The longest pause with a quorum was 3.3 s | 281 | 174 | `untrusted-pair-stalls`, `bad-ghost-outlasts-the-patch`, `bad-upgrade` |
+| P41 | Divergence stops the node | Held | 102 |  |  |
+| P42 | No false halt | Held | 54,028 | 26,130 |  |
+| P43 | Conflicting finality is reported | Not exercised |  |  |  |
+| P44 | A node joins safely | Held | 3,978 |  |  |
+| P45 | A pair signs only what both nodes accept, and never twice | Held | 1,718 | 1,793 |  |
+| P46 | A pair outlives one of its nodes | Held |  | 1 | `lone-node-held-back` |
+| P47 | A pair's disagreement is safe and loud | Not exercised |  |  |  |
+| P48 | Nothing is replayed and no money is made | Held | 28,813 | 13,579 |  |
+| P49 | A signature fixes the most that it costs | Held in part: 2,694 fees in `rolling-upgrade` |  |  |  |
+| P50 | A new set can finalize | Held |  | 2 |  |
+| P51 | Signing twice is punished, and stake stays locked until it can be | Not exercised |  |  | `offence-without-evidence`, `cheap-heads` |
+| P52 | Only the council upgrades, and with notice | Not exercised |  |  | `bad-upgrade` |
+| P53 | No peer can stop or starve a node | Not exercised |  |  | `packed-key-updates` |
+| P54 | No client can starve another | Not exercised |  |  | `transfer-flood` |
+| P55 | RPC and keys are private by default | Not exercised |  |  |  |
+| P56 | The sandbox is deterministic and closed | Not exercised |  |  |  |
+| P57 | A bad disk is never a wrong answer | Not exercised |  |  |  |
+| P58 | Kestrel is Java, and independent of Ordo | Not exercised |  |  |  |
+| P59 | Sending again is no error | Held | 835 | 411 |  |
+| P60 | A node that was away for longer than the lock trusts no old keys | Not exercised |  |  |  |
+| P61 | Only a higher tip replaces | Held | 157 | 73 |  |
+| P62 | One payment is not confirmed twice | Held | 1,712 | 788 |  |
+| P63 | A nonce's fate is true | Held | 10,114 | 5,624 |  |
+| P64 | The chain says which process holds a key | Not exercised |  |  | `failover` |
+| P65 | A node gets back what it had accepted | Held, as P33, P34 and P61. `rpc.keepers` was not set |  |  |  |
+| P66 | The guide's recipe pays exactly once | Not exercised |  |  |  |
+| P67 | New software needs no command, and loses nothing | Held in part: `rolling-upgrade` (note 2) |  |  |  |
+| P68 | An upgrade has a higher version, and metadata | Not exercised |  |  |  |
+| P69 | The fast preset keeps every promise | As the column Fast: **broken** only by P11 |  |  |  |
+| P70 | Sentries hide a validator, and it outlives either of two | Held in part: finality, and not the hiding | 1 |  |  |
+| P71 | A full node that rests costs nobody anything | Held (note 3) | 2 |  |  |
+| P72 | A library that connects too soon is made to wait | Held | 22,484 | 11,638 |  |
+| P73 | A public node limits each client, also through a proxy | Not exercised |  |  |  |
+| P74 | An archive keeps everything, and finds any transaction | Not exercised |  |  |  |
+| P75 | A snapshot needs no trust | Not exercised |  |  |  |
+| P76 | A node cannot lie to the light client | Not exercised |  |  |  |
+| P77 | An ECDSA account can spend, and nobody can give its payment a second hash | Not exercised |  |  |  |
+
+1. **Two watches did not end.** A Kestrel had accepted two rivals, and a third ran in the last block before a stall. The node finalized that block, but had not said `usurped` when it was killed 38 s later.
+   [The journal](late-usurped.md) has the cause.
+2. **The new signing rules fall short of two promises as they were worded.** A pair's three processes can no longer be upgraded in any order (P67), and a key with a twin is no longer given up for good (P13). Both are deliberate. The list keeps the old sentences, and says so.
+3. **A Kestrel did not always rest.** Ordo's full node rested in both runs of `rest-then-pay`, and Kestrel's in one. In the other it still followed votes after 32 slots with no wallet. Resting is only advised (spec N13.1), and the cause is not known.
+
+### The runs
+
+Each is `bin/promises` with those words and `--seed`, unless it names `lab`.
+
+| Run | Commit | Seed | Result |
+|---|---|---|---|
+| `record`, 20 acts | `480cbca0` | 181101 | **Failed** P38 twice (note 1). 763 blocks, 24,657 transactions, and 115 starts, 27 of them on an old or empty disk |
+| `record --preset fast`, 9 acts | `480cbca0` | 181102 | Held. 612 blocks, 8,941 transactions, 41 starts, and a reorg of 50 blocks or more on four nodes |
+| `record`, 2 acts | `de773276` | 182701 | **Failed** to stage a Kestrel's rest (note 3). No promise broke, in 138 blocks, 4,156 transactions and 30 starts |
+| `record --preset fast`, 4 acts | `de773276` | 183101 | **Failed** P11, 1,462 times, on a Kestrel and an Ordo that were restored with their mirrors. 370 blocks, 4,638 transactions, and 22 starts |
+| `power-cuts --minutes 6` | `480cbca0` | 181103 | Held. 105 cuts, 18 of the signer. All 6,353 accepted transactions were finalized. 571 were sought on their node's disk, and 170 on their keeper's |
+| `power-cuts --minutes 5.5 --preset fast` | `480cbca0` | 181104 | Held. 114 cuts, 20 of the signer. All 6,013 were finalized. 553 and 414 were sought |
+| `power-cuts --minutes 2.5` | `de773276` | 183102 | Held. 50 cuts, 9 of the signer. All 2,808 were finalized. 324 and 153 were sought |
+| `lab run` of `rolling-upgrade` | `480cbca0` | 181105 | Passed. 2,694 transactions, none lost. The longest pause was 1.2 slots |
+
+Four runs at `3d8534d4` tried the new checks, and are not in the counts. Two of power cuts held (175502 and 175503, 65 cuts). Two records broke no promise, but **failed** to stage rest with earlier forms of that act (175501 and 175504).
+
+<details><summary>The acts of each record, for <code>--acts</code></summary>
+
+- 181101: `calm,kill-all,kill-one,accept-and-die,rest-then-pay,kill-while-starting,old-data,signer-faults,empty-disk,journal-lost-beside-its-keeper,upgrade,switch-client,old-data-in-a-stall,join,chaos,sentries,divergence,journal-lost,pause-long,clock-steps`
+- 181102: `calm,kill-one,accept-and-die,old-chain,journal-lost-while-cut-off,reorg,pair-loses-a-node,empty-disk,kill-all`
+- 182701: `rest-then-pay,old-data-on-over-a-third`
+- 183101: `set-change,empty-chain,kill-over-a-third,cut-one-way`
+
+</details>
+
+### Not exercised
+
+- The promises so marked, and the cases of open bugs. At the last check those also broke P10 (`unseen-rollback`) and P21 (`pruned-peers`), and both bugs are still open.
+- 16 acts: `clock-glitch`, `cut-half-one-way`, `cut-off`, `empty-chains-in-a-stall`, `kill-third`, `long-absence`, `long-absence-with-payments`, `old-data-slow-clock`, `old-machine`, `old-machine-in-a-stall`, `one-keeps-its-chain`, `pair-restarts-in-a-long-stall`, `pair-restarts-with-a-laggard`, `pause-all`, `pause-short`, `stop-all`. Most others ran on only one preset.
+- Cuts of a first start, cuts of a full node, and the control `--syncs none`. The new proof of older states and P72's check have not been seen to fail.
+- The trials, the fuzzers, `doctor`, `bin/attack`, `bin/fuzz`, `lab diff`, `lab scripts`, simulated runs, and all other scenarios.
+- In a record: a failover, `rpc.keepers`, floods, failing disks, slow links, and slots of 6 s.
+- Any change after `de773276`, such as `0d749f4a`.
+
 ## 8 January 2027, at `84d9bf92` and `cda06679`
 
 Six records, which played all 40 usual acts, broke only P11, by `unseen-rollback`. A seventh failed through the checker's own fault. Nothing broke in 435 power cuts under load, or in 258 cuts of a first start.
