@@ -176,3 +176,8 @@ The records of the two runs at 300 tx/s with 96f1a63 and `ab84397` lack one VM e
 void, because the offline validators were due back just as the load ended, and some hosts did not record that. It broke no promise.
 
 **Not measured:** 600 separate processes; a slow disk; a cap on each node's own link; a shortage for one client alone; and Ordo's later rule of taking only what outbids its stock.
+
+# The simulator at `25098b52`
+
+Seeds 30001 to 30011, of 1,000 runs each and two of them with pairs, had four violations. Three were of time: 30001/-181, 30004/201 and 30004/903.
+Run 30008/552 read as "what a node refuses is not signed". Its trace shows that the two blocks were built before the bug struck, and only finalized late, so the check names the wrong promise.
