@@ -68,3 +68,4 @@ On 11 cores a block took about 22 ms, with 8.5 cores busy. Its own thread worked
 - One array for each recording would save about 1 ms of that, and a sixth of the collector's work, by our estimate. It was not built.
 - While the row cache fills, the heap stays near the 70% at which marking starts, and each new slab can cause a pause: 64 of them, or 0.6 s, in one run. We changed no flag.
 - At 25,000 transactions a second the collector pauses for 60 to 100 ms about once a second.
+- **The requirement for 16 cores is still missed.** [In turns on a fresh VM](../docs/results/import.md) the node made 23 to 32 blocks a second, or 1.7 times what `25bae47e` did. Each transaction took about half as long again as on the VM that we profiled. We suspect virtual cores that share a real one, and a compiler that is still at work in so short a run, but showed neither.
