@@ -98,3 +98,20 @@ Less inlining made no thread slower, so we took it after all. With earlier optim
 
 A validator is woken about 80 times a second on `network`, and 90 on `consensus`. Six messages a slot for each peer cannot go: two votes, a bitmap or two, an announcement and a Status.
 We did not build polling the sockets only every few milliseconds, since at these rates it would gather one or two messages, and delay every hop.
+
+### The closing comparison
+
+[The results](../docs/results/network.md) have the table. This is its seed 1, in the kernel's ms a second.
+
+| | `consensus` | `network` | `admit` or `ahead` | `verify` | JIT | All |
+|---|---|---|---|---|---|---|
+| A validator of `25bae47e` | 68 | 62 | 52 | 13 | 78 | 321 |
+| Of `920b2b56` | 38 | 29 | 32 | 17 | 23 | 159 |
+| A quiet node of `920b2b56` | 9 | 5 | 22 | 4 | 29 | 120 |
+
+**The quiet node misses 0.08.** In the smaller network it took 0.056 from 88 to 124 s while the vector lanes were still warmed in its first seconds, and 0.108 once they were warmed later, to spare the start.
+That profile had `warm-lanes` at 15, the JIT at 35, and `ahead` doubled by the libraries. The threads above look the same, but we did not profile these runs. A validator's `verify` would likewise be 5 with the lanes.
+We did not try warming them in between. We should have measured a later window, and had no time left for one.
+
+**Finality** is at its limit of 1.1 s. A quorum has imported 0.7 s into the slot, of which 0.55 s is Ordo's import. In the smaller network a Kestrel precommitted 50 ms, and finalized 29 ms, after a quorum's votes could first have reached it.
+So gossip has little more to give. [What we tried on spreading](few-suppliers.md#spreading-a-block) gained 40 ms on Kestrel's blocks.
