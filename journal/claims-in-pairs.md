@@ -77,3 +77,13 @@ The empty signer misses the aim of 5 slots in 39 tellings. On the bare build, wh
   A later test on real processes turned that into four double seals, with no dishonest node: a frozen signer, an empty standby, and then a split with two keys on the standby's side.
   Nodes now keep a backlog for their signer (G13.1). Barring only seals after a gap would not do, since the resumed key's votes admit it again while the standby still has backers. The backlog is in memory, so it is lost if both nodes restart.
 - A new run starts every key of the signer anew, so a standby for one key keeps the others silent too. That was so before.
+
+## The backlog after a restart
+
+The backlog lived in memory, so a signer never learnt of a standby if both nodes restarted before it was back. There were three ways to keep it:
+
+- **Store the first unread number.** That changes the stored format, and misses a chain that grew by an import, or while the node had no signer in its settings.
+- **Read the last so many blocks at each start.** Any fixed number is too small for a long absence.
+- **Read from where the log stopped,** as S13.3 does for a single node. The node already learns the log's votes and term on connecting, so nothing on the wire changes. We chose this.
+
+An ordinary restart now reads 64 stored headers, off the consensus thread. A node that has joined past the claim still cannot show it, since no message lets one node take a log's trust without evidence.

@@ -424,6 +424,7 @@ final class SimulatedNode {
               workMillis(),
               () -> show.answerFrom(machine.chain).ifPresent(shown -> remote.send(this, shown)));
       case Effect.CheckShown check -> after(workMillis(), () -> handle(check.run()));
+      case Effect.FindBacklog asked -> after(1, asked.answerFrom(machine.chain::finalizedAt));
       case Effect.ListPool asked -> executor.list(asked);
       case Effect.ComputeRoots asked -> executor.computeRoots(asked);
       case Effect.Barred(List<Hash> transactions) -> executor.barred(transactions);

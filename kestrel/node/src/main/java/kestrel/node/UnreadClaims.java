@@ -9,7 +9,6 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
-import kestrel.protocol.vote.Ballot;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.store.Store;
@@ -42,10 +41,8 @@ final class UnreadClaims {
 
   private static @Nullable String doubtOf(SigningLog own, ClaimSecret secret, Store store) {
     ChainParams params = store.genesis().params();
-    long termBase = own.term().claim().base();
     long voted = own.votes().stream().mapToLong(vote -> vote.target().number()).max().orElse(0);
-    // That vote may have been for a fork, which left the finalized chain within its reach (F3).
-    long below = Math.max(termBase, voted - Ballot.REACH_BLOCKS);
+    long below = own.term().readUpTo(voted);
     for (long number = store.finalized().number(); number > below; number--) {
       Hash hash = store.blocks().finalizedHash(number);
       Header header = hash == null ? null : store.blocks().header(hash);

@@ -1,16 +1,20 @@
 package kestrel.engine.api;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongFunction;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
+import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.pair.SignerMessage;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.HighSlot;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.signing.SigningRequest;
@@ -208,6 +212,23 @@ public sealed interface Effect {
 
   /** G7. Answer with the first so many transactions that the pool would offer, except these. */
   record ListPool(int count, Set<Hash> except) implements ForPair {}
+
+  /** Finds the oldest stored finalized blocks of this range that could count a claim (G13.1). */
+  record FindBacklog(long above, long upTo, int maxCandidates, ChainParams params)
+      implements ForPair {
+    public Event.BacklogFound answerFrom(LongFunction<@Nullable Header> finalizedAt) {
+      List<Header> blocks = new ArrayList<>();
+      int candidates = 0;
+      for (long number = above + 1; number <= upTo && candidates < maxCandidates; number++) {
+        Header block = finalizedAt.apply(number);
+        if (block != null && !Claim.candidatesIn(block, params).isEmpty()) {
+          blocks.add(block);
+          candidates += Claim.candidatesIn(block, params).size();
+        }
+      }
+      return new Event.BacklogFound(blocks);
+    }
+  }
 
   /**
    * G7. Build each body on the parent, keep nothing, and answer with the roots. Stop after T.

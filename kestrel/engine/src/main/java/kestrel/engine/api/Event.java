@@ -5,6 +5,7 @@ import java.util.SequencedMap;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
@@ -202,6 +203,9 @@ public sealed interface Event {
 
   /** Answers {@link Effect.ListPool}: each transaction, in a block's order, with its sender. */
   record PoolListed(Hash head, SequencedMap<Transaction, Key> offered) implements OfPair {}
+
+  /** Answers {@link Effect.FindBacklog}, with the oldest block first. */
+  record BacklogFound(List<Header> blocks) implements OfPair {}
 
   /** Answers {@link Effect.ComputeRoots}, for its first bodies. */
   record RootsComputed(Effect.ComputeRoots asked, List<Hash> roots) implements OfPair {}

@@ -11,10 +11,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import kestrel.crypto.Key;
+import kestrel.engine.api.Effect;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.validator.ClaimSource;
 import kestrel.engine.validator.KeyHolder;
 import kestrel.engine.validator.SharedValidator;
+import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.pair.ClaimMessage;
@@ -45,6 +47,13 @@ final class RemoteClaims {
     STARTED
   }
 
+  /** Of the blocks that earlier processes may have left unread. */
+  private enum OldBacklog {
+    UNKNOWN,
+    SOUGHT,
+    RESTORED
+  }
+
   private record Move(List<Header> blocks, Position mark, boolean isBacklog) {}
 
   private final KeyHolder.Parts parts;
@@ -67,6 +76,8 @@ final class RemoteClaims {
   /** For each key, the Draw that is unanswered, or else the answer to the last. */
   private final Map<Key, ClaimMessage> draws = new TreeMap<>();
 
+  private final long finalizedAtLaunch;
+  private OldBacklog oldBacklog = OldBacklog.UNKNOWN;
   private State state = State.DISCONNECTED;
   private ClaimMessage.Start start = new ClaimMessage.Start(Challenge.NONE);
   private long nextId;
@@ -76,6 +87,7 @@ final class RemoteClaims {
     this.parts = parts;
     this.session = session;
     this.keys = keys;
+    this.finalizedAtLaunch = parts.tree().finalized().header.number();
   }
 
   ClaimSource sourceFor(Key key) {
@@ -144,6 +156,39 @@ final class RemoteClaims {
         key.adopt(terms.run(), told.term(), told.covered());
       }
     }
+    if (oldBacklog == OldBacklog.UNKNOWN) {
+      seekBacklog();
+    }
+  }
+
+  private void seekBacklog() {
+    long above =
+        keys.values().stream()
+            .mapToLong(SharedValidator::readUpTo)
+            .reduce(finalizedAtLaunch, Math::min);
+    oldBacklog = above == finalizedAtLaunch ? OldBacklog.RESTORED : OldBacklog.SOUGHT;
+    if (oldBacklog == OldBacklog.SOUGHT) {
+      ChainParams params = parts.genesis().params();
+      parts
+          .outbox()
+          .ask(new Effect.FindBacklog(above, finalizedAtLaunch, BACKLOG_CANDIDATES, params));
+    }
+  }
+
+  /** They are older than any claim of this process, so their marks anchor nothing. */
+  void restoreBacklog(List<Header> blocks) {
+    oldBacklog = OldBacklog.RESTORED;
+    if (!blocks.isEmpty()) {
+      moves.addFirst(new Move(blocks, parts.votes().position(), true));
+    }
+    if (state != State.DISCONNECTED) {
+      blocks.forEach(this::isAnswered);
+    }
+    settleMoves();
+  }
+
+  private boolean isReady() {
+    return state == State.STARTED && oldBacklog == OldBacklog.RESTORED;
   }
 
   // Reading the chain.
@@ -171,7 +216,7 @@ final class RemoteClaims {
   }
 
   private void settleMoves() {
-    while (state == State.STARTED
+    while (isReady()
         && moves.peek() instanceof Move move
         && move.blocks.stream().allMatch(this::isAnswered)) {
       moves.remove();
@@ -193,7 +238,7 @@ final class RemoteClaims {
 
   /** Whether a block that the rules go by is unread. The signer is asked for what is lacking. */
   boolean isReading() {
-    if (state != State.STARTED) {
+    if (!isReady()) {
       return true;
     }
     LiveBlock ghost = parts.votes().view(parts.votes().position().round()).ghost();
@@ -245,9 +290,7 @@ final class RemoteClaims {
   }
 
   private List<Challenge> candidatesOf(Header block) {
-    return block.echo().stream()
-        .filter(value -> Claim.of(value).mayCountIn(block.number(), parts.genesis().params()))
-        .toList();
+    return Claim.candidatesIn(block, parts.genesis().params());
   }
 
   private long ask(List<Challenge> values) {

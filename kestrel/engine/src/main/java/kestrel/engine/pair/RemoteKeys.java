@@ -140,6 +140,7 @@ public final class RemoteKeys implements KeyHolder {
         asks.checked();
         arrivals.votes().addAll(good);
       }
+      case Event.BacklogFound(List<Header> blocks) -> claims.restoreBacklog(blocks);
       case Event.PoolListed pool -> screen.listed(pool);
       case Event.RootsComputed roots -> screen.computed(roots);
     }
@@ -159,7 +160,7 @@ public final class RemoteKeys implements KeyHolder {
       case Voted(Vote vote) -> {
         arrivals.cast().add(vote);
         if (keys.get(vote.voter()) instanceof SharedValidator key) {
-          key.noteReached(vote.ballot().position());
+          key.noteReached(vote.ballot());
         }
       }
       case Sealed(Header header) -> sealed(header);

@@ -32,6 +32,8 @@ public final class SharedValidator extends LocalValidator {
   /** Of the highest vote that the signer has told of, which the log here may not have yet. */
   private Position reached = Position.ZERO;
 
+  private long highestVoted;
+
   /** The claim that last admitted the key on this node, since the node's start. */
   private Claim ownTerm = Claim.ZERO;
 
@@ -139,8 +141,14 @@ public final class SharedValidator extends LocalValidator {
     log = log.after(new SigningRequest.Cast(key, ballot));
   }
 
-  public void noteReached(Position position) {
-    reached = position.isAfter(reached) ? position : reached;
+  public void noteReached(Ballot ballot) {
+    reached = ballot.position().isAfter(reached) ? ballot.position() : reached;
+    highestVoted = Math.max(highestVoted, ballot.target().number());
+  }
+
+  /** The number above which blocks may have been finalized unread, for a log that is trusted. */
+  public long readUpTo() {
+    return log.trusted() ? signersTerm.readUpTo(highestVoted) : Long.MAX_VALUE;
   }
 
   public void noteSealed(long slot, long finalizedSlot) {

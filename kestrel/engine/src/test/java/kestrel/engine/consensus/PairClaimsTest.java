@@ -161,6 +161,35 @@ class PairClaimsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {4, 100})
+  void soIsOneWhoseNodeHasRestartedSince(int slots) {
+    beAdmitted();
+    Claim standbys = story.claimElsewhere();
+    story.signer().isFrozen = true;
+    story.node.arrived(story.node.showHolder(new Event.SignerLost()));
+    story.work(slots);
+    story.restart();
+
+    story.signer().isFrozen = false;
+    story.connectToSigner(0);
+    story.work(1);
+
+    assertThat(story.toSigner(Overtaken.class)).containsExactly(new Overtaken(key, standbys));
+  }
+
+  @Test
+  void aRestartedNodeTakesNoClaimOfItsOwnLogForAStandbys() {
+    beAdmitted();
+    story.restart();
+
+    story.connectToSigner(0);
+    story.work(4);
+
+    assertThat(story.toSigner(Overtaken.class)).isEmpty();
+    assertThat(story.isVoting()).isTrue();
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aKeyDraftsAtOnceOnlyIfItsPartnerHeldItAllAlong(boolean isCovered) {
     story.slowDown(Effect.Build.class::isInstance);

@@ -635,8 +635,18 @@ final class Story {
       case Effect.Sign(List<SigningRequest> orders) -> node.signed(sign(orders));
       case Effect.TellSigner(_, ClaimMessage question) -> questions.add(question);
       case Effect.Finalize _ -> node.finalized();
+      case Effect.FindBacklog asked ->
+          node.arrived(node.showHolder(asked.answerFrom(this::finalizedAt)));
       default -> {}
     }
+  }
+
+  private @Nullable Header finalizedAt(long number) {
+    return effects(Effect.Finalize.class).stream()
+        .flatMap(move -> move.chain().stream())
+        .filter(block -> block.number() == number)
+        .findAny()
+        .orElse(null);
   }
 
   private SigningResult sign(List<SigningRequest> orders) {

@@ -88,6 +88,8 @@ public final class PairService {
               .execute(() -> show.answerFrom(chain.blocks()).ifPresent(link::send));
       case Effect.CheckShown check -> answer(NodeThread.VERIFY, check::run);
       case Effect.ListPool asked -> answer(NodeThread.TRIALS, () -> list(asked));
+      case Effect.FindBacklog asked ->
+          answer(NodeThread.TRIALS, () -> asked.answerFrom(chain.blocks()::finalizedAt));
       case Effect.ComputeRoots asked -> answer(NodeThread.TRIALS, () -> roots(asked));
       case Effect.Barred(List<Hash> transactions) -> {
         lastBarred = transactions.stream().limit(NAMED_AT_ONCE).map(Hash::toString).toList();

@@ -10,6 +10,7 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
@@ -90,5 +91,12 @@ public record Claim(long base, long run, long tag) implements Encodable {
   @Override
   public String toString() {
     return Hex.encode(encode());
+  }
+
+  /** The values that the block echoes, and whose base would let it count them (G13.1). */
+  public static List<Challenge> candidatesIn(Header block, ChainParams params) {
+    return block.echo().stream()
+        .filter(value -> of(value).mayCountIn(block.number(), params))
+        .toList();
   }
 }

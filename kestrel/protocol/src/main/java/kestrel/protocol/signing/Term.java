@@ -2,6 +2,7 @@ package kestrel.protocol.signing;
 
 import java.util.List;
 import java.util.stream.Stream;
+import kestrel.protocol.vote.Ballot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,5 +51,13 @@ public record Term(Claim claim, List<Claim> later) {
     return new Term(
         other.claim.isGreaterThan(claim) ? other.claim : claim,
         Stream.concat(later.stream(), other.later.stream()).toList());
+  }
+
+  /**
+   * How far the finalized chain has surely been read, if the key has voted for that number. The
+   * vote may have been for a fork, which left the chain within its reach (F3).
+   */
+  public long readUpTo(long voted) {
+    return Math.max(claim.base(), voted - Ballot.REACH_BLOCKS);
   }
 }
