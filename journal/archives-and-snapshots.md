@@ -17,3 +17,7 @@ Justifications are not fetched, since the sets of that time are not known on the
 | Hard links to the database's files | Quickest, but ties the file to one layout, and its taker must check every node |
 | Pairs, with a proof of finality | Needs a checkpoint from before the snapshot, and a fresh one is always after it |
 | Pairs and a header, as a head start for an ordinary join | Chosen. The join already repairs a state that is out of date, so a snapshot of any age or origin is safe, and no new rule of trust is needed |
+
+## How fast an archive grows
+
+The guide's 1.5 kB for each transaction was measured over 242,000 of them, on a small state at `25bae47e`. It is less now that most rows are stored as patches.
