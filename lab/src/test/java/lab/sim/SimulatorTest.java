@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import kestrel.crypto.KnownBug;
 import lab.sim.scale.Cluster;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,30 @@ class SimulatorTest {
 
     assertThat(LongStream.range(-30, 0).parallel().mapToObj(simulator))
         .allMatch(run -> run.broken() == null);
+  }
+
+  @Test
+  @KnownBug("split-rounds-on-short-slots")
+  void liarsDelayFinalityByAtMostTwoUnitsOnTheFastPreset() {
+    assertThat(replay(Simulator.class, 31011, -89).broken()).isNull();
+  }
+
+  @Test
+  @KnownBug("pair-misses")
+  void aPairsAlarmIsOnTime() {
+    assertThat(replay(PairSimulator.class, 31008, 711).broken()).isNull();
+  }
+
+  @Test
+  @KnownBug("pair-misses")
+  void paymentsAreOnTimeWhileOneClientOfThePairsHasABug() {
+    assertThat(replay(PairSimulator.class, 31008, 288).broken()).isNull();
+  }
+
+  private static Outcome replay(Class<? extends LongFunction<Outcome>> kind, long seed, long run) {
+    LongFunction<Outcome> simulator =
+        CheapSignatures.create(kind, seed, List.of(), List.of(), null, null);
+    return simulator.apply(run);
   }
 
   @Test

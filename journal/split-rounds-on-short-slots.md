@@ -1,0 +1,11 @@
+# Split rounds on short slots
+
+**The problem.** On the fast preset, about one simulated run in six hundred has finality lag by five slots, where the bound is 2U, or four.
+
+**The cause,** from the traces of two runs, is that a round's timers count in T. That is a sixth of a slot on the full preset, and a whole slot here.
+
+- Seed 31011, run -89: the node's best block lost a round, and its next prevote came 1.2 s after its last precommit, for the same block.
+- Seed 31023, run -33: the prevotes split in two rounds running, so both precommitted the old block. The third round had cast nothing a second later.
+
+**Not tried.** Shorter timers would split more honest rounds between regions. Voting early after a split round changes F9 in both clients, and needs its own proof.
+`SimulatorTest` replays the first run, and is expected to fail. Any change to the engine can reshuffle that run, so a pass there alone does not show a cure.
