@@ -91,3 +91,9 @@ The ledger itself at first flagged seven refused payments as having run. It had 
 One find remains: polkadot-api reported a losing rival before its winner in 30 of 40 pairs. In the six that were timed, both came in the same millisecond.
 
 Not tried: power cuts, wrong clocks, nodes that joined or pruned, and fates as old as 4,800 blocks.
+
+## An attempt to make the pool shorter
+
+The records were meant to leave `txpool` below the 2,977 lines of 25bae47e, and it had 3,207. One reading of all of it found no dead code and no reader of an old format.
+It found 33 lines of state held twice and checks written twice, which are gone. The aim is missed.
+What else could go buys speed or fairness: `ProgramAnswers`, `Latecomers`, loading blocks ahead, and sorting for eviction only on demand (22508cbb).

@@ -157,6 +157,17 @@ class NetworkedNodesTest {
     assertThat(full.pool().head()).isEqualTo(full.durable());
   }
 
+  @Test
+  void aFinalTransactionIsNotPendingThoughThePoolIsBehind() {
+    network.start(0, 1, 2, 3).pool().offer(Scribe.transaction(1));
+    TestNode full = network.start();
+    full.threads().stick(NodeThread.POOL_FOLLOW, NodeThread.POOL_CHECK);
+    full.pool().offer(Scribe.transaction(1));
+    network.runUntil(() -> full.durable().number() == 2);
+    assertThat(full.pool().size()).isOne();
+    assertThat(full.rpc().call("author_pendingExtrinsics").size()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {5, 40})
   void aWalletCanStillAskAboutTheBlockThatHeldItsTransactionOnceFinalityHasDeletedIt(

@@ -2,7 +2,6 @@ package kestrel.rpc;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import kestrel.crypto.Hex;
 import kestrel.protocol.block.Transaction;
 import kestrel.rpc.json.Methods;
@@ -21,7 +20,7 @@ record PendingTransactions(ChainView view, TransactionPool pool) {
     view.caughtUp();
     List<String> listed = new ArrayList<>();
     long bytes = 0;
-    for (Transaction each : pool.offered(MAX_COUNT, Set.of()).keySet()) {
+    for (Transaction each : pool.pending(MAX_COUNT)) {
       if (bytes < MAX_BYTES) {
         listed.add(Hex.encode(each.encode()));
         bytes += each.encodedLength();

@@ -50,7 +50,7 @@ final class Acceptance {
       return join(kept, request, new SubmitResult.Known());
     }
     if (pool.recent.holderOf(hash) instanceof Header block
-        && block.number() <= pool.records.finalized().number()) {
+        && block.number() <= pool.finalized.number()) {
       if (request.watcher != null) {
         request.watcher.accept(new TransactionStatus.InBlock(block.hash()));
         request.watcher.accept(new TransactionStatus.Finalized(block.hash()));
@@ -69,10 +69,7 @@ final class Acceptance {
     return null;
   }
 
-  SubmitResult take(Request request, Answer answer) {
-    if (takeIfKnown(request) instanceof SubmitResult result) {
-      return result;
-    }
+  SubmitResult takeNew(Request request, Answer answer) {
     if (answer.validity() instanceof Validity.Valid valid) {
       if (!request.takesNew) {
         return new SubmitResult.Full("this node has no peer to keep a second copy");
@@ -86,21 +83,20 @@ final class Acceptance {
     }
     String reason = ((Validity.Refused) answer.validity()).reason();
     Claim claim = claimOf(request.transaction, answer.name());
-    if (pool.recent.holderOf(request.transaction.hash()) != null) {
-      SavedTransaction saved = savedAs(request, claim, Validity.Valid.NO_EXPIRY, 0);
-      return take(request, saved, answer.tip(), AcceptedRoom.NO_RESERVE, false, null);
+    boolean isInBlock = pool.recent.holderOf(request.transaction.hash()) != null;
+    if (!isInBlock) {
+      // A payment that waits for funds could otherwise never be copied again (N15.2). It has cost
+      // nothing, and so counts as behind a gap.
+      if (!request.isCopy() || answer.name() == null || !TransactionPool.isLackOfFunds(reason)) {
+        return new SubmitResult.Refused(reason);
+      }
+      SubmitResult outbid = pool.leaderRefuses(claim, request.transaction, answer.tip());
+      if (outbid != null && !request.isKeptIfOutbid()) {
+        return outbid;
+      }
     }
-    // A payment that waits for funds could otherwise never be copied again (N15.2). It has cost
-    // nothing, and so counts as behind a gap.
-    if (request.isCopy() && answer.name() != null && TransactionPool.isLackOfFunds(reason)) {
-      SavedTransaction saved = savedAs(request, claim, Validity.Valid.NO_EXPIRY, 0);
-      return !request.isKeptIfOutbid()
-              && pool.leaderRefuses(claim, request.transaction, answer.tip())
-                  instanceof SubmitResult outbid
-          ? outbid
-          : take(request, saved, answer.tip(), AcceptedRoom.NO_RESERVE, true, null);
-    }
-    return new SubmitResult.Refused(reason);
+    SavedTransaction saved = savedAs(request, claim, Validity.Valid.NO_EXPIRY, 0);
+    return take(request, saved, answer.tip(), AcceptedRoom.NO_RESERVE, !isInBlock, null);
   }
 
   /** What was accepted once cannot be refused. */
@@ -174,7 +170,7 @@ final class Acceptance {
     if (pool.queues.get(hash) instanceof PooledTransaction pooled) {
       pool.records.pooled(pooled);
     } else if (pool.recent.holderOf(hash) instanceof Header block
-        && block.number() > pool.records.finalized().number()) {
+        && block.number() > pool.finalized.number()) {
       pool.records.included(kept, block);
     }
     return kept;

@@ -49,10 +49,6 @@ final class Doubts {
     }
   }
 
-  boolean contains(Transaction transaction) {
-    return doubts.containsKey(transaction.hash());
-  }
-
   boolean remove(Transaction transaction) {
     boolean found = doubts.remove(transaction.hash()) != null;
     bytes -= found ? transaction.encodedLength() : 0;
@@ -69,14 +65,20 @@ final class Doubts {
     return doubts.values().stream().limit(count).map(Doubt::transaction).toList();
   }
 
-  /** Moves it to the back of the line, unless it has had all its tries. */
-  boolean tryLater(Transaction transaction) {
-    Doubt doubt = doubts.get(transaction.hash());
-    if (doubt == null || doubt.tries >= MAX_TRIES) {
-      return false;
+  /** Moves it to the back of the line, or gives it up. */
+  void tried(Transaction transaction, boolean wasPoolFull, long now) {
+    // One that has entered the pool or the head's chain, even a moment ago, is no longer here.
+    if (!(doubts.get(transaction.hash()) instanceof Doubt doubt)) {
+      return;
     }
-    doubts.putLast(transaction.hash(), new Doubt(transaction, doubt.tries + 1));
-    return true;
+    if (wasPoolFull) {
+      patientChecks = CHECKS_OF_PATIENCE;
+    }
+    if ((wasPoolFull || isPatient(now)) && doubt.tries < MAX_TRIES) {
+      doubts.putLast(transaction.hash(), new Doubt(transaction, doubt.tries + 1));
+    } else {
+      remove(transaction);
+    }
   }
 
   /**
@@ -84,10 +86,6 @@ final class Doubts {
    */
   void blockRetracted(long notBefore) {
     patientUntil = Math.max(patientUntil, notBefore) + 3;
-    renewPatience();
-  }
-
-  void renewPatience() {
     patientChecks = CHECKS_OF_PATIENCE;
   }
 

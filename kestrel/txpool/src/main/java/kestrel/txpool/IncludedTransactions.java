@@ -35,7 +35,7 @@ final class IncludedTransactions {
 
   void push(Block block) {
     while (blocks.size() >= MAX_BLOCKS || holders.size() > maxTransactions) {
-      forget(blocks.removeFirst());
+      blocks.removeFirst().forEach(holders::remove);
     }
     List<Hash> hashes = block.body().transactions().stream().map(Transaction::hash).toList();
     blocks.addLast(hashes);
@@ -45,11 +45,7 @@ final class IncludedTransactions {
   /** Takes back the newest block. */
   void pop() {
     if (!blocks.isEmpty()) {
-      forget(blocks.removeLast());
+      blocks.removeLast().forEach(holders::remove);
     }
-  }
-
-  private void forget(List<Hash> block) {
-    block.forEach(holders::remove);
   }
 }

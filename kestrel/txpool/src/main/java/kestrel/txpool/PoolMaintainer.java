@@ -57,7 +57,6 @@ public final class PoolMaintainer {
   private final Deque<Block> kept = new ArrayDeque<>();
 
   private long keptBytes;
-  private long toldFinalized;
   private byte @Nullable [] code;
   private @Nullable Header triedOn;
   private volatile boolean isCaughtUp;
@@ -76,15 +75,14 @@ public final class PoolMaintainer {
     this.maxKeptBytes = limits.bytes();
     this.loaders = loaders;
     this.beforeEntering = beforeEntering;
-    this.toldFinalized = pool.head().number();
-    path.put(toldFinalized, pool.head());
+    path.put(pool.head().number(), pool.head());
   }
 
   public synchronized void follow(ChainHead standing) {
     isCaughtUp = standing.caughtUp();
     reach(standing.finalized());
-    while (toldFinalized < standing.finalized().number()) {
-      pool.finalized(requireNonNull(chain.blocks().finalizedAt(++toldFinalized)));
+    for (long next = pool.finalized.number() + 1; next <= standing.finalized().number(); next++) {
+      pool.finalized(requireNonNull(chain.blocks().finalizedAt(next)));
     }
     Route route = routeTo(standing.head());
     if (route != null) {

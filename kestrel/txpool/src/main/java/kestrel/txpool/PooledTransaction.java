@@ -3,7 +3,6 @@ package kestrel.txpool;
 import java.math.BigInteger;
 import kestrel.crypto.Key;
 import kestrel.execution.Validity;
-import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 
 /** A pooled transaction, with what the program said of it. */
@@ -31,9 +30,6 @@ final class PooledTransaction {
   boolean ready;
   boolean isLocal;
 
-  /** As it was when the transaction last became ready, or stopped being so. */
-  RankedTransaction rank;
-
   PooledTransaction(
       Transaction transaction,
       Validity.Valid valid,
@@ -42,7 +38,6 @@ final class PooledTransaction {
       long arrival,
       long now) {
     this.transaction = transaction;
-    this.rank = RankedTransaction.notReady(transaction);
     this.sender = valid.sender();
     this.nonce = valid.nonce();
     this.priority = valid.priority();

@@ -14,7 +14,6 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * closes them. The others are listed here for {@link Resubmitter}. The pool's lock guards it.
  */
 final class Records {
-  private final Predicate<Hash> isPooled;
+  private final SenderQueues queues;
   private final TransactionPool.Listener listener;
   private final Map<Claim, NonceRecord> byClaim = new HashMap<>();
   private final Map<Hash, KeptTransaction> byHash = new LinkedHashMap<>();
@@ -52,12 +51,10 @@ final class Records {
   private long doubtFrom = Long.MAX_VALUE;
 
   private final Set<KeptTransaction> unsaved = new LinkedHashSet<>();
-  private Header finalized;
   private long bytes;
 
-  Records(Header finalized, Predicate<Hash> isPooled, TransactionPool.Listener listener) {
-    this.finalized = finalized;
-    this.isPooled = isPooled;
+  Records(SenderQueues queues, TransactionPool.Listener listener) {
+    this.queues = queues;
     this.listener = listener;
   }
 
@@ -76,10 +73,6 @@ final class Records {
 
   long bytes() {
     return bytes;
-  }
-
-  Header finalized() {
-    return finalized;
   }
 
   KeptTransaction keep(SavedTransaction saved, long tip, AcceptedRoom.Place place, Header head) {
@@ -160,7 +153,6 @@ final class Records {
   }
 
   void finalized(Header block) {
-    finalized = block;
     takeThoseIn(block).forEach(kept -> closeUsed(kept.record, kept.transaction.hash(), block));
     while (!byDeadline.isEmpty() && byDeadline.firstKey() <= block.number()) {
       for (KeptTransaction kept : byDeadline.pollFirstEntry().getValue()) {
@@ -231,7 +223,7 @@ final class Records {
   void review(NonceRecord record) {
     if (!(record.leader() instanceof KeptTransaction leader)) {
       close(record, kept -> requireNonNull(kept.death));
-    } else if (record.included != null || isPooled.test(leader.transaction.hash())) {
+    } else if (record.included != null || queues.get(leader.transaction.hash()) != null) {
       stopWaiting(record);
     } else {
       waiting

@@ -43,7 +43,7 @@ public final class Resubmitter {
   /** Call only once caught up (S9): an old F might refuse what is valid now. */
   public void run() {
     offerAll();
-    Header finalized = pool.locked(records::finalized);
+    Header finalized = pool.finalized;
     try {
       for (NonceRecord record : pool.locked(() -> List.copyOf(records.doubted()))) {
         if (record.judgedAt != finalized.number()) {

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Each sender's transactions in nonce order, within the pool's bounds (X11). Not thread-safe. */
 final class SenderQueues {
   private final PoolLimits limits;
-  private final Consumer<PooledTransaction> ranked;
+  private final BiConsumer<PooledTransaction, RankedTransaction> ranked;
   private final Consumer<Transaction> gone;
   private final Map<Key, SenderQueue> queues = new HashMap<>();
   private final Map<Hash, PooledTransaction> byHash = new LinkedHashMap<>();
@@ -34,7 +35,10 @@ final class SenderQueues {
    * @param ranked hears of each that enters, becomes ready or stops being so
    * @param gone hears of each that is dropped or replaced, or whose nonce another has used
    */
-  SenderQueues(PoolLimits limits, Consumer<PooledTransaction> ranked, Consumer<Transaction> gone) {
+  SenderQueues(
+      PoolLimits limits,
+      BiConsumer<PooledTransaction, RankedTransaction> ranked,
+      Consumer<Transaction> gone) {
     this.limits = limits;
     this.ranked = ranked;
     this.gone = gone;
@@ -101,7 +105,7 @@ final class SenderQueues {
   }
 
   long accountNonceOf(PooledTransaction entry) {
-    return requireNonNull(queues.get(entry.sender)).accountNonce;
+    return queueOf(entry.sender).accountNonce;
   }
 
   SubmitResult add(PooledTransaction entry, long accountNonce) {
@@ -296,7 +300,7 @@ final class SenderQueues {
     if (entry.nonce < queue.firstGap) {
       setReady(queue, entry, true);
     } else if (entry.nonce > queue.firstGap) {
-      ranked.accept(entry);
+      ranked.accept(entry, RankedTransaction.notReady(entry.transaction));
     } else {
       promote(queue);
     }
@@ -343,19 +347,15 @@ final class SenderQueues {
 
   private void setReady(SenderQueue queue, PooledTransaction entry, boolean ready) {
     queue.setReady(entry, ready);
-    entry.rank =
+    ranked.accept(
+        entry,
         ready
             ? new RankedTransaction(
                 entry.transaction, queue.worth(), entry.nonce - queue.accountNonce)
-            : RankedTransaction.notReady(entry.transaction);
-    ranked.accept(entry);
+            : RankedTransaction.notReady(entry.transaction));
   }
 
   private SenderQueue queueOf(Key sender) {
-    SenderQueue queue = queues.get(sender);
-    if (queue == null) {
-      throw new IllegalStateException(sender + " has nothing in the pool");
-    }
-    return queue;
+    return requireNonNull(queues.get(sender));
   }
 }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -46,7 +47,7 @@ public final class TransactionPool {
     /** Called outside the lock, with any answer but added or known. */
     void refused(SubmitResult result);
 
-    /** Called outside the lock when finality has left the head behind: move the head on. */
+    /** Called outside the lock when finality may have left the head behind: if so, move it on. */
     void headLost();
 
     /** It is now kept for this node's own sake, and so needs a copy elsewhere (N15.1). */
@@ -78,6 +79,7 @@ public final class TransactionPool {
   final SenderQueues queues;
   final Records records;
   final IncludedTransactions recent;
+  volatile Header finalized;
   boolean areWatchersDismissed;
 
   private final PoolLimits limits;
@@ -102,11 +104,12 @@ public final class TransactionPool {
     this.limits = limits;
     this.listener = listener;
     this.head = finalized;
+    this.finalized = finalized;
     this.queues = new SenderQueues(limits, this::ranked, this::gone);
     this.recent = new IncludedTransactions(limits);
     this.answers = new ProgramAnswers(validator);
     this.doubts = new Doubts(limits);
-    this.records = new Records(finalized, hash -> queues.get(hash) != null, listener);
+    this.records = new Records(queues, listener);
     this.acceptance = new Acceptance(this, limits);
   }
 
@@ -165,7 +168,7 @@ public final class TransactionPool {
         decide(
             request.transaction(),
             () -> acceptance.takeIfKnown(request),
-            answer -> acceptance.take(request, answer)));
+            answer -> acceptance.takeNew(request, answer)));
   }
 
   /** The pool follows from behind, and must not judge for a client by a state older than this. */
@@ -183,9 +186,7 @@ public final class TransactionPool {
 
   /** Keeps what was accepted before, by an earlier process or another client (R5.2). */
   public void restore(List<SavedTransaction> all) {
-    for (int start = 0; start < all.size(); start += RESTORED_AT_ONCE) {
-      List<SavedTransaction> some =
-          all.subList(start, Math.min(all.size(), start + RESTORED_AT_ONCE));
+    for (var some : all.stream().gather(Gatherers.windowFixed(RESTORED_AT_ONCE)).toList()) {
       atHead(
           at -> validator.names(at, some.stream().map(SavedTransaction::transaction).toList()),
           names -> {
@@ -258,6 +259,12 @@ public final class TransactionPool {
           candidates.taken();
         });
     return senders;
+  }
+
+  /** The same for a client. The head may be behind finality, or on a longer fork that lost. */
+  public Set<Transaction> pending(int count) {
+    listener.headLost();
+    return offered(count, Set.of()).keySet();
   }
 
   public synchronized int size() {
@@ -360,11 +367,7 @@ public final class TransactionPool {
       }
       listener.gone(transaction);
     }
-    removeExpired();
-  }
-
-  /** What no child of the head can hold must not hold its nonce (R1.1). */
-  private void removeExpired() {
+    // What no child of the head can hold must not hold its nonce (R1.1).
     queues.expiredAt(head.number()).forEach(entry -> remove(entry.transaction));
   }
 
@@ -389,6 +392,7 @@ public final class TransactionPool {
 
   /** Call for each finalized block in order, once it has been enacted. */
   public synchronized void finalized(Header block) {
+    finalized = block;
     records.finalized(block);
   }
 
@@ -407,7 +411,10 @@ public final class TransactionPool {
   /** Asks again about the transactions most likely to have changed. Call it after each new head. */
   public void check() {
     for (Transaction transaction : beginCheck()) {
-      retry(transaction);
+      boolean isFull = admit(transaction, false) instanceof SubmitResult.Full;
+      synchronized (this) {
+        doubts.tried(transaction, isFull, now);
+      }
     }
     for (PooledTransaction entry : due()) {
       atHead(at -> validateAgain(at, entry), finding -> update(entry, finding));
@@ -465,8 +472,7 @@ public final class TransactionPool {
     return decide(
         transaction,
         () -> knows(transaction.hash()) ? new SubmitResult.Known() : null,
-        answer ->
-            knows(transaction.hash()) ? new SubmitResult.Known() : add(transaction, answer, local));
+        answer -> add(transaction, answer, local));
   }
 
   /** Both steps run under the lock. The program is asked only if the first gives null. */
@@ -482,7 +488,9 @@ public final class TransactionPool {
         return result;
       }
     }
-    return atHead(at -> answers.take(at, transaction), take);
+    return atHead(
+        at -> answers.take(at, transaction),
+        answer -> ifKnown.get() instanceof SubmitResult meanwhile ? meanwhile : take.apply(answer));
   }
 
   private boolean knows(Hash transaction) {
@@ -540,22 +548,6 @@ public final class TransactionPool {
     return doubts.next(CHECKS_PER_HEAD);
   }
 
-  private void retry(Transaction transaction) {
-    boolean isFull = admit(transaction, false) instanceof SubmitResult.Full;
-    synchronized (this) {
-      // One that has entered the pool or the head's chain, even a moment ago, is no longer here.
-      if (!doubts.contains(transaction)) {
-        return;
-      }
-      if (isFull) {
-        doubts.renewPatience();
-      }
-      if (!((isFull || doubts.isPatient(now)) && doubts.tryLater(transaction))) {
-        doubts.remove(transaction);
-      }
-    }
-  }
-
   /**
    * A sender's first transaction stands for the rest, since checking it also reads the account's
    * nonce. One behind a gap is checked at every head, because any block may have filled the gap.
@@ -602,8 +594,8 @@ public final class TransactionPool {
     return queues.get(entry.transaction.hash()) == entry;
   }
 
-  private void ranked(PooledTransaction entry) {
-    listener.ranked(entry.rank, entry.isLocal);
+  private void ranked(PooledTransaction entry, RankedTransaction rank) {
+    listener.ranked(rank, entry.isLocal);
     records.pooled(entry);
   }
 
