@@ -1,0 +1,49 @@
+# An Ordo that is short of CPU, and its rising memory
+
+*2027-01-09*
+
+**Problem.** In the large runs, an Ordo that was short of CPU fell ever further behind. And in an hour on the fast preset its memory rose from 244 to 358 MB.
+
+**Result.** Both causes were found, and mends were written. They were too late for the day's full tests, so **they were not merged that day.** None has run beside Kestrel.
+
+## Falling behind
+
+An import got one slice of 8 ms in each turn of the event loop, and all else took as long as it needed. The less CPU the process has, the more messages wait in each turn, so the import's share falls too.
+At 1,000 a second on a third of a core, a block that takes 93 ms on two cores took 3,059.
+
+`npm run feed` played a relaying full node 96 blocks of the fast preset, at 500 a second with 600 voters. From block 12 it shared one core with two or three busy loops.
+Each cell is **one run** on a busy 32-core AMD EPYC VM. The builds ran side by side on different cores, and not alternately.
+
+| | A third of a core: head; final | Median time to finality, s | A quarter: head; final |
+|---|---|---|---|
+| As it was | 60; 60 | 17.1 | Not run |
+| Growing slices | 94; 94 | 2.0 | 45; 45 |
+| The same, and resting | 90; 89 | 4.1 | 68; 47 |
+
+- **Growing slices.** The slice of a block that others have voted for is as long as the wait before it, up to 64 ms. It is four times that once the node has had a block to execute for 2 s, while more than 2U below a decided one.
+- **Resting.** Meanwhile the node also says round 0, wants nothing, and ignores votes. A pair's node, or one with a key that is not admitted, must go on listening.
+
+We would take the slices alone. Resting imports more on a quarter of a core, but does not keep up there either, and was worse on a third. It also needs a change to N13.1.
+Neither was tried on a full node that rests anyway, and most of those that fell behind among 3,600 were full nodes.
+
+## Memory
+
+Three Ordos ran 3,700 slots of 100 ms, with 25 transfers in each. After a full collection, buffers still grew by 11 kB a block. Two heap snapshots, 1,850 blocks apart, say where. Each object is counted by its shortest path from the root.
+
+| Holder | MB before | After | Its bound |
+|---|---|---|---|
+| The first header of each author and slot, kept as evidence | 6.5 | 22.4 | 8 MiB of headers' own bytes |
+| Oversized pages | 4.4 | 13.4 | 32 MiB |
+| Verdicts on signatures | 3.0 | 8.9 | 80,000 |
+| Other pages | 47.9 | 50.2 | 16,384 |
+| Counts of rivals | 0.3 | 0.9 | 131,072 |
+
+The first is the leak. Each small header keeps alive a whole 8 kB slab of Node's buffer pool, so its real bound is hundreds of megabytes, and takes hours to reach.
+No header of F's slot or an earlier one can become live, so the mend drops those headers and counts when F moves. It has a unit test, but the run was not repeated with it.
+
+The chain's 8 MB a minute was not examined. Ordo prunes nothing final, states included.
+
+## The thread
+
+At 1,000 a second with 600 voters, on two cores shared with the feed, the thread was 61% busy. Signatures had 12 points of that, writing to sockets 3, and no function of our own had 1.
+We saw no simple gain. Not checking precommits past a quorum would save a sixth of the checks of votes, and was not built.
