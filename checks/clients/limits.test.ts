@@ -57,8 +57,8 @@ for (const client of CLIENTS) {
       const receipts = await block([
         run(999, 9, 9, 0, used),
         run(999, 9, 9, 0, used - 1),
-        run(0, 389, 20, 0, 1e7),
-        run(0, 368, 40, 0, 1e7),
+        run(0, 386, 22, 0, 1e7),
+        run(0, 365, 42, 0, 1e7),
         run(0, 0, 0, 2 ** 24, 1e7),
         run(0, 0, 0, 2 ** 24 + 1, 1e7),
       ]);
@@ -122,6 +122,18 @@ for (const client of CLIENTS) {
       const otherBlock = await newChain();
       receipts.push(...(await otherBlock([tx.balances.transferAll(bob.id, false)])));
       assert.deepEqual(new Set(outcomesOf(receipts)), new Set([Succeeded]));
+    });
+
+    test("a stuck key is released beside the largest sets within half of its limit", async () => {
+      const ids = range(1129).map((index) => join(repeat(7, 28), u32(index)));
+      const block = await newChain(
+        ...ids.map((id) => stored("staking.keys", { owner: id, freeAt: 2n ** 64n - 1n }, id)),
+        stored("staking.validators", ids.slice(0, 1000)),
+        stored("staking.elected", ids.slice(128, 1128)),
+      );
+      const [{ outcome, dispatch_fuel: used }] = await block([tx.staking.release(ids[1128])]);
+      assert.equal(outcome, Succeeded);
+      assert.ok(used < 100_000_000, `it used ${used}`);
     });
 
     test("an offender of the largest incident can settle within half of its limit", async () => {

@@ -182,6 +182,39 @@ test("it fills the queue for seats, turns candidates away, and lets none leave a
   replay(genesis, blocks, offered);
 });
 
+test("it leaves an outbid newcomer's records alone, and releases a key that is stuck", async () => {
+  const members = KEYS.slice(0, 9);
+  const [ann, bob, stuck] = KEYS.slice(9, 12).map(stakerOf);
+  const standing = ({ owner, key }: Staker, stake: bigint, freeAt = 0n) => [
+    account(owner.id, RICH, stake),
+    stored("staking.stakers", { stake, key: key.id, freeAt, seated: freeAt > 0n }, owner.id),
+    stored("staking.keys", { owner: owner.id, freeAt }, key.id),
+  ];
+  const terms = { period: 4, lock: 30, seats: 10, minStake: STAKE };
+  const pairs = [
+    ...elections(
+      terms,
+      members.map((key) => [key, 9n * STAKE]),
+      RICH,
+    ),
+    ...standing(ann, 3n * STAKE),
+    ...standing(bob, 2n * STAKE),
+    ...standing(stuck, STAKE, 2n ** 64n - 1n),
+  ];
+  const genesis = await makeGenesis(members, pairs, { genesisMillis: 0, slotMillis: 6000 });
+  await builder.init(genesis);
+  const wallet = new Wallet(genesis.hash);
+  const blocks = [await builder.build(genesis.hash, 1, [])];
+  for (const body of [
+    [...members, ann.key, bob.key].map((key) => presence(genesis.hash, key, blocks[0])),
+    [wallet.sign(bob.owner, tx.staking.bond(2n * STAKE))],
+    [stuck, stuck].map(({ key }) => wallet.sign(ann.owner, tx.staking.release(key.id))),
+  ]) {
+    blocks.push(await builder.build(blocks.at(-1)!.hash, blocks.length + 1, body));
+  }
+  replay(genesis, blocks);
+});
+
 test("it splits events into the same pages, and clears those that are not needed", async () => {
   const alice = person("alice");
   const limits = { maxBodyBytes: 2 ** 24, blockFuel: 1e11 };

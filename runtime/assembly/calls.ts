@@ -8,7 +8,7 @@ import { Context } from "./context";
 import { Event, Events, Result } from "./events";
 import { Reader } from "./reader";
 import { SIGNATURE_SIZE } from "./signatures";
-import { bond, register, stepDown, unbond } from "./staking";
+import { bond, register, release, stepDown, unbond } from "./staking";
 import { clearFrom, put, remove } from "./store";
 import { approve, cancel, Council, schedule, setCouncil } from "./upgrade";
 
@@ -26,6 +26,7 @@ const enum Call {
   Unbond = 0x0601,
   Register = 0x0602,
   StepDown = 0x0603,
+  Release = 0x0604,
   Schedule = 0x0700,
   Approve = 0x0701,
   Cancel = 0x0702,
@@ -53,6 +54,8 @@ const CLEAR_FUEL: u64 = 52_000_000;
 const CLEAR_FUEL_PER_KEY: u64 = 2_000_000;
 const BATCH_FUEL: u64 = 100_000;
 const STAKING_FUEL: u64 = 4_000_000;
+/** It reads the record of every key with a seat. */
+const RELEASE_FUEL: u64 = 200_000_000;
 const UPGRADE_FUEL: u64 = 4_000_000;
 const UPGRADE_FUEL_PER_BYTE: u64 = 300;
 
@@ -119,6 +122,9 @@ function weigh(call: Reader, fuel: CallFuel, inBatch: bool): u64 {
       return STAKING_FUEL;
     case Call.StepDown:
       return STAKING_FUEL;
+    case Call.Release:
+      call.take(ACCOUNT_ID_SIZE);
+      return RELEASE_FUEL;
     case Call.Approve:
       call.take(HASH_SIZE);
       return UPGRADE_FUEL;
@@ -186,6 +192,8 @@ export function dispatch(
       return register(sender, call.accountId(), call.take(SIGNATURE_SIZE), context, events);
     case Call.StepDown:
       return stepDown(sender, events);
+    case Call.Release:
+      return release(call.accountId());
     case Call.Schedule:
       return schedule(sender, call.bytes(), call.u32(), context.number, events);
     case Call.Approve:

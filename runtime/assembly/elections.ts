@@ -35,6 +35,7 @@ export class Election {
     this.retire();
     this.admit();
     this.rotate();
+    this.recordNewSeats();
     set(Keys.elected(), this.seats.encode());
   }
 
@@ -139,11 +140,21 @@ export class Election {
   }
 
   private seat(key: VotingKey, owner: Staker): void {
-    key.freeAt = SERVING;
-    key.save();
-    owner.freeAt = SERVING;
-    owner.seated = true;
-    owner.save();
-    this.seats.add(new Seat(key));
+    const seat = new Seat(key, owner);
+    seat.isNew = true;
+    this.seats.add(seat);
+  }
+
+  /** Last, since a newcomer can still be outbid, and only a key of a stored list is ever released. */
+  private recordNewSeats(): void {
+    for (let index: u32 = 0; index < this.seats.count; index++) {
+      const seat = this.seats.at(index);
+      if (!seat.isNew) continue;
+      seat.key.freeAt = SERVING;
+      seat.key.save();
+      seat.owner.freeAt = SERVING;
+      seat.owner.seated = true;
+      seat.owner.save();
+    }
   }
 }

@@ -46,11 +46,13 @@ export const enum Result {
   BadProof = 0x0603,
   NoKey = 0x0604,
   Ejected = 0x0605,
+  NotStuck = 0x0606,
   NotAuthorized = 0x0700,
   TooEarly = 0x0701,
   BadCouncil = 0x0702,
   NotNewer = 0x0703,
   NoMetadata = 0x0704,
+  NotScheduled = 0x0705,
 }
 
 /** The most that a dispatch may return (spec X4). Sixteen transfers need under half of it. */

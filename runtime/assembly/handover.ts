@@ -8,7 +8,7 @@ import { Event, Events } from "./events";
 import { clear, set, Span } from "./host";
 import { Queue } from "./queue";
 import { RollCall } from "./roll";
-import { capacity, Seat, Seats } from "./seats";
+import { capacity, Seats } from "./seats";
 import { prolongIncident } from "./slashing";
 import { Rules } from "./stakers";
 import { ABSENT, get, Keys } from "./storage";
@@ -35,7 +35,7 @@ export function closeEpoch(number: u32, slot: u64, rules: Rules, events: Events)
   const loser = handsOver ? serving : elected;
   for (let index: u32 = 0; index < loser.count; index++) {
     const seat = loser.at(index);
-    if (!seat.isInBoth) release(seat, winner, slot + rules.lock);
+    if (!seat.isInBoth) seat.release(slot + rules.lock, winner.hasOwner(seat.key.owner));
   }
   const incoming = winner.encode();
   const isNew = !sameBytes(incoming, stored);
@@ -58,14 +58,4 @@ function keepReturned(serving: Seats, elected: Seats, roll: RollCall): void {
       elected.add(seat);
     }
   }
-}
-
-/** Starts the lock, for the owner too unless it goes on with another key. */
-function release(seat: Seat, winner: Seats, freeAt: u64): void {
-  seat.key.freeAt = freeAt;
-  seat.key.save();
-  if (winner.hasOwner(seat.key.owner)) return;
-  seat.owner.freeAt = freeAt;
-  seat.owner.seated = false;
-  seat.owner.save();
 }

@@ -24,13 +24,27 @@ export function tolerated(members: u32): u32 {
 export class Seat {
   /** Whether it is in the set in force, and in the next. */
   isInBoth: bool = false;
-  private cachedOwner: Staker | null = null;
+  /** Whether the election that is being held gave it. */
+  isNew: bool = false;
 
-  constructor(public key: VotingKey) {}
+  constructor(
+    public key: VotingKey,
+    private cachedOwner: Staker | null = null,
+  ) {}
 
   get owner(): Staker {
     if (!this.cachedOwner) this.cachedOwner = new Staker(this.key.owner);
     return changetype<Staker>(this.cachedOwner);
+  }
+
+  /** Starts the lock, for the owner too unless it goes on with another key. */
+  release(freeAt: u64, ownerStays: bool): void {
+    this.key.freeAt = freeAt;
+    this.key.save();
+    if (ownerStays) return;
+    this.owner.freeAt = freeAt;
+    this.owner.seated = false;
+    this.owner.save();
   }
 }
 
@@ -75,6 +89,10 @@ export class Seats {
       if (sameAccount(seat.key.id, key)) return seat;
     }
     return null;
+  }
+
+  has(key: AccountId): bool {
+    return this.find(key, 0) != null;
   }
 
   hasOwner(owner: AccountId): bool {

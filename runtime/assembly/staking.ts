@@ -7,9 +7,11 @@ import { parentSlot } from "./clock";
 import { Context } from "./context";
 import { Event, Events, Result } from "./events";
 import { Queue } from "./queue";
+import { Seat, Seats } from "./seats";
 import { isSigned, Scheme, statement } from "./signatures";
 import { settlePenalty, SETTLED } from "./slashing";
-import { MIN_BOND, Staker, VotingKey } from "./stakers";
+import { MIN_BOND, Rules, SERVING, Staker, VotingKey } from "./stakers";
+import { get, Keys } from "./storage";
 
 export function bond(sender: AccountId, value: Amount, events: Events): Result {
   const account = new Account(sender);
@@ -75,6 +77,22 @@ export function stepDown(sender: AccountId, events: Events): Result {
   staker.dropKey();
   staker.save();
   events.emit(Event.SteppedDown).accountId(sender);
+  return Result.Ok;
+}
+
+/**
+ * For a key that an earlier program left serving with no seat. It gets a whole lock, since one
+ * that was running may have been overwritten.
+ */
+export function release(id: AccountId): Result {
+  const key = new VotingKey(id);
+  if (key.freeAt != SERVING) return Result.NotStuck;
+  const serving = Seats.read(get(Keys.validators()), new Seats());
+  const elected = Seats.read(get(Keys.elected()), serving);
+  if (serving.has(id) || elected.has(id)) return Result.NotStuck;
+
+  const ownerStays = serving.hasOwner(key.owner) || elected.hasOwner(key.owner);
+  new Seat(key).release(parentSlot() + new Rules().lock, ownerStays);
   return Result.Ok;
 }
 

@@ -6,7 +6,7 @@ import { honourQuotes } from "./fees";
 import { blake2_256, clear, set, Span } from "./host";
 import { Reader } from "./reader";
 import { hasMetadata, specVersionOf } from "./sections";
-import { get, getU32, Keys, setU32 } from "./storage";
+import { ABSENT, get, getU32, Keys, setU32 } from "./storage";
 
 const MAX_COUNCIL: u32 = 16;
 
@@ -94,6 +94,7 @@ export function schedule(
 /** One member is enough to stop an upgrade. The others can replace a member who abuses that. */
 export function cancel(sender: AccountId, events: Events): Result {
   if (!Council.sitting().has(sender)) return Result.NotAuthorized;
+  if (get(Keys.upgradeAt()) == ABSENT) return Result.NotScheduled;
   forgetUpgrade();
   events.emit(Event.Cancelled);
   return Result.Ok;

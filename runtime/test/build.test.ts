@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "651e79276af959219d244fded671e79d8890da810502a5df795066b6a35fc80d",
-  "10b5f6bcc81916c1eb9466cc88b1306078d76816f94ce6dbc3d1184222cb216f",
+  "26da186e899011927e28977be5850081f7d43fd63748176bdad540ffb99ad081",
+  "696770d9cc6bb9f21e1591cb79e69d111e7f40cccb9ebd4c73e2d1bcbce89bd0",
 ];
 
 test("the build gives the same bytes on every machine", () => {

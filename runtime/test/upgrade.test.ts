@@ -232,3 +232,16 @@ test("an upgrade from version 2 does not bring the old fee back", () => {
 
   assert.equal(chain.read("transactionPayment.oldFeesUntil").toNumber(), 2 + 8);
 });
+
+test("a cancel fails before an upgrade is scheduled, and once it is in force", () => {
+  const { chain, schedule } = story();
+  assert.deepEqual(chain.send(alice, chain.tx.upgrade.cancel()), ["NotScheduled"]);
+  chain.send(alice, schedule(2, 3));
+  assert.deepEqual(chain.send(alice, chain.tx.upgrade.cancel()), ["Cancelled"]);
+  assert.deepEqual(chain.state.get(CODE), program(1));
+
+  chain.send(alice, schedule(4, 5));
+  chain.block();
+  assert.deepEqual(chain.send(alice, chain.tx.upgrade.cancel()), ["NotScheduled"]);
+  assert.deepEqual(chain.state.get(CODE), program(4));
+});

@@ -1,11 +1,11 @@
-// Writes the versions of the program to build/. The third differs from the second only in its number,
-// so that a chain which runs an earlier release of the second can upgrade to it.
+// Writes the versions of the program to build/. Those after the second differ from it only in their
+// numbers, so that a chain which runs an earlier release can upgrade to one.
 
 import { mkdirSync, renameSync, writeFileSync } from "node:fs";
 import { buildProgram, PACKAGE } from "./program.js";
 
 mkdirSync(`${PACKAGE}/build`, { recursive: true });
-for (const version of [1, 2, 3]) {
+for (const version of [1, 2, 3, 4]) {
   const program = await buildProgram(version);
   // A running test network may be reading the old file.
   const path = `${PACKAGE}/build/tessera-v${version}.wasm`;

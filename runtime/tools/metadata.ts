@@ -418,6 +418,7 @@ function staking(table: TypeTable, types: Common): Pallet {
       unbond: [1, { value: amount }],
       register: [2, { key: account, proof: signature }],
       step_down: [3],
+      release: [4, { key: account }],
     },
     events: {
       Bonded: [0, { stash: account, amount: u128 }],
@@ -436,6 +437,7 @@ function staking(table: TypeTable, types: Common): Pallet {
       BadProof: [3],
       NoKey: [4],
       Ejected: [5],
+      NotStuck: [6],
     },
     constants: [constant("MinBond", u128, 1e12, 128)],
   };
@@ -464,7 +466,14 @@ function upgrade(table: TypeTable, { u32, bytes, account, hash }: Common): Palle
       Cancelled: [2],
       NewCouncil: [3],
     },
-    errors: { NotAuthorized: [0], TooEarly: [1], BadCouncil: [2], NotNewer: [3], NoMetadata: [4] },
+    errors: {
+      NotAuthorized: [0],
+      TooEarly: [1],
+      BadCouncil: [2],
+      NotNewer: [3],
+      NoMetadata: [4],
+      NotScheduled: [5],
+    },
   };
 }
 

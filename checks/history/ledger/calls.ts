@@ -35,6 +35,8 @@ export function dispatch(state: State, sender: Hex, call: Call): Failure | void 
       return staking.register(state, sender, call);
     case "stepDown":
       return staking.stepDown(state, sender);
+    case "release":
+      return staking.release(state, call.key);
     default:
       return council.dispatch(state, sender, call);
   }

@@ -28,6 +28,7 @@ export function dispatch(state: State, sender: Hex, call: CouncilCall): Failure 
       state.set(approvalOf(sender), unhex(call.proposal));
       return state.events.emit("Approved", sender, call.proposal);
     case "cancel":
+      if (!state.trie.get(Key.At)) return Failure.NotScheduled;
       state.set(Key.NextCode, undefined);
       state.set(Key.At, undefined);
       return state.events.emit("Cancelled");

@@ -49,11 +49,13 @@ export const Failure = {
   BadProof: "0x030603000000",
   NoKey: "0x030604000000",
   Ejected: "0x030605000000",
+  NotStuck: "0x030606000000",
   NotAuthorized: "0x030700000000",
   TooEarly: "0x030701000000",
   BadCouncil: "0x030702000000",
   NotNewer: "0x030703000000",
   NoMetadata: "0x030704000000",
+  NotScheduled: "0x030705000000",
 } as const;
 export type Failure = (typeof Failure)[keyof typeof Failure];
 

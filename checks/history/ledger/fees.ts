@@ -10,6 +10,7 @@ const FEES: Record<number, [number, number, number]> = {
   1: [1e8, 1e5, 100],
   2: [15e7, 2e5, 120],
   3: [15e7, 2e5, 120],
+  4: [15e7, 2e5, 120],
 };
 const BASE_MULTIPLIER = 8;
 const PRICES_KEPT = 4096;

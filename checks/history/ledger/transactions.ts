@@ -18,6 +18,7 @@ export type Call = { weight: number } & (
   | { name: "bond" | "unbond"; value: bigint }
   | { name: "register"; key: Hex; proof: Buffer }
   | { name: "stepDown" }
+  | { name: "release"; key: Hex }
   | { name: "cancel" }
   | { name: "schedule"; code: Buffer; at: number }
   | { name: "approve"; proposal: Hex }
@@ -171,6 +172,8 @@ function readCall(cursor: Cursor, inBatch: boolean): Call {
       return { name: "register", key: cursor.hash(), proof: cursor.take(64), weight };
     case "0603":
       return { name: "stepDown", weight };
+    case "0604":
+      return { name: "release", key: cursor.hash(), weight: 2e8 };
     case "0700": {
       const code = cursor.bytes(262_144);
       return { name: "schedule", code, at: cursor.number(4), weight: weight + 300 * code.length };

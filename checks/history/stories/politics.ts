@@ -226,7 +226,7 @@ export class Politics {
           () => [tx.staking.bond(amount)],
           () => [tx.staking.unbond(amount)],
           () => [tx.staking.unbond(amount)],
-          () => [register(genesis.hash, staker)],
+          () => [register(genesis.hash, staker), tx.staking.release(staker.key.id)],
           () => [register(OTHER_CHAIN, { ...staker, key: pauper })],
           () => (random.below(2) ? [] : [tx.staking.stepDown()]),
         ])();

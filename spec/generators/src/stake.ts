@@ -246,6 +246,47 @@ async function elections(ask: Ask): Promise<Vector[]> {
   return ledger.vectors;
 }
 
+/** Nine of ten seats are taken. Keys 9 and 10 stand for the last, and 11 is serving with none. */
+async function outbidding(ask: Ask): Promise<Vector[]> {
+  const [voters, owners] = [users("voter", 12), users("owner", 12)];
+  const members = range(12).map((i) => ({ owner: owners[i].key, key: voters[i].key }));
+  const stakerOf = (i: number, tenths: bigint, freeAt: bigint): [Buffer, Buffer] => [
+    item("Staking.Stakers", hashed(owners[i].key)),
+    staker((tenths * STAKE) / 10n, voters[i].key, freeAt, freeAt === SERVING),
+  ];
+  const recordOf = (i: number, seen: number, since: number, freeAt: bigint): [Buffer, Buffer] => [
+    item("Staking.Keys", hashed(voters[i].key)),
+    keyRecord(owners[i].key, seen, since, freeAt),
+  ];
+  const ledger = new Ledger(ask, "a chain with a contested seat", voters, voters.slice(0, 9), [
+    ...stakingPairs(members, 9, { period: 4, lock: 20, seats: 10 }),
+    stakerOf(9, 3n, 0n),
+    stakerOf(10, 2n, 0n),
+    stakerOf(11, 1n, SERVING),
+    recordOf(11, 0, 0, SERVING),
+  ]);
+  await ledger.waitsUntil(1);
+  const answers = range(11).map((i) => ledger.presence(voters[i]));
+  await ledger.builds("X12 reports of presence", answers);
+  await ledger.builds("the second in the queue bonds more, and a stuck key is released", [
+    ledger.call(owners[10], [6, 0, amount(STAKE / 5n)]),
+    ledger.call(owners[0], [6, 4, voters[0].key], failed(6, 6)),
+    ledger.call(owners[0], [6, 4, voters[11].key]),
+    ledger.call(owners[0], [6, 4, voters[11].key], failed(6, 6)),
+  ]);
+  await ledger.waitsUntil(4);
+  ledger.holds(
+    "only the newcomer that kept its seat is serving",
+    stakerOf(9, 3n, 0n),
+    recordOf(9, 1, 0, 0n),
+    stakerOf(10, 4n, SERVING),
+    recordOf(10, 1, 4, SERVING),
+    stakerOf(11, 1n, 22n),
+    recordOf(11, 0, 0, 22n),
+  );
+  return ledger.vectors;
+}
+
 async function depositsAndCouncil(ask: Ask): Promise<Vector[]> {
   const [voters, council, [saver]] = [users("voter", 1), users("councillor", 3), users("saver", 1)];
   const other: Wallet = { ...SR25519, scheme: 1 };
@@ -284,6 +325,7 @@ async function depositsAndCouncil(ask: Ask): Promise<Vector[]> {
     ledger.call(council[2], [7, 1, H(code(2))], failed(7, 0)),
   ]);
   await ledger.builds("an upgrade needs its notice", [
+    ledger.call(council[1], [7, 2], failed(7, 5)),
     ledger.call(council[1], [7, 1, H(code(2))]),
     ledger.call(council[0], [7, 0, bytes(code(2)), uint(5, 4)], failed(7, 1)),
     ledger.call(council[0], [7, 0, bytes(code(2)), uint(6, 4)]),
@@ -379,5 +421,6 @@ export function stake(target: string[]): Promise<Vector[]> {
     ...(await elections(ask)),
     ...(await depositsAndCouncil(ask)),
     ...(await prices(ask)),
+    ...(await outbidding(ask)),
   ]);
 }

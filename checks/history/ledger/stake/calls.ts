@@ -3,9 +3,9 @@
 import { hasSmallOrder, isSigned } from "../../crypto.js";
 import { concat, type Hex, uint } from "../../scale.js";
 import { Failure } from "../events.js";
-import { MIN_BALANCE, type State } from "../state.js";
+import { Key, MIN_BALANCE, type State } from "../state.js";
 import type { Named } from "../transactions.js";
-import { LEAST_BOND, NO_KEY, SETTLED, Stake, type Staker } from "./records.js";
+import { LEAST_BOND, NO_KEY, SERVING, SETTLED, Stake, type Staker } from "./records.js";
 
 export function bond(state: State, sender: Hex, value: bigint): Failure | void {
   const stake = new Stake(state);
@@ -64,4 +64,12 @@ export function stepDown(state: State, sender: Hex): Failure | void {
   if (!stake.queue.withdraw(sender)) return Failure.Locked;
   stake.saveStaker({ ...staker, key: NO_KEY });
   state.events.emit("SteppedDown", sender);
+}
+
+export function release(state: State, id: Hex): Failure | void {
+  const stake = new Stake(state);
+  const key = stake.key(id);
+  const seats = [...stake.list(Key.Validators), ...stake.list(Key.Elected)];
+  if (key?.freeAt !== SERVING || seats.includes(id)) return Failure.NotStuck;
+  stake.release([id], seats, stake.now + stake.lock);
 }

@@ -31,7 +31,8 @@ export function endEpoch(stake: Stake, slot: number): Hex[] | undefined {
     state.set(Key.Stalled, Buffer.alloc(0));
     return undefined;
   }
-  release(roll, winner === elected ? sitting : elected, winner, BigInt(slot) + stake.lock);
+  const leaving = [...sitting, ...elected].filter((key) => !winner.includes(key));
+  stake.release(leaving, winner, BigInt(slot) + stake.lock);
   const isNew = String(winner) !== String(sitting);
   if (isNew) {
     stake.saveList(Key.Validators, winner);
@@ -47,15 +48,6 @@ function capacity({ state }: Stake): number {
 
 function faultsAllowed(size: number): number {
   return Math.floor((size - 1) / 3);
-}
-
-function release(roll: RollCall, loser: Hex[], winner: Hex[], freeAt: bigint): void {
-  const stayingOwners = new Set(winner.map((key) => roll.record(key).owner));
-  for (const key of loser.filter((one) => !winner.includes(one))) {
-    roll.stake.saveKey({ ...roll.record(key), freeAt });
-    const owner = roll.ownerOf(key);
-    if (!stayingOwners.has(owner.id)) roll.stake.saveStaker({ ...owner, freeAt, seated: false });
-  }
 }
 
 /** What the answers to the roll call say of each key. */
@@ -100,6 +92,8 @@ class Election {
   private readonly stake: Stake;
   private readonly list: Hex[];
   private readonly allowance: number;
+  /** The keys that were given a seat, as they will be stored if they keep it. */
+  private readonly given: VotingKey[] = [];
 
   constructor(
     private readonly roll: RollCall,
@@ -118,6 +112,7 @@ class Election {
     this.retire();
     this.admit(standing.slice(evicted));
     this.rotate();
+    this.given.filter(({ id }) => this.list.includes(id)).forEach((key) => this.store(key));
     return this.list;
   }
 
@@ -187,13 +182,18 @@ class Election {
   }
 
   private seat(key: VotingKey): void {
-    const { stake } = this;
     this.list.push(key.id);
+    this.given.push(key);
+  }
+
+  private store(key: VotingKey): void {
+    const { stake } = this;
     stake.saveKey({ ...key, freeAt: SERVING });
     stake.saveStaker({ ...stake.staker(key.owner), freeAt: SERVING, seated: true });
   }
 
   private doubtfulAmong(keys: Hex[]): number {
-    return keys.filter((key) => this.roll.isDoubtful(key)).length;
+    const isNewcomer = (key: Hex) => this.given.some(({ id }) => id === key);
+    return keys.filter((key) => isNewcomer(key) || this.roll.isDoubtful(key)).length;
   }
 }

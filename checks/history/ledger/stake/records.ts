@@ -145,6 +145,16 @@ export class Stake {
     return owner.key === key.id && this.mayStand(owner);
   }
 
+  /** Starts the locks of these keys, and of their owners that have none of the seats that stay. */
+  release(keys: Hex[], staying: Hex[], freeAt: bigint): void {
+    const stayingOwners = new Set(staying.map((id) => this.key(id)!.owner));
+    for (const key of keys.map((id) => this.key(id)!)) {
+      this.saveKey({ ...key, freeAt });
+      if (stayingOwners.has(key.owner)) continue;
+      this.saveStaker({ ...this.staker(key.owner), freeAt, seated: false });
+    }
+  }
+
   /** Burns what an offender has not yet paid of its penalty, and gives its record after that. */
   settle(staker: Staker): Staker {
     const penalty = penaltyOf(staker.stake + staker.slashed, this.incident(staker.incident));
