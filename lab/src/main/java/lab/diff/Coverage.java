@@ -7,6 +7,7 @@ import java.util.TreeMap;
 /** What a run has been through, by count. Names read "group: what happened". */
 final class Coverage {
   static final String CHAIN_TRANSACTIONS = "chain: transactions";
+  static final String HOT_PROGRAMS = "programs: hot";
   static final String TRANSACTIONS = "executed: transactions";
   static final String BLOCKS = "executed: valid blocks";
 

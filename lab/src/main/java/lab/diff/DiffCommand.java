@@ -41,6 +41,9 @@ public final class DiffCommand implements Callable<Integer> {
   private static final int MISMATCH = 1;
   private static final int FAILED = 2;
 
+  /** Otherwise a hot program ends before the JVM's compilers are done with it. */
+  private static final String AWAIT_THE_JIT = "export KESTREL_OPTS=\"-Xbatch $KESTREL_OPTS\"; ";
+
   @Spec private CommandSpec command;
 
   @Option(names = "--seed", converter = AnySeed.class, description = "Decides the whole chain.")
@@ -58,6 +61,11 @@ public final class DiffCommand implements Callable<Integer> {
       names = "--rounds",
       description = "Runs until each kind of episode has been played this often.")
   private long rounds = 0;
+
+  @Option(
+      names = "--hot-programs",
+      description = "Also runs this many random programs, each until a JIT has compiled it.")
+  private long hotPrograms = 0;
 
   @Option(names = "--accounts", description = "Accounts that send everyday traffic.")
   private int accounts = 10_000;
@@ -103,11 +111,12 @@ public final class DiffCommand implements Callable<Integer> {
       throw new ParameterException(
           command.commandLine(), "--accounts and --block-size must be at least 1.");
     }
-    if (transactions < 0 || blocks < 0 || rounds < 0) {
+    if (transactions < 0 || blocks < 0 || rounds < 0 || hotPrograms < 0) {
       throw new ParameterException(
-          command.commandLine(), "--transactions, --blocks and --rounds cannot be negative.");
+          command.commandLine(),
+          "--transactions, --blocks, --rounds and --hot-programs cannot be negative.");
     }
-    if (transactions == 0 && blocks == 0 && rounds == 0) {
+    if (transactions == 0 && blocks == 0 && rounds == 0 && hotPrograms == 0) {
       transactions = DEFAULT_TRANSACTIONS;
     }
     if (dir != null) {
@@ -163,15 +172,23 @@ public final class DiffCommand implements Callable<Integer> {
 
   private void play(Run run) throws IOException {
     Duration lastShown = run.elapsed();
-    while (run.coverage().get(Coverage.CHAIN_TRANSACTIONS) < transactions
-        || run.head().number() < blocks
-        || run.episodes() < rounds * Episode.values().length) {
-      run.playNext();
+    while (chainIsShort(run) || run.coverage().get(Coverage.HOT_PROGRAMS) < hotPrograms) {
+      if (chainIsShort(run)) {
+        run.playNext();
+      } else {
+        run.playHotProgram();
+      }
       if (run.elapsed().minus(lastShown).compareTo(BETWEEN_PROGRESS_LINES) > 0) {
         lastShown = run.elapsed();
         say("%s", progress(run));
       }
     }
+  }
+
+  private boolean chainIsShort(Run run) {
+    return run.coverage().get(Coverage.CHAIN_TRANSACTIONS) < transactions
+        || run.head().number() < blocks
+        || run.episodes() < rounds * Episode.values().length;
   }
 
   private void explain(Targets targets, Mismatch mismatch, @Nullable Run run, Path file)
@@ -213,25 +230,30 @@ public final class DiffCommand implements Callable<Integer> {
     Json.write(report, fields.putPOJO("findings", findings).putPOJO("coverage", coverage.counts()));
   }
 
-  private static String whereIn(@Nullable Run run) {
-    return run == null
-        ? "at the start"
-        : "in episode %d (%s), after %s".formatted(run.episodes(), run.next(), progress(run));
+  private String whereIn(@Nullable Run run) {
+    if (run == null) {
+      return "at the start";
+    }
+    return chainIsShort(run)
+        ? "in episode %d (%s), after %s".formatted(run.episodes(), run.next(), progress(run))
+        : "in a hot program, after " + progress(run);
   }
 
   private static String progress(Run run) {
-    return "a chain of %,d blocks and %,d transactions, in %,d s"
+    long hot = run.coverage().get(Coverage.HOT_PROGRAMS);
+    return "a chain of %,d blocks and %,d transactions%s, in %,d s"
         .formatted(
             run.head().number(),
             run.coverage().get(Coverage.CHAIN_TRANSACTIONS),
+            hot == 0 ? "" : ", and %,d hot programs".formatted(hot),
             run.elapsed().toSeconds());
   }
 
   private TargetProcess start(String target, String role) {
     boolean ours = target.equals("kestrel") || target.equals("ordo");
     String name = ours && !first.equals(second) ? target : role;
-    return TargetProcess.start(
-        name, ours ? Client.valueOf(target.toUpperCase(Locale.ROOT)).conformCommand() : target);
+    String line = ours ? Client.valueOf(target.toUpperCase(Locale.ROOT)).conformCommand() : target;
+    return TargetProcess.start(name, hotPrograms > 0 ? AWAIT_THE_JIT + line : line);
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.

@@ -10,7 +10,6 @@ import kestrel.conformance.Json;
 import kestrel.conformance.compare.ClientAnswer;
 import kestrel.crypto.Hex;
 import kestrel.trie.KeyValue;
-import lab.wasm.Assembly;
 import lab.wasm.Boundaries;
 import lab.wasm.Mutations;
 import lab.wasm.RandomProgram;
@@ -68,7 +67,8 @@ record ProgramChecks(Stage stage) {
   }
 
   private boolean check(String kind, RandomProgram program) {
-    boolean valid = agree(program.assembly(), ProgramChecks::checking).path("valid").asBoolean();
+    boolean valid =
+        stage.targets.agree(program.assembly(), ProgramChecks::checking).path("valid").asBoolean();
     stage.coverage.count("programs: " + kind + (valid ? ", valid" : ", invalid"));
     if (valid) {
       run(program);
@@ -91,7 +91,7 @@ record ProgramChecks(Stage stage) {
     byte[] input = stage.dice.bytes(stage.dice.nextInt(40));
     List<KeyValue> state = stateFor(program);
     Function<Long, JsonNode> call =
-        fuel -> agree(program.assembly(), code -> calling(code, input, state, fuel));
+        fuel -> stage.targets.agree(program.assembly(), code -> calling(code, input, state, fuel));
     JsonNode ample = call.apply(AMPLE_FUEL);
     countCall("ample fuel", ample);
     ample
@@ -123,17 +123,11 @@ record ProgramChecks(Stage stage) {
     stage.coverage.count("programs: call with " + limit + ", " + fate);
   }
 
-  private JsonNode agree(Assembly program, Function<byte[], JsonNode> request) {
-    Subject subject =
-        new Subject.Parts<>(program.statements(), kept -> request.apply(program.encode(kept)));
-    return stage.targets.agree(request.apply(program.encode()), subject);
-  }
-
   private static ObjectNode checking(byte[] code) {
     return Json.request("check_code").put("code", Hex.encode(code));
   }
 
-  private static ObjectNode calling(byte[] code, byte[] input, List<KeyValue> state, long fuel) {
+  static ObjectNode calling(byte[] code, byte[] input, List<KeyValue> state, long fuel) {
     return Json.request("call")
         .put("code", Hex.encode(code))
         .put("entry", RandomProgram.ENTRY)

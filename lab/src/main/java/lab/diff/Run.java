@@ -22,6 +22,7 @@ import kestrel.protocol.scale.ScaleReader;
 import kestrel.wallet.AccountState;
 import kestrel.wallet.StorageItem;
 import lab.Dice;
+import lab.wasm.HotProgram;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -107,6 +108,19 @@ final class Run {
     logbook.append(winner.blocks());
     save();
     finalizeBehind(stage);
+  }
+
+  /** Runs one random program for long enough that a just-in-time compiler optimizes it. */
+  void playHotProgram() throws IOException {
+    Dice dice = new Dice(settings.seed(), "hot", coverage.get(Coverage.HOT_PROGRAMS));
+    JsonNode answer =
+        targets.agree(
+            HotProgram.draw(dice),
+            code -> ProgramChecks.calling(code, new byte[0], List.of(), HotProgram.AMPLE_FUEL));
+    coverage.count(Coverage.HOT_PROGRAMS);
+    boolean aborted = answer.path("aborted").asBoolean(true);
+    coverage.count(Coverage.HOT_PROGRAMS + (aborted ? ", ended early" : ", returned"));
+    save();
   }
 
   /** Finalizes some way behind the head, which prunes the episode's forks, and looks back. */

@@ -3,10 +3,12 @@ package lab.diff;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Function;
 import kestrel.conformance.Json;
 import kestrel.conformance.compare.Answers;
 import kestrel.conformance.compare.ClientAnswer;
 import kestrel.conformance.compare.TargetProcess;
+import lab.wasm.Assembly;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -41,6 +43,13 @@ record Targets(TargetProcess first, TargetProcess second, Queue<Runnable> compar
         new ClientAnswer(first.name(), answer),
         new ClientAnswer(second.name(), ofSecond.get()));
     return answer;
+  }
+
+  /** Asks both about a program, whose statements can be taken out to shrink a mismatch. */
+  JsonNode agree(Assembly program, Function<byte[], JsonNode> request) {
+    Subject subject =
+        new Subject.Parts<>(program.statements(), kept -> request.apply(program.encode(kept)));
+    return agree(request.apply(program.encode()), subject);
   }
 
   /** Asks both for something that cannot fail. */

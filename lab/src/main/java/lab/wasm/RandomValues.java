@@ -8,41 +8,6 @@ import lab.Dice;
 
 /** The part of a random function that computes: constants, arithmetic, globals and memory. */
 final class RandomValues {
-  /** A load or store, the type it moves, and the log of its width in bytes. */
-  private record Access(int opcode, int type, int logWidth) {}
-
-  private static final List<Access> LOADS =
-      List.of(
-          new Access(0x28, I32, 2),
-          new Access(0x29, I64, 3),
-          new Access(0x2c, I32, 0),
-          new Access(0x2d, I32, 0),
-          new Access(0x2e, I32, 1),
-          new Access(0x2f, I32, 1),
-          new Access(0x30, I64, 0),
-          new Access(0x31, I64, 0),
-          new Access(0x32, I64, 1),
-          new Access(0x33, I64, 1),
-          new Access(0x34, I64, 2),
-          new Access(0x35, I64, 2));
-  private static final List<Access> STORES =
-      List.of(
-          new Access(0x36, I32, 2),
-          new Access(0x37, I64, 3),
-          new Access(0x3a, I32, 0),
-          new Access(0x3b, I32, 1),
-          new Access(0x3c, I64, 0),
-          new Access(0x3d, I64, 1),
-          new Access(0x3e, I64, 2));
-
-  // Both integer types number their instructions alike, from eqz, clz and add.
-  private static final int COMPARISONS = 10;
-  private static final int UNARY = 3;
-  private static final int BINARY = 15;
-  private static final int FIRST_DIVISION = 3;
-  private static final int LAST_DIVISION = 6;
-  private static final int OR = 8;
-
   private final RandomFunction function;
   private final Dice dice;
 
@@ -53,7 +18,7 @@ final class RandomValues {
 
   void leaf(int type) {
     switch (dice.nextInt(8)) {
-      case 0, 1, 2 -> code().constant(type, edgeNumber(type));
+      case 0, 1, 2 -> code().constant(type, Integers.edge(type, dice));
       case 3 -> function.indexed(Op.GLOBAL_GET, global(type, false));
       default -> function.indexed(Op.LOCAL_GET, function.local(type));
     }
@@ -90,7 +55,7 @@ final class RandomValues {
   }
 
   void store() {
-    Access access = dice.oneOf(STORES);
+    MemoryAccess access = dice.oneOf(MemoryAccess.STORES);
     long offset = address(access);
     function.value(access.type());
     code().op(access.opcode(), dice.nextInt(access.logWidth() + 1)).number(offset);
@@ -99,17 +64,6 @@ final class RandomValues {
   /** An {@code i32}: the memory's size in bytes, less so many. */
   void beforeMemoryEnd(int bytes) {
     code().op(Op.MEMORY_SIZE, 0).i32(16).op(Op.I32_SHL).i32(bytes).op(Op.I32_SUB);
-  }
-
-  private long edgeNumber(int type) {
-    int bits = type == I32 ? 32 : 64;
-    return switch (dice.nextInt(5)) {
-      case 0 -> dice.nextInt(5) - 2;
-      case 1 -> (1L << (bits - 1)) - dice.nextInt(2);
-      case 2 -> (1L << dice.nextInt(bits)) + dice.nextInt(3) - 1;
-      case 3 -> dice.nextInt(130);
-      default -> dice.nextLong();
-    };
   }
 
   private int global(int type, boolean toSet) {
@@ -122,18 +76,17 @@ final class RandomValues {
 
   private void unary(int type) {
     function.value(type);
-    code().op((type == I32 ? Op.I32_CLZ : Op.I64_CLZ) + dice.nextInt(UNARY));
+    code().op(Integers.unary(type, dice.nextInt(Integers.UNARY)));
   }
 
   private void binary(int type) {
-    int add = type == I32 ? Op.I32_ADD : Op.I64_ADD;
-    int operation = dice.nextInt(BINARY);
+    int operation = dice.nextInt(Integers.BINARY);
     function.value(type);
     function.value(type);
-    if (operation >= FIRST_DIVISION && operation <= LAST_DIVISION && !function.risks()) {
-      code().constant(type, 1L << dice.nextInt(4)).op(add + OR);
+    if (Integers.divides(operation) && !function.risks()) {
+      code().constant(type, 1L << dice.nextInt(4)).op(Integers.binary(type, Integers.OR));
     }
-    code().op(add + operation);
+    code().op(Integers.binary(type, operation));
   }
 
   private void converted(int type) {
@@ -143,12 +96,12 @@ final class RandomValues {
 
   private void compared(int type) {
     int operands = function.anyType();
-    int comparison = dice.nextInt(COMPARISONS + 1);
+    int comparison = dice.nextInt(Integers.COMPARISONS + 1);
     function.value(operands);
     if (comparison > 0) {
       function.value(operands);
     }
-    code().op((operands == I32 ? Op.I32_EQZ : Op.I64_EQZ) + comparison);
+    code().op(Integers.comparison(operands, comparison));
     widen(type);
   }
 
@@ -176,13 +129,13 @@ final class RandomValues {
   }
 
   private void load(int type) {
-    Access access = dice.oneOf(LOADS.stream().filter(load -> load.type() == type).toList());
+    MemoryAccess access = dice.oneOf(MemoryAccess.loadsOf(type));
     long offset = address(access);
     code().op(access.opcode(), dice.nextInt(access.logWidth() + 1)).number(offset);
   }
 
   /** Pushes an address and returns the offset for it. Their sum must not wrap, and may be huge. */
-  private long address(Access access) {
+  private long address(MemoryAccess access) {
     if (function.risks()) {
       code().i32(dice.oneOf(List.of(-1, -8, Integer.MAX_VALUE, Integer.MIN_VALUE, 8)));
       return dice.oneOf(List.of(0L, 8L, 1L << 31, 0xffff_fff8L, 0xffff_ffffL));
