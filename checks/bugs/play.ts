@@ -12,7 +12,8 @@ try {
   const found = CASES.find(({ bug, title }) => bug === name && (!wanted || title === wanted));
   await found!.play(client as Client);
   process.exit(Ending.Held);
-} catch (error: any) {
+} catch (error) {
+  if (!(error instanceof AssertionError)) throw error;
   console.log(error.message);
-  process.exit(error instanceof AssertionError ? Ending.Broken : Ending.NotStaged);
+  process.exit(Ending.Broken);
 }

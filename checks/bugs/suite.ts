@@ -1,6 +1,6 @@
 // Usage: node suite.js [BUG...]
-// Plays every case, or those named. That of an open bug is expected to fail, and one that could not
-// be staged is skipped. So the run fails only if a mended bug is seen again.
+// Plays every case, or those named. That of an open bug may fail the one assertion that it names.
+// Any other failure, a crash, a stall or running out of time fails the run.
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
@@ -18,7 +18,7 @@ const PLAY = fileURLToPath(new URL("play.js", import.meta.url));
 function play(...choice: string[]): Promise<{ ending: unknown; words: string }> {
   return new Promise((resolve) =>
     execFile(process.execPath, [PLAY, ...choice], { timeout: CASE_MILLIS }, (error, out, err) =>
-      resolve({ ending: error ? error.code : Ending.Held, words: (out || err).trim() }),
+      resolve({ ending: error ? error.code : Ending.Held, words: (out + err).trim() }),
     ),
   );
 }
@@ -31,14 +31,12 @@ const chosen = chosenParts(plays, ({ bug, title, client }) => [
 const concurrency = Math.ceil(availableParallelism() / CORES_FOR_A_CASE);
 
 describe("the bugs", { concurrency }, () => {
-  for (const { bug, isMended, title, client } of chosen) {
-    const todo = !isMended && `known bug ${bug}`;
-    test(`${title} (${client})`, { todo }, async (context) => {
+  for (const { bug, failsWith, title, client } of chosen) {
+    const todo = failsWith && `known bug ${bug}: ${failsWith}`;
+    test(`${title} (${client})`, { todo }, async () => {
       const { ending, words } = await play(bug, client, title);
       if (ending === Ending.Broken) assert.fail(words);
-      if (ending === Ending.Held) return;
-      context.diagnostic(words || "it ran out of time");
-      context.skip(`not staged ${bug}`);
+      if (ending !== Ending.Held) throw new Error(words || "it ran out of time");
     });
   }
 });

@@ -34,7 +34,7 @@ for (const client of CLIENTS) {
 
   test(
     `the chain outlives an upgrade to a program that aborts from its second block on (${client})`,
-    { todo: "known bug bad-upgrade" },
+    { todo: "known bug bad-upgrade: built no block: begin" },
     (t) => assert.doesNotReject(outlivesUpgrade(t, client, abortingAfter(UPGRADE_AT + 1))),
   );
 }

@@ -10,7 +10,7 @@ export type Outcome = "passed" | "failed" | "skipped";
 export interface Test {
   outcome: Outcome;
   millis: number;
-  /** Such as `known bug NAME` or `not staged NAME`, or why it failed. */
+  /** Such as `known bug NAME`, or why it failed. */
   note: string;
   name: string;
 }

@@ -53,9 +53,8 @@ function testsOf({ job, tests, fault }: Result): Test[] {
 
 /** Tests that are marked as expected to fail (CONTRIBUTING.md). */
 function knownBugOf({ outcome, note, name }: Test): string[] {
-  const [, mark, bug] = /^(known bug|not staged) (.*)/.exec(note) ?? [];
-  if (!mark || outcome === "failed") return [];
-  if (mark === "not staged") return [`COULD NOT BE STAGED: ${bug}: ${name}`];
+  const [, bug] = /^known bug ([^:]+)/.exec(note) ?? [];
+  if (!bug || outcome === "failed") return [];
   const verdict = outcome === "passed" ? "PASSED, though expected to fail" : "Failed as expected";
   return [`${verdict}: ${bug}: ${name}`];
 }

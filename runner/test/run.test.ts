@@ -27,7 +27,9 @@ function runShell(t: TestContext, script: string, limitMillis?: number) {
 }
 
 function runNode(t: TestContext, tests: string) {
-  const folder = folderWith(t, { "a.mjs": `import { describe, test } from "node:test"; ${tests}` });
+  const folder = folderWith(t, {
+    "a.mjs": `import assert from "node:assert"; import { describe, test } from "node:test"; ${tests}`,
+  });
   return runIn(folder, (report) => nodeCommand(report, "--test", "a.mjs"));
 }
 
@@ -39,17 +41,30 @@ test("the summary counts each outcome, and lists the known bugs and the slowest"
        test("slow", () => new Promise((done) => setTimeout(done, 1000)));
      });
      test("left out", { skip: true }, () => {});
-     test("open", { todo: "known bug a" }, () => { throw new Error(); });
-     test("mended", { todo: "known bug b" }, () => {});
-     test("void", { todo: "known bug c" }, (t) => t.skip("not staged c"));`,
+     test("open", { todo: "known bug a: is late" }, () => assert.fail("it is late"));
+     test("mended", { todo: "known bug b: is late" }, () => {});`,
   );
   assert.equal(fault, undefined);
   assert.match(summary, /^The slowest tests:\n.* job: slow\n/);
   assert.match(summary, /^Failed as expected: a: job: open$/m);
   assert.match(summary, /^PASSED, though expected to fail: b: job: mended$/m);
-  assert.match(summary, /^COULD NOT BE STAGED: c: job: void$/m);
-  assert.match(summary, /\n3 passed, 0 failed, 3 skipped$/);
+  assert.match(summary, /\n3 passed, 0 failed, 2 skipped$/);
 });
+
+for (const [way, mark, body] of [
+  ["by another assertion", "known bug a: is late", `assert.fail("it signed twice")`],
+  ["by a crash", "known bug a: is late", `throw new Error("it is late")`],
+  ["with no assertion named", "known bug a", `assert.fail("it is late")`],
+]) {
+  test(`a known bug's test that fails ${way} fails its job`, async (t) => {
+    const { fault, summary } = await runNode(
+      t,
+      `test("open", { todo: "${mark}" }, () => { ${body} });`,
+    );
+    assert.match(fault ?? "", /^open \(it /);
+    assert.match(summary, /\n0 passed, 1 failed, 0 skipped$/);
+  });
+}
 
 test("a test that fails fails its job, whatever the process exits with", async (t) => {
   const node = await runNode(t, `test("good", () => {}); test("bad", () => { throw 1; });`);

@@ -8,7 +8,7 @@ import { Run, TRANSFER, UNIT } from "../tools/floods/run.js";
 
 test(
   "ordinary payments get through a flood of transfers within 30 s",
-  { todo: "known bug transfer-flood" },
+  { todo: "known bug transfer-flood: their p99 is" },
   () => {
     const flood = { kind: TRANSFER, tip: UNIT };
     const { p99Seconds } = new Run(DESIGNS.shipped, { flood }, 1).play();

@@ -300,7 +300,7 @@ test("a penalty is the least that any group would pay by its heads, plus what th
 
 test(
   "a cheap offender does not join two slips that are over half a lock apart",
-  { todo: "known bug cheap-heads" },
+  { todo: "known bug cheap-heads: the later slip costs more" },
   () => {
     const network = new Network(10, 10, 1000);
     const [first, cheap, second] = network.members;
@@ -311,7 +311,10 @@ test(
     network.runTo(network.number + LOCK / 2 - 2);
     network.block([doubleSeal(second.voter)]);
 
-    assert.ok(STAKE - network.stake(second) <= STAKE / 100n + STAKE / 1000n);
+    assert.ok(
+      STAKE - network.stake(second) <= STAKE / 100n + STAKE / 1000n,
+      "the later slip costs more",
+    );
   },
 );
 
@@ -344,11 +347,15 @@ test("an offender that is elected, and has yet to serve, keeps its incident open
 
 test(
   "two prevotes of one round are evidence though one names a block that nobody has",
-  { todo: "known bug offence-without-evidence" },
+  { todo: "known bug offence-without-evidence: the report is refused" },
   () => {
     const network = new Network(4);
     const { voter } = network.members[0];
     const madeUp = vote(voter, header(voter, "b"), { shown: new Uint8Array() });
-    assert.equal(network.refusal(votes(vote(voter, header(voter, "a")), madeUp)), undefined);
+    assert.equal(
+      network.refusal(votes(vote(voter, header(voter, "a")), madeUp)),
+      undefined,
+      "the report is refused",
+    );
   },
 );

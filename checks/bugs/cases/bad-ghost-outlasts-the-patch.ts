@@ -17,6 +17,7 @@ const SECONDS_TO_WAIT = 45;
 
 export const badGhost: Case = {
   bug: "bad-ghost-outlasts-the-patch",
+  failsWith: "six keys of seven vote, and finality stays",
   title: "finality comes back once the faulty client is mended",
   clients: ["kestrel"],
   async play(client) {

@@ -21,7 +21,6 @@ async function versionOf(node: Node): Promise<number | undefined> {
 
 export const substitute: Case = {
   bug: "bad-upgrade",
-  isMended: true,
   title: "a substitute restarts a halted chain, and a node without it does not follow",
   clients: CLIENTS,
   async play(client) {

@@ -23,7 +23,6 @@ const PADDED = Buffer.from([5, 0, 7]);
 
 export const unreportedDisagreement: Case = {
   bug: "disagreement-goes-unreported",
-  isMended: true,
   title: "a node reports a finalized block that it cannot decode",
   clients: CLIENTS,
   play: (client) => finalize(client, "header"),
@@ -31,7 +30,6 @@ export const unreportedDisagreement: Case = {
 
 export const unreportedBody: Case = {
   bug: "disagreement-goes-unreported",
-  isMended: true,
   title: "a node reports a finalized body that it cannot decode",
   clients: CLIENTS,
   play: (client) => finalize(client, "body"),

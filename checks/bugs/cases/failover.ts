@@ -59,7 +59,6 @@ async function takesTheKeyBack(old: Node): Promise<void> {
 
 export const failover: Case = {
   bug: "failover",
-  isMended: true,
   title: "a process that was replaced gives way by itself, and later takes the key back",
   clients: CLIENTS,
   async play(client) {
@@ -75,7 +74,6 @@ export const failover: Case = {
 
 export const overheardFailover: Case = {
   bug: "failover",
-  isMended: true,
   title: "a process that was replaced gives way if it may also have heard its standby",
   clients: CLIENTS,
   async play(client) {

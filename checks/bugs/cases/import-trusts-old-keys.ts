@@ -23,7 +23,6 @@ async function exported(node: Node): Promise<string> {
 
 export const importTrustsOldKeys: Case = {
   bug: "import-trusts-old-keys",
-  isMended: true,
   title: "an import finalizes nothing on the word of keys whose lock has run out",
   clients: ["kestrel"],
   async play(client) {

@@ -47,7 +47,6 @@ async function loseData(node: Node): Promise<void> {
 
 export const lostDisk: Case = {
   bug: "lost-disk-gives-out-nonce",
-  isMended: true,
   title: "a node that has lost its data folder gives out no nonce that it had accepted",
   clients: CLIENTS,
   async play(client) {
@@ -59,7 +58,6 @@ export const lostDisk: Case = {
 
 export const lostCopy: Case = {
   bug: "lost-disk-gives-out-nonce",
-  isMended: true,
   title: "a copy that a keeper has lost is made again, and then serves the node",
   clients: CLIENTS,
   async play(client) {

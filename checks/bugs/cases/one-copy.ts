@@ -15,7 +15,6 @@ const BLOCKS_TO_WAIT = 10;
 
 export const oneCopy: Case = {
   bug: "one-copy",
-  isMended: true,
   title: "an accepted payment outlives the disk of the node that accepted it",
   clients: CLIENTS,
   async play(client) {

@@ -70,7 +70,6 @@ class Order {
 
 export const refusedForFunds: Case = {
   bug: "refused-for-funds-pays-twice",
-  isMended: true,
   title: "a wallet that follows the guide pays once, though it was short of funds",
   clients: CLIENTS,
   async play(client) {
@@ -120,7 +119,6 @@ async function cableTo({ endpoint }: Node) {
 
 export const joinedNode: Case = {
   bug: "joined-node-finds-nothing",
-  isMended: true,
   title: "a wallet that follows the guide pays once, though one node has joined and another lags",
   clients: ["kestrel"],
   async play(client) {

@@ -13,6 +13,7 @@ const SECONDS_TO_WAIT = 40;
 
 export const prunedPeers: Case = {
   bug: "pruned-peers",
+  failsWith: "it is at #",
   title: "a node with an empty disk catches up from peers that have let their first blocks go",
   clients: CLIENTS,
   async play(client) {

@@ -14,7 +14,6 @@ const BLOCKS_TO_WAIT = 6;
 
 export const spreadNonces: Case = {
   bug: "spread-nonces-trickle",
-  isMended: true,
   title: "accepted payments fill the next blocks, whichever nodes hold their nonces",
   clients: CLIENTS,
   async play(client) {

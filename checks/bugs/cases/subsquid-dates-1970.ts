@@ -9,7 +9,6 @@ import { Site } from "../harness/site.js";
 
 export const subsquidDates: Case = {
   bug: "subsquid-dates-1970",
-  isMended: true,
   title: "Subsquid dates a block by the time in its state",
   clients: ["kestrel"],
   async play(client) {

@@ -21,7 +21,6 @@ const RENEWAL_MILLIS = 3000;
 
 export const surrounded: Case = {
   bug: "surrounded",
-  isMended: true,
   title: "a payment leaves a node whose places strangers have taken",
   clients: ["kestrel"],
   async play(client) {

@@ -17,6 +17,7 @@ const SECONDS_TO_WAIT = 45;
 
 export const unseenRollback: Case = {
   bug: "unseen-rollback",
+  failsWith: "it voted for two blocks in",
   title: "a key whose old log and old mirror are trusted does not vote twice",
   clients: CLIENTS,
   async play(client) {

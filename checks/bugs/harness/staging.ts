@@ -11,7 +11,7 @@ export async function within<T>(seconds: number, ask: () => T): Promise<Awaited<
   return undefined;
 }
 
-/** For what a case needs. Only an assertion counts as the bug, and this throws none. */
+/** For what a case needs. It throws no assertion, so its failure is never an expected one. */
 export async function staged<T>(what: string, ask: () => T, seconds = 90) {
   const answer = await within(seconds, ask);
   if (!answer) throw new Error(`this did not happen: ${what}`);

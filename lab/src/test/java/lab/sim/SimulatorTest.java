@@ -57,19 +57,21 @@ class SimulatorTest {
   }
 
   @Test
-  @KnownBug("split-rounds-on-short-slots")
+  @KnownBug(
+      value = "split-rounds-on-short-slots",
+      failsWith = "liars delay finality by at most 2 slots")
   void liarsDelayFinalityByAtMostTwoUnitsOnTheFastPreset() {
     assertThat(replay(Simulator.class, 31011, -89).broken()).isNull();
   }
 
   @Test
-  @KnownBug("pair-misses")
+  @KnownBug(value = "pair-misses", failsWith = "a stall raises the alarm within two slots")
   void aPairsAlarmIsOnTime() {
     assertThat(replay(PairSimulator.class, 31008, 711).broken()).isNull();
   }
 
   @Test
-  @KnownBug("pair-misses")
+  @KnownBug(value = "pair-misses", failsWith = "payments go on despite one client's bug")
   void paymentsAreOnTimeWhileOneClientOfThePairsHasABug() {
     assertThat(replay(PairSimulator.class, 31008, 288).broken()).isNull();
   }

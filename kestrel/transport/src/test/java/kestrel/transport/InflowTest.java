@@ -91,7 +91,7 @@ class InflowTest {
   }
 
   @Test
-  @KnownBug("packed-key-updates")
+  @KnownBug(value = "packed-key-updates", failsWith = "the quiet caller's records")
   void soDoesOneThatComesJustAsTheyAllSendTheirFirst() {
     for (int subnet = 0; subnet < 32; subnet++) {
       Caller attacker = new Caller(subnet, 1);
@@ -101,7 +101,7 @@ class InflowTest {
 
     Caller quiet = new Caller(100, 1).send(1);
     passUntil(2_000);
-    assertThat(quiet.recordsRead).isOne();
+    assertThat(quiet.recordsRead).as("the quiet caller's records").isOne();
   }
 
   @Test

@@ -92,7 +92,7 @@ class ComingBackTest {
   }
 
   @Test
-  @KnownBug("lost-chain-signs-and-accepts")
+  @KnownBug(value = "lost-chain-signs-and-accepts", failsWith = "orphans sealed")
   void norDoesOneThatHasLostAllRecordAndHearsOnlyMembersAsFarBehind() {
     Story story = new Story(4, 0);
     story.finalizeBy(story.nextBlock(), 1, 2, 3);
@@ -105,7 +105,7 @@ class ComingBackTest {
     story.beat(1, 2, 3);
     story.at(story.now + 2 * Story.T);
 
-    assertThat(story.sealed).isEmpty();
+    assertThat(story.sealed).as("orphans sealed").isEmpty();
   }
 
   @Test

@@ -83,14 +83,14 @@ class ExpiryTest {
 
   /** The test above has the same inputs, for a machine that was suspended and meets a forger. */
   @Test
-  @KnownBug("clock-step-past-lock")
+  @KnownBug(value = "clock-step-past-lock", failsWith = "F after the step")
   void aBriefStepOfTheClockCostsNothingHoweverFarItGoes() {
     story.atSlot(block.slot());
     story.setWallClockAhead(LOCK_SLOTS * Story.SLOT);
 
     story.finalizeBy(story.valid(block), 1, 2, 3);
 
-    assertThat(story.finalized()).isEqualTo(block);
+    assertThat(story.finalized()).as("F after the step").isEqualTo(block);
   }
 
   @ParameterizedTest

@@ -190,11 +190,13 @@ class FailoverTest {
   }
 
   @Test
-  @KnownBug("failover")
+  @KnownBug(value = "failover", failsWith = "seals within the lease")
   void aFaultyMembersHeartbeatsDoNotKeepUpTheLease() {
     story.idle(60, 1);
 
-    assertThat(story.sealed).allMatch(own -> own.slot() < story.finalized().slot() + 16);
+    assertThat(story.sealed)
+        .as("seals within the lease")
+        .allMatch(own -> own.slot() < story.finalized().slot() + 16);
   }
 
   private Header recentBlock() {

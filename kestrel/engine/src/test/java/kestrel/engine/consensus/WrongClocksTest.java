@@ -99,7 +99,7 @@ class WrongClocksTest {
   }
 
   @Test
-  @KnownBug("other-ways-to-sign-twice")
+  @KnownBug(value = "other-ways-to-sign-twice", failsWith = "seals of that slot")
   void aRestoredMachineDoesNotSealAgainASlotThatItsFastClockHadReached() {
     Story story = new Story(4, 0);
     long slot = story.slotWhere(0, 0, Story.LEASE_SLOTS + 3);
@@ -113,7 +113,10 @@ class WrongClocksTest {
     story.beat(1, 2);
     story.atSlot(slot);
 
-    assertThat(story.sealed).filteredOn(own -> own.slot() == slot).hasSizeLessThan(2);
+    assertThat(story.sealed)
+        .as("seals of that slot")
+        .filteredOn(own -> own.slot() == slot)
+        .hasSizeLessThan(2);
   }
 
   private static Story finalizing() {

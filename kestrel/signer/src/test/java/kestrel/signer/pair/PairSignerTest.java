@@ -1098,7 +1098,7 @@ class PairSignerTest {
   }
 
   @Test
-  @KnownBug("lone-node-held-back")
+  @KnownBug(value = "lone-node-held-back", failsWith = "the lone node's votes")
   void aLoneNodeThatHasJoinedVotesThoughNoKnownMemberIsLeft() throws SignerException {
     goOnAloneTo(new Position(10, 2));
     Ballot last = new Ballot(new Position(10, 1), VoteKind.PRECOMMIT, BLOCK);
@@ -1111,7 +1111,7 @@ class PairSignerTest {
                 .map(member -> new Vote(last, member.key(), member.sign(last.encode())))
                 .toList()));
 
-    assertThat(votes()).containsExactly(BLOCK);
+    assertThat(votes()).as("the lone node's votes").containsExactly(BLOCK);
   }
 
   private void goOnAloneTo(Position position) throws SignerException {
@@ -1325,7 +1325,7 @@ class PairSignerTest {
 
   /** Neither node sends Rejoined, since no untrusted key votes until F has moved (S14, S8). */
   @Test
-  @KnownBug("untrusted-pair-stalls")
+  @KnownBug(value = "untrusted-pair-stalls", failsWith = "untrusted keys")
   void aLogThatMissedAStandbysVoteComesBackInAStall() throws SignerException {
     progress[A] = at(9, 10);
     progress[B] = at(9, 10);
@@ -1334,7 +1334,7 @@ class PairSignerTest {
 
     pass(60 * 6000, A, B);
 
-    assertThat(signer.status().untrustedKeys()).isZero();
+    assertThat(signer.status().untrustedKeys()).as("untrusted keys").isZero();
   }
 
   enum Rejoiner {
