@@ -19,7 +19,7 @@ The new call `staking.release` frees what is stuck already. It names the key, si
 | A substitute for the running program | Fuel is in the state, so one with a past `from` changes old roots |
 
 **What it cost.** The built programs have new bytes, so a genesis that is made anew has another hash, and `stake.jsonl` changed.
-`release` reads the record of every seat, and so weighs 200,000,000, which is a fee of about 0.024 TSR. The dispatcher's frame grew by 20, so the depths at which `compute.run` fills the stack are now 386 and 22.
+`release` reads the record of every seat, and so weighs 200,000,000, which is a fee of about 0.024 TSR. The dispatcher's frame grew by 5, so the depths at which `compute.run` fills the stack are now 399 and 10.
 
 **Tests.** `runtime/test/leaving.test.ts` has the case, the new call, and the property: after random calls, outages and offences, every staker leaves with all that it was not fined.
 Our first two forms of that test passed the old program, on 12 and 16 seeds. Their nodes answered in every block, which sorts the queue again, and their bonds were so large that a newcomer was seldom the poorest.

@@ -57,8 +57,8 @@ for (const client of CLIENTS) {
       const receipts = await block([
         run(999, 9, 9, 0, used),
         run(999, 9, 9, 0, used - 1),
-        run(0, 386, 22, 0, 1e7),
-        run(0, 365, 42, 0, 1e7),
+        run(0, 399, 10, 0, 1e7),
+        run(0, 378, 30, 0, 1e7),
         run(0, 0, 0, 2 ** 24, 1e7),
         run(0, 0, 0, 2 ** 24 + 1, 1e7),
       ]);
