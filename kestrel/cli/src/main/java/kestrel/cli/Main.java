@@ -1,7 +1,5 @@
 package kestrel.cli;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
-import java.lang.management.ManagementFactory;
 import java.math.BigInteger;
 import java.util.List;
 import kestrel.crypto.Hash;
@@ -74,18 +72,10 @@ public final class Main {
 
   /** Runs a command as the whole process. */
   static void execute(CommandLine command, String[] args) {
-    if (hasCompactObjectHeaders()) {
-      System.err.println(
-          "kestrel: with compact object headers the JVM can corrupt bytes as it copies them"
-              + " (JDK-8380060). Run it with -XX:-UseCompactObjectHeaders; see KESTREL_OPTS.");
+    if (JvmCheck.objection() instanceof String objection) {
+      System.err.println("kestrel: " + objection);
       System.exit(1);
     }
     System.exit(command.setExecutionExceptionHandler(new PlainErrors()).execute(args));
-  }
-
-  /** One wrong byte is a fork, and an operator or a later JDK may turn the flag on. */
-  private static boolean hasCompactObjectHeaders() {
-    HotSpotDiagnosticMXBean vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    return vm != null && vm.getVMOption("UseCompactObjectHeaders").getValue().equals("true");
   }
 }

@@ -7,27 +7,45 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import kestrel.protocol.LocalFault;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class MainTest {
-  @Test
-  void refusesAJvmThatCanCorruptCopiedBytes() throws IOException, InterruptedException {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:+UseCompactObjectHeaders",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "--version")
-            .redirectErrorStream(true)
-            .start();
+  private static final Path OPTIONS =
+      Path.of(System.getProperty("repository.root"), "kestrel", "jvm.options");
 
-    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("JDK-8380060");
-    assertThat(process.waitFor()).isEqualTo(1);
+  @ParameterizedTest
+  @CsvSource({
+    "-XX:+UseCompactObjectHeaders, JDK-8380060",
+    "-XX:+SplitIfBlocks, -XX:-SplitIfBlocks"
+  })
+  void refusesAFlagThatUndoesItsOwn(String flag, String words) throws Exception {
+    assertThat(refusalOf(Main.class, "@" + OPTIONS, flag)).contains(words);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {Main.class, SignerCommand.class})
+  void refusesAJvmThatWouldOptimizePrograms(Class<?> main) throws Exception {
+    assertThat(refusalOf(main, "-XX:-SplitIfBlocks"))
+        .contains("MaxNodeLimit", "program.Gate::run", "DisableIntrinsic", "@jvm.options");
+  }
+
+  private static String refusalOf(Class<?> main, String... flags)
+      throws IOException, InterruptedException {
+    List<String> line = new ArrayList<>(List.of(flags));
+    line.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    line.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName(), "--help"));
+    Process process = new ProcessBuilder(line).redirectErrorStream(true).start();
+    String said = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(said).isEqualTo(1);
+    return said;
   }
 
   @Test

@@ -67,16 +67,10 @@ public record Hash(long w0, long w1, long w2, long w3) implements Comparable<Has
 
   @Override
   public int compareTo(Hash other) {
-    if (w0 != other.w0) {
-      return Long.compareUnsigned(w0, other.w0);
-    }
-    if (w1 != other.w1) {
-      return Long.compareUnsigned(w1, other.w1);
-    }
-    if (w2 != other.w2) {
-      return Long.compareUnsigned(w2, other.w2);
-    }
-    return Long.compareUnsigned(w3, other.w3);
+    int order = Long.compareUnsigned(w0, other.w0);
+    order = order != 0 ? order : Long.compareUnsigned(w1, other.w1);
+    order = order != 0 ? order : Long.compareUnsigned(w2, other.w2);
+    return order != 0 ? order : Long.compareUnsigned(w3, other.w3);
   }
 
   @Override
