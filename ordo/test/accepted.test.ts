@@ -6,6 +6,8 @@ import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { hashOf } from "../src/crypto.js";
+import { heirOf } from "../src/pool/kept.js";
 import { exportAccepted, importAccepted } from "../src/pool/moving.js";
 import { NO_PLACE } from "../src/pool/rooms.js";
 import { Random } from "./random.js";
@@ -80,6 +82,24 @@ test("once the leader is dead the next rival is offered, and no watch ends befor
     heard.map((it) => it.at(-1)),
     ["invalid", "invalid"],
   );
+});
+
+test("a peer's rival that cannot replace a node's own does not lead after a restart", async () => {
+  const records = new Map<string, unknown>();
+  const { accept, accepted } = newPool(100, records);
+  accept("a 0 32");
+  accepted.accept(transaction("a 0 33"), { origin: "peer", isOwn: false, owner: "peer" });
+  const { move, ready } = newPool(100, records);
+  await move({}, [], []);
+  assert.deepEqual([records.size, ready()], [2, ["a 0 32"]]);
+});
+
+test("a watch is not told invalid if the program cannot say that its nonce is unused", async () => {
+  const { watch, move, finalize } = newPool();
+  const heard = watch("a 0 0 5");
+  await move({ number: 5, "no nonces": 1 }, [], []);
+  await finalize({ number: 5, "no nonces": 1 }, []);
+  assert.equal(heard.at(-1), "dropped");
 });
 
 test("a restarted node offers what is behind a gap, since others may hold the rest", async () => {
@@ -403,6 +423,25 @@ test("an import that names its sender holds its nonce, though the sender cannot 
   assert.equal(nextNonce(sender), 1);
   await exportAccepted(disk, file);
   assert.equal(readFileSync(file, "utf8"), `0x0461 ${sender} 0 4294967295 18446744073709551615\n`);
+});
+
+test("an import makes an heir only if both files have the same transactions", async (context) => {
+  const folder = mkdtempSync(join(tmpdir(), "ordo-import-"));
+  context.after(() => rmSync(folder, { recursive: true }));
+  const [file, keeper] = [join(folder, "accepted.txt"), `0x${"ab".repeat(32)}`];
+  const kept = `kept ${hashOf(fromHex("0x0461"))} 0x${"cd".repeat(16)}`;
+  async function heirsAfter(transactions: string, names: string) {
+    writeFileSync(file, transactions);
+    writeFileSync(`${file}.names`, `keeper ${keeper}\r\n${names}`);
+    const { disk } = newPool();
+    await importAccepted(disk, file);
+    return heirOf(disk);
+  }
+  assert.deepEqual(await heirsAfter("0x0461", kept), [keeper]);
+  assert.deepEqual(await heirsAfter("", ""), [keeper]);
+  assert.deepEqual(await heirsAfter("", kept), []);
+  assert.deepEqual(await heirsAfter("0x0462", kept), []);
+  await assert.rejects(heirsAfter("0x0461", kept.slice(0, -2)), /names: a line is neither/);
 });
 
 test("an export replaces nothing but a plain file", async (context) => {

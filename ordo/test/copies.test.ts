@@ -35,7 +35,14 @@ function newNode(ownKeys = "", places?: number) {
       pair: it >= "a" ? {} : undefined,
     })),
   });
-  const keepers = { name: NAME, atStart: [], rely() {}, note: async () => true };
+  const keepers = {
+    name: NAME,
+    atStart: [],
+    awaited: [],
+    others: [],
+    rely() {},
+    note: async () => true,
+  };
   const node = Object.assign(toy.node, { keepers, config: { keepers: [] } }) as unknown as Node;
   const peers = Object.assign(new EventEmitter(), {
     connected: new Set<Peer>(),

@@ -130,14 +130,17 @@ test("a damaged identity is named, and stays as it is", async (context) => {
   context.after(() => rmSync(data, { recursive: true }));
   const file = join(data, "identity.pem");
   writeFileSync(file, "junk");
-  await assert.rejects(loadIdentity(data), /identity.pem holds no/);
+  await assert.rejects(loadIdentity({ data, mirror: data }), /identity.pem holds no/);
   assert.equal(readFileSync(file, "utf8"), "junk");
 });
 
 test("two that make an identity at once get the same, and it is the one on disk", async (context) => {
   const data = mkdtempSync(join(tmpdir(), "ordo-identity-"));
   context.after(() => rmSync(data, { recursive: true }));
-  const made = await Promise.all([loadIdentity(data), loadIdentity(data)]);
-  const { key } = await loadIdentity(data);
+  const made = await Promise.all([
+    loadIdentity({ data, mirror: data }),
+    loadIdentity({ data, mirror: data }),
+  ]);
+  const { key } = await loadIdentity({ data, mirror: data });
   assert.deepEqual([made[0].key, made[1].key, readdirSync(data)], [key, key, ["identity.pem"]]);
 });

@@ -34,7 +34,7 @@ async function start(context: TestContext) {
     await Promise.all([store.database.close(), authors.database.close(), journal.close()]);
     await net.close();
   });
-  const keepers = await KeeperList.open(config, store.genesis.hash, journal);
+  const keepers = await KeeperList.open(config, store.genesis.hash, journal, Buffer.from("secret"));
   const node = new Node(config, store, undefined, undefined, journal, keepers);
   let slot = 0;
 
@@ -94,15 +94,26 @@ async function start(context: TestContext) {
   return { node, store, chain, build, bare, give, fork, valid, entriesOf, storedEntries };
 }
 
-test("a block that the head has left is never denied, once it is dropped (R2.1)", async (context) => {
+test("a block that the node lacks is never denied (R3.3)", async (context) => {
   const { node, chain, build } = await start(context);
-  const { chain_getBlock, state_getStorage } = methods(node);
-  const [lost, unknown] = [1, 2].map((tip) => build(chain[1], tip).header);
+  const calls = methods(node);
+  const unknown = build(chain[1], 1).header;
   node.consensus.caughtUp = true;
-  node.emit("head", { head: chain[1], retracted: [lost], enacted: [] });
-  assert.throws(() => chain_getBlock(lost.hash), /Pruned/);
-  assert.throws(() => state_getStorage("0x00", lost.hash), /Pruned/);
-  assert.equal(chain_getBlock(unknown.hash), null);
+  for (const name of ["chain_getHeader", "chain_getBlock", "tessera_justification"]) {
+    assert.throws(() => calls[name](unknown.hash), /Pruned/);
+  }
+  assert.throws(() => calls.state_getStorage("0x00", unknown.hash), /Unknown block/);
+});
+
+test("a node says that a block is yet to come only while its F is recent (R3.3)", async (context) => {
+  const { node, chain } = await start(context);
+  const { chain_getBlockHash, tessera_justification } = methods(node);
+  node.consensus.caughtUp = true;
+  const questions = [() => chain_getBlockHash(9), () => tessera_justification(chain[1].hash)];
+  node.now = () => node.consensus.slots.start(4) - 1;
+  for (const ask of questions) assert.equal(ask(), null);
+  node.now = () => node.consensus.slots.start(4);
+  for (const ask of questions) assert.throws(ask, /Behind/);
 });
 
 test("forks that lead only by headers are within the budget, and leave nothing on disk", async (context) => {

@@ -2,73 +2,19 @@
 
 import assert from "node:assert/strict";
 import { EventEmitter } from "node:events";
-import { cpSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { pipeline } from "node:stream";
-import { test, type TestContext } from "node:test";
+import { test } from "node:test";
 import { setImmediate as breathe } from "node:timers/promises";
 import { ZERO_HASH } from "../src/codec/block.js";
 import { parseAddress } from "../src/network/addresses.js";
 import type { Peers } from "../src/network/peers.js";
 import { Recall } from "../src/network/recall.js";
 import type { Node } from "../src/node/node.js";
-import type { Json } from "./process.js";
-import { Testnet, until, type TestNode } from "./testnet.js";
-
-const caughtUp = (node: TestNode) => node.reaches("it is caught up", (it) => it.caughtUp);
-
-/** The entry reaches the chain through a keeper. Nonces from 1 on wait behind a gap. */
-async function start(context: TestContext, { isNamed = false, hasSpare = false } = {}) {
-  const net = new Testnet(1);
-  context.after(() => net.close());
-  const apart = { discovery: false };
-  const [author, keeper] = [net.add([0], apart), net.add([], apart).start()];
-  author.command("history", "trust");
-  author.start();
-  // A keeper that is slow to answer is passed over for any other candidate (N15.1), so this is down.
-  const spare = net.add([], apart);
-  const boot_nodes = [isNamed ? author : keeper, ...(hasSpare ? [spare] : [])].map(
-    (it) => it.address,
-  );
-  const entry = net.add([], { ...apart, boot_nodes }, isNamed ? { keepers: [keeper.address] } : {});
-  for (const node of [keeper, entry.start()]) await caughtUp(node);
-  await entry.reaches("it has its peers", ({ peers }) => peers === (isNamed ? 2 : 1));
-  const [alice, bob] = net.users;
-  const payment = (nonce: number, to = bob) => net.transfer(alice, to, nonce);
-  return {
-    ...{ net, author, keeper, spare, entry, payment },
-    data: join(entry.folder, "data"),
-    pay: (nonce: number) => entry.call("author_submitExtrinsic", payment(nonce)),
-    nextNonce: () => entry.answer("system_accountNextIndex", alice.key),
-    /** The author's pool may have them too, but not after a restart. The entry then dials it. */
-    async stopAll(): Promise<void> {
-      await Promise.all([entry.stop(), keeper.stop(), spare.stop(), author.stop("SIGTERM")]);
-      author.start();
-      const config = readFileSync(entry.config, "utf8");
-      const direct = config.replace("boot_nodes = [", `$& "${author.address}",`);
-      if (!isNamed) writeFileSync(entry.config, direct);
-    },
-  };
-}
-
-async function assertWaitsThenKnows(scene: Awaited<ReturnType<typeof start>>, last: number) {
-  const { net, entry, keeper, payment, pay, nextNonce } = scene;
-  const rival = () => entry.answer("author_submitExtrinsic", payment(last, net.users[2]));
-  for (const _ of ["a start", "and another"]) {
-    await entry.stop();
-    await caughtUp(entry.start());
-    for (const { error } of [await nextNonce(), await rival()] as Json[]) {
-      assert.equal(error?.code, 4005);
-      assert.ok(error.data.includes(keeper.address), error.data);
-    }
-  }
-  keeper.start();
-  await until("it gives a nonce", async () => !(await nextNonce()).error);
-  assert.equal((await rival()).error.code, 1014);
-  await pay(0);
-  assert.equal((await nextNonce()).result, last + 1);
-}
+import { assertWaitsThenKnows, caughtUp, start } from "./recalling.js";
+import { until } from "./testnet.js";
 
 test("a node that has lost its data waits for its keeper, and then knows all", async (context) => {
   const scene = await start(context);
@@ -128,7 +74,9 @@ function toyRecall(...names: string[]) {
   const keeper = { identity: "k", address: "keeper:1" };
   const atStart = names.map((name) => ({ ...keeper, name }));
   const node = {
-    keepers: { isRecalling: true, atStart, note: async () => true },
+    on() {},
+    accepted: { heirOf: [], table: { rooms: { capacity: 1 } } },
+    keepers: { isRecalling: true, awaited: atStart, others: [], paths: [], note: async () => true },
     told: { finalized: { number: 0 } },
     consensus: { slots: { U: 300 } },
   };
@@ -138,7 +86,7 @@ function toyRecall(...names: string[]) {
     insistOn() {},
     isSelf: () => false,
   });
-  const recall = new Recall(node as unknown as Node, peers as unknown as Peers);
+  const recall = new Recall(node as unknown as Node, peers as unknown as Peers, { candidates: [] });
   peers.emit("joined");
   return {
     ...{ peer, peers },
@@ -213,12 +161,11 @@ test("nor does a loss of the data, once all is final", async (context) => {
 
 test("a copy that its keeper has lost is made again, in time for the node's own loss", async (context) => {
   const scene = await start(context, { isNamed: true });
-  const { entry, keeper } = scene;
+  const { keeper } = scene;
   await scene.pay(1);
   await keeper.stop();
   rmSync(join(keeper.folder, "data"), { recursive: true });
-  const lists = join(entry.folder, "mirror/keepers");
-  const list = () => readFileSync(join(lists, readdirSync(lists)[0]));
+  const list = () => readFileSync(scene.list);
   const before = list();
   keeper.start();
   await until("a new copy is noted", () => !list().equals(before));

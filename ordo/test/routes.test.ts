@@ -1,6 +1,8 @@
 /** A full node rests, unless a wallet or a peer needs it (N13.1). */
 
+import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import type { Params } from "../src/codec/block.js";
 import { fromHex } from "../src/codec/scale.js";
 import { withFeatures } from "../src/network/features.js";
 import type { Message } from "../src/network/messages.js";
@@ -8,8 +10,8 @@ import { dialler } from "./stranger.js";
 import { Testnet, until } from "./testnet.js";
 
 /** A member, a full node that has come to rest, and a peer of that. */
-async function start(context: TestContext) {
-  const net = new Testnet(1);
+async function start(context: TestContext, timings?: Params["timings"]) {
+  const net = new Testnet(1, timings && { slotMillis: 2000, timings });
   context.after(() => net.close());
   const [member, full] = [net.addTrusted([0]).start(), net.add([]).start()];
   await full.reaches("it is caught up", ({ caughtUp }) => caughtUp);
@@ -56,6 +58,15 @@ test("it relays for a wallet, until that has long been quiet", async (context) =
     async () => (await full.call("tessera_nonceFate", alice.key, 0)).status === "used",
   );
   await comesTo(false);
+});
+
+test("its first nonce counts what another node has accepted", async (context) => {
+  const timings = { gossipMillis: 2000, widthMillis: 1000, heardMillis: 2000 };
+  const { net, member, full } = await start(context, timings);
+  const [alice, bob] = net.users;
+  await full.finalizesMore(1);
+  await member.call("author_submitExtrinsic", net.transfer(alice, bob, 0));
+  assert.equal(await full.call("system_accountNextIndex", alice.key), 1);
 });
 
 test("it relays once it knows no way to the members", async (context) => {

@@ -166,7 +166,7 @@ test("bad calls get their errors", async () => {
   }
   assert.equal(await code("state_getStorage", "0xz"), -32602);
   assert.equal(await code("state_getStorage", "0x", ZERO_HASH), 4003);
-  assert.equal(await node.call("chain_getHeader", ZERO_HASH), null);
+  assert.equal((await node.answer("chain_getHeader", ZERO_HASH)).error.code, 4002);
   const address = "5GrwvaEF5zXb26Fz9rcQpDWS57CtERHpNehXCPcNoHGKutQY";
   assert.equal(await node.call("system_accountNextIndex", address), 0);
   assert.equal(await code("system_accountNextIndex", address.replace(/Y$/, "Z")), -32602);
@@ -346,7 +346,8 @@ test("with short slots, a refusal waits for F of the slot in which it came (R3.1
   const waits = { until: async (holds: () => boolean) => void (isOver = holds) };
   const refuse = (postponed?: Postponed) =>
     invalid(node as unknown as Node, "fee", undefined, { waits, postponed } as unknown as Attempt);
-  const postponed = refuse();
+  // An earlier wait, for an inquiry, does not count.
+  const postponed = refuse(new Postponed(Promise.resolve()));
   assert.ok(postponed instanceof Postponed);
   const outcome = () => [isOver(), (refuse(postponed) as RpcError).toJSON().code];
   [told.finalized.slot, told.head.slot] = [99, 102];
@@ -368,10 +369,10 @@ test("a refusal that a missing block could change is final only with F of this s
     });
   }
   assert.deepEqual(codes(100, 100), [1010, 1010, 1010, 1010]);
-  assert.deepEqual(codes(99, 100), [4005, 1010, 1010, 1010]);
-  assert.deepEqual(codes(93, 93), [4005, 1010, 1010, 1010]);
+  assert.deepEqual(codes(99, 100), [4005, 4005, 4005, 1010]);
+  assert.deepEqual(codes(93, 93), [4005, 4005, 4005, 1010]);
   assert.deepEqual(codes(92, 92), [4005, 4005, 4005, 4005]);
-  assert.deepEqual(codes(99, 100, { nonce: 0 }), [4005, 1010, 1010, 4005]);
+  assert.deepEqual(codes(99, 100, { nonce: 0 }), [4005, 4005, 4005, 4005]);
   assert.deepEqual(codes(100, 100, { refused: "account" }), [1010, 1010, 1010, 4005]);
 });
 

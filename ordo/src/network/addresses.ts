@@ -93,6 +93,8 @@ export class Contact {
   isLost = false;
   /** While this is above 0 it is dialled, room or not, with or without discovery (R5.5). */
   insistence = 0;
+  /** It is dialled once more, though it has led to a node that is connected (R5.5). */
+  mayLeadElsewhere = false;
   isDialling = false;
   dials = 0;
   /** The reasons that the operator has been told, since it last led to a peer. */

@@ -2,11 +2,15 @@
 
 import { createPrivateKey, createPublicKey, generateKeyPairSync, sign } from "node:crypto";
 import type { KeyObject } from "node:crypto";
-import { join } from "node:path";
+import { existsSync } from "node:fs";
+import { hostname } from "node:os";
+import { dirname, join } from "node:path";
 import type { TLSSocket } from "node:tls";
 import type { Key } from "../codec/block.js";
 import { toHex } from "../codec/scale.js";
-import { createUnlessPresent, readIfPresent } from "../disk.js";
+import { hashOf } from "../crypto.js";
+import { createUnlessPresent, makeFolder, readIfPresent, replaceFile } from "../disk.js";
+import { report } from "../report.js";
 
 export type Identity = ReturnType<typeof identityOf>;
 
@@ -15,12 +19,40 @@ export function newIdentityKey(): string {
   return privateKey.export({ type: "pkcs8", format: "pem" }) as string;
 }
 
-export async function loadIdentity(data: string): Promise<Identity> {
-  const file = join(data, "identity.pem");
-  if (!(await readIfPresent(file))) await createUnlessPresent(file, newIdentityKey());
-  const pem = String(await readIfPresent(file));
+type Folders = { data: string; mirror: string };
+
+export const identityFile = (data: string) => join(data, "identity.pem");
+
+/** R5.4: lists, pins and signers know a node by its identity. Machines may share a mirror. */
+function copyFile({ data, mirror }: Folders): string {
+  return join(mirror, "keepers", `${hashOf(Buffer.from(`${hostname()} ${data}`))}.pem`);
+}
+
+/** A folder that no node has run on takes the copy, so deleting the file alone gives a new one. */
+export async function loadIdentity(folders: Folders): Promise<Identity> {
+  const file = identityFile(folders.data);
+  const own = await readIdentity(file);
+  if (own) return own;
+  const hasRun = existsSync(join(folders.data, "operator-address"));
+  const copy = !hasRun && existsSync(copyFile(folders)) && (await readIdentity(copyFile(folders)));
+  await createUnlessPresent(file, copy ? copy.tls.key : newIdentityKey());
+  return (await readIdentity(file))!;
+}
+
+export async function copyIdentity(folders: Folders, { tls }: Identity): Promise<void> {
+  const file = copyFile(folders);
   try {
-    return identityOf(pem);
+    await makeFolder(dirname(file));
+    await replaceFile(file, tls.key);
+  } catch (error) {
+    report(`WARNING: the identity would be lost with the data folder: ${(error as Error).message}`);
+  }
+}
+
+export async function readIdentity(file: string): Promise<Identity | undefined> {
+  const pem = await readIfPresent(file);
+  try {
+    return pem && identityOf(String(pem));
   } catch (error) {
     throw new Error(
       `${file} holds no Ed25519 key (${(error as Error).message}). Restore it, or delete it to get ` +
@@ -35,7 +67,8 @@ export function identityOf(pem: string) {
   const cert = `-----BEGIN CERTIFICATE-----\n${lines}\n-----END CERTIFICATE-----\n`;
   // No authority vouches for a peer: the handshake proves its key, and only that matters.
   const tls = { key: pem, cert, minVersion: "TLSv1.3" as const, rejectUnauthorized: false };
-  return { key: rawKey(createPublicKey(secret)), tls };
+  const key = rawKey(createPublicKey(secret));
+  return { key, secret: secret.export({ type: "pkcs8", format: "der" }), tls };
 }
 
 /** Call it once for a socket: Node 20 gives a client the certificate only the first time. */

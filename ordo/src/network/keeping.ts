@@ -1,7 +1,8 @@
 /** Keeping the transactions of a peer's clients, and giving them back (N15.2, N15.3). */
 
 import { CHECKS_AHEAD } from "../checks.js";
-import type { Hash, Transaction } from "../codec/block.js";
+import type { Hash, Key, Transaction } from "../codec/block.js";
+import { fromHex, toHex } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { isSmall, weightOf } from "../pool/arrivals.js";
@@ -15,6 +16,9 @@ import type { Peers } from "./peers.js";
 const MAX_WAITING_BYTES = 2 ** 24;
 
 const PAGE_BYTES = 2 ** 18;
+
+/** With this name, and the identity as its `from`, a GetKept asks for that identity's heir. */
+export const probeName = (identity: Key) => toHex(fromHex(identity).subarray(0, 16));
 
 type Ask = { transactions: Transaction[]; name?: string };
 
@@ -78,8 +82,11 @@ export class Keeping {
   }
 
   private giveBack(peer: Peer, { name, from }: Message<"getKept">): void {
-    const { table } = this.node.accepted;
+    const { table, heirOf } = this.node.accepted;
     if (peer.isClogged || peer.allowance.wantedBytes <= 0) return;
+    if (heirOf.includes(from) && name === probeName(from)) {
+      return void peer.send({ type: "keptPage", name, from, transactions: [], next: from });
+    }
     const transactions: Transaction[] = [];
     let next: Hash | null = null;
     let bytes = 0;

@@ -59,8 +59,8 @@ export class Network {
     this.sync = new Sync(node, peers.connected);
     this.votes = new VoteGossip(node, peers, () => this.relaySoon());
     this.answerer = new Answerer(node, peers);
-    node.seeking = new Seeking(node, peers);
-    node.recall = new Recall(node, peers);
+    const seeking = (node.seeking = new Seeking(node, peers));
+    node.recall = new Recall(node, peers, seeking);
     new Keeping(node, peers);
     this.routes = new Routes(node, peers, () => this.offers.overdue().length > 0);
     new Wants(node, peers);

@@ -153,7 +153,7 @@ export class Peers extends EventEmitter<Events> {
     return contact;
   }
 
-  isSelf(contact?: Contact): boolean {
+  isSelf(contact?: { identity?: Key }): boolean {
     return contact?.identity === this.identity.key;
   }
 
@@ -322,11 +322,11 @@ export class Peers extends EventEmitter<Events> {
   private unconnected(): Contact[] {
     const identities = new Set([...this.all].map((peer) => peer.identity));
     return [...this.book.contacts.values()].filter(
-      ({ identity, isDialling, isBoot, insistence, pinned }) => {
+      ({ identity, isDialling, isBoot, insistence, pinned, mayLeadElsewhere }) => {
         const isOfUse = (isBoot || this.node.config.discovery) && identity !== this.identity.key;
         // A keeper's address that led back here may lead to the keeper next time.
         const mayDial = this.node.config.pinnedOnly ? !!pinned : isOfUse || insistence > 0;
-        return mayDial && !isDialling && !identities.has(pinned ?? identity!);
+        return mayDial && !isDialling && (mayLeadElsewhere || !identities.has(pinned ?? identity!));
       },
     );
   }
@@ -334,6 +334,7 @@ export class Peers extends EventEmitter<Events> {
   private dial(contact: Contact): void {
     if (contact.isDialling) return;
     contact.isDialling = true;
+    contact.mayLeadElsewhere = false;
     const socket = call(contact, this.node.config.listen.host);
     const startMillis = performance.now();
     socket.on("close", () => {

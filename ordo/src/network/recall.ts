@@ -1,118 +1,174 @@
-/** Getting copies back from the keepers, after a start on old or lost data (R5.5). */
+/** Getting copies back after a start: from the keepers that it awaits (R5.5), and all others (R5.7). */
 
-import { ZERO_HASH, type Hash } from "../codec/block.js";
+import type { Key } from "../codec/block.js";
 import type { Node } from "../node/node.js";
 import { weightOf } from "../pool/arrivals.js";
-import { UNKNOWN, type Keeper } from "../pool/keepers.js";
+import type { Keeper } from "../pool/lists.js";
+import { Recent } from "../recent.js";
 import { report } from "../report.js";
-import type { Contact } from "./addresses.js";
+import { attentiveMillis } from "../steps.js";
+import { Errand } from "./errand.js";
 import type { Message } from "./messages.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
+import type { Seeking } from "./seeking.js";
 
 const REPORT_EVERY_MILLIS = 60_000;
+const REMEMBERED_PEERS = 4096;
+/** Of what is taken from one peer that no list names, and from all such. A payment weighs 1 KiB. */
+const [UNLISTED_WEIGHT, ALL_UNLISTED_WEIGHT] = [2 ** 23, 2 ** 27];
 
-interface Errand {
-  readonly keeper: Keeper;
-  /** Nothing if its address is of no use, so that it can only be waited for. */
-  readonly contact?: Contact;
-  from: Hash;
-  asked?: { peer: Peer; millis: number };
-  /** Of what it has given. */
-  weight: number;
-  /** Its F when its last page came. It has left out what is final up to there. */
-  finalizedNumber?: number;
+interface Standing {
+  readonly kind: "awaited" | "listed" | "unlisted";
+  /** Of what it may still give. */
+  weightLeft: number;
 }
 
 export class Recall {
-  private readonly errands = new Set<Errand>();
+  private readonly errands = new Map<Errand, Standing>();
+  /** The inquiries that hold the clients, and when each began. */
+  private readonly holding = new Map<Errand, number>();
+  private readonly inquired = new Recent<true, Key>(REMEMBERED_PEERS);
+  private unlistedWeightLeft = ALL_UNLISTED_WEIGHT;
+  private caughtUpMillis = Infinity;
   private reportedMillis = -Infinity;
+  private isEnding = false;
+  private held?: Promise<void>;
+  private release?: () => void;
 
   constructor(
-    private readonly node: Pick<Node, "accepted" | "consensus" | "keepers" | "told">,
+    private readonly node: Pick<
+      Node,
+      "on" | "accepted" | "config" | "consensus" | "keepers" | "told"
+    >,
     private readonly peers: Pick<Peers, "on" | "connected" | "insistOn" | "isSelf">,
+    private readonly seeking: Pick<Seeking, "candidates">,
   ) {
-    if (!node.keepers.isRecalling) return;
-    for (const keeper of node.keepers.atStart) {
-      const contact = peers.insistOn(keeper.address, keeper.mayBePrivate);
-      this.errands.add({ keeper, contact, from: ZERO_HASH, weight: 0 });
-    }
+    for (const keeper of node.keepers.awaited) this.begin(keeper, "awaited");
+    for (const keeper of node.keepers.others) this.begin(keeper, "listed");
     peers.on("keptPage", this.takePage.bind(this));
-    peers.on("joined", () => this.askAll());
-    peers.on("lap", () => this.askAll());
+    peers.on("joined", () => this.review());
+    peers.on("lap", () => this.review());
+    node.on("finalized", () => this.errands.size > 0 && this.review());
   }
 
-  /** Why clients must wait, if they must. */
+  /** Why clients are refused, if they are. */
   get obstacle(): string | undefined {
-    if (!this.node.keepers.isRecalling) return undefined;
-    const awaited = [...this.errands].map(({ keeper, finalizedNumber }) => {
-      const name = keeper.address || keeper.identity;
-      return finalizedNumber === undefined
-        ? name
-        : `${name} (until block ${finalizedNumber} is final here)`;
-    });
-    return `this node's data is old, and it waits for its keepers' copies: ${awaited.join(", ")}`;
+    const { isRecalling, isUnreadable, path } = this.node.keepers;
+    if (!isRecalling) return undefined;
+    if (isUnreadable)
+      return `this node cannot tell who has its copies, since it cannot read ${path}`;
+    const awaited = [...this.errands]
+      .filter(([, { kind }]) => kind === "awaited")
+      .map(([{ keeper, finalizedNumber }]) => {
+        const name = keeper.address || keeper.identity;
+        return finalizedNumber === undefined
+          ? name
+          : `${name} (until block ${finalizedNumber} is final here)`;
+      });
+    if (awaited.length === 0) return undefined;
+    return `this node's data may be old, and it waits for its keepers' copies: ${awaited.join(", ")}`;
   }
 
-  private askAll(): void {
-    for (const errand of this.errands) this.ask(errand);
-    if (this.errands.size === 0 || performance.now() < this.reportedMillis + REPORT_EVERY_MILLIS)
-      return;
+  /** What clients must wait for, if anything. */
+  get hold(): Promise<void> | undefined {
+    if (!this.isHolding) return undefined;
+    return (this.held ??= new Promise((resolve) => (this.release = resolve)));
+  }
+
+  private get isHolding(): boolean {
+    return this.holding.size > 0 || this.node.keepers.isRecalling;
+  }
+
+  private begin(keeper: Keeper, kind: Standing["kind"]): void {
+    const { accepted, consensus, keepers } = this.node;
+    const dials = kind === "awaited" || (kind === "listed" && this.mayDial(keeper));
+    const contact = dials ? this.peers.insistOn(keeper.address, keeper.mayBePrivate) : undefined;
+    const errand = new Errand(this.node, this.peers, keeper, contact);
+    const weightLeft = kind === "unlisted" ? UNLISTED_WEIGHT : accepted.table.rooms.capacity;
+    this.errands.set(errand, { kind, weightLeft });
+    if (keeper.name === keepers.name) this.inquired.obtain(keeper.identity, () => true);
+    if (kind !== "awaited" && !consensus.caughtUp) this.holding.set(errand, attentiveMillis());
+  }
+
+  /** A node that has since been put behind sentries must not show itself to its past keepers. */
+  private mayDial({ address }: Keeper): boolean {
+    const { discovery, bootNodes, keepers, pinned } = this.node.config;
+    const dialledAnyway = [...bootNodes, ...keepers, ...pinned.map((it) => it.address)];
+    return discovery || dialledAnyway.includes(address);
+  }
+
+  private review(): void {
+    const { consensus, keepers } = this.node;
+    if (consensus.caughtUp) this.caughtUpMillis = Math.min(this.caughtUpMillis, attentiveMillis());
+    for (const { identity } of this.seeking.candidates) {
+      if (this.inquired.obtain(identity, () => undefined)) continue;
+      this.begin({ identity, address: "", mayBePrivate: false, name: keepers.name }, "unlisted");
+    }
+    for (const [errand, standing] of this.errands) this.advance(errand, standing);
+    if (keepers.isRecalling) this.endOrReport();
+    if (this.isHolding) return;
+    this.release?.();
+    this.held = undefined;
+  }
+
+  private advance(errand: Errand, { kind }: Standing): void {
+    errand.advance();
+    const { hasFinished, contact } = errand;
+    const isLetGo =
+      kind === "awaited" ? hasFinished : !this.holdsOn(errand) && this.holding.delete(errand);
+    if (isLetGo && contact) contact.insistence--;
+    const hasLeft = kind === "unlisted" && !hasFinished && errand.isOutOfReach;
+    if (hasLeft) this.inquired.delete(errand.keeper.identity);
+    const isRead =
+      kind !== "awaited" && !this.holding.has(errand) && errand.finalizedNumber !== undefined;
+    if (hasFinished || hasLeft || isRead) this.errands.delete(errand);
+  }
+
+  private holdsOn(errand: Errand): boolean {
+    const beganMillis = this.holding.get(errand);
+    if (beganMillis === undefined || errand.hasFinished || errand.isOutOfReach) return false;
+    const sinceMillis = errand.finalizedNumber === undefined ? beganMillis : this.caughtUpMillis;
+    return attentiveMillis() < sinceMillis + errand.timeoutMillis;
+  }
+
+  private endOrReport(): void {
+    const { keepers } = this.node;
+    const { obstacle } = this;
+    if (!obstacle && !this.isEnding) {
+      this.isEnding = true;
+      void keepers.note().then(() => {
+        keepers.isRecalling = false;
+        report("has its keepers' copies");
+        this.review();
+      });
+    }
+    if (!obstacle || performance.now() < this.reportedMillis + REPORT_EVERY_MILLIS) return;
     this.reportedMillis = performance.now();
     report(
-      `${this.obstacle}. Until then it gives no nonce, and accepts nothing. If one is gone for ` +
-        `good, stop this node, delete ${this.node.keepers.path}, and take it out of rpc.keepers`,
+      `${obstacle}. Until then it gives no nonce, and accepts nothing. If one is gone for good, ` +
+        `stop this node, delete ${keepers.paths.join(" and ")}, and take it out of rpc.keepers`,
     );
   }
 
-  private ask(errand: Errand): void {
-    const { keeper, contact, from, asked, finalizedNumber } = errand;
-    if (finalizedNumber !== undefined) {
-      if (this.node.told.finalized.number >= finalizedNumber) this.finish(errand);
-      return;
-    }
-    if (keeper.identity === UNKNOWN && this.peers.isSelf(contact)) return this.finish(errand);
-    // Another node may have taken over the address, so the one that is listed comes first.
-    const open = [...this.peers.connected].filter(({ closedBy }) => !closedBy);
-    const peer =
-      open.findLast(({ identity }) => identity === keeper.identity) ??
-      open.findLast(({ identity }) => identity === contact?.identity);
-    if (!peer) return;
-    if (!peer.knows("keepers")) return this.finish(errand);
-    const timeoutMillis = 2 * this.node.consensus.slots.U + 2000;
-    if (asked?.peer === peer && performance.now() < asked.millis + timeoutMillis) return;
-    errand.asked = { peer, millis: performance.now() };
-    peer.send({ type: "getKept", name: keeper.name, from });
-  }
-
-  private takePage(peer: Peer, { name, from, transactions, next }: Message<"keptPage">): void {
+  private takePage(peer: Peer, page: Message<"keptPage">): void {
     const { accepted, keepers } = this.node;
-    const errand = [...this.errands].find(
-      (it) => it.asked?.peer === peer && it.keeper.name === name && it.from === from,
-    );
-    if (!errand) return;
-    // It is listed so, or a later recall would give it up if its address led back here.
-    if (errand.keeper.identity === UNKNOWN) errand.keeper.identity = peer.identity;
-    for (const transaction of transactions) {
-      errand.weight += weightOf(transaction);
-      if (errand.weight > accepted.table.rooms.capacity) break;
-      keepers.rely(accepted.restore(transaction).hash, keepers.atStart);
+    const takers = [...this.errands].filter(([errand]) => errand.take(peer, page));
+    for (const [errand, standing] of takers) {
+      for (const transaction of page.transactions) {
+        if (!this.spend(standing, weightOf(transaction))) {
+          errand.finalizedNumber = peer.status.finalizedNumber;
+          break;
+        }
+        const { hash } = accepted.restore(transaction);
+        if (keepers.isRecalling) keepers.rely(hash, keepers.atStart);
+      }
     }
-    if (next && next <= from) return;
-    if (next) errand.from = next;
-    else errand.finalizedNumber = peer.status.finalizedNumber;
-    errand.asked = undefined;
-    this.ask(errand);
+    if (takers.length > 0) this.review();
   }
 
-  private finish(errand: Errand): void {
-    const { keepers } = this.node;
-    if (errand.contact) errand.contact.insistence--;
-    this.errands.delete(errand);
-    if (this.errands.size > 0) return;
-    void keepers.note().then(() => {
-      keepers.isRecalling = false;
-      report("has its keepers' copies");
-    });
+  private spend(standing: Standing, weight: number): boolean {
+    if ((standing.weightLeft -= weight) < 0) return false;
+    return standing.kind !== "unlisted" || (this.unlistedWeightLeft -= weight) >= 0;
   }
 }

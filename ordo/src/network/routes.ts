@@ -28,7 +28,10 @@ export class Routes {
     hasOverdue: () => boolean,
   ) {
     this.moved = { ...node.consensus.position, unit: -Infinity };
-    node.on("needed", () => this.noteNeed());
+    node.on("needed", () => {
+      this.noteNeed();
+      if (!node.relays) this.review();
+    });
     node.accepted.on("owned", () => this.noteNeed());
     peers.on("route", (peer, route) => (peer.route = route));
     peers.on("transactions", ({ route, status }) => {
@@ -72,6 +75,7 @@ export class Routes {
     const isAsked = all.some((peer) => peer.route.asks || !peer.knows("routes"));
     const isLost = distance === NO_WAY || peers.isIgnored;
     const chosen = hasKey || isLost ? all : nearest;
+    if (!node.relays) node.restedMillis = performance.now();
     node.relays = hasNeed || isAsked || distance === NO_WAY;
     for (const peer of all.filter((it) => it.knows("routes"))) {
       const isOnTheWay = hasNeed || (isAsked && peer.route.distance < distance);

@@ -3,8 +3,8 @@
 import type { Hash, Key } from "../codec/block.js";
 import type { Node } from "../node/node.js";
 import { isSmall } from "../pool/arrivals.js";
-import type { Keeper } from "../pool/keepers.js";
 import type { Kept } from "../pool/kept.js";
+import type { Keeper } from "../pool/lists.js";
 import { isPrivate, parseAddress, sample, type Contact } from "./addresses.js";
 import { Backlog, type Wanted } from "./backlog.js";
 import type { Message } from "./messages.js";
@@ -93,11 +93,8 @@ export class Seeking {
     return this.named.length > 0 ? !!this.namedAs(identity) : isVetted;
   }
 
-  /** It may call before this run has reached it. The list says whom an earlier run's dial reached. */
   private namedAs(identity: Key): Contact | undefined {
-    const listed = (address: string) =>
-      this.node.keepers.atStart.findLast((it) => it.address === address);
-    return this.named.find((it) => (it.identity ?? listed(it.address)?.identity) === identity);
+    return this.named.find((it) => (it.pinned ?? it.identity) === identity);
   }
 
   /** For one that has just been taken. Gives false if it is not in two places in time. */
@@ -295,12 +292,14 @@ export class Seeking {
   private choices(): Peer[] {
     const { candidates } = this;
     const keepers = candidates.filter((peer) => peer.knows("keepers"));
+    const inLists = [...this.node.keepers.awaited, ...this.node.keepers.others];
     const rank = (peer: Peer) =>
       [
         !this.standings.get(peer)?.hasFailed,
         !!peer.dialled,
         !peer.isMember,
         !this.peers.isBootNode(peer),
+        inLists.some(({ identity }) => identity === peer.identity),
         peer === this.lastKeeper,
       ].reduce((sum, isBetter) => 2 * sum + Number(isBetter), 0);
     return sample(keepers.length > 0 ? keepers : candidates, Infinity).sort(

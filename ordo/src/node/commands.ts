@@ -12,12 +12,13 @@ import { toSave, type SavedChain } from "../consensus/consensus.js";
 import { hashOf } from "../crypto.js";
 import { makeFolder } from "../disk.js";
 import { migrateAccepted } from "../migrate.js";
-import { loadIdentity } from "../network/identity.js";
+import { copyIdentity, identityFile, loadIdentity, readIdentity } from "../network/identity.js";
 import { Network } from "../network/network.js";
 import { Pairing } from "../pairing/pairing.js";
 import { exportAccepted, importAccepted } from "../pool/moving.js";
-import { Journal } from "../pool/journal.js";
+import { hasJournal, Journal } from "../pool/journal.js";
 import { KeeperList } from "../pool/keepers.js";
+import { isCurrent, listPath, readList } from "../pool/lists.js";
 import { RpcServer } from "../rpc/server.js";
 import { termAbove } from "../signing/claim.js";
 import { SigningFolder } from "../signing/folder.js";
@@ -82,9 +83,9 @@ export async function init(config: Config): Promise<void> {
   await store.database.close();
 }
 
-export async function printIdentity({ data }: Config): Promise<void> {
-  await makeFolder(data);
-  console.log((await loadIdentity(data)).key);
+export async function printIdentity(config: Config): Promise<void> {
+  await makeFolder(config.data);
+  console.log((await loadIdentity(config)).key);
 }
 
 export async function run(config: Config): Promise<void> {
@@ -98,11 +99,12 @@ export async function run(config: Config): Promise<void> {
   // The saved rounds remember a finalized block even if the chain database is lost.
   const isAtGenesis = store.finalized.number === 0 && !rounds?.loaded?.number;
   const accepted = await openAccepted(config);
-  const keepers = await KeeperList.open(config, store.genesis.hash, accepted);
+  const identity = await loadIdentity(config);
+  await copyIdentity(config, identity);
+  const keepers = await KeeperList.open(config, store.genesis.hash, accepted, identity.secret);
   const node = new Node(config, store, signing, rounds, accepted, keepers);
   if (isAtGenesis) node.once("finalized", () => endLaunch(config.genesis));
   else endLaunch(config.genesis);
-  const identity = await loadIdentity(config.data);
   if (config.signer) node.pairing = new Pairing(node, identity);
   const network = new Network(node, identity);
   const rpc = new RpcServer(node);
@@ -152,10 +154,35 @@ async function highestStored(config: Config): Promise<number> {
 
 /** R5.2 */
 export async function moveAccepted(config: Config, verb: "export" | "import", file: string) {
-  const journal = await openAccepted(config);
-  const count = await (verb === "export" ? exportAccepted : importAccepted)(journal, file);
+  const journal = await (verb === "export" ? openToExport : openAccepted)(config);
+  const count =
+    verb === "export"
+      ? await exportAccepted(journal, file, (await readIdentity(identityFile(config.data)))?.key)
+      : await importAccepted(journal, file);
   await journal.close();
   report(`${verb}ed ${count} accepted transactions`);
+}
+
+/** An export says that this is all that was accepted, which a new or an old folder cannot know. */
+async function openToExport(config: Config): Promise<Journal> {
+  const has = (name: string) => existsSync(join(config.data, name));
+  const isUsed = hasJournal(join(config.data, "accepted")) || has("accepted/CURRENT");
+  const journal = isUsed && (await openAccepted(config));
+  const hasRun = has("chain") && existsSync(identityFile(config.data));
+  if (!journal || (!hasRun && journal.keys("").length === 0)) {
+    throw new Error(
+      `no node has saved accepted transactions in ${config.data}. Is it the right folder?`,
+    );
+  }
+  const path = listPath(config, readGenesis(config.genesis).hash);
+  const list = readList(path);
+  if (list && list.keepers.length > 0 && !isCurrent(list, journal)) {
+    throw new Error(
+      `${config.data} is older than ${path}. Run the node until it has its keepers' copies, ` +
+        `or delete that list to do without them`,
+    );
+  }
+  return journal;
 }
 
 /** S12: a node that has lost its saved rounds is in round 1, whatever it has voted in. */

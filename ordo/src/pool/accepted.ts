@@ -8,7 +8,7 @@ import type { Hash, Header, Key, Transaction } from "../codec/block.js";
 import { hashOf } from "../crypto.js";
 import type { Steps } from "../steps.js";
 import { Fates } from "./fates.js";
-import { factsOf, nextOrder, restored, type Disk, type Kept, type Saved } from "./kept.js";
+import { factsOf, heirOf, nextOrder, restored, type Disk, type Kept, type Saved } from "./kept.js";
 import type { Refusal } from "./pool.js";
 import { isForLackOfFunds, Review, type Host, type KeptEvents } from "./review.js";
 import { LIFETIME_BLOCKS } from "./rooms.js";
@@ -39,6 +39,7 @@ export class Accepted extends EventEmitter<KeptEvents> {
   readonly table: Table;
   readonly fates: Fates;
   readonly review: Review;
+  readonly heirOf: Key[];
 
   constructor(
     private readonly node: Host,
@@ -46,6 +47,7 @@ export class Accepted extends EventEmitter<KeptEvents> {
     capacity?: number,
   ) {
     super();
+    this.heirOf = heirOf(disk);
     this.table = new Table(disk, capacity);
     this.fates = new Fates(node);
     this.review = new Review(node, this.table, this);

@@ -37,6 +37,10 @@ const SAVE_EVERY_MILLIS = 20;
 /** The key of what vouches that nothing is missing (R5.4). It goes once something may be. */
 export const STAMPS = "stamps";
 
+export function hasJournal(folder: string): boolean {
+  return FILES.some(({ name }) => fs.existsSync(join(folder, name)));
+}
+
 type Place = Span & { copies: Copy[] };
 
 /** A whole file accounts for every record of its journal from before it was written anew. */

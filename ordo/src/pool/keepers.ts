@@ -4,54 +4,58 @@
  */
 
 import { randomBytes } from "node:crypto";
-import { readFile } from "node:fs/promises";
-import { dirname, join } from "node:path";
-import { Key, type Hash } from "../codec/block.js";
-import { bool, encode, fixedHex, struct, text, toHex, tryDecode, vec } from "../codec/scale.js";
-import type { Decoded } from "../codec/scale.js";
-import { blake2b, hashOf } from "../crypto.js";
-import { ifIntact, makeFolder, replaceFile, withChecksum } from "../disk.js";
+import { existsSync } from "node:fs";
+import { dirname } from "node:path";
+import type { Hash } from "../codec/block.js";
+import { toHex } from "../codec/scale.js";
+import { blake2b } from "../crypto.js";
+import { makeFolder } from "../disk.js";
 import type { Config } from "../node/config.js";
 import { report } from "../report.js";
 import { STAMPS } from "./journal.js";
-import { NodeName, type Disk } from "./kept.js";
-
-export type Keeper = Decoded<typeof Keeper>;
-const Keeper = struct({ identity: Key, address: text, mayBePrivate: bool, name: NodeName });
-const Stamp = fixedHex(16);
-const List = struct({ name: NodeName, stamp: Stamp, keepers: vec(Keeper) });
-const FORMAT = "ordo keepers 1";
+import type { Disk } from "./kept.js";
+import { formerLists, isCurrent, listPath, readList, Stamps, writeList } from "./lists.js";
+import type { Keeper, List } from "./lists.js";
 
 const REPORT_EVERY_MILLIS = 60_000;
+const PAST_KEEPERS = 4;
 
 /** Nobody has this identity. A named keeper is whoever a dial of its address reaches. */
 export const UNKNOWN = toHex(Buffer.alloc(32));
 
 type Settings = Pick<Config, "name" | "data" | "mirror" | "keepers">;
+type Owner = { name: string; genesis: Hash; data: string };
 
-async function readList(path: string) {
-  try {
-    const contents = ifIntact(FORMAT, await readFile(path));
-    const list = contents && tryDecode(List, contents);
-    if (list) return list;
-    throw new Error("it is damaged");
-  } catch (error) {
-    const { code, message } = error as NodeJS.ErrnoException;
-    if (code !== "ENOENT") report(`WARNING: going on without the list ${path}: ${message}`);
-  }
+const keyOf = ({ identity, address, name }: Keeper) => `${identity} ${address} ${name}`;
+
+/** Each once, at its last place, and none of `but`. */
+function distinct(keepers: Keeper[], but: Keeper[] = []): Keeper[] {
+  const byKey = new Map(keepers.toReversed().map((keeper) => [keyOf(keeper), keeper]));
+  for (const keeper of but) byKey.delete(keyOf(keeper));
+  return [...byKey.values()].reverse();
 }
 
 export class KeeperList {
   readonly name: string;
+  /** R5.5 */
+  readonly awaited: Keeper[];
+  /** The other keepers of its lists, past ones included (R5.7). */
+  readonly others: Keeper[];
   /** What was restored or recalled relies on all of these. */
   readonly atStart: Keeper[];
-  /** R5.5: until this is unset, the data may lack something that one of those has. */
+  /** Of its own list, and of the others that it waits by. */
+  readonly paths: string[];
+  /** The list cannot be read, and the data does not vouch for itself. */
+  readonly isUnreadable: boolean;
+  /** R5.5: until this is unset, the data may lack something that a keeper has. */
   isRecalling: boolean;
   private stamp?: string;
   private readonly reliances = new Map<Hash, Keeper[]>();
   /** How many transactions rely on each. */
   private readonly counts = new Map<Keeper, number>();
   private listed: Keeper[];
+  private past: Keeper[];
+  private isOutdated: boolean;
   private hasFolder = false;
   private reportedMillis = -Infinity;
   private isWriteWaiting = false;
@@ -61,23 +65,39 @@ export class KeeperList {
   private constructor(
     readonly path: string,
     private readonly disk: Disk,
+    private readonly owner: Owner,
     settings: Settings,
-    list?: Decoded<typeof List>,
+    former: List[],
   ) {
-    const byName = settings.keepers.length > 0 && blake2b(Buffer.from(settings.name));
-    const name = byName ? toHex(byName.subarray(0, 16)) : (list?.name ?? toHex(randomBytes(16)));
+    const { name, genesis } = owner;
+    const own = readList(path);
+    const isUpToDate = !!own && isCurrent(own, disk);
+    const lists = [...(isUpToDate ? [] : former), ...(own ? [own] : [])];
+    const newer = lists.filter((list) => list.keepers.length > 0 && !isCurrent(list, disk));
     const named = (address: string) => ({ identity: UNKNOWN, address, mayBePrivate: true, name });
     this.name = name;
-    this.stamp = list?.stamp;
-    this.listed = this.atStart = list?.keepers ?? settings.keepers.map(named);
-    const isCurrent = !!list && !!disk.read(vec(Stamp), STAMPS)?.includes(list.stamp);
-    this.isRecalling = !isCurrent && this.atStart.length > 0;
+    this.stamp = own?.stamp;
+    this.listed = lists.flatMap(({ keepers }) => keepers);
+    this.past = lists.flatMap(({ past = [] }) => past);
+    this.awaited = distinct([...settings.keepers.map(named), ...newer.flatMap((it) => it.keepers)]);
+    this.others = distinct([...this.past, ...this.listed], this.awaited);
+    this.atStart = [...this.awaited, ...distinct(this.listed, this.awaited)];
+    const pathOf = ({ data = owner.data }: List) => listPath({ ...settings, data }, genesis);
+    this.paths = [...new Set([path, ...newer.map(pathOf)])];
+    this.isOutdated = !isUpToDate || own.name !== name || own.data !== owner.data;
+
+    const isDamaged = !own && existsSync(path);
+    if (isDamaged) report(`WARNING: the list ${path} is damaged, or cannot be read`);
+    this.isUnreadable = isDamaged && !disk.read(Stamps, STAMPS);
+    this.isRecalling = this.isUnreadable || this.awaited.length > 0;
   }
 
-  static async open(settings: Settings, genesis: Hash, disk: Disk): Promise<KeeperList> {
-    const file = hashOf(Buffer.from(`${FORMAT} ${genesis} ${settings.data}`));
-    const path = join(settings.mirror, "keepers", file);
-    return new KeeperList(path, disk, settings, await readList(path));
+  /** `secret` is the identity's, so that every backup has the name, and no stranger can guess it. */
+  static async open(settings: Settings, genesis: Hash, disk: Disk, secret: Buffer) {
+    const path = listPath(settings, genesis);
+    const source = settings.keepers.length > 0 ? Buffer.from(settings.name) : secret;
+    const owner = { name: toHex(blake2b(source).subarray(0, 16)), genesis, data: settings.data };
+    return new KeeperList(path, disk, owner, settings, await formerLists(path, owner));
   }
 
   /** With no keepers, for one whose record has closed. */
@@ -96,7 +116,9 @@ export class KeeperList {
 
   /** At each slot, so that no start waits in vain for one that nothing relies on. */
   trim(): void {
-    if (!this.isRecalling && this.listed.some((it) => !this.counts.has(it))) void this.note();
+    if (this.isRecalling) return;
+    if (this.isOutdated || distinct(this.listed, [...this.counts.keys()]).length > 0)
+      void this.note();
   }
 
   /** Those that come during one write share the next. */
@@ -108,15 +130,15 @@ export class KeeperList {
 
   /** The stamps follow the transactions in the journal, so one sync serves for both. */
   private async write(): Promise<boolean> {
-    this.isWriteWaiting = false;
-    const [stamp, keepers] = [toHex(randomBytes(16)), [...this.counts.keys()]];
-    this.disk.write(vec(Stamp), STAMPS, [stamp, this.stamp ?? stamp]);
+    this.isWriteWaiting = this.isOutdated = false;
+    const [stamp, keepers] = [toHex(randomBytes(16)), distinct([...this.counts.keys()])];
+    const past = distinct([...this.past, ...this.listed], keepers).slice(-PAST_KEEPERS);
+    this.disk.write(Stamps, STAMPS, [stamp, this.stamp ?? stamp]);
     await this.disk.flush();
     try {
       if (!this.hasFolder) await makeFolder(dirname(this.path));
-      const list = encode(List, { name: this.name, stamp, keepers });
-      await replaceFile(this.path, withChecksum(FORMAT, list));
-      [this.stamp, this.listed, this.hasFolder] = [stamp, keepers, true];
+      await writeList(this.path, { ...this.owner, stamp, keepers, past });
+      [this.stamp, this.listed, this.past, this.hasFolder] = [stamp, keepers, past, true];
       return true;
     } catch (error) {
       this.hasFolder = false;

@@ -12,6 +12,8 @@ export type Disk = Pick<Journal, "keys" | "read" | "write" | "delete" | "flush">
 
 /** In the journal, a transaction's key is this and its hash. */
 export const SAVED = "transaction/";
+/** The key of the identities whose copies this node has taken over (R5.2). */
+export const HEIR_OF = "heir of";
 /** The `lastBlock` of one that never expires. */
 export const NEVER = 2 ** 32 - 1;
 
@@ -73,6 +75,10 @@ export function nextOrder(): number {
 export function restored(transaction: Transaction, facts: Facts | null = null): Saved {
   const place = { order: nextOrder(), origin: "restored", room: 0 };
   return { transaction, facts, ...place, isOwn: true, owners: [] };
+}
+
+export function heirOf(disk: Disk): Key[] {
+  return disk.read(vec(Key), HEIR_OF) ?? [];
 }
 
 export function save(disk: Disk, saved: Saved, hash = hashOf(saved.transaction)): void {

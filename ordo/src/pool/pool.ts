@@ -18,6 +18,7 @@ import {
   ABOVE_ALL,
   higher,
   highestFirst,
+  leastToReplace,
   lower,
   REPORT_PRIORITY,
   type Priority,
@@ -29,8 +30,6 @@ const CAPACITY = 2 ** 25;
 const LAST_PART = 64;
 /** Once so many are left out of a block, the other reports are passed over (X11). */
 const MAX_STALE_REPORTS = 2000;
-/** A tip replaces one that it is above by this, and by a sixteenth (X11). */
-const MIN_RAISE = 10_000_000n;
 const RECHECKS_PER_HEAD = 256;
 /** About the least that a transaction can be. */
 const SMALL_BYTES = 128;
@@ -207,8 +206,7 @@ export class Pool extends EventEmitter<{
     const tips = pooled ? [this.tipOf(pooled.transaction)] : [];
     if (leader && leader.hash !== hash) tips.push(leader.tip());
     if (tips.length === 0) return undefined;
-    const highest = tips.reduce(higher);
-    const least = highest + higher(MIN_RAISE, highest / 16n);
+    const least = leastToReplace(tips.reduce(higher));
     if (this.tipOf(transaction) >= least) return undefined;
     return {
       why: "pooled",

@@ -23,3 +23,8 @@ export const higher = (a: Priority, b: Priority) => (a > b ? a : b);
 export const lower = (a: Priority, b: Priority) => (a < b ? a : b);
 /** For sorting. */
 export const highestFirst = (a: Priority, b: Priority) => (a > b ? -1 : a < b ? 1 : 0);
+
+const MIN_RAISE = 10_000_000n;
+
+/** The least tip that replaces this one (X11). */
+export const leastToReplace = (tip: bigint) => tip + higher(MIN_RAISE, tip / 16n);

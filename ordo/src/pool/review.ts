@@ -7,6 +7,7 @@ import { report } from "../report.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
 import { factsOf, NEVER, type Kept } from "./kept.js";
 import type { Refusal } from "./pool.js";
+import { leastToReplace } from "./priority.js";
 import { LIFETIME_BLOCKS, NO_PLACE } from "./rooms.js";
 import type { PaymentRecord, Table } from "./table.js";
 
@@ -60,10 +61,12 @@ export class Review {
     node.on("finalized", (headers) => this.finalize(headers));
   }
 
+  /** A record also holds peers' rivals that could replace nothing (N15.2). */
   private leaderOf(record: PaymentRecord): Kept | undefined {
     let leader: Kept | undefined;
-    for (const kept of record) {
-      if (!kept.death && (!leader || this.tipOf(kept) > this.tipOf(leader))) leader = kept;
+    for (const kept of record.toSorted((a, b) => Number(b.isOwn) - Number(a.isOwn))) {
+      if (kept.death) continue;
+      if (!leader || this.tipOf(kept) >= leastToReplace(this.tipOf(leader))) leader = kept;
     }
     return leader;
   }
@@ -91,13 +94,14 @@ export class Review {
     const { chain, consensus, told } = this.node;
     if (record.length === 0) return;
     const [{ sender, nonce }] = record;
-    if (nonce < (chain.nonce(told.finalized, sender) ?? 0)) return this.close(record, () => "used");
+    const next = chain.nonce(told.finalized, sender);
+    if (next !== undefined && nonce < next) return this.close(record, () => "used");
     if (!consensus.answersClients) return;
     for (let leader; (leader = this.leaderOf(record));) {
       leader.death = this.deathOf(leader);
       if (!leader.death) return;
     }
-    this.close(record, ({ death }) => death!);
+    this.close(record, ({ death }) => (next === undefined ? "dropped" : death!));
   }
 
   private deathOf(kept: Kept): Kept["death"] {

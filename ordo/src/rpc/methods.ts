@@ -5,7 +5,6 @@ import { encode, toHex } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import { hashOf } from "../crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
-import { Recent } from "../recent.js";
 import { history } from "../signing/folder.js";
 import { Recording } from "../trie/proof.js";
 import { keyAfter } from "../trie/trie.js";
@@ -18,8 +17,8 @@ import { runtimeVersion } from "./version.js";
 /** Of the values in one answer, and of the answers in one batch. */
 export const MAX_ANSWER_BYTES = 2 ** 25;
 
-/** R2.1 */
-const REMEMBERED_LOSERS = 4096;
+/** R3.3: a node whose F is this old cannot tell what is yet to come. */
+const BEHIND_UNITS = 4;
 
 export function headerJson(header: Header) {
   return {
@@ -68,19 +67,27 @@ export function methods(node: Node): Methods {
   node.on("finalized", () => {
     if (consensus.caughtUp) caughtUpAt = Math.min(caughtUpAt, node.told.finalized.number);
   });
-  /** Blocks that the head has left. A watch may have named one, so it is never denied. */
-  const losers = new Recent<true>(REMEMBERED_LOSERS);
-  node.on("head", ({ retracted }) =>
-    retracted.forEach(({ hash }) => losers.obtain(hash, () => true)),
-  );
 
   /** A valid block, by default the head. S9: only a finalized one, until the node is caught up. */
   function find(at: unknown): Header | undefined {
     const hash = at === undefined ? undefined : asHash(at);
     const header = hash && store.isValid(hash) ? store.header(hash) : undefined;
     if (!header || !blocks.isFinal(header)) requireCaughtUp(node);
-    if (hash && !header && losers.obtain(hash, () => undefined)) throw new RpcError("pruned");
     return hash ? header : tree.head.header;
+  }
+
+  /** R3.3: a block that it lacks may be one that it has let go, or has yet to get. */
+  function held(at: unknown): Header {
+    const header = find(at);
+    if (!header) throw new RpcError("pruned", "this node does not hold that block");
+    return header;
+  }
+
+  function notYet(): null {
+    const { slots } = consensus;
+    if (slots.at(node.now()) < tree.finalized.header.slot + slots.inSlots(BEHIND_UNITS))
+      return null;
+    throw new RpcError("behind", "its last finalized block is old, so others may have more");
   }
 
   function withState(at: unknown): Header {
@@ -92,7 +99,7 @@ export function methods(node: Node): Methods {
   function blockHash(at: unknown): Hash | null {
     const number = at === undefined ? undefined : asNumber(at);
     if (number === undefined || number > tree.finalized.header.number) requireCaughtUp(node);
-    return blocks.chainFrom(number ?? tree.head.header.number, 1)[0] ?? null;
+    return blocks.chainFrom(number ?? tree.head.header.number, 1)[0] ?? notYet();
   }
 
   const storage = (key: unknown, at: unknown) => store.state(withState(at)).get(asBytes(key));
@@ -104,13 +111,9 @@ export function methods(node: Node): Methods {
       requireCaughtUp(node);
       return tree.finalized.header.hash;
     },
-    chain_getHeader(at) {
-      const header = find(at);
-      return header && headerJson(header);
-    },
+    chain_getHeader: (at) => headerJson(held(at)),
     chain_getBlock(at) {
-      const header = find(at);
-      if (!header) return null;
+      const header = held(at);
       const all = extrinsics(store.body(header.hash)!, header.inherent).map(toHex);
       return { block: { header: headerJson(header), extrinsics: all }, justifications: null };
     },
@@ -164,9 +167,10 @@ export function methods(node: Node): Methods {
       shouldHavePeers: node.config.bootNodes.length > 0,
     }),
     tessera_justification(hash) {
-      const header = find(asHash(hash));
-      const justification = header && blocks.justification(header);
-      const isOld = header && header.number > 0 && header.number < caughtUpAt;
+      const header = held(asHash(hash));
+      const justification = blocks.justification(header);
+      if (!justification && header.number > tree.finalized.header.number) return notYet();
+      const isOld = header.number > 0 && header.number < caughtUpAt;
       if (!justification && isOld && blocks.isFinal(header)) throw new RpcError("pruned");
       return justification && toHex(encode(Justification, justification));
     },

@@ -1,5 +1,6 @@
 /** Submitting (R5.3), and what a client asks about its nonces (R1.1, R1.2). */
 
+import { setTimeout as sleep } from "node:timers/promises";
 import { hasThreads } from "../checks.js";
 import { Transaction, type Hash, type Header } from "../codec/block.js";
 import { toHex, tryDecode } from "../codec/scale.js";
@@ -10,7 +11,7 @@ import { Postponed, type Waits } from "./waits.js";
 
 /** R3.1: a node whose head is this old may lack even an upgrade, so no refusal of its is sure. */
 const BEHIND_UNITS = 8;
-/** Only an upgrade could change these. */
+/** Only an upgrade could change these, so a short wait nearly always makes them sure. */
 const LASTING_REASONS = ["malformed", "fuel"];
 /** R2.2 */
 const REMEMBERED_TRANSACTIONS = 4096;
@@ -28,11 +29,12 @@ export function requireCaughtUp({ consensus }: Node): void {
   if (!consensus.answersClients) throw new RpcError("catchingUp");
 }
 
-/** R5.5: until then it may have accepted more than it knows. */
+/** R5.5, R5.7: until then it may have accepted more than it knows. */
 function requireRecalled(node: Node): void {
   requireCaughtUp(node);
-  const { obstacle } = node.recall;
+  const { obstacle, hold } = node.recall;
   if (obstacle) throw new RpcError("behind", obstacle);
+  if (hold) throw new Postponed(hold);
 }
 
 /** A WebSocket, or one HTTP request. */
@@ -76,7 +78,7 @@ export function submit(node: Node, attempt: Attempt, param: unknown) {
     foreseen && foreseen.param === param
       ? foreseen.transaction
       : tryDecode(Transaction, asBytes(param));
-  if (!transaction) throw invalid(node, "malformed");
+  if (!transaction) throw invalid(node, "malformed", undefined, attempt);
   const { accepted, seeking } = node;
   const isAlone = !seeking.isSufficient && seeking.candidates.length === 0;
   const taken = accepted.accept(transaction, { origin, isOwn: true, isAlone });
@@ -106,19 +108,17 @@ export function invalid(
   const { head, finalized } = node.told;
   const { slots } = node.consensus;
   const slot = slots.at(node.now());
-  const cameInSlot = attempt?.postponed?.slot ?? slot;
+  const refusedInSlot = attempt?.postponed?.slot;
   const isStaleForGood = () => {
     const result = node.chain.validate(finalized, transaction!);
     return "refused" in result && result.refused === "stale";
   };
   const mayChange =
-    reason === "stale"
-      ? !isStaleForGood()
-      : finalized.slot < cameInSlot && !LASTING_REASONS.includes(reason);
+    reason === "stale" ? !isStaleForGood() : finalized.slot < (refusedInSlot ?? slot);
   const isHeadOld = slot >= head.slot + slots.inSlots(BEHIND_UNITS);
   // With such short slots F is never of the current one, so no refusal would ever be sure.
-  const isWorthWaiting = mayChange && reason !== "stale" && !isHeadOld && slots.perUnit > 1;
-  if (isWorthWaiting && attempt && !attempt.postponed) {
+  const mayWait = reason !== "stale" && (slots.perUnit > 1 || LASTING_REASONS.includes(reason));
+  if (mayChange && mayWait && !isHeadOld && attempt && refusedInSlot === undefined) {
     const isSure = () => node.told.finalized.slot >= slot;
     return new Postponed(attempt.waits.until(isSure, 2 * slots.U), slot);
   }
@@ -143,6 +143,9 @@ const noNonce = () => new RpcError("internal", "the program gives no nonce");
 export function* nextNonce(node: Node, account: unknown): Work<number> {
   requireRecalled(node);
   node.emit("needed");
+  // While it rested, it pooled nothing that other nodes accepted.
+  const leftMillis = node.restedMillis + node.consensus.slots.T - performance.now();
+  if (leftMillis > 0) throw new Postponed(sleep(leftMillis, undefined, { ref: false }));
   const nonce = yield* asWork(node.accepted.findingNonce(asAccount(account)));
   if (nonce === undefined) throw noNonce();
   if (nonce === "undecided") throw new RpcError("behind", UNDECIDED);

@@ -1,4 +1,4 @@
-/** Calls that are made again once the node knows more (R3.1, R3.2). */
+/** Calls that are made again once the node knows more (R1.1, R3.1, R3.2, R5.7). */
 
 import type { Node } from "../node/node.js";
 
@@ -6,8 +6,8 @@ import type { Node } from "../node/node.js";
 export class Postponed {
   constructor(
     readonly until: Promise<void>,
-    /** In which the call came, by the wall clock. */
-    readonly slot = 0,
+    /** In which the program first refused it, by the wall clock, if that is why it waits. */
+    readonly slot?: number,
   ) {}
 }
 
