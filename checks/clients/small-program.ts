@@ -2,6 +2,9 @@ import { u8aConcat, u8aToHex } from "@polkadot/util";
 import assembler from "wabt";
 import type { Hex } from "./repository.js";
 
+/** Format 14, with the empty tuple as its only type, and no pallet. */
+const LEAST_METADATA = "0x6d6574610e040000000400000000040000";
+
 /** Above those of the shipped programs, so that they take it as an upgrade. */
 const SPEC_VERSION = 100;
 
@@ -30,7 +33,11 @@ export async function programWith(begin: string): Promise<Hex> {
   const { buffer } = (await assembler()).parseWat("aborting.wat", text).toBinary({});
   const version = u8aConcat([0, 0, 1, 0, 0, 0, SPEC_VERSION], new Uint8Array(13));
   return u8aToHex(
-    u8aConcat(buffer, section("runtime_version", version), section("tessera_metadata", "meta!")),
+    u8aConcat(
+      buffer,
+      section("runtime_version", version),
+      section("tessera_metadata", LEAST_METADATA),
+    ),
   );
 }
 

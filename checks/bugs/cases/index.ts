@@ -8,6 +8,7 @@ import { lostCopy, lostDisk } from "./lost-disk-gives-out-nonce.js";
 import { oneCopy } from "./one-copy.js";
 import { joinedNode, refusedForFunds } from "./pays-twice.js";
 import { prunedPeers } from "./pruned-peers.js";
+import { rehearsal } from "./rehearse-skips-wallet-payments.js";
 import { spreadNonces } from "./spread-nonces-trickle.js";
 import { subsquidDates } from "./subsquid-dates-1970.js";
 import { surrounded } from "./surrounded.js";
@@ -20,6 +21,7 @@ export const CASES: Case[] = [
   prunedPeers,
   importTrustsOldKeys,
   substitute,
+  rehearsal,
   failover,
   overheardFailover,
   unseenRollback,

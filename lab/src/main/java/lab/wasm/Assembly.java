@@ -1,7 +1,5 @@
 package lab.wasm;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -25,6 +23,11 @@ public final class Assembly {
           "Tessera_nonce");
 
   static final int PAGE_BYTES = 65_536;
+
+  /** Format 14, with the empty tuple as its only type, and no pallet. */
+  private static final byte[] LEAST_METADATA = {
+    'm', 'e', 't', 'a', 14, 4, 0, 0, 0, 4, 0, 0, 0, 0, 4, 0, 0
+  };
 
   /** In the order of their ids, which start at 1. */
   enum Section {
@@ -71,7 +74,7 @@ public final class Assembly {
         .op(0)
         .sized(new Code().name("runtime_version").raw(version).toBytes())
         .op(0)
-        .sized(new Code().name("tessera_metadata").raw("meta!".getBytes(US_ASCII)).toBytes())
+        .sized(new Code().name("tessera_metadata").raw(LEAST_METADATA).toBytes())
         .raw(Arrays.copyOfRange(program, HEADER_BYTES, program.length))
         .toBytes();
   }

@@ -53,13 +53,15 @@ class StakingTest {
       List.of(network, node).forEach(Site::start);
       node.awaitFinality();
       Path code = Repository.path("runtime", "build", "tessera-v2.wasm");
+      assertThat(node.refusalOf("rehearse", "--against", ORDO, "--code", code.toString()))
+          .contains("no payment went through");
       String schedule = "council schedule " + code + " --at 100000" + member(0);
       assertThat(node.refusalOf(words(schedule))).contains("too few members");
       node.run(words("council approve " + code + member(1)));
       node.run(words(schedule));
       assertThat(node.run("council", "status")).contains("after block 100000");
 
-      assertThat(node.run("rehearse", "--against", ORDO)).contains("Passed");
+      assertThat(node.run("rehearse", "--against", ORDO, "--blocks", "200")).contains("Passed");
       assertThat(node.refusalOf("rehearse", "--against", ORDO + " --plant wrong-root@1"))
           .contains("Tessera_", "FAILED");
       Path useless =

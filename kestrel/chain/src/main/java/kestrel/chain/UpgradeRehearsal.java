@@ -20,32 +20,39 @@ import kestrel.execution.Validity;
 import kestrel.execution.Verdict;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.host.ProgramCache;
+import kestrel.execution.host.Substitutes;
 import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
-import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.Witness;
+import kestrel.protocol.wire.Wants;
 import kestrel.sandbox.Entry;
 import kestrel.store.api.UnknownState;
-import kestrel.trie.Changes;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a past block again as if its parent had enacted another program, and then an empty block
  * on that, which sees whatever the first migrated. Nothing is stored, and no cache is shared.
+ *
+ * <p>The program runs as a substitute (X2.2). Storing it would give the parent another hash, and
+ * wallets sign over that.
  */
 public final class UpgradeRehearsal {
   /** A witness does not prove its seal (X8). */
   private static final Signature NO_SEAL = Signature.fromBytes(new byte[Signature.BYTES]);
 
-  private final BlockExecutor executor = new BlockExecutor(new ExecutionOptions(1, true));
+  private static final ExecutionOptions ONE_THREAD = new ExecutionOptions(1, true);
+
+  private final BlockExecutor executor;
+  private final Hash replaces;
   private final Header genesis;
   private final Key author;
   private final List<Witness> witnesses = new ArrayList<>();
   private final List<String> faults = new ArrayList<>();
   private final Map<String, Integer> changes = new TreeMap<>();
+  private int payments;
 
   /** The code must be a valid program. */
   public UpgradeRehearsal(Blockchain chain, Block block, byte[] code) {
@@ -57,11 +64,12 @@ public final class UpgradeRehearsal {
     genesis = chain.store().genesis();
     author = chain.blocks().authorOf(header);
     State state = chain.store().state(parent.hash());
-    Verdict real =
-        executor.executeQuickly(new BlockContext(genesis, parent, state), block, author).verdict();
+    BlockContext context = new BlockContext(genesis, parent, state);
+    BlockExecutor running = new BlockExecutor(ONE_THREAD, chain.importer().substitutes());
+    Verdict real = running.executeQuickly(context, block, author).verdict();
 
-    State upgraded = state.apply(Changes.builder().put(ProgramCache.CODE, code).build());
-    BlockContext context = new BlockContext(genesis, withRoot(parent, upgraded.root()), upgraded);
+    replaces = requireNonNull(state.valueHash(ProgramCache.CODE));
+    executor = new BlockExecutor(ONE_THREAD, Substitutes.everywhere(replaces, code));
     BuildResult.Draft first =
         build(
             context,
@@ -69,7 +77,9 @@ public final class UpgradeRehearsal {
             block.body().transactions());
     if (first != null) {
       compare(block, real, first);
-      askAsAPoolWould(context, first.body().transactions());
+      List<Validity> answers = executor.validate(context, first.body().transactions());
+      askAsAPoolWould(context, answers);
+      countPayments(answers, first.verdict().receipts());
       build(
           new BlockContext(genesis, first.header().seal(NO_SEAL), first.state()),
           new Authorship(header.slot() + 1, 0, author, null),
@@ -80,6 +90,16 @@ public final class UpgradeRehearsal {
   /** For another client to execute. */
   public List<Witness> witnesses() {
     return witnesses;
+  }
+
+  /** The hash of the stored program, for which the witnesses need the substitute. */
+  public Hash replaces() {
+    return replaces;
+  }
+
+  /** The transactions, reports aside, that a pool would take and that succeed. */
+  public int payments() {
+    return payments;
   }
 
   /** What could stop the chain, or aborts where the running program did not. */
@@ -136,8 +156,7 @@ public final class UpgradeRehearsal {
   }
 
   /** Every transaction comes through these two calls (X7), though no block makes them. */
-  private void askAsAPoolWould(BlockContext context, List<Transaction> taken) {
-    List<Validity> answers = executor.validate(context, taken);
+  private void askAsAPoolWould(BlockContext context, List<Validity> answers) {
     if (answers.contains(new Validity.Refused("aborted"))) {
       faults.add("validate aborts on this block's transactions");
       return;
@@ -158,20 +177,13 @@ public final class UpgradeRehearsal {
     }
   }
 
-  /** The header then has another hash, so what was signed over the real one is refused. */
-  private static Header withRoot(Header header, Hash root) {
-    if (header.number() == 0) {
-      return Header.genesis(header.params(), requireNonNull(header.announcement()), root);
+  private void countPayments(List<Validity> answers, List<Receipt> receipts) {
+    for (int i = 0; i < answers.size(); i++) {
+      if (answers.get(i) instanceof Validity.Valid valid
+          && !Wants.isReport(valid.priority())
+          && receipts.get(i).outcome() == Receipt.Outcome.SUCCEEDED) {
+        payments++;
+      }
     }
-    return new UnsealedHeader(
-            header.parentHash(),
-            header.number(),
-            root,
-            header.bodyRoot(),
-            header.slot(),
-            header.rank(),
-            header.announcement())
-        .with(header.draw(), header.seed())
-        .seal(NO_SEAL);
   }
 }

@@ -1,7 +1,5 @@
 package kestrel.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +9,7 @@ import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.sandbox.InvalidProgramException;
 import kestrel.sandbox.WasmModule;
+import kestrel.wallet.Metadata;
 
 /**
  * A program that clients could use once it is enacted. They keep metadata by {@code spec_version},
@@ -29,8 +28,9 @@ record ProposedProgram(byte[] code, long specVersion) {
     } catch (InvalidProgramException e) {
       throw new OperatorError("that is not a valid program: " + e.getMessage(), e);
     }
-    if (!new String(section(module, "tessera_metadata"), ISO_8859_1).matches("(?s)meta.+")) {
-      throw new OperatorError("the program's section tessera_metadata holds no metadata");
+    checkMetadata(module, "tessera_metadata", 14);
+    if (module.customSection("tessera_metadata_v15") != null) {
+      checkMetadata(module, "tessera_metadata_v15", 15);
     }
     try {
       ScaleReader version = new ScaleReader(section(module, "runtime_version"));
@@ -49,7 +49,16 @@ record ProposedProgram(byte[] code, long specVersion) {
     }
   }
 
-  private static byte[] section(WasmModule module, String name) {
+  private static void checkMetadata(WasmModule module, String name, int format) {
+    try {
+      Metadata.decode(section(module, name), format);
+    } catch (DecodeException e) {
+      throw new OperatorError(
+          "the program's section " + name + " does not decode: " + e.getMessage(), e);
+    }
+  }
+
+  static byte[] section(WasmModule module, String name) {
     byte[] contents = module.customSection(name);
     if (contents == null) {
       throw new OperatorError("the program has no section " + name + ", which clients need");

@@ -28,7 +28,8 @@ import tools.jackson.databind.JsonNode;
     description = {
       "Runs the scheduled program on recent blocks, in a running Kestrel on this machine and in"
           + " another client. It changes nothing.",
-      "Exits with 1 if the program aborts, is not of a higher version, or the clients differ."
+      "Exits with 1 if the program aborts, is not of a higher version, or runs no payment, or"
+          + " if the clients differ."
     })
 public final class RehearseCommand implements Callable<Integer> {
   @Mixin private RunningNode node;
@@ -45,6 +46,8 @@ public final class RehearseCommand implements Callable<Integer> {
 
   @Option(names = "--blocks", paramLabel = "N", description = "How many (${DEFAULT-VALUE}).")
   private int blocks = 20;
+
+  private long payments;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -73,6 +76,13 @@ public final class RehearseCommand implements Callable<Integer> {
           "None of them held an election. Rehearse again just after block %d.%n",
           (last.number() / epoch + 1) * epoch);
     }
+    if (failed == 0 && payments == 0) {
+      System.out.printf(
+          "FAILED: no payment went through on blocks %d to %d. If they held none, make one and"
+              + " rehearse again, or go further back with --blocks.%n",
+          first, last.number());
+      return ExitCode.SOFTWARE;
+    }
     System.out.println(
         failed == 0
             ? "Passed: nothing aborted, and the clients agree."
@@ -94,10 +104,12 @@ public final class RehearseCommand implements Callable<Integer> {
     JsonNode rehearsal = node.askAsOperator("tessera_rehearse", block.hash(), Hex.encode(code));
     List<String> faults = new ArrayList<>();
     rehearsal.required("faults").forEach(fault -> faults.add(fault.asString()));
+    payments += rehearsal.required("payments").asLong();
+    Substitutes substitutes =
+        Substitutes.everywhere(Hash.fromHex(rehearsal.required("replaces").asString()), code);
     for (JsonNode witness : rehearsal.required("witnesses")) {
       faults.addAll(
-          new Replay(Witness.decode(Json.bytes(witness)), Substitutes.NONE)
-              .differencesFrom(other::ask));
+          new Replay(Witness.decode(Json.bytes(witness)), substitutes).differencesFrom(other::ask));
     }
     String prefix = "Block " + block.number() + ": ";
     faults.forEach(fault -> System.out.println(prefix + fault));

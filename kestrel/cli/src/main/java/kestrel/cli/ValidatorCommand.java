@@ -101,6 +101,12 @@ public final class ValidatorCommand {
     sender.send(new Call.StepDown());
   }
 
+  @Command(name = "release", description = "Starts the lock of a key that is stuck with no seat.")
+  void release(@Parameters(paramLabel = "KEY") Key key, @Mixin SendOptions sender)
+      throws InterruptedException {
+    sender.send(new Call.Release(key));
+  }
+
   @Command(name = "withdraw", description = "Frees stake whose lock has ended.")
   void withdraw(
       @Parameters(paramLabel = "TSR", arity = "0..1", description = "By default, all of it.")

@@ -157,6 +157,14 @@ public sealed interface Call extends Encodable {
     }
   }
 
+  /** Frees a key that has no seat, but that an earlier program left marked as serving. */
+  record Release(Key key) implements Rare {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(6).u8(4).key(key);
+    }
+  }
+
   /** Block {@code at + 1} is the first to run the code. */
   record Upgrade(byte[] code, long at) implements Call {
     /** What other members must send first. */

@@ -14,11 +14,13 @@ public enum CallError {
   BAD_PROOF(0x0603, "the proof was made for another account or another chain"),
   NO_KEY(0x0604, "the account has no voting key"),
   EJECTED(0x0605, "one of the account's keys signed twice, so it can only withdraw"),
+  NOT_STUCK(0x0606, "that key has a seat, or has been released already"),
   NOT_AUTHORIZED(0x0700, "the sender is not on the council, or too few members have approved"),
   TOO_EARLY(0x0701, "that block gives less than the notice"),
   BAD_COUNCIL(0x0702, "the members must differ, and the threshold be from 2 to their number"),
   NOT_NEWER(0x0703, "the program's spec_version is not above the running one's"),
   NO_METADATA(0x0704, "the program has no metadata, which clients need"),
+  NOT_SCHEDULED(0x0705, "no upgrade was scheduled by then: it may have come into force"),
   UNKNOWN(-1, "the program gave an error that this version does not know");
 
   private final int index;
@@ -34,6 +36,14 @@ public enum CallError {
     byte[] fields = failure.fields();
     int index = fields[0] == 0 ? 0 : (fields[1] & 0xff) << 8 | (fields[2] & 0xff);
     return Arrays.stream(values()).filter(each -> each.index == index).findAny().orElse(UNKNOWN);
+  }
+
+  /** By its name in the program's metadata. */
+  public static CallError named(String name) {
+    return Arrays.stream(values())
+        .filter(each -> each.name().replace("_", "").equalsIgnoreCase(name))
+        .findAny()
+        .orElse(UNKNOWN);
   }
 
   public String explanation() {

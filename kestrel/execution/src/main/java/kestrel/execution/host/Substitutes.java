@@ -47,6 +47,11 @@ public final class Substitutes {
     }
   }
 
+  /** One program, wherever the stored one has that hash. */
+  public static Substitutes everywhere(Hash replaces, byte[] code) {
+    return new Substitutes(List.of(new Substitute(0, replaces, code)));
+  }
+
   public List<Substitute> all() {
     return latestFirst;
   }

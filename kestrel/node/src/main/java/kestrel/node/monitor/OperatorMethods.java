@@ -83,7 +83,12 @@ public record OperatorMethods(
 
   record OwnKey(String key, boolean voting, boolean trusted, boolean contested) {}
 
-  record Rehearsed(List<String> witnesses, List<String> faults, List<String> changes) {}
+  record Rehearsed(
+      List<String> witnesses,
+      List<String> faults,
+      List<String> changes,
+      String replaces,
+      int payments) {}
 
   public void addTo(Methods methods) {
     methods.add("tessera_status", _ -> status());
@@ -147,7 +152,9 @@ public record OperatorMethods(
     return new Rehearsed(
         rehearsal.witnesses().stream().map(witness -> Hex.encode(witness.encode())).toList(),
         rehearsal.faults(),
-        rehearsal.changes());
+        rehearsal.changes(),
+        rehearsal.replaces().toString(),
+        rehearsal.payments());
   }
 
   /** Starts again if finality has leapt so far meanwhile that the moment's state is gone. */
