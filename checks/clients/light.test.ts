@@ -4,10 +4,8 @@ import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdirSync, readFileSync, symlinkSync } from "node:fs";
-import { createServer, type RequestListener } from "node:http";
-import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
-import { after, before, describe, test, type TestContext } from "node:test";
+import { after, before, describe, test } from "node:test";
 import { promisify } from "node:util";
 import { Guide } from "./guide.js";
 import { browserFlags, needs } from "./monitoring.js";
@@ -15,6 +13,7 @@ import { Network } from "./network.js";
 import { connect, sendUntilFinal } from "./payments.js";
 import { post } from "./probes.js";
 import { ROOT } from "./repository.js";
+import { serve } from "./serve.js";
 import { eventually, Shell } from "./shell.js";
 import { elections, stakerOf } from "./stake.js";
 import { account, person } from "./wallet.js";
@@ -47,13 +46,6 @@ let failed: string;
 
 const flags = (...nodes: string[]) =>
   `--genesis-hash ${trust.genesisHash} --checkpoint ${trust.checkpoint} --rpc ${nodes.join(" --rpc ")}`;
-
-async function serve(t: TestContext, listener: RequestListener): Promise<string> {
-  const server = createServer(listener).listen(0, "127.0.0.1");
-  t.after(() => server.close().closeAllConnections());
-  await once(server, "listening");
-  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-}
 
 /** Changes one digit in the middle. */
 const spoil = (digits: string, at = digits.length >> 1) =>

@@ -1,9 +1,9 @@
-import { concatBytes } from "@noble/hashes/utils.js";
-import { compact, u32 } from "scale-ts";
 import { demand, fromHex, hashOf, toHex } from "./bytes.js";
-import { Follower, read } from "./follower.js";
-import { Header } from "./header.js";
-import { Account, accountId, KEPT_HASHES, keys, outcomeOf, type Transfer } from "./program.js";
+import { Follower } from "./follower.js";
+import type { Header } from "./header.js";
+import { Ledgers, type Transfer } from "./ledger.js";
+import { accountId, KEPT_HASHES, keys } from "./program.js";
+import { headerOf, read } from "./proofs.js";
 import { overHttp, type Rpc } from "./rpc.js";
 
 export interface Options {
@@ -35,6 +35,7 @@ export interface Payment {
 /** Every answer is proved by the validators' signatures. If no node proves one, the call throws. */
 export class LightClient {
   private readonly follower: Follower;
+  private readonly ledgers = new Ledgers();
   private nodes: { name: string; rpc: Rpc }[];
 
   constructor({ genesisHash, checkpoint, nodes, maxAgeSeconds = 60 }: Options) {
@@ -56,23 +57,16 @@ export class LightClient {
   /** The account is an SS58 address, or a key in hex. */
   async balance(account: string): Promise<Balance> {
     const id = accountId(account);
-    return this.fromAny(async (rpc) => {
-      const header = await this.follower.catchUp(rpc);
-      const value = await read(rpc, header, keys.account(id));
-      const reaped = value ? null : await read(rpc, header, keys.reapedNonce(id));
-      const { free, reserved, nonce } = value
-        ? Account.dec(value)
-        : { free: 0n, reserved: 0n, nonce: reaped ? u32.dec(reaped) : 0 };
-      return { free, reserved, nonce, block: idOf(header) };
+    return this.atLatest(async (rpc, header) => {
+      const ledger = await this.ledgers.at(rpc, header);
+      return { ...(await ledger.account(id)), block: idOf(header) };
     });
   }
 
   /** The value at any key, in hex, or null if it is proved to be absent. */
   async storage(key: string): Promise<string | null> {
     const bytes = fromHex(key);
-    const value = await this.fromAny(async (rpc) =>
-      read(rpc, await this.follower.catchUp(rpc), bytes),
-    );
+    const value = await this.atLatest((rpc, header) => read(rpc, header, bytes));
     return value && toHex(value);
   }
 
@@ -92,10 +86,17 @@ export class LightClient {
         "a body is not its block's",
       );
       demand(hashes.includes(wanted), "the transaction is not in the block that it named");
-      return {
-        ...outcomeOf(hashes.indexOf(wanted), await eventsOf(rpc, header)),
-        block: idOf(header),
-      };
+      const ledger = await this.ledgers.at(rpc, header);
+      return { ...(await ledger.outcomeOf(hashes.indexOf(wanted))), block: idOf(header) };
+    });
+  }
+
+  private atLatest<T>(prove: (rpc: Rpc, header: Header) => Promise<T>): Promise<T> {
+    return this.fromAny(async (rpc) => {
+      const header = await this.follower.catchUp(rpc);
+      const answer = await prove(rpc, header);
+      this.follower.demandFresh(header);
+      return answer;
     });
   }
 
@@ -131,30 +132,7 @@ async function ancestor(rpc: Rpc, from: Header, number: number): Promise<Header>
       keys.blockHash(Math.max(number, header.number - KEPT_HASHES)),
     );
     demand(hash, "the program keeps no hashes of earlier blocks");
-    const said = await rpc("chain_getHeader", toHex(hash));
-    const rest: string[] = said.digest.logs;
-    header = Header.decode(
-      concatBytes(
-        fromHex(said.parentHash),
-        compact.enc(Number(said.number)),
-        fromHex(said.stateRoot),
-        fromHex(said.extrinsicsRoot),
-        compact.enc(rest.length),
-        ...rest.map(fromHex),
-      ),
-    );
-    demand(header.hash === toHex(hash), "a header is not the one that was asked for");
+    header = await headerOf(rpc, toHex(hash));
   }
   return header;
-}
-
-async function eventsOf(rpc: Rpc, block: Header): Promise<Uint8Array[]> {
-  const count = await read(rpc, block, keys.eventPages);
-  const pages = [];
-  for (let page = 0; page <= (count ? u32.dec(count) : 0); page++) {
-    const events = await read(rpc, block, keys.events(page));
-    demand(events, "the program keeps no events");
-    pages.push(events);
-  }
-  return pages;
 }

@@ -6,6 +6,8 @@ import { demand, fromHex } from "./bytes.js";
 import { Header, HeaderFields, Hex32 } from "./header.js";
 
 const PRECOMMIT = 1;
+/** F7: 1,000 precommits, and `REACH_BYTES` of ancestry. */
+const MAX_JUSTIFICATION_BYTES = 133_000 + 131_072;
 
 const BlockId = Struct({ hash: Hex32, number: u32 });
 export const Ballot = Tuple(u8, BlockId, u64, u64);
@@ -29,6 +31,7 @@ export async function advance(
   justification: Uint8Array,
   genesisHash: string,
 ): Promise<Proven> {
+  demand(justification.length <= MAX_JUSTIFICATION_BYTES, "a justification is too long");
   const { round, target, precommits, ancestry } = Justification.dec(justification);
   const above = ancestry.map((fields) => new Header(fields));
   demand(

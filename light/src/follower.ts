@@ -3,11 +3,11 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64 } from "@scure/base";
 import { Tuple, u32, u64 } from "scale-ts";
-import { demand, fromHex, toHex } from "./bytes.js";
+import { demand } from "./bytes.js";
 import { advance, type Proven } from "./finality.js";
 import { Header } from "./header.js";
+import { read } from "./proofs.js";
 import type { Rpc } from "./rpc.js";
-import { provenValue } from "./trie.js";
 
 const STAKE_KEY = utf8ToBytes(":stake");
 const STAKE_BYTES = 12;
@@ -19,14 +19,9 @@ interface Checkpoint {
   endSlot: number;
 }
 
-/** L4. Null if the key is absent from that block's state. */
-export async function read(rpc: Rpc, block: Header, key: Uint8Array): Promise<Uint8Array | null> {
-  const { proof } = await rpc("state_getReadProof", [toHex(key)], block.hash);
-  return provenValue(block.fields.stateRoot, proof.map(fromHex), key);
-}
-
 export class Follower {
   private trusted: Checkpoint;
+  private genesis?: Header;
   private latest?: Header;
 
   constructor(
@@ -86,12 +81,8 @@ export class Follower {
     }
 
     const { header, setId } = proven;
-    const ageMillis = Date.now() - genesis.slotStartMillis(header.slot);
-    demand(
-      ageMillis <= this.maxAgeMillis,
-      `its last final block is ${Math.round(ageMillis / 1000)} s old by this clock`,
-    );
-    demand(-ageMillis <= this.maxAgeMillis, "its last final block is in the future by this clock");
+    this.genesis = genesis;
+    this.demandFresh(header);
     demand(header.number >= (latest?.number ?? 0), "it is behind a block that was proved before");
     const stake = await read(rpc, header, STAKE_KEY);
     const hasLock = stake?.length === STAKE_BYTES;
@@ -107,6 +98,16 @@ export class Follower {
       this.trusted = { setId, hash: change.hash, endSlot };
     }
     return header;
+  }
+
+  /** L3. A node can be slow on purpose, so ask this again just before an answer is given. */
+  demandFresh(header: Header): void {
+    const ageMillis = Date.now() - this.genesis!.slotStartMillis(header.slot);
+    demand(
+      ageMillis <= this.maxAgeMillis,
+      `its last final block is ${Math.round(ageMillis / 1000)} s old by this clock`,
+    );
+    demand(-ageMillis <= this.maxAgeMillis, "its last final block is in the future by this clock");
   }
 }
 

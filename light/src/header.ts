@@ -14,7 +14,10 @@ import {
   u8,
   Vector,
 } from "scale-ts";
-import { fromHex, hashOf, toHex } from "./bytes.js";
+import { demand, fromHex, hashOf, toHex } from "./bytes.js";
+
+/** E4: 2,000 challenges, 1,000 members, and under 1,000 bytes besides. */
+const MAX_HEADER_BYTES = 73_000;
 
 /** A hash or a key. */
 export const Hex32 = enhanceCodec(Bytes(32), fromHex, toHex);
@@ -40,6 +43,7 @@ export class Header {
   }
 
   static decode(bytes: Uint8Array): Header {
+    demand(bytes.length <= MAX_HEADER_BYTES, "a header is too long");
     return new Header(HeaderFields.dec(bytes));
   }
 

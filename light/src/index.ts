@@ -1,3 +1,3 @@
 export { type Balance, LightClient, type Options, type Payment } from "./client.js";
-export type { Transfer } from "./program.js";
+export type { Transfer } from "./ledger.js";
 export type { Rpc } from "./rpc.js";

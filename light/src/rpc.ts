@@ -1,7 +1,11 @@
 import { demand } from "./bytes.js";
 
 const PATIENCE_MILLIS = 30_000;
-const MAX_ANSWER_BYTES = 64 << 20;
+/** The largest body (X9) in hex, with room to spare. */
+const MAX_ANSWER_BYTES = 40 << 20;
+/** A value takes far more memory than bytes. The longest list is a body's, of 65,535 (E5). */
+const MAX_ANSWER_VALUES = 250_000;
+const [COMMA, BRACKET, BRACE] = new TextEncoder().encode(",[{");
 
 /** Gives a call's result, or throws. Nothing that it gives is believed. */
 export type Rpc = (method: string, ...params: unknown[]) => Promise<any>;
@@ -24,9 +28,14 @@ export function overHttp(url: string): Rpc {
 
 function bounded(): TransformStream<Uint8Array, Uint8Array> {
   let bytes = 0;
+  let values = 0;
   return new TransformStream({
     transform(chunk, next) {
       demand((bytes += chunk.length) <= MAX_ANSWER_BYTES, "an answer is too long");
+      for (const byte of chunk) {
+        if (byte === COMMA || byte === BRACKET || byte === BRACE) values++;
+      }
+      demand(values <= MAX_ANSWER_VALUES, "an answer has too many values");
       next.enqueue(chunk);
     },
   });

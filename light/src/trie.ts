@@ -17,18 +17,34 @@ const KINDS = [
 
 /** Null if the proof shows that the key is absent. It throws if the proof shows nothing. */
 export function provenValue(root: string, proof: Uint8Array[], key: Uint8Array): Uint8Array | null {
-  if (root === EMPTY_ROOT) return null;
+  const find = finderIn(proof);
+  const node = nodeAt(root, find, key);
+  return node?.isHashed ? find(toHex(node.value!)) : (node?.value ?? null);
+}
+
+/** The same for the value's hash, for which the proof need not hold a long value. */
+export function provenHash(root: string, proof: Uint8Array[], key: Uint8Array): string | null {
+  const node = nodeAt(root, finderIn(proof), key);
+  if (!node?.value) return null;
+  return node.isHashed ? toHex(node.value) : hashOf(node.value);
+}
+
+function finderIn(proof: Uint8Array[]): (hash: string) => Uint8Array {
   const entries = new Map(proof.map((entry) => [hashOf(entry), entry]));
-  const find = (hash: string) => {
+  return (hash) => {
     const entry = entries.get(hash);
     demand(entry, "a proof is incomplete");
     return entry;
   };
+}
+
+function nodeAt(root: string, find: (hash: string) => Uint8Array, key: Uint8Array) {
+  if (root === EMPTY_ROOT) return null;
   let rest = toHex(key).slice(2);
   let node = decode(find(root));
   while (rest.startsWith(node.partialKey)) {
     rest = rest.slice(node.partialKey.length);
-    if (rest === "") return node.isHashed ? find(toHex(node.value!)) : node.value;
+    if (rest === "") return node;
     const child = node.children[parseInt(rest[0], 16)];
     if (!child) break;
     node = decode(child.length === HASH_BYTES ? find(toHex(child)) : child);

@@ -41,7 +41,7 @@ const ROWS: [RegExp, Partial<Needs>][] = [
     /^checks\/clients\/(guides|exposed-guides|pairs-guide|operator|commands)\./,
     { cores: 4, seconds: 130 },
   ],
-  [/^checks\/clients\/light\./, { cores: 3, seconds: 90, uses: ["programs", "light"] }],
+  [/^checks\/clients\/light/, { cores: 3, seconds: 90, uses: ["programs", "light"] }],
   [/^checks\/attacks\/short-forms/, { cores: 4, seconds: 50, isSplit: true }],
   [/#from (rpc-from-a-web-page|foreign-evidence)$/, { seconds: 400 }],
 

@@ -5,23 +5,17 @@ import java.util.ArrayList;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
-import kestrel.protocol.LocalFault;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.scale.DecodeException;
-import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.rpc.Ss58;
 import kestrel.wallet.AccountState;
 import kestrel.wallet.Amounts;
 import kestrel.wallet.CallError;
-import kestrel.wallet.ProgramEvent;
-import kestrel.wallet.StorageItem;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 @Command(
@@ -77,11 +71,8 @@ final class LightCommand {
       for (String address : nodes) {
         try {
           return question.answer(RunningNode.at(address));
-        } catch (OperatorError
-            | LocalFault
-            | DecodeException
-            | JacksonException
-            | IllegalArgumentException e) {
+        } catch (RuntimeException | OutOfMemoryError e) {
+          // Whatever a node's answer makes go wrong is that node's failure.
           System.err.println(PlainErrors.printable(address + ": " + e.getMessage()));
         }
       }
@@ -96,17 +87,15 @@ final class LightCommand {
       throws InterruptedException {
     Key account = accountOf(text);
     return trust.askEach(node -> {
-      RemoteBlock block = trust.follow(node).latest();
-      AccountState state =
-          block
-              .read(StorageItem.account(account))
-              .map(AccountState::decode)
-              .orElse(AccountState.funded(0, 0));
+      ProvenChain chain = trust.follow(node);
+      Header block = chain.finalized();
+      AccountState state = chain.ledgerAt(block).account(account);
+      chain.requireFresh();
       System.out.printf(
           "Free      %s%nReserved  %s%nNonce     %d%nAs of     finalized block %d%n",
           Amounts.format(state.free()),
           Amounts.format(state.reserved()),
-          block.nonceOf(account),
+          state.nonce(),
           block.number());
       return 0;
     });
@@ -127,30 +116,18 @@ final class LightCommand {
       ProvenChain chain = trust.follow(node);
       Header block = chain.ancestor(found.required("number").asLong());
       int index = chain.indexOf(transaction, block);
-      return report(
-          block,
-          RemoteBlock.proven(node, block).events().stream()
-              .filter(event -> event.transaction() == index)
-              .toList());
+      return report(block, chain.ledgerAt(block).outcomeOf(index));
     });
   }
 
-  private static int report(Header block, List<ProgramEvent> events) {
-    if (events.isEmpty()) {
-      throw new OperatorError("the events give it no outcome");
+  private static int report(Header block, ProvenLedger.Outcome outcome) {
+    if (outcome.failure() instanceof CallError failure) {
+      System.out.printf(
+          "It failed in finalized block %d: %s%n", block.number(), failure.explanation());
+      return FAILED;
     }
-    for (ProgramEvent event : events) {
-      if (event.kind() == ProgramEvent.Kind.EXTRINSIC_FAILED) {
-        System.out.printf(
-            "It failed in finalized block %d: %s%n",
-            block.number(), CallError.of(event).explanation());
-        return FAILED;
-      }
-      if (event.kind() == ProgramEvent.Kind.TRANSFER) {
-        ScaleReader in = new ScaleReader(event.fields());
-        System.out.printf(
-            "%s paid %s %s%n", in.key(), in.key(), Amounts.format(Amounts.readU128(in)));
-      }
+    for (ProvenLedger.Transfer each : outcome.transfers()) {
+      System.out.printf("%s paid %s %s%n", each.from(), each.to(), Amounts.format(each.amount()));
     }
     System.out.println("It succeeded in finalized block " + block.number() + ".");
     return 0;

@@ -18,13 +18,15 @@ import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.wire.Justifications;
+import kestrel.sandbox.WasmModule;
+import kestrel.wallet.Metadata;
 import kestrel.wallet.StorageItem;
 import tools.jackson.databind.JsonNode;
 
 /**
  * What one node proves of the chain, which is believed in nothing else (spec/interfaces/light.md).
  */
-record ProvenChain(RunningNode node, Header finalized) {
+record ProvenChain(RunningNode node, Header finalized, ChainParams params, Duration maxAge) {
   /** L2 and L3. */
   static ProvenChain follow(
       RunningNode node, Hash genesisHash, OperatorCheckpoint trusted, Duration maxAge)
@@ -53,18 +55,34 @@ record ProvenChain(RunningNode node, Header finalized) {
       }
       page = node.ask("tessera_finalityProofs", proven.setId());
     }
-    Duration age = sinceSlot(genesis.params(), proven.header().slot());
-    demand(
-        age.abs().compareTo(maxAge) <= 0,
-        "its last final block is " + age.toSeconds() + " s old by this clock");
-    ProvenChain chain = new ProvenChain(node, proven.header());
+    ProvenChain chain = new ProvenChain(node, proven.header(), genesis.params(), maxAge);
+    chain.requireFresh();
     demand(
         !isForEver || chain.latest().read(StakeRules.KEY).flatMap(StakeRules::of).isEmpty(),
         "this chain holds elections, so its checkpoint must have a last slot");
     return chain;
   }
 
-  RemoteBlock latest() {
+  /** L3. A node can be slow on purpose, so this is asked again just before an answer is given. */
+  void requireFresh() {
+    Duration age = sinceSlot(params, finalized.slot());
+    demand(
+        age.abs().compareTo(maxAge) <= 0,
+        "its last final block is " + age.toSeconds() + " s old by this clock");
+  }
+
+  /** L5: a block's state was written by its parent's program. */
+  ProvenLedger ledgerAt(Header block) throws InterruptedException {
+    Header writer = block.number() == 0 ? block : header(block.parentHash());
+    byte[] code =
+        RemoteBlock.proven(node, writer)
+            .read(StorageItem.CODE.key())
+            .orElseThrow(() -> new OperatorError("the chain has no program"));
+    byte[] metadata = ProposedProgram.section(WasmModule.parse(code), "tessera_metadata");
+    return new ProvenLedger(RemoteBlock.proven(node, block)::read, Metadata.decode(metadata, 14));
+  }
+
+  private RemoteBlock latest() {
     return RemoteBlock.proven(node, finalized);
   }
 
@@ -81,9 +99,14 @@ record ProvenChain(RunningNode node, Header finalized) {
               .map(Hash::fromBytes)
               .orElseThrow(
                   () -> new OperatorError("the program keeps no hashes of earlier blocks"));
-      header = headerOf(node.ask("chain_getHeader", hash.toString()));
-      demand(header.hash().equals(hash), "a header is not the one that was asked for");
+      header = header(hash);
     }
+    return header;
+  }
+
+  private Header header(Hash hash) throws InterruptedException {
+    Header header = headerOf(node.ask("chain_getHeader", hash.toString()));
+    demand(header.hash().equals(hash), "a header is not the one that was asked for");
     return header;
   }
 

@@ -18,6 +18,8 @@ import kestrel.protocol.OperatorError;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -25,8 +27,23 @@ import tools.jackson.databind.json.JsonMapper;
 final class RunningNode {
   private static final Duration PATIENCE = Duration.ofSeconds(20);
   private static final int WHOLE_ANSWER_SECONDS = 60;
-  private static final int MAX_ANSWER_BYTES = 256 << 20;
   private static final int METHOD_NOT_FOUND = -32601;
+
+  /** The largest body (X9) in hex, with room to spare. */
+  private static final int MAX_ANSWER_BYTES = 40 << 20;
+
+  private static final int MAX_OPERATOR_ANSWER_BYTES = 256 << 20;
+
+  /** A token takes far more heap than bytes. The longest list is a body's, of 65,535 (E5). */
+  private static final JsonMapper ANSWERS =
+      new JsonMapper(
+          JsonFactory.builder()
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxTokenCount(250_000)
+                      .maxStringLength(MAX_OPERATOR_ANSWER_BYTES)
+                      .build())
+              .build());
 
   @Option(names = "--config", paramLabel = "FILE", description = "Ask the node of this TOML file.")
   private @Nullable Path config;
@@ -57,7 +74,7 @@ final class RunningNode {
   /** R4: for a method that only the operator's own listener serves. */
   JsonNode askAsOperator(String method, Object... parameters) throws InterruptedException {
     String address = config == null ? rpc : operatorAddress(Config.read(config, Map.of()));
-    JsonNode reply = post(address, method, parameters);
+    JsonNode reply = post(address, MAX_OPERATOR_ANSWER_BYTES, method, parameters);
     if (reply.at("/error/code").asInt(0) == METHOD_NOT_FOUND) {
       throw new OperatorError(
           address + " is not a Kestrel's listener for its operator. Name the node with --config");
@@ -86,10 +103,10 @@ final class RunningNode {
     if (signer().isPresent()) {
       throw new OperatorError(config + " is a signer's file. Give that of one of its nodes");
     }
-    return post(address(), method, parameters);
+    return post(address(), MAX_ANSWER_BYTES, method, parameters);
   }
 
-  private static JsonNode post(String address, String method, Object... parameters)
+  private static JsonNode post(String address, int maxBytes, String method, Object... parameters)
       throws InterruptedException {
     String body =
         JsonMapper.shared()
@@ -107,10 +124,9 @@ final class RunningNode {
           client.sendAsync(
               request,
               HttpResponse.BodyHandlers.limiting(
-                  HttpResponse.BodyHandlers.ofString(), MAX_ANSWER_BYTES));
+                  HttpResponse.BodyHandlers.ofByteArray(), maxBytes));
       try {
-        return JsonMapper.shared()
-            .readTree(answer.get(WHOLE_ANSWER_SECONDS, TimeUnit.SECONDS).body());
+        return ANSWERS.readTree(answer.get(WHOLE_ANSWER_SECONDS, TimeUnit.SECONDS).body());
       } finally {
         client.shutdownNow();
       }
