@@ -145,7 +145,8 @@ final class SimulatedSigner {
       boolean failsOver = shape == PairPlan.Shape.FAILOVER;
       SplittableRandom random = new SplittableRandom(world.dice.hash().w0());
       PairSigner rules =
-          new PairSigner(world.genesis, opened, setFiles(), failsOver, random, world.agenda::now);
+          new PairSigner(
+              world.genesis, opened, setFiles(), _ -> {}, failsOver, random, world.agenda::now);
       Life born = new Life(opened, rules);
       life = born;
       isPaused = false;

@@ -4,23 +4,25 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
+import kestrel.chain.HighestFinalized;
 import kestrel.node.config.Config;
 import kestrel.node.keys.ValidatorKeys;
 import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.signing.SigningLog;
-import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
 import kestrel.signer.FileDisk;
+import kestrel.signer.HeightFile;
 import kestrel.signer.RoundsLog;
 import kestrel.signer.SignerException;
 import kestrel.signer.SigningHistory;
 import kestrel.signer.SlashingProtection;
 import kestrel.store.Store;
 import kestrel.store.disk.DurableFiles;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,8 +34,8 @@ final class HistoryCommand {
   /** Rounds end at 2^48, and the set must not run out of them. */
   private static final long MAX_SKIP = 1L << 47;
 
-  /** S12: rounds may have gone on past the last that this node has a record of. */
-  private static final long SKIP_MARGIN_ROUNDS = 500;
+  /** So that a round which is suggested now still serves an operator who comes days later. */
+  private static final long SPARE_ROUNDS = 1_000_000;
 
   @Command(name = "export", description = "Retires this node's keys and writes their history.")
   void export(
@@ -66,7 +68,7 @@ final class HistoryCommand {
   @Command(
       name = "trust",
       description = "Marks the logs trusted. If they lack any vote, this can cause double signing.")
-  void trust(@Mixin ConfigOptions options) throws SignerException {
+  void trust(@Mixin ConfigOptions options) throws IOException, SignerException {
     Config config = options.read();
     try (SlashingProtection logs = ValidatorKeys.openLogs(config)) {
       logs.trust(ValidatorKeys.keys(config), highestBlockNumber(config));
@@ -80,7 +82,13 @@ final class HistoryCommand {
           "Gives up a round that cannot end. Two thirds of the validators must skip to the same round.")
   void skip(
       @Mixin ConfigOptions options,
-      @Option(names = "--round", required = true, paramLabel = "N") long round)
+      @Option(names = "--round", required = true, paramLabel = "N") long round,
+      @Option(
+              names = "--give-up-above",
+              paramLabel = "NUMBER",
+              description =
+                  "Gives up the blocks above this finalized one, even if they are final elsewhere.")
+          @Nullable Long givenUpAbove)
       throws IOException, SignerException {
     Config config = options.read();
     if (config.isSigner()) {
@@ -88,14 +96,16 @@ final class HistoryCommand {
           "a signer has no rounds to skip. Stop each of its nodes, and run this on that node's file");
     }
     try (Store store = DbCommand.openExisting(config)) {
-      long known = Math.max(finalizingRound(store), loggedRound(config, store.blocks().setId()));
-      if (round < known + SKIP_MARGIN_ROUNDS) {
-        throw new OperatorError(
-            ("cannot skip to round %d. This set has been in round %d at least, so its keys could vote"
-                    + " twice. Agree with the other operators on a later one, such as %d")
-                .formatted(round, known, known + 2 * SKIP_MARGIN_ROUNDS));
-      }
       RoundsLog rounds = RoundsLog.open(new FileDisk(config.signingFolder()), _ -> {});
+      long finalized = store.finalized().number();
+      SkipChecks checks =
+          new SkipChecks(
+              store.blocks().setId(),
+              store.blocks().setAfterFinalized(finalized).threshold(),
+              finalized,
+              activeLogs(config),
+              rounds.rounds());
+      requireUnusedRound(round, store, checks);
       Position target = new Position(store.blocks().setId(), round);
       Position last =
           rounds.rounds() instanceof SavedRounds saved ? saved.position() : Position.ZERO;
@@ -103,6 +113,13 @@ final class HistoryCommand {
         throw new OperatorError(
             "cannot skip to %s. This node has voted at %s: let it catch up, and choose a later round below %d"
                 .formatted(target, last, MAX_SKIP));
+      }
+      if (givenUpAbove == null) {
+        requireNothingFinal(config, store, checks);
+      } else if (givenUpAbove != finalized) {
+        throw new OperatorError(
+            "--give-up-above says %d, but this node's finalized block is %s"
+                .formatted(givenUpAbove, store.finalized()));
       }
       rounds.save(
           new SavedRounds(
@@ -114,8 +131,43 @@ final class HistoryCommand {
     }
   }
 
-  /** A signer has no chain, and nor has a node that has never run. */
-  private static long highestBlockNumber(Config config) {
+  private static void requireUnusedRound(long round, Store store, SkipChecks checks) {
+    ChainParams params = store.genesis().params();
+    long known = Math.max(finalizingRound(store), checks.loggedRound());
+    long elapsedMillis =
+        System.currentTimeMillis() - params.slotStartMillis(store.finalized().slot());
+    long margin = SkipChecks.marginRounds(params, elapsedMillis);
+    if (round < known + margin) {
+      throw new OperatorError(
+          ("cannot skip to round %d. This set has been in round %d at least, and has had time for %d more, so its keys could vote"
+                  + " twice. Agree with the other operators on a later one, such as %d")
+              .formatted(round, known, margin, known + margin + SPARE_ROUNDS));
+    }
+  }
+
+  private static void requireNothingFinal(Config config, Store store, SkipChecks checks) {
+    String sign =
+        store.divergence() != null
+            ? "this node has diverged at one"
+            : new HighestFinalized(config.data(), store).loss().orElseGet(checks::signOfFinality);
+    if (sign != null) {
+      throw new OperatorError(
+          ("a skip gives up every block above %d, and one of those may be final: %s. Let this node"
+                  + " catch up. If no node has finalized such a block, or all accept its loss, add --give-up-above %d")
+              .formatted(checks.finalized(), sign, checks.finalized()));
+    }
+  }
+
+  /** A node that has never run has no chain. A signer has none either, and goes by its nodes'. */
+  private static long highestBlockNumber(Config config) throws IOException {
+    if (config.isSigner()) {
+      return new HeightFile(new FileDisk(config.signingFolder()))
+          .read()
+          .orElseThrow(() ->
+              new OperatorError(
+                  "this signer does not know how high the chain is, so the trust would not last."
+                      + " Run it with its nodes for five slots, stop it, and try again"));
+    }
     if (!Files.isDirectory(config.chainFolder())) {
       return 0;
     }
@@ -134,23 +186,16 @@ final class HistoryCommand {
         : 0;
   }
 
-  /** S12: the highest round of this set in the logs, which may have it from their mirror. */
-  private static long loggedRound(Config config, long setId) throws SignerException {
+  private static List<SigningLog> activeLogs(Config config) throws SignerException {
     if (ValidatorKeys.keys(config).isEmpty()) {
-      return 0;
+      return List.of();
     }
     try (SlashingProtection logs = ValidatorKeys.openLogs(config)) {
-      return logs.active().stream()
-          .flatMap(log ->
-              Stream.concat(Stream.of(log.floor()), log.votes().stream().map(Ballot::position)))
-          .filter(position -> position.setId() == setId)
-          .mapToLong(Position::round)
-          .max()
-          .orElse(0);
+      return logs.active();
     }
   }
 
-  private static void describe(SlashingProtection logs) {
+  static void describe(SlashingProtection logs) {
     for (SigningLog log : logs.active()) {
       System.out.println(log.key() + (log.trusted() ? " is trusted" : " is not trusted"));
     }

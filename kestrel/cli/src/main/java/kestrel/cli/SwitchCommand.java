@@ -101,6 +101,7 @@ public final class SwitchCommand {
     from.exportAccepted(file);
     to.importAccepted(file);
     Files.delete(file);
+    Files.deleteIfExists(Path.of(file + ".names"));
     System.out.println(to + " keeps the transactions that " + from + " had accepted.");
   }
 

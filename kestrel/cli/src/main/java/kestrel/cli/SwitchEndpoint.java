@@ -41,6 +41,7 @@ sealed interface SwitchEndpoint {
     public void takeOver(SigningHistory history) throws SignerException {
       try (SlashingProtection logs = ValidatorKeys.openLogs(config)) {
         logs.importHistory(history);
+        HistoryCommand.describe(logs);
       }
     }
 
@@ -77,7 +78,7 @@ sealed interface SwitchEndpoint {
     @Override
     public void takeOver(SigningHistory history) throws IOException {
       DurableFiles.writePrivate(historyFile(), history.toJson());
-      run("history", "import", "--file", historyFile().toString());
+      run(ProcessBuilder.Redirect.INHERIT, "history", "import", "--file", historyFile().toString());
     }
 
     @Override
@@ -106,21 +107,22 @@ sealed interface SwitchEndpoint {
     }
 
     private void run(String... arguments) {
+      run(ProcessBuilder.Redirect.DISCARD, arguments);
+    }
+
+    private void run(ProcessBuilder.Redirect output, String... arguments) {
       List<String> line = new ArrayList<>(List.of(program));
       line.addAll(List.of(arguments));
       line.addAll(List.of("--config", configFile.toString()));
-      if (start(line).onExit().join().exitValue() != 0) {
+      if (start(line, output).onExit().join().exitValue() != 0) {
         throw new OperatorError(
             String.join(" ", line) + " failed. Is Ordo stopped? Then run the switch again.");
       }
     }
 
-    private Process start(List<String> line) {
+    private Process start(List<String> line, ProcessBuilder.Redirect output) {
       try {
-        return new ProcessBuilder(line)
-            .inheritIO()
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .start();
+        return new ProcessBuilder(line).inheritIO().redirectOutput(output).start();
       } catch (IOException e) {
         throw new OperatorError("cannot run " + program + ". Say where Ordo is with --ordo.", e);
       }

@@ -71,11 +71,20 @@ public final class RecordFile {
   }
 
   void rewrite(List<byte[]> records) throws IOException {
+    replaceBy(name + UNFINISHED, records);
+  }
+
+  /** For a file that another process may be rewriting too, which must write aside elsewhere. */
+  void rewriteShared(byte[] snapshot) throws IOException {
+    replaceBy(name + "." + Long.toHexString(checksum(snapshot)) + UNFINISHED, List.of(snapshot));
+  }
+
+  private void replaceBy(String aside, List<byte[]> records) throws IOException {
     ScaleWriter whole = new ScaleWriter();
     records.forEach(record -> whole.raw(frame(record)));
-    disk.write(name + UNFINISHED, whole.toBytes());
-    disk.sync(name + UNFINISHED);
-    disk.rename(name + UNFINISHED, name);
+    disk.write(aside, whole.toBytes());
+    disk.sync(aside);
+    disk.rename(aside, name);
     disk.syncFolder();
     changeBytes = 0;
     snapshotBytes = records.stream().mapToLong(record -> record.length).sum();
@@ -83,8 +92,7 @@ public final class RecordFile {
 
   /** Makes the change durable. The snapshot, if it is used, must include it. */
   public void append(byte[] change, Supplier<byte[]> snapshot) throws IOException {
-    changeBytes += change.length;
-    if (changeBytes > Math.max(MAX_CHANGE_BYTES, SNAPSHOTS_OF_CHANGES * snapshotBytes)) {
+    if (isFullFor(change)) {
       rewrite(snapshot.get());
     } else {
       append(change);
@@ -93,8 +101,15 @@ public final class RecordFile {
 
   /** Makes the change durable, however long the file then is. */
   void append(byte[] change) throws IOException {
+    changeBytes += change.length;
     disk.append(name, frame(change));
     disk.sync(name);
+  }
+
+  /** Whether a snapshot should take the place of this change. */
+  boolean isFullFor(byte[] change) {
+    return changeBytes + change.length
+        > Math.max(MAX_CHANGE_BYTES, SNAPSHOTS_OF_CHANGES * snapshotBytes);
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
@@ -43,9 +44,6 @@ public final class SlashingProtection implements AutoCloseable {
   private final Mirror mirror;
   private final Map<Key, SigningHistory.Entry> entries = new TreeMap<>();
   private final List<String> warnings = new ArrayList<>();
-
-  /** The mirror's copies of keys that are retired here, and at work in another data folder. */
-  private final Map<Key, SigningHistory.Entry> movedOn = new TreeMap<>();
 
   private SlashingProtection(Hash genesisHash, Set<Key> keys, Disk disk, Disk mirrorDisk)
       throws IOException, SignerException {
@@ -82,7 +80,8 @@ public final class SlashingProtection implements AutoCloseable {
         SlashingProtection logs =
             new SlashingProtection(genesisHash, new TreeSet<>(keys), disk, mirrorDisk);
         logs.keys.forEach(key -> logs.checkAtStart(key, autoResume));
-        logs.rewrite();
+        logs.rewrite(
+            logs.own().filter(entry -> !entry.retired() && !logs.standsBack(entry)).toList());
         return logs;
       } catch (IOException | SignerException e) {
         disk.close();
@@ -107,8 +106,16 @@ public final class SlashingProtection implements AutoCloseable {
 
   /** Durably retires the keys, and then gives their history. */
   public SigningHistory export() throws SignerException {
-    movedOn.clear();
-    replace(own().map(entry -> new SigningHistory.Entry(entry.log(), true)).toList());
+    List<SigningHistory.Entry> retiring =
+        active().stream().map(log -> new SigningHistory.Entry(log, true)).toList();
+    put(retiring);
+    try {
+      // The mirror first, since the next opening then finishes what a crash cuts short (S10).
+      mirror.rewrite(retiring.stream().filter(entry -> !standsBack(entry)).toList());
+      file.rewrite(snapshot());
+    } catch (IOException e) {
+      throw writeFailure(e);
+    }
     return history();
   }
 
@@ -128,10 +135,11 @@ public final class SlashingProtection implements AutoCloseable {
       if (!keys.contains(key)) {
         throw new SignerException("this node does not have the key " + key + "; add it first");
       }
-      SigningLog ours = merged.getOrDefault(key, entry(key)).log();
-      merged.put(key, new SigningHistory.Entry(merge(ours, theirs), false));
+      SigningHistory.Entry ours = merged.getOrDefault(key, entry(key));
+      SigningLog both = merge(ours.log(), theirs);
+      merged.put(key, hasImported(ours, theirs) ? ours : new SigningHistory.Entry(both, false));
     }
-    replace(merged.values());
+    replace(merged.values(), next -> isOrWasAtWork(next) || !standsBack(next));
   }
 
   /** S1: keys that were just generated get trusted logs. */
@@ -148,7 +156,9 @@ public final class SlashingProtection implements AutoCloseable {
     for (Key key : trusted) {
       SigningLog log = entry(key).log().withTrust(true);
       Term term = log.term().raisedTo(Claim.aboveAllIn(highestBlockNumber));
-      changed.add(new SigningHistory.Entry(log.withTerm(term), entry(key).retired()));
+      if (!entry(key).retired()) {
+        changed.add(new SigningHistory.Entry(log.withTerm(term), false));
+      }
     }
     replace(changed);
   }
@@ -189,8 +199,8 @@ public final class SlashingProtection implements AutoCloseable {
   }
 
   /**
-   * S1: makes the change durable in the log and the mirror, side by side. A crash may leave either
-   * of them ahead, and the next start takes up both (S10).
+   * S1: makes the change durable in the log and the mirror. A crash may leave either of them ahead
+   * by a vote or a seal, and the next start takes up both (S10).
    *
    * @param meanwhile its result is given only once both are durable
    */
@@ -201,14 +211,22 @@ public final class SlashingProtection implements AutoCloseable {
       replace(changed);
       return meanwhile.get();
     }
+    // A term or a claim that only the mirror had would look like another machine's.
+    boolean isLogFirst =
+        logs.stream().anyMatch(log -> !log.term().equals(entry(log.key()).log().term()));
+    List<SigningHistory.Entry> mirrored = changed.stream().filter(this::isOrWasAtWork).toList();
     put(changed);
     CompletableFuture<Void> both =
-        CompletableFuture.allOf(
-            begin(
-                disk,
-                () ->
-                    file.append(new SigningHistory(genesisHash, changed).encode(), this::snapshot)),
-            begin(mirrorDisk, () -> mirror.append(changed, mirrored())));
+        begin(
+            disk,
+            () -> file.append(new SigningHistory(genesisHash, changed).encode(), this::snapshot));
+    if (!mirrored.isEmpty()) {
+      Write copy = () -> mirror.append(mirrored, this::atWork);
+      both =
+          isLogFirst
+              ? both.thenCompose(_ -> begin(mirrorDisk, copy))
+              : CompletableFuture.allOf(both, begin(mirrorDisk, copy));
+    }
     T result = meanwhile.get();
     try {
       both.join();
@@ -269,9 +287,6 @@ public final class SlashingProtection implements AutoCloseable {
     if (isRetired) {
       warnings.add("key " + key.brief() + " was exported, and signs nothing here");
     }
-    if (isRetired && copy != null && !copy.retired()) {
-      movedOn.put(key, copy);
-    }
     if (log.trusted() && doubtAbout(log, copy, autoResume) instanceof String doubt) {
       log = log.withTrust(false);
       warnings.add("the signing log of key " + key.brief() + " is now untrusted: " + doubt);
@@ -283,7 +298,10 @@ public final class SlashingProtection implements AutoCloseable {
               + " was an old copy, or lost its last write, and takes up its mirror");
     }
     SigningLog whole = copy == null ? log : log.joining(copy.log());
-    entries.put(key, new SigningHistory.Entry(whole, isRetired));
+    // A trusted log that knew another process's claim would not give way to it.
+    entries.put(
+        key,
+        new SigningHistory.Entry(log.trusted() ? whole.withTerm(log.term()) : whole, isRetired));
   }
 
   private @Nullable String doubtAbout(
@@ -297,6 +315,11 @@ public final class SlashingProtection implements AutoCloseable {
     if (log.conflictWith(copy.log()) != null) {
       return "its mirror has another vote in the place of one of its own";
     }
+    Term theirs = copy.log().term();
+    if (theirs.claim().isGreaterThan(log.term().claim())
+        || (isBehind(log, copy) && theirs.later().stream().anyMatch(log.term()::isOvertakenBy))) {
+      return "its mirror shows that a later process has had the key";
+    }
     if (mirror.isTorn() && isBehind(log, copy)) {
       return "it is an old copy, and its mirror has lost its last change";
     }
@@ -304,7 +327,16 @@ public final class SlashingProtection implements AutoCloseable {
   }
 
   private static boolean isBehind(SigningLog log, SigningHistory.Entry copy) {
-    return !log.joining(copy.log()).equals(log);
+    return !log.joining(copy.log()).withTerm(log.term()).equals(log);
+  }
+
+  /** S11: an import may be repeated after the key has gone to work. */
+  private static boolean hasImported(SigningHistory.Entry ours, SigningHistory.Entry theirs) {
+    SigningLog log = ours.log();
+    return isAtWork(ours)
+        && theirs.retired()
+        && (theirs.log().trusted() || log.term().claim().isGreaterThan(theirs.log().term().claim()))
+        && log.joining(theirs.log()).equals(log);
   }
 
   private static SigningLog merge(SigningLog ours, SigningHistory.Entry imported)
@@ -326,10 +358,24 @@ public final class SlashingProtection implements AutoCloseable {
     return keys.stream().map(this::entry);
   }
 
-  private List<SigningHistory.Entry> mirrored() {
-    return own()
-        .map(entry -> entry.retired() ? movedOn.getOrDefault(entry.log().key(), entry) : entry)
-        .toList();
+  private List<SigningHistory.Entry> atWork() {
+    return own().filter(SlashingProtection::isAtWork).toList();
+  }
+
+  private static boolean isAtWork(SigningHistory.Entry entry) {
+    return entry.log().trusted() && !entry.retired();
+  }
+
+  /** S10: an untrusted log leaves alone a copy that may be another data folder's. */
+  private boolean standsBack(SigningHistory.Entry entry) {
+    return !entry.log().trusted()
+        && !mirror.isDamaged()
+        && mirror.find(entry.log().key()) instanceof SigningHistory.Entry copy
+        && isAtWork(copy);
+  }
+
+  private boolean isOrWasAtWork(SigningHistory.Entry next) {
+    return isAtWork(next) || isAtWork(entry(next.log().key()));
   }
 
   private void put(Collection<SigningHistory.Entry> changed) {
@@ -337,17 +383,24 @@ public final class SlashingProtection implements AutoCloseable {
   }
 
   private void replace(Collection<SigningHistory.Entry> changed) throws SignerException {
+    replace(changed, this::isOrWasAtWork);
+  }
+
+  private void replace(
+      Collection<SigningHistory.Entry> changed, Predicate<SigningHistory.Entry> isMirrored)
+      throws SignerException {
+    List<SigningHistory.Entry> mirrored = changed.stream().filter(isMirrored).toList();
     put(changed);
     try {
-      rewrite();
+      rewrite(Stream.concat(mirrored.stream(), atWork().stream()).toList());
     } catch (IOException e) {
       throw writeFailure(e);
     }
   }
 
-  private void rewrite() throws IOException {
+  private void rewrite(List<SigningHistory.Entry> mirrored) throws IOException {
     file.rewrite(snapshot());
-    mirror.rewrite(mirrored());
+    mirror.rewrite(mirrored);
   }
 
   private byte[] snapshot() {

@@ -169,7 +169,7 @@ class GuardTest {
     if (doubt == Doubt.THE_MIRROR_HAS_A_LATER_VOTE) {
       machine.logDisk = new MemoryDisk();
     }
-    SigningLog theirs = SigningLog.empty(KEY, doubt != Doubt.IT_WAS_UNTRUSTED).after(CAST);
+    SigningLog theirs = SigningLog.empty(KEY, doubt != Doubt.IT_WAS_UNTRUSTED).after(CAST).withSlots(0, List.of(999L));
 
     try (SlashingProtection logs = machine.openLogs()) {
       logs.importHistory(historyOf(theirs, doubt != Doubt.IT_WAS_NOT_RETIRED));

@@ -6,15 +6,19 @@ import static kestrel.signer.Machine.SEED;
 import static kestrel.signer.Machine.ballot;
 import static kestrel.signer.Machine.prevote;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.VoteKind;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** S10: what an old or a lost log gets back from its mirror. */
 class MirrorTest {
@@ -116,5 +120,93 @@ class MirrorTest {
   private static SigningRequest seal(long slot) {
     return new SigningRequest.Seal(
         KEY, new UnsealedHeader(GENESIS, 1, Hash.ZERO, Hash.ZERO, slot, 0, null), 0);
+  }
+
+  @Test
+  void aReplacedMachineGetsNoTrustFromAMirrorThatItsStandbyShares() throws SignerException {
+    Machine old = Machine.trusted();
+    old.start().carryOut(admission(10));
+
+    sharingTheMirrorOf(old).start().carryOut(admission(20));
+
+    assertThat(old.logAtStart().trusted()).isFalse();
+  }
+
+  @Test
+  void norOnceACopyOfItsLogHasClaimedTheKeyAndVoted() throws SignerException {
+    Machine old = Machine.trusted();
+    Machine copy = sharingTheMirrorOf(old);
+    copy.logDisk = old.logDisk.copy();
+    copy.start().carryOut(List.of(new SigningRequest.LogClaim(KEY, claim(20))));
+    copy.start().carryOut(prevote(5, 1));
+
+    assertThat(old.logAtStart().trusted()).isFalse();
+  }
+
+  enum Bystander {
+    EMPTY_BACKUP,
+    COPIED_BACKUP,
+    REPLACED_AND_RUNNING,
+    REPLACED_AND_RESTARTED,
+    EXPORTED_AGAIN
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noOtherFolderOnTheMirrorCostsTheWorkingOneItsTrust(Bystander bystander)
+      throws SignerException {
+    Machine other = Machine.trusted();
+    Signer running = other.start();
+    running.carryOut(admission(10));
+    if (bystander == Bystander.EXPORTED_AGAIN) {
+      other.openLogs().export();
+    }
+    Machine working = sharingTheMirrorOf(other);
+    Signer signer = working.start();
+    signer.carryOut(admission(20));
+    List<SigningRequest> givingWay =
+        List.of(
+            new SigningRequest.LogClaim(KEY, claim(30)), new SigningRequest.Distrust(KEY, null));
+
+    switch (bystander) {
+      case EMPTY_BACKUP -> sharingTheMirrorOf(working).start().carryOut(givingWay);
+      case COPIED_BACKUP -> {
+        other.logDisk = working.logDisk.copy();
+        other.start().carryOut(givingWay);
+        signer.carryOut(prevote(5, 1));
+      }
+      case REPLACED_AND_RUNNING -> running.carryOut(givingWay);
+      case REPLACED_AND_RESTARTED -> other.start();
+      case EXPORTED_AGAIN -> other.openLogs().export();
+    }
+
+    assertThat(working.start().logs()).isEqualTo(signer.logs());
+  }
+
+  @Test
+  void anAdmissionThatTheLogFailsToKeepIsNotInTheMirror() throws SignerException {
+    Machine machine = Machine.trusted();
+    Signer signer = machine.start();
+    machine.logDisk.failAfter(0);
+
+    assertThatThrownBy(() -> signer.carryOut(admission(10))).hasMessageContaining("cannot write");
+
+    assertThat(machine.logAtStart().trusted()).isTrue();
+  }
+
+  private static Machine sharingTheMirrorOf(Machine first) {
+    Machine second = new Machine();
+    second.mirrorDisk = first.mirrorDisk;
+    return second;
+  }
+
+  private static List<SigningRequest> admission(long base) {
+    return List.of(
+        new SigningRequest.BeginTerm(KEY, claim(base)),
+        new SigningRequest.Trust(KEY, Position.ZERO, 0));
+  }
+
+  private static Claim claim(long base) {
+    return new Claim(base, base, 0);
   }
 }

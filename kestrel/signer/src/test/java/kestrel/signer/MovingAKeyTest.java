@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import kestrel.crypto.Hash;
+import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,5 +89,18 @@ class MovingAKeyTest {
     assertThatThrownBy(
             () -> SigningHistory.fromJson(json.replace("\"round\" : 4", "\"round\" : " + round)))
         .hasMessageContaining("round cannot be " + round);
+  }
+
+  @Test
+  void aMoveThatIsRepeatedLeavesAWorkingLogAsItIs() throws Exception {
+    Machine from = Machine.trusted();
+    Machine to = new Machine();
+    to.openLogs().importHistory(exportAfter(from, prevote(4, 1)));
+    to.start().carryOut(prevote(5, 1));
+    SigningLog working = to.logAtStart();
+
+    to.openLogs().importHistory(from.openLogs().export());
+
+    assertThat(to.logAtStart()).isEqualTo(working).matches(SigningLog::trusted);
   }
 }

@@ -1,6 +1,6 @@
 package kestrel.engine.api;
 
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -11,8 +11,10 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.pair.ClaimMessage;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.HighSlot;
@@ -213,20 +215,25 @@ public sealed interface Effect {
   /** G7. Answer with the first so many transactions that the pool would offer, except these. */
   record ListPool(int count, Set<Hash> except) implements ForPair {}
 
-  /** Finds the oldest stored finalized blocks of this range that could count a claim (G13.1). */
-  record FindBacklog(long above, long upTo, int maxCandidates, ChainParams params)
-      implements ForPair {
+  /**
+   * G13.1. Goes down the finalized blocks of this range, and gives as many of their candidates as
+   * fit in one Read.
+   */
+  record FindBacklog(long id, long above, long upTo, ChainParams params) implements ForPair {
     public Event.BacklogFound answerFrom(LongFunction<@Nullable Header> finalizedAt) {
-      List<Header> blocks = new ArrayList<>();
-      int candidates = 0;
-      for (long number = above + 1; number <= upTo && candidates < maxCandidates; number++) {
-        Header block = finalizedAt.apply(number);
-        if (block != null && !Claim.candidatesIn(block, params).isEmpty()) {
-          blocks.add(block);
-          candidates += Claim.candidatesIn(block, params).size();
+      Set<Challenge> found = new LinkedHashSet<>();
+      long number = upTo;
+      for (; number > above; number--) {
+        if (!(finalizedAt.apply(number) instanceof Header block)) {
+          return new Event.BacklogFound(id, List.copyOf(found), number, true);
         }
+        List<Challenge> more = Claim.candidatesIn(block, params);
+        if (found.size() + more.size() > ClaimMessage.Read.MAX_VALUES) {
+          break;
+        }
+        found.addAll(more);
       }
-      return new Event.BacklogFound(blocks);
+      return new Event.BacklogFound(id, List.copyOf(found), number, false);
     }
   }
 

@@ -5,7 +5,7 @@ import java.util.SequencedMap;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Body;
-import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
@@ -204,8 +204,13 @@ public sealed interface Event {
   /** Answers {@link Effect.ListPool}: each transaction, in a block's order, with its sender. */
   record PoolListed(Hash head, SequencedMap<Transaction, Key> offered) implements OfPair {}
 
-  /** Answers {@link Effect.FindBacklog}, with the oldest block first. */
-  record BacklogFound(List<Header> blocks) implements OfPair {}
+  /**
+   * Answers {@link Effect.FindBacklog}, for the blocks above a number.
+   *
+   * @param isLacking whether the node lacks the header of that number
+   */
+  record BacklogFound(long id, List<Challenge> candidates, long above, boolean isLacking)
+      implements OfPair {}
 
   /** Answers {@link Effect.ComputeRoots}, for its first bodies. */
   record RootsComputed(Effect.ComputeRoots asked, List<Hash> roots) implements OfPair {}

@@ -11,12 +11,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import kestrel.crypto.Key;
-import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.validator.ClaimSource;
 import kestrel.engine.validator.KeyHolder;
 import kestrel.engine.validator.SharedValidator;
-import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.pair.ClaimMessage;
@@ -39,22 +38,13 @@ final class RemoteClaims {
   /** More than the members' heartbeats that can be held at once. */
   private static final int VALUES_KEPT = 8192;
 
-  private static final int BACKLOG_CANDIDATES = 2000;
-
   private enum State {
     DISCONNECTED,
     AWAITING_TERMS,
     STARTED
   }
 
-  /** Of the blocks that earlier processes may have left unread. */
-  private enum OldBacklog {
-    UNKNOWN,
-    SOUGHT,
-    RESTORED
-  }
-
-  private record Move(List<Header> blocks, Position mark, boolean isBacklog) {}
+  private record Move(List<Header> blocks, Position mark) {}
 
   private final KeyHolder.Parts parts;
   private final SignerSession session;
@@ -68,7 +58,7 @@ final class RemoteClaims {
   /** Those whose whole chain has been read. An entry goes when the tree lets its block go. */
   private final Set<LiveBlock> read = Collections.newSetFromMap(new WeakHashMap<>());
 
-  /** F's moves that are not read yet. Those with candidates outlast a start, as the backlog. */
+  /** F's moves that are not read yet. */
   private final Deque<Move> moves = new ArrayDeque<>();
 
   private final Set<Challenge> triedAsWithdrawals = BoundedMap.newSet(VALUES_KEPT);
@@ -76,18 +66,16 @@ final class RemoteClaims {
   /** For each key, the Draw that is unanswered, or else the answer to the last. */
   private final Map<Key, ClaimMessage> draws = new TreeMap<>();
 
-  private final long finalizedAtLaunch;
-  private OldBacklog oldBacklog = OldBacklog.UNKNOWN;
+  private final Backlog backlog;
   private State state = State.DISCONNECTED;
   private ClaimMessage.Start start = new ClaimMessage.Start(Challenge.NONE);
   private long nextId;
-  private int backlogCandidates;
 
   RemoteClaims(KeyHolder.Parts parts, SignerSession session, Map<Key, SharedValidator> keys) {
     this.parts = parts;
     this.session = session;
     this.keys = keys;
-    this.finalizedAtLaunch = parts.tree().finalized().header.number();
+    this.backlog = new Backlog(parts, keys.values(), this::ask);
   }
 
   ClaimSource sourceFor(Key key) {
@@ -95,14 +83,21 @@ final class RemoteClaims {
   }
 
   /** The node has a new connection, or its signer a new run. */
-  void start(Challenge run, boolean isNewConnection) {
+  void start(Challenge run) {
     startAnew(State.AWAITING_TERMS);
     start = new ClaimMessage.Start(run);
     session.send(start);
-    if (isNewConnection) {
-      keys.forEach(this::tellOvertaken);
+  }
+
+  /** The signer has come to trust a log for which the node has not read the chain. */
+  void readBacklogAgain() {
+    if (state == State.STARTED) {
+      backlog.begin();
     }
-    moves.forEach(move -> move.blocks.forEach(this::isAnswered));
+  }
+
+  void sendWhatIsDue() {
+    backlog.sendWhatIsDue();
   }
 
   /** Once a slot, like a wish, so that no lost question silences a key for good. */
@@ -111,6 +106,9 @@ final class RemoteClaims {
       session.send(start);
     }
     asked.forEach((id, block) -> session.send(new Read(id, candidatesOf(block))));
+    if (backlog.unanswered() instanceof Read page) {
+      session.send(page);
+    }
     draws.values().stream().filter(Draw.class::isInstance).forEach(session::send);
   }
 
@@ -123,10 +121,8 @@ final class RemoteClaims {
     asked.clear();
     answers.clear();
     read.clear();
-    List<Move> unread = List.copyOf(moves);
     moves.clear();
-    backlogCandidates = 0;
-    unread.forEach(this::addToBacklog);
+    backlog.stop();
     triedAsWithdrawals.clear();
     draws.clear();
     keys.values().forEach(key -> key.start(parts.clock().timerMillis()));
@@ -143,12 +139,22 @@ final class RemoteClaims {
           keys.values().forEach(SharedValidator::readAgain);
         }
       }
+      case Counted answer
+          when backlog.unanswered() instanceof Read page && page.id() == answer.id() -> {
+        keys.forEach((key, shared) -> {
+          if (shared.noteBacklog(claimsOf(key, answer.claims()), parts.clock().timerMillis())) {
+            tellOvertaken(key, shared);
+          }
+        });
+        backlog.finishPage();
+      }
       default -> {}
     }
     settleMoves();
   }
 
   private void adopt(Terms terms) {
+    boolean isFirst = state != State.STARTED;
     state = State.STARTED;
     parts.tree().setRun(terms.run());
     for (Terms.OfKey told : terms.keys()) {
@@ -156,39 +162,18 @@ final class RemoteClaims {
         key.adopt(terms.run(), told.term(), told.covered());
       }
     }
-    if (oldBacklog == OldBacklog.UNKNOWN) {
-      seekBacklog();
+    if (isFirst) {
+      backlog.begin();
     }
   }
 
-  private void seekBacklog() {
-    long above =
-        keys.values().stream()
-            .mapToLong(SharedValidator::readUpTo)
-            .reduce(finalizedAtLaunch, Math::min);
-    oldBacklog = above == finalizedAtLaunch ? OldBacklog.RESTORED : OldBacklog.SOUGHT;
-    if (oldBacklog == OldBacklog.SOUGHT) {
-      ChainParams params = parts.genesis().params();
-      parts
-          .outbox()
-          .ask(new Effect.FindBacklog(above, finalizedAtLaunch, BACKLOG_CANDIDATES, params));
-    }
-  }
-
-  /** They are older than any claim of this process, so their marks anchor nothing. */
-  void restoreBacklog(List<Header> blocks) {
-    oldBacklog = OldBacklog.RESTORED;
-    if (!blocks.isEmpty()) {
-      moves.addFirst(new Move(blocks, parts.votes().position(), true));
-    }
-    if (state != State.DISCONNECTED) {
-      blocks.forEach(this::isAnswered);
-    }
+  void found(Event.BacklogFound page) {
+    backlog.found(page);
     settleMoves();
   }
 
   private boolean isReady() {
-    return state == State.STARTED && oldBacklog == OldBacklog.RESTORED;
+    return state == State.STARTED && !backlog.holdsUpTheNode();
   }
 
   // Reading the chain.
@@ -197,21 +182,8 @@ final class RemoteClaims {
   void noteFinalized(List<Header> blocks, Position mark) {
     if (state == State.AWAITING_TERMS || state == State.STARTED) {
       blocks.forEach(this::isAnswered);
-      moves.add(new Move(blocks, mark, false));
+      moves.add(new Move(blocks, mark));
       settleMoves();
-    } else {
-      addToBacklog(new Move(blocks, mark, false));
-    }
-  }
-
-  /** A standby most likely took over soon after the signer left, so the oldest are kept. */
-  private void addToBacklog(Move move) {
-    for (Header block : move.blocks) {
-      int candidates = candidatesOf(block).size();
-      if (candidates > 0 && backlogCandidates < BACKLOG_CANDIDATES) {
-        backlogCandidates += candidates;
-        moves.add(new Move(List.of(block), move.mark, true));
-      }
     }
   }
 
@@ -221,8 +193,7 @@ final class RemoteClaims {
         && move.blocks.stream().allMatch(this::isAnswered)) {
       moves.remove();
       keys.forEach((key, shared) -> {
-        if (shared.noteFinalized(
-            move.blocks, move.mark, move.isBacklog, parts.clock().timerMillis())) {
+        if (shared.noteFinalized(move.blocks, move.mark, parts.clock().timerMillis())) {
           tellOvertaken(key, shared);
         }
       });
@@ -284,7 +255,7 @@ final class RemoteClaims {
     }
     List<Challenge> candidates = candidatesOf(block);
     if (!candidates.isEmpty() && !asked.containsValue(block)) {
-      asked.put(ask(candidates), block);
+      asked.put(ask(candidates).id(), block);
     }
     return candidates.isEmpty();
   }
@@ -293,10 +264,17 @@ final class RemoteClaims {
     return Claim.candidatesIn(block, parts.genesis().params());
   }
 
-  private long ask(List<Challenge> values) {
-    long id = nextId++ & 0xffff_ffffL;
-    session.send(new Read(id, values));
-    return id;
+  private Read ask(List<Challenge> values) {
+    Read question = new Read(nextId++ & 0xffff_ffffL, values);
+    session.send(question);
+    return question;
+  }
+
+  private static List<Claim> claimsOf(Key key, List<Counted.OfKey> counted) {
+    return counted.stream()
+        .filter(each -> each.key().equals(key))
+        .map(Counted.OfKey::claim)
+        .toList();
   }
 
   private final class Source implements ClaimSource {
@@ -308,10 +286,7 @@ final class RemoteClaims {
 
     @Override
     public List<Claim> countedBy(Header header) {
-      return answers.getOrDefault(header, List.of()).stream()
-          .filter(counted -> counted.key().equals(key))
-          .map(Counted.OfKey::claim)
-          .toList();
+      return claimsOf(key, answers.getOrDefault(header, List.of()));
     }
 
     @Override

@@ -140,7 +140,7 @@ public final class RemoteKeys implements KeyHolder {
         asks.checked();
         arrivals.votes().addAll(good);
       }
-      case Event.BacklogFound(List<Header> blocks) -> claims.restoreBacklog(blocks);
+      case Event.BacklogFound page -> claims.found(page);
       case Event.PoolListed pool -> screen.listed(pool);
       case Event.RootsComputed roots -> screen.computed(roots);
     }
@@ -189,18 +189,24 @@ public final class RemoteKeys implements KeyHolder {
     }
     List<Key> held = told.keys().stream().map(Keys.Trust::key).toList();
     keys.keySet().retainAll(Set.copyOf(held));
+    boolean isAnyUnchecked = false;
     for (Keys.Trust each : told.keys()) {
-      keys.computeIfAbsent(
-              each.key(),
-              key ->
-                  new SharedValidator(
-                      key, parts.genesis().params(), strangers::contains, claims.sourceFor(key)))
-          .adopt(each.trusted(), isNewRun);
+      isAnyUnchecked |=
+          keys.computeIfAbsent(
+                  each.key(),
+                  key ->
+                      new SharedValidator(
+                          key,
+                          parts.genesis().params(),
+                          strangers::contains,
+                          claims.sourceFor(key)))
+              .adopt(each.trusted(), isNewRun);
     }
     parts.keys().replace(keys.values());
     notedPosition = Position.ZERO;
     boolean isNewConnection = session.open(connection);
     if (isNewConnection) {
+      keys.values().forEach(SharedValidator::noteNewConnection);
       drafting.draftAgain();
       heard.clear();
       parts.heartbeats().all().forEach(this::noteHeld);
@@ -209,7 +215,9 @@ public final class RemoteKeys implements KeyHolder {
       askForProofs(held);
     }
     if (isNewConnection || isNewRun) {
-      claims.start(run, isNewConnection);
+      claims.start(run);
+    } else if (isAnyUnchecked) {
+      claims.readBacklogAgain();
     }
     wishAgain();
   }
@@ -296,6 +304,7 @@ public final class RemoteKeys implements KeyHolder {
       claims.askAgain();
       wishAgain();
     }
+    claims.sendWhatIsDue();
     if (!notedPosition.equals(votes.position())) {
       notedPosition = votes.position();
       votes.save(notedPosition.round()).votes().forEach(this::noteSigned);

@@ -236,10 +236,10 @@ public final class ClaimRules {
     if (claimant.isAdmitted() || !claimant.couldDrawOn(tree.head(), own.termToPass())) {
       return Long.MAX_VALUE;
     }
-    if (own.log.trusted() && !own.isFenced(tree.head()) && !keys.isYielding(own)) {
+    if (own.isTrusted() && !own.isFenced(tree.head()) && !keys.isYielding(own)) {
       return own.voting || !keys.isMember(own) ? Long.MIN_VALUE : heardOutMillis;
     }
-    return claimant.quiet.endMillis(keys.isMember(own));
+    return claimant.quiet.endMillis();
   }
 
   /** N12.1: the claims that the head's chain has yet to count, and the withdrawals. */

@@ -59,6 +59,11 @@ public sealed class LocalValidator permits SharedValidator {
     listening.beginAgain();
   }
 
+  /** Whether the log is taken to show all that the key has signed. */
+  boolean isTrusted() {
+    return log.trusted();
+  }
+
   boolean isAdmitted() {
     return voting && claimant.isAdmitted();
   }

@@ -233,7 +233,7 @@ public final class LocalValidators {
 
   /** S7: the key signs nothing but heartbeats, and those say {@code untrusted}. */
   boolean standsDown(LocalValidator own) {
-    return !own.log.trusted()
+    return !own.isTrusted()
         || own.isAheadOf(votes.position())
         || isYielding(own)
         || own.isFenced(estimate());
@@ -300,7 +300,7 @@ public final class LocalValidators {
             new KeyState(
                 own.key,
                 isMember(own),
-                own.log.trusted(),
+                own.isTrusted(),
                 own.voting,
                 !own.isAdmitted() && own.listening.hasProofOfTwin(clock.timerMillis()),
                 tenureOf(own),

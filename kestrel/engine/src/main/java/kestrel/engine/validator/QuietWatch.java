@@ -48,8 +48,8 @@ final class QuietWatch {
   }
 
   /** When, on the timer, it will have been quiet for long enough, if nothing else happens. */
-  long endMillis(boolean isMember) {
-    if (moves < QUIET_MOVES || (isReplaced && !isMember)) {
+  long endMillis() {
+    if (moves < QUIET_MOVES) {
       return Long.MAX_VALUE;
     }
     return sinceMillis + (isReplaced ? ABSENCE_UNITS : QUIET_UNITS) * params.unitMillis();

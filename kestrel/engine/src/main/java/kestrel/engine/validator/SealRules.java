@@ -52,7 +52,7 @@ public record SealRules(
   boolean beginWait(LocalValidator own) {
     Lease lease = own.claimant.lease;
     boolean begins =
-        !lease.hasBegunWait() && own.log.trusted() && (own.voting || isBackedByQuorum(own));
+        !lease.hasBegunWait() && own.isTrusted() && (own.voting || isBackedByQuorum(own));
     if (begins && own instanceof SharedValidator && tree.head().number() == 0) {
       lease.waitForAnswer(clock.timerMillis()); // A pair's node is not told of a launch.
     } else if (begins) {

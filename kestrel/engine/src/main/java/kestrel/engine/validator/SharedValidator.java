@@ -32,7 +32,11 @@ public final class SharedValidator extends LocalValidator {
   /** Of the highest vote that the signer has told of, which the log here may not have yet. */
   private Position reached = Position.ZERO;
 
+  /** The highest number that a vote of the signer's log names, as told on this connection. */
   private long highestVoted;
+
+  /** G13.1: the finalized chain may hold a claim that nobody has read for the signer's log. */
+  private boolean isUnchecked = true;
 
   /** The claim that last admitted the key on this node, since the node's start. */
   private Claim ownTerm = Claim.ZERO;
@@ -55,12 +59,20 @@ public final class SharedValidator extends LocalValidator {
     return voting;
   }
 
-  /** G8: the signer's word on its log. */
-  public void adopt(boolean isTrusted, boolean isNewRun) {
+  /** G8: the signer's word on its log. Says whether the key has become unchecked (G13.1). */
+  public boolean adopt(boolean isTrusted, boolean isNewRun) {
     if (isNewRun) {
       reached = Position.ZERO;
     }
+    boolean isNews = isTrusted && !log.trusted() && !voting;
+    isUnchecked |= isNews;
     log = log.withTrust(isTrusted);
+    return isNews;
+  }
+
+  /** The signer may be another, or have an older log. */
+  public void noteNewConnection() {
+    highestVoted = 0;
   }
 
   /** G13: the key becomes silent, and forgets what it has read. */
@@ -68,6 +80,7 @@ public final class SharedValidator extends LocalValidator {
     ownTerm = Claim.ZERO;
     signersTerm = Term.NONE;
     startedMillis = timerMillis;
+    isUnchecked = true;
     silence(timerMillis);
     claimant.startAnew();
   }
@@ -76,7 +89,7 @@ public final class SharedValidator extends LocalValidator {
   public void adopt(long run, Term term, Claim covered) {
     claimant.setRun(run);
     signersTerm = term;
-    if (overtaker != null && term.knows(overtaker)) {
+    if (overtaker != null && !term.isOvertakenBy(overtaker)) {
       overtaker = null;
       isOvertaken = false;
     }
@@ -95,10 +108,27 @@ public final class SharedValidator extends LocalValidator {
    * S14 and S15, once the signer has read the blocks by which F has moved. Says whether they count
    * a claim that the log does not know.
    */
-  public boolean noteFinalized(
-      List<Header> blocks, Position mark, boolean isBacklog, long timerMillis) {
+  public boolean noteFinalized(List<Header> blocks, Position mark, long timerMillis) {
     List<Claim> counted =
         blocks.stream().flatMap(block -> claimant.secret.countedBy(block).stream()).toList();
+    boolean hasGivenWay = giveWayTo(counted, timerMillis);
+    if (hasGivenWay) {
+      claimant.noteOvertaken();
+    }
+    claimant.noteFinalized(claimant.counted.settle(counted), mark);
+    return hasGivenWay;
+  }
+
+  /** The same for claims of the backlog, by which the key is neither replaced nor anchored. */
+  public boolean noteBacklog(List<Claim> counted, long timerMillis) {
+    if (!isUnchecked) {
+      return false;
+    }
+    claimant.counted.settle(counted);
+    return giveWayTo(counted, timerMillis);
+  }
+
+  private boolean giveWayTo(List<Claim> counted, long timerMillis) {
     Claim greatest =
         counted.stream()
             .filter(other -> claimant.isOvertakenBy(other, signersTerm.raisedTo(ownTerm)))
@@ -107,12 +137,8 @@ public final class SharedValidator extends LocalValidator {
     if (greatest != null) {
       overtaker = greatest;
       isOvertaken = true;
-      if (!isBacklog) {
-        claimant.noteOvertaken();
-      }
       silence(timerMillis);
     }
-    claimant.noteFinalized(claimant.counted.settle(counted), mark);
     return greatest != null;
   }
 
@@ -146,9 +172,19 @@ public final class SharedValidator extends LocalValidator {
     highestVoted = Math.max(highestVoted, ballot.target().number());
   }
 
-  /** The number above which blocks may have been finalized unread, for a log that is trusted. */
+  /** The number above which blocks have yet to be read for this key, if any are. */
   public long readUpTo() {
-    return log.trusted() ? signersTerm.readUpTo(highestVoted) : Long.MAX_VALUE;
+    return isUnchecked && log.trusted() ? signersTerm.readUpTo(highestVoted) : Long.MAX_VALUE;
+  }
+
+  /** The backlog is read above this number. The node may lack the header that has it. */
+  public void noteReadAbove(long number, boolean isLacking) {
+    isUnchecked &= number > readUpTo() && !(isLacking && number <= highestVoted);
+  }
+
+  @Override
+  boolean isTrusted() {
+    return super.isTrusted() && !isUnchecked;
   }
 
   public void noteSealed(long slot, long finalizedSlot) {
@@ -194,6 +230,7 @@ public final class SharedValidator extends LocalValidator {
     } else if (order instanceof SigningRequest.BeginTerm(_, Claim claim)) {
       ownTerm = claim;
       overtaker = null;
+      isUnchecked = false;
     }
   }
 }

@@ -178,6 +178,62 @@ class PairClaimsTest {
   }
 
   @Test
+  void soIsOneThatRanWithoutItsKeyMeanwhile() {
+    beAdmitted();
+    story.fromSigner(new Keys(story.genesis.hash(), new Challenge(4, 6), List.of()));
+    Claim standbys = story.claimElsewhere();
+    story.work(4);
+
+    story.connectToSigner(0);
+    story.work(1);
+
+    assertThat(story.toSigner(Overtaken.class)).containsExactly(new Overtaken(key, standbys));
+  }
+
+  @Test
+  void soItIsHoweverManyOtherClaimsCameBeforeAndAfter() {
+    beAdmitted();
+    story.node.arrived(story.node.showHolder(new Event.SignerLost()));
+    finalizeOtherKeysClaims();
+    Claim standbys = story.claimElsewhere();
+    finalizeOtherKeysClaims();
+
+    story.connectToSigner(0);
+    for (int step = 0; step < 24; step++) {
+      story.at(story.now + Story.T);
+    }
+
+    assertThat(story.toSigner(Overtaken.class)).containsExactly(new Overtaken(key, standbys));
+  }
+
+  @Test
+  void aNodeThatLacksBlocksWhichTheLogMissedTrustsItOnlyOnceAdmitted() {
+    beAdmitted();
+    story.node.arrived(story.node.showHolder(new Event.SignerLost()));
+    story.oldestHeader = story.work(4).getLast().number();
+
+    story.connectToSigner(0);
+    assertThat(story.keyState().trusted()).isFalse();
+
+    beAdmitted();
+    assertThat(story.keyState().trusted()).isTrue();
+  }
+
+  @Test
+  void aLogThatComesToBeTrustedIsReadForThen() {
+    beAdmitted();
+    story.node.arrived(story.node.showHolder(new Event.SignerLost()));
+    Claim standbys = story.claimElsewhere();
+    story.work(2);
+    distrust();
+
+    story.fromSigner(
+        new Keys(story.genesis.hash(), new Challenge(4, 5), List.of(new Keys.Trust(key, true))));
+
+    assertThat(story.toSigner(Overtaken.class)).containsExactly(new Overtaken(key, standbys));
+  }
+
+  @Test
   void aRestartedNodeTakesNoClaimOfItsOwnLogForAStandbys() {
     beAdmitted();
     story.restart();
@@ -229,5 +285,14 @@ class PairClaimsTest {
   private void distrust() {
     story.fromSigner(
         new Keys(story.genesis.hash(), new Challenge(4, 5), List.of(new Keys.Trust(key, false))));
+  }
+
+  private void finalizeOtherKeysClaims() {
+    for (int block = 0; block < 3; block++) {
+      for (int run = 1; run <= 1000; run++) {
+        story.echoOnce(new Claim(story.finalized().number(), run, 0).toChallenge());
+      }
+      story.work(1);
+    }
   }
 }

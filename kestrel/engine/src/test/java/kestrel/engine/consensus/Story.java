@@ -100,6 +100,10 @@ final class Story {
   private Function<KeyHolder.Parts, KeyHolder> holder = OwnKeys::new;
   private int blocksMade;
   private final List<ClaimMessage> questions = new ArrayList<>();
+
+  /** The node has joined or pruned past the blocks below it. */
+  long oldestHeader;
+
   private @Nullable PlayedSigner signer;
   private long signerConnection;
   private Challenge challenge = Challenge.NONE;
@@ -644,7 +648,7 @@ final class Story {
   private @Nullable Header finalizedAt(long number) {
     return effects(Effect.Finalize.class).stream()
         .flatMap(move -> move.chain().stream())
-        .filter(block -> block.number() == number)
+        .filter(block -> block.number() == number && number >= oldestHeader)
         .findAny()
         .orElse(null);
   }

@@ -154,7 +154,7 @@ public record Config(
     static Validator from(TomlTable table, Path data) {
       Path chosen = table.optionalPath("mirror");
       Path mirror = chosen != null ? chosen : defaultMirror();
-      if (mirror.startsWith(data)) {
+      if (RealPaths.of(mirror).startsWith(RealPaths.of(data)) || mirror.startsWith(data)) {
         throw table.wrong(
             "mirror", "must be outside the data folder, or a restore takes it back too");
       }

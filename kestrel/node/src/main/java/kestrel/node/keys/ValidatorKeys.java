@@ -43,7 +43,10 @@ public final class ValidatorKeys {
     return openLogs(config, List.of());
   }
 
-  /** The logs of the node's keys, and of any that it is about to get. It needs no password. */
+  /**
+   * The logs of the node's keys, and of any that it is about to get. It needs no password, and is
+   * no start, so auto_resume plays no part (S10).
+   */
   public static SlashingProtection openLogs(Config config, List<Key> newKeys)
       throws SignerException {
     List<Key> keys = Stream.concat(keys(config).stream(), newKeys.stream()).toList();
@@ -53,7 +56,7 @@ public final class ValidatorKeys {
         keys,
         new FileDisk(config.signingFolder()),
         new FileDisk(config.validator().mirror()),
-        config.validator().autoResume());
+        /* autoResume= */ true);
   }
 
   public static List<Key> keys(Config config) {

@@ -34,6 +34,7 @@ import kestrel.protocol.wire.Address;
 import kestrel.signer.Disk;
 import kestrel.signer.FileDisk;
 import kestrel.signer.FollowedSetFile;
+import kestrel.signer.HeightFile;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.signer.pair.Delivery;
@@ -100,6 +101,7 @@ public final class SignerProcess {
             nodes.stream()
                 .map(node -> new FollowedSetFile(disks, genesis.hash(), node, log::warn))
                 .toList(),
+            number -> new HeightFile(disks.getFirst()).save(number, log::warn),
             failsOver,
             new SecureRandom(),
             System::currentTimeMillis);

@@ -88,4 +88,14 @@ class ConfigTest {
     String text = "genesis = \"genesis.bin\"\ndata = \"data\"\n" + settings;
     return Config.read(Files.writeString(folder.resolve("node.toml"), text), flags);
   }
+
+  @Test
+  void noLinkHidesThatTheMirrorIsInsideTheDataFolder() throws IOException {
+    Files.createSymbolicLink(folder.resolve("data"), Path.of("volume"));
+    Files.createSymbolicLink(folder.resolve("state"), Path.of("data/state"));
+    refuses("validator.mirror = 'volume/mirror'", "must be outside the data folder");
+    Files.createDirectory(folder.resolve("volume"));
+    refuses("validator.mirror = 'volume/mirror'", "must be outside the data folder");
+    refuses("validator.mirror = 'state/mirror'", "must be outside the data folder");
+  }
 }

@@ -1,6 +1,7 @@
 package kestrel.protocol.signing;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
@@ -56,6 +57,11 @@ public record SigningLog(
   public boolean isAheadOf(Position position) {
     return floor.isAfter(position)
         || votes.stream().anyMatch(vote -> vote.position().isAfter(position));
+  }
+
+  /** The highest position of its floor and votes. */
+  public Position reached() {
+    return votes.stream().map(Ballot::position).max(Comparator.naturalOrder()).orElse(floor);
   }
 
   /** S4. */

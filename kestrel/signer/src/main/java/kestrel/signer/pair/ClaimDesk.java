@@ -1,6 +1,7 @@
 package kestrel.signer.pair;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,8 +43,11 @@ final class ClaimDesk {
   private static final int LEASE_UNITS = 6;
   private static final int RUNS_KEPT = 4096;
 
-  /** Of each log, so that Terms fits in a message. */
+  /** Of each log, besides those that a node has met in a block. */
   private static final int CLAIMS_TOLD = 64;
+
+  /** Of all the logs, so that Terms fits in a message. */
+  private static final int MAX_CLAIMS_TOLD = 100_000;
 
   private static final BinaryOperator<Claim> GREATER = BinaryOperator.maxBy(Claim.ORDER);
 
@@ -54,6 +58,10 @@ final class ClaimDesk {
     final long run;
     final Map<Key, Draw> draws = new TreeMap<>();
     final Map<Key, Admission> admissions = new HashMap<>();
+
+    /** The admissions that may yet become the log's term on this node's word. */
+    final Map<Key, Claim> unsaved = new TreeMap<>();
+
     final List<ClaimMessage> replies = new ArrayList<>();
     @Nullable Terms told;
 
@@ -126,11 +134,12 @@ final class ClaimDesk {
     switch (message) {
       case Draw draw when secrets.containsKey(draw.key()) -> session.draws.put(draw.key(), draw);
       case Read(long id, List<Challenge> values) ->
-          session.replies.add(new Counted(id, read(values, session)));
+          session.replies.add(new Counted(id, read(values, seat, session.run)));
       case Admitted(Key key, Claim claim)
           when claim.run() == session.run && isClaim(key, claim) -> {
         session.admissions.put(key, new Admission(claim, nowMillis, seat.finalizedSlot()));
         terms.get(seat.index).merge(key, claim, GREATER);
+        session.unsaved.put(key, claim);
         raiseTerm(seat, key);
       }
       default -> {}
@@ -138,13 +147,13 @@ final class ClaimDesk {
   }
 
   /** Says whether the log must lose its trust. Each claim does that once, whoever repeats it. */
-  boolean takeOvertaken(Overtaken word) {
+  boolean takeOvertaken(Seat seat, Overtaken word) {
     Key key = word.key();
     Claim claim = word.claim();
     boolean isNews =
         isClaim(key, claim)
             && !ownRuns.contains(claim.run())
-            && termOf(key).isOvertakenBy(claim)
+            && termOf(seat, key).isOvertakenBy(claim)
             && claim.isGreaterThan(overtakers.getOrDefault(key, Claim.ZERO));
     if (isNews) {
       overtakers.put(key, claim);
@@ -165,7 +174,7 @@ final class ClaimDesk {
   List<SigningRequest> takeRegainedTrust() {
     List<SigningRequest> regained = new ArrayList<>();
     for (Key key : List.copyOf(mayRegainTrust)) {
-      Term term = termOf(key);
+      Term term = requireNonNull(signer.logOf(key)).term();
       if (requireNonNull(signer.logOf(key)).trusted()) {
         mayRegainTrust.remove(key);
       } else if (term.knows(requireNonNull(overtakers.get(key)))
@@ -178,6 +187,7 @@ final class ClaimDesk {
   }
 
   private void noteStranger(Key key, Claim claim) {
+    mayHaveChanged = true;
     strangers.put(
         key, Claim.greatestOfEachRun(Stream.concat(strangersOf(key), Stream.of(claim)).toList()));
   }
@@ -229,15 +239,16 @@ final class ClaimDesk {
     return new Drawn(draw.key(), claim.toChallenge(), false);
   }
 
-  private List<Counted.OfKey> read(List<Challenge> values, Session reader) {
+  private List<Counted.OfKey> read(List<Challenge> values, Seat reader, long readersRun) {
     List<Counted.OfKey> counted = new ArrayList<>();
     for (Challenge value : values) {
       Claim claim = Claim.of(value);
       boolean isStrangers = !ownRuns.contains(claim.run());
-      if (isStrangers || claim.run() == reader.run) {
+      if (isStrangers || claim.run() == readersRun) {
         secrets.forEach((key, secret) -> {
           if (isClaim(key, claim)) {
             counted.add(new Counted.OfKey(key, claim));
+            reader.noteHeight(claim.base() + 1);
             if (isStrangers) {
               noteStranger(key, claim);
             }
@@ -255,7 +266,25 @@ final class ClaimDesk {
         && secret.claim(claim.base(), claim.run()).equals(claim);
   }
 
-  /** A term that is too high would bar a single node that is given the key, so it takes two. */
+  /** The node's partner may never be admitted, and the chain has reached this number. */
+  void raiseTermsAlone(Seat seat, long borneOutNumber) {
+    Seat partner = partnerOf(seat);
+    Set<Key> partners =
+        partner.isPresent() && sessions.get(partner) instanceof Session its
+            ? its.admissions.keySet()
+            : Set.of();
+    if (sessions.get(seat) instanceof Session session) {
+      session.unsaved.keySet().removeAll(partners);
+      session.unsaved.forEach((key, claim) -> {
+        if (claim.base() <= borneOutNumber) {
+          orders.add(new SigningRequest.BeginTerm(key, claim));
+        }
+      });
+      session.unsaved.values().removeIf(claim -> claim.base() <= borneOutNumber);
+    }
+  }
+
+  /** A term that is too high would hide every standby, so it takes two. */
   private void raiseTerm(Seat seat, Key key) {
     Claim agreed = termAt(seat, key);
     if (attendance.seats().size() == 2 && !failsOver && !seat.equals(attendance.chosen())) {
@@ -268,23 +297,32 @@ final class ClaimDesk {
     return terms.get(seat.index).getOrDefault(key, Claim.ZERO);
   }
 
-  /** One node's word is enough to spare its partner the claims that came before. */
-  private Term termOf(Key key) {
-    Term term = requireNonNull(signer.logOf(key)).term();
-    for (Seat seat : attendance.seats()) {
-      term =
-          termAt(seat, key).isGreaterThan(term.claim()) ? term.raisedTo(termAt(seat, key)) : term;
+  /** Its partner's word does not count, or a liar could hide a standby from it. */
+  private Term termOf(Seat seat, Key key) {
+    return requireNonNull(signer.logOf(key)).term().raisedTo(termAt(seat, key));
+  }
+
+  /** A node takes any claim that it meets, and is not told of, for another machine's. */
+  private Term shortened(Term term, Key key) {
+    if (term.later().size() <= CLAIMS_TOLD) {
+      return term;
     }
-    return term;
+    Set<Long> shownRuns = strangersOf(key).map(Claim::run).collect(toSet());
+    List<Claim> falling = term.later().reversed();
+    return new Term(
+        term.claim(),
+        Stream.concat(
+                falling.stream().filter(claim -> shownRuns.contains(claim.run())),
+                falling.stream().limit(CLAIMS_TOLD))
+            .distinct()
+            .limit(Math.max(CLAIMS_TOLD, MAX_CLAIMS_TOLD / secrets.size()))
+            .toList());
   }
 
   private Terms termsFor(Seat seat, Session session) {
     List<Terms.OfKey> keys = new ArrayList<>();
     for (SigningLog log : signer.logs()) {
-      Term term = termOf(log.key());
-      int surplus = term.later().size() - CLAIMS_TOLD;
-      Term told =
-          surplus > 0 ? new Term(term.claim(), term.later().stream().skip(surplus).toList()) : term;
+      Term told = shortened(termOf(seat, log.key()), log.key());
       Claim covered =
           session.admissions.get(log.key()) instanceof Admission own
                   && isCovered(own, partnerOf(seat), log.key())

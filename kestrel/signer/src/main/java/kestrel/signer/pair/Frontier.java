@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +45,8 @@ final class Frontier {
 
   private static final int BEHIND_UNITS = 16;
   private static final int SETS_ASKED = 3;
+  private static final Comparator<Vote> HIGHEST_FIRST =
+      Comparator.comparingLong(vote -> -vote.ballot().target().number());
 
   private final long firstSetId;
   private final ValidatorSet firstSet;
@@ -59,6 +62,9 @@ final class Frontier {
 
   /** The highest slot of a block that an honest member is known to have precommitted. */
   private long provedSlot;
+
+  /** The highest number that an honest member is known to have voted for. */
+  private long provedNumber;
 
   /** Until it has in this process, {@link #members} may be a lie that an earlier one was told. */
   private boolean hasPartnerShown;
@@ -109,6 +115,10 @@ final class Frontier {
   /** A lost log's floors bar all below them, as a vote does (G8). */
   boolean allowsFloors(Position position, long finalizedSlot) {
     return allows(position) && !isUnprovedSlot(finalizedSlot);
+  }
+
+  long provedNumber() {
+    return provedNumber;
   }
 
   boolean isUnprovedSlot(long finalizedSlot) {
@@ -268,13 +278,16 @@ final class Frontier {
   private boolean areSigned(int needed, List<Vote> votes, Predicate<Ballot> counts) {
     Set<Key> seen = new HashSet<>();
     int signed = 0;
-    for (Vote vote : votes) {
+    for (Vote vote : votes.stream().sorted(HIGHEST_FIRST).toList()) {
       if (signed < needed
           && counts.test(vote.ballot())
           && members.contains(vote.voter())
           && seen.add(vote.voter())
           && vote.isValidlySigned()) {
         signed++;
+        if (signed > members.tolerated()) {
+          provedNumber = Math.max(provedNumber, vote.ballot().target().number());
+        }
       }
     }
     return signed == needed;

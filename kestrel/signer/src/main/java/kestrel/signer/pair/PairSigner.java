@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -58,6 +59,7 @@ public final class PairSigner {
   private final Scheduler scheduler;
   private final Rejoining rejoining;
   private final ClaimDesk claims;
+  private final SavedHeight height;
   private final List<SavedFrontier> savedFrontiers = new ArrayList<>();
   private final List<SigningRequest.Distrust> distrusted = new ArrayList<>();
   private final Set<Seat> newcomers = new HashSet<>();
@@ -69,11 +71,13 @@ public final class PairSigner {
 
   /**
    * @param nodes a file for each node that it serves
+   * @param saveHeight keeps a block number for the operator's commands (G13.3)
    */
   public PairSigner(
       Header genesis,
       Signer signer,
       List<FollowedSetFile> nodes,
+      LongConsumer saveHeight,
       boolean failsOver,
       RandomGenerator random,
       LongSupplier wallMillis) {
@@ -102,6 +106,12 @@ public final class PairSigner {
             wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
     this.rejoining = new Rejoining(params, failsOver, wallMillis, scheduler::maySetFloors);
     this.claims = new ClaimDesk(params, signer, attendance, failsOver, random);
+    this.height =
+        new SavedHeight(
+            attendance,
+            params.unitMillis(),
+            () -> !signer.logs().stream().allMatch(SigningLog::trusted),
+            saveHeight);
     this.run = Keys.drawRun(random);
   }
 
@@ -145,7 +155,7 @@ public final class PairSigner {
       }
       case Heard(Beat beat) when isStrangers(beat) -> replies.add(new Delivery(node, message));
       case ClaimMessage.Start(Challenge itsRun) when itsRun.equals(run) -> claims.start(seat(node));
-      case ClaimMessage.Overtaken word when claims.takeOvertaken(word) ->
+      case ClaimMessage.Overtaken word when claims.takeOvertaken(seat(node), word) ->
           distrust(new SigningRequest.Distrust(word.key(), null));
       case ClaimMessage other -> claims.receive(seat(node), other, scheduler.nowMillis());
       default -> {}
@@ -175,6 +185,7 @@ public final class PairSigner {
         .filter(order -> order.seen() != null)
         .forEach(order -> claims.noteLackedVote(order.key()));
     distrusted.clear();
+    raiseTermsOfLoneNodes();
     rejoin();
     savedFrontiers.forEach(each -> each.saveIfChanged(scheduler.nowMillis()));
     Scheduler.Decisions decisions = scheduler.finish();
@@ -196,6 +207,7 @@ public final class PairSigner {
         attendance.seats().forEach(seat -> deliveries.add(new Delivery(seat.index, result)));
       }
     }
+    deliveries.addAll(height.update(scheduler.nowMillis()));
     deliveries.addAll(replies);
     replies.clear();
     newcomers.clear();
@@ -293,6 +305,16 @@ public final class PairSigner {
   private boolean isStrangers(Beat beat) {
     byte[] message = beat.message(signer.genesisHash());
     return attendance.seats().stream().noneMatch(seat -> seat.beats.contains(message));
+  }
+
+  /** G13.2: or after a restart, the claim of a machine that the pair replaced would be foreign. */
+  private void raiseTermsOfLoneNodes() {
+    for (Seat seat : attendance.seats()) {
+      Seat partner = attendance.partnerOf(seat);
+      if (!partner.isPresent() || rejoining.follows(partner)) {
+        claims.raiseTermsAlone(seat, scheduler.borneOutNumber(seat));
+      }
+    }
   }
 
   private void rejoin() throws SignerException {

@@ -83,6 +83,11 @@ final class Rejoining {
     seat.followedMillis = 0;
   }
 
+  /** Whether the node's F has been rising for so long that its own claim should be final. */
+  boolean follows(Seat seat) {
+    return followed.containsKey(seat);
+  }
+
   boolean isWaiting(Seat seat) {
     return !rejoined.get(seat.index).isEmpty();
   }

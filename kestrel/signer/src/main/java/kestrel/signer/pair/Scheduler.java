@@ -27,6 +27,7 @@ import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Tried;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,6 +142,7 @@ final class Scheduler {
       switch (message) {
         case Wish wish -> {
           seat.arrived.put(wish.kind(), wish);
+          seat.noteHeight(wish.base().number());
           seat.head = wish.isKeyless() ? wish.base().hash() : seat.head;
         }
         case Answer answer -> answered(seat, answer);
@@ -277,6 +279,7 @@ final class Scheduler {
         switch (answer.reply()) {
           case Reply.Wait wait -> stalls.noteWait(open, wait, nowMillis);
           case Reply.Consent _ -> {
+            seat.noteHeight(open.wish.base().number());
             wisher.open.remove(open.wish.kind());
             approvedByBoth += open.isApproved ? 0 : approve(wisher, open.wish);
           }
@@ -309,7 +312,10 @@ final class Scheduler {
     if (seat.progress instanceof Progress told) {
       frontierOf(seat).nodeShows(show, told);
     }
-    if (show instanceof ShowVotes) {
+    if (show instanceof ShowBlock(Block block)) {
+      seat.noteShown(block.header());
+    } else if (show instanceof ShowVotes(List<Vote> votes)) {
+      seat.noteShown(votes, frontierOf(seat).followed().members().tolerated());
       seat.askedForVotesMillis = Long.MAX_VALUE;
     }
     boolean isForSigner =
@@ -385,6 +391,11 @@ final class Scheduler {
     return !hasFrontiers()
         || attendance.partnerOf(seat).isPresent()
         || frontierOf(seat).allowsFloors(position, seat.finalizedSlot());
+  }
+
+  /** G13.2: a number that the chain has reached, by some other word than this node's. */
+  long borneOutNumber(Seat seat) {
+    return Math.max(attendance.partnerOf(seat).height, frontierOf(seat).provedNumber());
   }
 
   private boolean hasFrontiers() {

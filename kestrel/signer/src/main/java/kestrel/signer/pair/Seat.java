@@ -1,6 +1,8 @@
 package kestrel.signer.pair;
 
+import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,16 +12,20 @@ import java.util.Set;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.Wish;
+import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.BoundedMap;
 import org.jspecify.annotations.Nullable;
 
 /** One of a signer's two places for a node. Nothing that a node says can touch the other's. */
 final class Seat {
+  static final long NO_HEIGHT = -1;
+
   private static final int MAX_BANS = 16_384;
   private static final int BANS_TOLD = 64;
 
@@ -108,6 +114,12 @@ final class Seat {
   /** The target of its last wish with no keys, on this connection (G2). */
   @Nullable Hash head;
 
+  /** The highest block number that it has given as its own, on this connection (G13.3). */
+  long height = NO_HEIGHT;
+
+  /** The last F that it has shown. */
+  @Nullable Hash shownFinalized;
+
   /** As it last named itself, on any connection. */
   String client;
 
@@ -171,6 +183,8 @@ final class Seat {
     isConnected = false;
     progress = null;
     head = null;
+    height = NO_HEIGHT;
+    shownFinalized = null;
     told = null;
     trial = null;
     overtaken = null;
@@ -195,6 +209,31 @@ final class Seat {
     }
     progress = told;
     client = told.client();
+    if (told.finalizedSlot() == 0) {
+      noteHeight(0);
+    }
+  }
+
+  void noteHeight(long number) {
+    height = Math.max(height, number);
+  }
+
+  void noteShown(Header block) {
+    if (hasFinalized(block.hash())) {
+      shownFinalized = block.hash();
+      noteHeight(block.number());
+    }
+  }
+
+  /** So many voters may have made their numbers up. No block's number is above its slot. */
+  void noteShown(List<Vote> votes, int tolerated) {
+    Map<Key, Long> highest = new HashMap<>();
+    votes.forEach(vote -> highest.merge(vote.voter(), vote.ballot().target().number(), Math::max));
+    highest.values().stream()
+        .sorted(Comparator.reverseOrder())
+        .skip(tolerated)
+        .findFirst()
+        .ifPresent(number -> noteHeight(Math.min(number, finalizedSlot())));
   }
 
   /** G6. */

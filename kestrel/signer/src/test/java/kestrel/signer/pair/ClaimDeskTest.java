@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.SigningKey;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
@@ -23,11 +24,13 @@ import kestrel.protocol.pair.ClaimMessage.Overtaken;
 import kestrel.protocol.pair.ClaimMessage.Read;
 import kestrel.protocol.pair.ClaimMessage.Start;
 import kestrel.protocol.pair.ClaimMessage.Terms;
+import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Keys;
 import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Sign;
 import kestrel.protocol.pair.SignerMessage.Signed;
+import kestrel.protocol.pair.Wish;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.ClaimSecret;
@@ -44,6 +47,7 @@ import kestrel.signer.SlashingProtection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The signer's side of G13. Every message goes through its bytes. */
 class ClaimDeskTest {
@@ -63,6 +67,7 @@ class ClaimDeskTest {
   private final MemoryDisk disk = new MemoryDisk();
   private final MemoryDisk mirror = new MemoryDisk();
   private final long[] finalizedSlots = {10, 10};
+  private final List<Long> savedHeights = new ArrayList<>();
   private PairSigner signer;
   private long timerMillis;
 
@@ -131,7 +136,7 @@ class ClaimDeskTest {
   enum FalseWord {
     FORGED,
     THE_PARTNERS,
-    BEFORE_THE_PARTNERS_TERM,
+    BEFORE_THE_TERM,
     WITHDRAWN
   }
 
@@ -142,7 +147,8 @@ class ClaimDeskTest {
         switch (word) {
           case FORGED -> new Claim(50, 1, 2);
           case THE_PARTNERS -> draw(B, 50);
-          case BEFORE_THE_PARTNERS_TERM -> {
+          case BEFORE_THE_TERM -> {
+            admit(A, 51);
             admit(B, 51);
             yield STANDBYS;
           }
@@ -174,10 +180,7 @@ class ClaimDeskTest {
       case ANOTHER_CLAIM -> read(A, SECRET.claim(49, 3).toChallenge());
       case A_VOTE -> {
         Ballot ballot = new Ballot(Position.first(GENESIS.hash()), VoteKind.PREVOTE, GENESIS.id());
-        say(
-            A,
-            new SignerMessage.Voted(
-                new Vote(ballot, KEY, SigningKey.fromSeed(SEED).sign(ballot.encode()))));
+        say(A, new SignerMessage.Voted(signed(ballot)));
         connect(A);
       }
       case A_RESTART -> restart();
@@ -204,6 +207,58 @@ class ClaimDeskTest {
     restart();
 
     assertThat(termOf(A).claim()).isEqualTo(sound);
+  }
+
+  @Test
+  void norHideAStandbyFromItsPartner() throws SignerException {
+    Claim sound = admit(B, 20);
+    admit(A, 51);
+    tellHead(B, 60);
+    assertThat(termOf(B).claim()).isEqualTo(sound);
+
+    say(B, new Overtaken(KEY, STANDBYS));
+
+    assertThat(signer.status().untrustedKeys()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {59, 60})
+  void aLoneNodesClaimBecomesTheTermOnceVotesBearItsBaseOut(long voted) throws SignerException {
+    signer.disconnected(B);
+    Claim claim = admit(A, 60);
+    Position first = Position.first(GENESIS.hash());
+    say(A, new Progress("test", false, new Position(first.setId(), 2), GENESIS.hash(), 70));
+    Ballot ballot = new Ballot(first, VoteKind.PRECOMMIT, new BlockId(Hash.ZERO, voted));
+    say(A, new SignerMessage.ShowVotes(List.of(signed(ballot))));
+
+    restart();
+
+    assertThat(termOf(B).claim()).isEqualTo(voted == 60 ? claim : Claim.ZERO);
+  }
+
+  @Test
+  void aNodeIsToldOfEveryLoggedClaimThatItMeets() throws SignerException {
+    Claim oldest = draw(A, 20);
+    for (int base = 21; base < 120; base++) {
+      pass(PARAMS.gossipMillis());
+      connect(A);
+      draw(A, base);
+    }
+    restart();
+
+    read(A, oldest.toChallenge());
+
+    assertThat(termOf(A).knows(oldest)).isTrue();
+  }
+
+  @Test
+  void inAStallItSavesTheLowerOfItsNodesHeights() throws SignerException {
+    tellHead(A, 4_000_000_000L);
+    tellHead(B, 60);
+
+    pass(3 * PARAMS.slotMillis());
+
+    assertThat(savedHeights).containsExactly(60L);
   }
 
   enum Partner {
@@ -274,7 +329,8 @@ class ClaimDeskTest {
             .map(node -> new FollowedSetFile(List.of(disk, mirror), GENESIS.hash(), node, _ -> {}))
             .toList();
     Signer guard = Signer.open(GENESIS.hash(), List.of(SEED), disk, mirror, true);
-    return new PairSigner(GENESIS, guard, nodes, false, random, () -> timerMillis);
+    return new PairSigner(
+        GENESIS, guard, nodes, savedHeights::add, false, random, () -> timerMillis);
   }
 
   private void restart() throws SignerException {
@@ -314,5 +370,19 @@ class ClaimDeskTest {
 
   private <T> T last(int node, Class<T> kind) {
     return heard.get(node).stream().filter(kind::isInstance).map(kind::cast).toList().getLast();
+  }
+
+  private static Vote signed(Ballot ballot) {
+    return new Vote(ballot, KEY, SigningKey.fromSeed(SEED).sign(ballot.encode()));
+  }
+
+  /** Its partner answers, and so stays present. */
+  private void tellHead(int node, long number) throws SignerException {
+    BlockId head = new BlockId(Hash.ZERO, number);
+    Wish wish =
+        new Wish.ToVote(
+            new Ballot(Position.first(GENESIS.hash()), VoteKind.PROPOSAL, head), List.of());
+    say(node, wish);
+    say(1 - node, new SignerMessage.Answer(wish.id(), Reply.Wait.BETTER));
   }
 }

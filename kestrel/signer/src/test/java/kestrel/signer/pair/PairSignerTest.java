@@ -1606,6 +1606,7 @@ class PairSignerTest {
             Header.genesis(params, SET, Hash.ZERO),
             guard,
             setFiles(),
+            _ -> {},
             failsOver,
             random,
             () -> timerMillis);
