@@ -18,6 +18,9 @@ A vote for a block that only the lost folders held still needs `history skip`.
 
 A second reader tried old folders and old mirrors in the runs of `restored-machine`, with no halt and no second vote, and found those four tests as strict as before.
 
+**It is back in part.** A folder from before its key's last admission is untrusted again, since [it cannot be told from a replaced machine's](shared-mirror-seals-twice.md).
+`TermsTest.aDataFolderFromBeforeTheLastAdmissionStaysTrusted` is expected to fail.
+
 ## In Ordo
 
 An old log now takes up its mirror and stays trusted, unless the two have different votes in one place. `ordo/test/folder.test.ts` shows both. Two tests that expected such a log to be untrusted now expect all that it had signed to be back.

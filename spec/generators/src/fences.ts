@@ -161,21 +161,21 @@ const GIVING_WAY: Stories = {
       signed: s.asks([0], 19, { ...LOST, head, challenge: s.claim(0, 2) }),
     });
   },
-  "S13.2: one that is no member draws none": (s) => {
+  "S13.2: so does one that is no member": (s) => {
     replaced(s, 4);
-    return s.tick(99, 0, NONE);
+    return s.tick(19, -1, NONE).tick(19, 0, { claims: [s.claim(4, 2)] });
   },
   "S13.2: and its quiet begins again when it joins": (s) => {
     const change = s.child(replaced(s, 4), 3, { announce: [1, 2, 3, 4] });
     const [a, b] = s.chain(change, 4, 2);
     const asks = (slot: number, challenge = FIRST) =>
       s.asks([4], slot, { ...LOST, head: b, set: 1, challenge });
-    s.tick(30).give(change, "valid", { signed: s.asks([4], 30, { ...LOST, head: change }) });
+    s.tick(10).give(change, "valid", { signed: s.asks([4], 10, { ...LOST, head: change }) });
     s.finalize(change, 3, { set: 1 }).valid(a, b);
     s.votes(s.precommits(OTHERS, 1, a, 1)).votes(s.precommits(OTHERS, 2, b, 1));
     return s
-      .tick(46, -1, { ...NONE, signed: asks(45) })
-      .tick(46, 0, { claims: [s.claim(4, 5)], signed: asks(46, s.claim(4, 5)) });
+      .tick(26, -1, { ...NONE, signed: asks(25) })
+      .tick(26, 0, { claims: [s.claim(4, 5)], signed: asks(26, s.claim(4, 5)) });
   },
   "S13.2: a key that was never admitted is not replaced": (s) => {
     const block = claimed(s, 4);

@@ -51,6 +51,9 @@ final class Failovers {
         () -> {
           strike(from);
           start(key, to, from);
+          if (dice.percent(25)) {
+            upset(to);
+          }
           later(key, to, from);
         });
   }
@@ -61,10 +64,34 @@ final class Failovers {
     switch (dice.nextInt(4)) {
       case 0 -> freeze(holder, millis);
       case 1 -> nodes.forEach(node -> faults.crash(node, millis));
-      default -> {
-        world.wires.isolateOnly(nodes);
-        faults.later(millis, world.wires::mend);
+      case 2 -> {
+        if (holder.signer instanceof SimulatedSigner signer) {
+          world.note(signer, "signers with no keys");
+          signer.restart(false);
+          faults.later(millis, () -> signer.restart(true));
+        } else {
+          isolate(nodes, millis);
+        }
       }
+      default -> isolate(nodes, millis);
+    }
+  }
+
+  private void isolate(List<Machine> nodes, long millis) {
+    world.wires.isolateOnly(nodes);
+    faults.later(millis, world.wires::mend);
+  }
+
+  /** The standby restarts about when it claims the key. Of a pair, one node misses the takeover. */
+  private void upset(Machine standby) {
+    if (standby.signer instanceof SimulatedSigner signer) {
+      world.note(signer, "takeovers with one node down");
+      faults.crash(dice.oneOf(signer.nodes), world.slots(dice.oneOf(8, 24)));
+    } else {
+      world.note(standby, "standbys that restart");
+      faults.later(
+          dice.between(world.slots(2), world.slots(6)),
+          () -> faults.crash(standby, faults.outageMillis()));
     }
   }
 
@@ -86,7 +113,7 @@ final class Failovers {
         world.note(signer, "failovers to an empty signer");
         signer.stop(true);
         signer.log = new MemoryDisk();
-        signer.mirror = new MemoryDisk();
+        signer.mirror = emptyOrSharedMirror(other);
       }
       signer.isOnStandby = false;
       signer.start();
@@ -110,13 +137,26 @@ final class Failovers {
       world.note(standby, "failovers to an empty machine");
       standby.chain = new ChainDisk(world.genesis);
       standby.log = new MemoryDisk();
-      standby.mirror = new MemoryDisk();
+      standby.mirror = emptyOrSharedMirror(other);
       return;
     }
     world.note(standby, "failovers to a copy");
     world.promises.rolledBack(key);
+    world.termPromises.noteCopied(key);
     standby.chain = other.chain.copy();
     standby.log = (other.signer == null ? other.log : other.signer.log).copy();
-    standby.mirror = (other.signer == null ? other.mirror : other.signer.mirror).copy();
+    standby.mirror = mirrorOf(other).copy();
+  }
+
+  private MemoryDisk emptyOrSharedMirror(Machine other) {
+    if (dice.percent(50)) {
+      return new MemoryDisk();
+    }
+    world.note(other, "shared mirrors");
+    return mirrorOf(other);
+  }
+
+  private static MemoryDisk mirrorOf(Machine holder) {
+    return holder.signer == null ? holder.mirror : holder.signer.mirror;
   }
 }

@@ -15,6 +15,7 @@ final class PairFaults {
     CUT_FROM_ONE,
     CUT_FROM_BOTH,
     RESET,
+    FLAP,
     FAILED_WRITE
   }
 
@@ -58,6 +59,9 @@ final class PairFaults {
     for (SimulatedSigner signer : world.signers) {
       signer.log.failAfter(Long.MAX_VALUE);
       signer.mirror.failAfter(Long.MAX_VALUE);
+      if (signer.lacksKeys) {
+        signer.restart(true);
+      }
       signer.mend();
       signer.setPaused(false);
       signer.start();
@@ -76,6 +80,7 @@ final class PairFaults {
       case CUT_FROM_ONE -> cut(signer, "signers cut from one node", List.of(dice.nextInt(2)));
       case CUT_FROM_BOTH -> cut(signer, "signers cut from both nodes", List.of(0, 1));
       case RESET -> signer.reset(dice.nextInt(2));
+      case FLAP -> flap(signer);
       case FAILED_WRITE -> {
         if (signer.status() != null) {
           (dice.percent(50) ? signer.log : signer.mirror).failAfter(dice.nextInt(4));
@@ -88,6 +93,16 @@ final class PairFaults {
     world.note(signer, what);
     seats.forEach(signer::cut);
     faults.later(faults.spellMillis(), signer::mend);
+  }
+
+  /** Each new connection draws a claim, which the next process must know for its own. */
+  private void flap(SimulatedSigner signer) {
+    world.note(signer, "flapping links to a signer");
+    long endMillis = faults.spellMillis();
+    for (long millis = 0; millis < endMillis; millis += 2 * world.params.gossipMillis()) {
+      faults.later(millis, () -> List.of(0, 1).forEach(signer::reset));
+    }
+    faults.later(endMillis, () -> crash(signer));
   }
 
   private void crash(SimulatedSigner signer) {

@@ -333,7 +333,9 @@ final class PairPromises {
     Wish wish = new Wish.ToVote(ballot, List.of(vote.voter()));
     if (isOld) {
       boolean wasWished = agreed.stream().anyMatch(ids -> ids.contains(wish.id()));
-      Promises.require(wasWished, "only what was wished is in the log", signer, vote);
+      boolean isFromMirror = world.termPromises.hasSingleNodeVoted(vote.voter(), ballot.position());
+      Promises.require(
+          wasWished || isFromMirror, "only what was wished is in the log", signer, vote);
     } else {
       requireTrusted(vote.voter());
       requireAgreed(wish, status);

@@ -76,6 +76,9 @@ final class SimulatedSigner {
   MemoryDisk mirror = new MemoryDisk();
   boolean autoResume = true;
 
+  /** Its next process finds no keys. */
+  boolean lacksKeys;
+
   /** It is not started until a failover or healing. */
   boolean isOnStandby;
 
@@ -141,7 +144,8 @@ final class SimulatedSigner {
       return;
     }
     try {
-      Signer opened = Signer.open(world.genesis.hash(), seeds, log, mirror, autoResume);
+      Signer opened =
+          Signer.open(world.genesis.hash(), lacksKeys ? List.of() : seeds, log, mirror, autoResume);
       boolean failsOver = shape == PairPlan.Shape.FAILOVER;
       SplittableRandom random = new SplittableRandom(world.dice.hash().w0());
       PairSigner rules =
@@ -184,6 +188,13 @@ final class SimulatedSigner {
     log.failAfter(Long.MAX_VALUE);
     mirror.failAfter(Long.MAX_VALUE);
     life = null;
+  }
+
+  /** As when the volume with its keys is not mounted, or is again. */
+  void restart(boolean withKeys) {
+    stop(false);
+    lacksKeys = !withKeys;
+    start();
   }
 
   void setPaused(boolean paused) {

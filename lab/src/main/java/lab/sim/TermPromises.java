@@ -36,6 +36,9 @@ final class TermPromises {
    */
   private record Act(Object process, @Nullable Admission admission) {}
 
+  /** A machine or signer was admitted by that claim, with F at that number. */
+  private record Tenancy(Object holder, Claim term, long finalized) {}
+
   private record KeyOn(SimulatedNode node, Key key) {}
 
   /** A position, a parent or a slot. */
@@ -46,6 +49,12 @@ final class TermPromises {
   private final Set<KeyOn> resumed = new HashSet<>();
   private final Map<Place, List<Act>> acts = new HashMap<>();
   private final Map<Key, Object> lastAdmitted = new HashMap<>();
+  private final Map<Key, Tenancy> greatest = new HashMap<>();
+
+  /** Those that had finalized another holder's admission before their last event. */
+  private final Set<KeyOn> replaced = new HashSet<>();
+
+  private final Set<Key> copied = new HashSet<>();
   private final Set<Key> outOfEarshot = new HashSet<>();
   private long admittedMillis = Long.MIN_VALUE;
 
@@ -59,6 +68,16 @@ final class TermPromises {
 
   boolean hasAdmittedSince(long millis) {
     return admittedMillis >= millis;
+  }
+
+  /** One holder now has a copy of the other's log, and so its term. */
+  void noteCopied(Key key) {
+    copied.add(key);
+  }
+
+  boolean hasSingleNodeVoted(Key key, Position position) {
+    return acts.getOrDefault(new Place(key, position), List.of()).stream()
+        .anyMatch(act -> act.process instanceof SimulatedNode);
   }
 
   /** Listening (S6.2) could not keep this key's twins apart. */
@@ -75,7 +94,20 @@ final class TermPromises {
       if (!state.voting()) {
         resumed.remove(new KeyOn(node, key));
       } else if (state.tenure() != Tenure.ADMITTED) {
-        resumed.add(new KeyOn(node, key));
+        if (resumed.add(new KeyOn(node, key)) && !copied.contains(key)) {
+          Promises.require(
+              !replaced.contains(new KeyOn(node, key)),
+              "a log never resumes on a chain that has replaced it",
+              node.machine,
+              key);
+        }
+      }
+      if (greatest.get(key) instanceof Tenancy last
+          && !last.holder.equals(holderOf(node))
+          && finalizedOn(node) >= last.finalized) {
+        replaced.add(new KeyOn(node, key));
+      } else {
+        replaced.remove(new KeyOn(node, key));
       }
     }
   }
@@ -109,7 +141,11 @@ final class TermPromises {
     admissions.put(own, new Admission(term, resumed.remove(own)));
     admittedMillis = world.agenda.now();
     world.count("admissions");
-    Object holder = node.machine.signer == null ? node.machine : node.machine.signer;
+    Object holder = holderOf(node);
+    greatest.merge(
+        key,
+        new Tenancy(holder, term, finalizedOn(node)),
+        (old, next) -> next.term.isGreaterThan(old.term) ? next : old);
     Object last = lastAdmitted.put(key, holder);
     if (last != null && !last.equals(holder)) {
       world.count(node.equals(process) ? "takeovers by a single node" : "takeovers by a pair");
@@ -181,5 +217,13 @@ final class TermPromises {
         .filter(state -> state.key().equals(key))
         .findAny()
         .orElse(null);
+  }
+
+  private static Object holderOf(SimulatedNode node) {
+    return node.machine.signer == null ? node.machine : node.machine.signer;
+  }
+
+  private static long finalizedOn(SimulatedNode node) {
+    return node.machine.chain.checkpoint().header().number();
   }
 }

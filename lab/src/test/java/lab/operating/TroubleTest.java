@@ -253,6 +253,35 @@ class TroubleTest {
   }
 
   @Test
+  void aSkipGivesUpAFinalizedBlockOnlyIfToldTo() throws Exception {
+    Site.writeGenesis(root);
+    try (Site site = validator("validator", Map.of())) {
+      site.start();
+      site.awaitFinality();
+      site.stop();
+      Folders.delete(site.folder.resolve("data"));
+      site.run("init");
+
+      assertThat(site.refusalOf("history", "skip", "--round", "1000000")).contains("may be final");
+      assertThat(site.refusalOf("history", "skip", "--round", "1000000", "--give-up-above", "1"))
+          .contains("says 1");
+      site.run("history", "skip", "--round", "1000000", "--give-up-above", "0");
+    }
+  }
+
+  @Test
+  void aCommandIsNoStartSoItKeepsALogTrustedWithoutAutoResume() throws Exception {
+    Site.writeGenesis(root);
+    try (Site site = validator("validator", Map.of("validator.auto_resume", false))) {
+      Path file = root.resolve("history.json");
+
+      site.run("history", "export", "--file", file.toString());
+
+      assertThat(file).content().contains("\"trusted\" : true").doesNotContain("false");
+    }
+  }
+
+  @Test
   void aWrongClockAndAKeyInUseElsewhereAreLoggedAndShownByHealth() throws Exception {
     Site.writeGenesis(root);
     Path offset = Files.writeString(root.resolve("offset"), "0");

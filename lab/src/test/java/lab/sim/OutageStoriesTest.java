@@ -35,6 +35,7 @@ class OutageStoriesTest {
         case "flapping failover" -> story.flap(false);
         case "stalled failover" -> story.flap(true);
         case "mistaken failover" -> story.startABackupInAStall();
+        case "shared failover" -> story.restartAReplacedMachineOnASharedMirror();
         case "old folders" -> story.restoreOldFoldersOnOverAThird();
         case "rolling outage" -> story.bringBackTheFirstToFail();
         default -> story.restartOverAThirdAfterALongStall();
@@ -151,6 +152,9 @@ class OutageStoriesTest {
       stop(world.machinesOf(Scenario.Role.SOUND).subList(0, tolerated));
       world.machinesOf(Scenario.Role.SOUND).forEach(peer -> backup.bootNodes.add(peer.address));
       boolean isCopy = world.dice.percent(50);
+      if (isCopy) {
+        world.termPromises.noteCopied(Signer.keyOf(first.seeds.getFirst()));
+      }
       MemoryDisk log = isCopy ? first.log.copy() : new MemoryDisk();
       MemoryDisk mirror = isCopy ? first.mirror.copy() : new MemoryDisk();
       pass(world.dice.oneOf(0, 2, 12));
@@ -166,6 +170,22 @@ class OutageStoriesTest {
       world.wires.mend();
       process.resume();
       world.start(first);
+    }
+
+    /** It restarts in a stall, in which a trusted log would resume. */
+    void restartAReplacedMachineOnASharedMirror() {
+      Machine first = world.machinesOf(Scenario.Role.TWIN).getFirst();
+      Machine standby = world.machines.getLast();
+      stop(List.of(first));
+      start(standby, new MemoryDisk(), first.mirror);
+      pass(24);
+      List<Machine> side =
+          new ArrayList<>(world.machinesOf(Scenario.Role.SOUND).reversed().subList(0, tolerated));
+      side.add(standby);
+      cut(side, members.stream().filter(each -> !side.contains(each)).toList());
+      world.start(first);
+      pass(30);
+      world.wires.mend();
     }
 
     private static boolean hasGivenUp(Machine machine) {
@@ -343,5 +363,10 @@ class OutageStoriesTest {
   @Test
   void resumedKeysDoNotPassAgainInEachSetThatIsWaiting() {
     assertThat(tell("waiting sets")).allMatch(slots -> slots <= 30);
+  }
+
+  @Test
+  void aReplacedMachineThatSharesItsStandbysMirrorStaysSilent() {
+    assertThat(tell("shared failover")).allMatch(slots -> slots <= 10);
   }
 }

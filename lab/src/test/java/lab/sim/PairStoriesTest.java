@@ -32,13 +32,16 @@ class PairStoriesTest {
       Story story =
           new Story(
               number,
-              name.equals("pair on standby"),
+              name.endsWith("pair on standby"),
               name.equals("many keys") ? LODGERS : 0,
               name.equals("cut pair") ? (int) (number % 3) * 4 : 0);
       return switch (name) {
         case "frozen signer" -> story.thawASignerAsItsStandbyIsCutOff();
         case "cut pair" -> story.bringAPairBackAsItsStandbyIsCutOff();
         case "pair on standby" -> story.failOverToAPair();
+        case "half a pair on standby" -> story.restartAPairThatTookOverWithOneNode();
+        case "keyless signer" -> story.giveASignerItsKeyBackInAStall();
+        case "flapping links" -> story.restartASignerWhoseLinksFlappedInAStall();
         case "restarted signer" -> story.restartASigner();
         case "restored signer" -> story.restartAll(true);
         default -> story.restartAll(false);
@@ -151,6 +154,47 @@ class PairStoriesTest {
       return slots;
     }
 
+    long restartAPairThatTookOverWithOneNode() {
+      requireNonNull(single.process).kill();
+      Machine late = signer.nodes.getLast();
+      requireNonNull(late.process).kill();
+      signer.start();
+      slotsUntilTheSignerVotes();
+      pass(10);
+      world.signers.get(1).stop(true);
+      pass(3);
+      signer.stop(true);
+      requireNonNull(signer.nodes.getFirst().process).kill();
+      signer.start();
+      signer.nodes.forEach(world::start);
+      return slotsUntilFinality();
+    }
+
+    long giveASignerItsKeyBackInAStall() {
+      signer.restart(false);
+      letTheSingleNodeTakeOver();
+      world.wires.isolateOnly(List.of(single));
+      pass(4);
+      SimulatedSigner other = world.signers.get(1);
+      other.stop(true);
+      signer.restart(true);
+      pass(20);
+      other.start();
+      return slotsUntilFinality();
+    }
+
+    long restartASignerWhoseLinksFlappedInAStall() {
+      world.signers.subList(1, 3).forEach(each -> each.stop(true));
+      for (int flap = 0; flap < 45; flap++) {
+        List.of(0, 1).forEach(signer::reset);
+        pass(2);
+      }
+      signer.restart(true);
+      pass(3);
+      world.signers.get(1).start();
+      return slotsUntilFinality();
+    }
+
     long restartASigner() {
       signer.stop(true);
       signer.start();
@@ -173,6 +217,10 @@ class PairStoriesTest {
       pass(world.dice.oneOf(0, 1, 10));
       world.signers.forEach(SimulatedSigner::start);
       world.machines.forEach(world::start);
+      return slotsUntilFinality();
+    }
+
+    private long slotsUntilFinality() {
       long slot = world.params.slotAt(world.agenda.now());
       return slotsUntil(() -> world.promises.chain().getLast().slot() > slot);
     }
@@ -249,5 +297,20 @@ class PairStoriesTest {
   @Test
   void soItDoesIfOneSignerWasRestoredWithItsMirror() {
     assertThat(tell("restored signer")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void aPairThatTookOverWithOneNodeKeepsTheKeyWhenItRestarts() {
+    assertThat(tell("half a pair on standby", 4)).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void aSignerThatRanWithoutItsKeyLearnsOfTheStandby() {
+    assertThat(tell("keyless signer", 4)).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void aPairKnowsItsOwnClaimsHoweverOftenItsLinksFlapped() {
+    assertThat(tell("flapping links", 4)).allMatch(slots -> slots <= 10);
   }
 }

@@ -147,11 +147,8 @@ final class Mirror {
    */
   void append(List<SigningHistory.Entry> changed, Supplier<List<SigningHistory.Entry>> all)
       throws IOException {
-    byte[] change = encode(changed);
-    if (!hasWritten || file.isFullFor(change)) {
+    if (!hasWritten || !file.appendIfRoom(encode(changed))) {
       rewrite(all.get());
-    } else {
-      file.append(change);
     }
   }
 

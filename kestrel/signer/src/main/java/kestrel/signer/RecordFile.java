@@ -92,24 +92,26 @@ public final class RecordFile {
 
   /** Makes the change durable. The snapshot, if it is used, must include it. */
   public void append(byte[] change, Supplier<byte[]> snapshot) throws IOException {
-    if (isFullFor(change)) {
+    if (!appendIfRoom(change)) {
       rewrite(snapshot.get());
-    } else {
-      append(change);
     }
   }
 
   /** Makes the change durable, however long the file then is. */
   void append(byte[] change) throws IOException {
-    changeBytes += change.length;
     disk.append(name, frame(change));
     disk.sync(name);
   }
 
-  /** Whether a snapshot should take the place of this change. */
-  boolean isFullFor(byte[] change) {
-    return changeBytes + change.length
-        > Math.max(MAX_CHANGE_BYTES, SNAPSHOTS_OF_CHANGES * snapshotBytes);
+  /** Says whether it did. If not, a snapshot must take the change's place. */
+  boolean appendIfRoom(byte[] change) throws IOException {
+    changeBytes += change.length;
+    boolean hasRoom =
+        changeBytes <= Math.max(MAX_CHANGE_BYTES, SNAPSHOTS_OF_CHANGES * snapshotBytes);
+    if (hasRoom) {
+      append(change);
+    }
+    return hasRoom;
   }
 
   @Override

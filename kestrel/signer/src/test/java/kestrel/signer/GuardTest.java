@@ -169,7 +169,10 @@ class GuardTest {
     if (doubt == Doubt.THE_MIRROR_HAS_A_LATER_VOTE) {
       machine.logDisk = new MemoryDisk();
     }
-    SigningLog theirs = SigningLog.empty(KEY, doubt != Doubt.IT_WAS_UNTRUSTED).after(CAST).withSlots(0, List.of(999L));
+    SigningLog theirs =
+        SigningLog.empty(KEY, doubt != Doubt.IT_WAS_UNTRUSTED)
+            .after(CAST)
+            .withSlots(0, List.of(999L));
 
     try (SlashingProtection logs = machine.openLogs()) {
       logs.importHistory(historyOf(theirs, doubt != Doubt.IT_WAS_NOT_RETIRED));

@@ -1,6 +1,5 @@
 package kestrel.signer;
 
-import kestrel.crypto.KnownBug;
 import static java.util.Objects.requireNonNull;
 import static kestrel.signer.Machine.GENESIS;
 import static kestrel.signer.Machine.KEY;
@@ -12,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
