@@ -76,9 +76,14 @@ export async function makeFolder(path: string): Promise<void> {
 }
 
 /** A crash leaves either the old contents or the new. */
-export async function replaceFile(path: string, contents: Contents, suffix = ".new") {
-  await sync(path + suffix, "w", contents);
-  await renameFile(path + suffix, path);
+export async function replaceFile(path: string, contents: Contents) {
+  await writeDraft(`${path}.new`, contents);
+  await renameFile(`${path}.new`, path);
+}
+
+/** For a file that is to be renamed. Its contents are durable, and its name is not. */
+export function writeDraft(path: string, contents: Contents): Promise<void> {
+  return sync(path, "w", contents);
 }
 
 /** Writes over the start of a file. That takes one sync, and not two, but a crash may tear it. */

@@ -25,6 +25,7 @@ Ordo is the reference node of Tessera.
   history import --config FILE --file F   Take over that history
   history trust --config FILE             Trust the logs. This can cause double signing (S10)
   history skip --config FILE --round N    Give up a round that cannot end. Read S12 first
+    --give-up-above NUMBER                Even if a block above that one, the node's last, may be final
   accepted export --config FILE --file F  Write the transactions that it keeps for clients (R5.2)
   accepted import --config FILE --file F  Keep those that another node wrote
   conform [--plant NAME]                  Answer conformance requests on standard input (C1)
@@ -45,6 +46,7 @@ async function main(): Promise<void> {
       config: { type: "string" },
       file: { type: "string" },
       round: { type: "string" },
+      "give-up-above": { type: "string" },
       seed: { type: "string", default: "1" },
       count: { type: "string", default: "Infinity" },
     },
@@ -78,7 +80,7 @@ async function main(): Promise<void> {
     case "history trust":
       return withLogs(config(), (logs) => trustLogs(config(), logs));
     case "history skip":
-      return skipRounds(config(), required("round"));
+      return skipRounds(config(), required("round"), values["give-up-above"]);
     case "accepted export":
       return moveAccepted(config(), "export", required("file"));
     case "accepted import":

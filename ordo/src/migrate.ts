@@ -55,7 +55,7 @@ export async function migrateMirror(mirrors: Mirrors, log: SigningLog): Promise<
     copy.raiseFloor({ setId: reach.setId, round: reach.round });
     copy.recordSlots([], reach.slot);
   }
-  await mirrors.write(copy.toJSON(), false);
+  await mirrors.write([copy.toJSON()]);
 }
 
 /** Format 2 has a list after these, of the transactions that this one replaced. */

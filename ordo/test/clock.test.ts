@@ -83,24 +83,29 @@ test("a block that only a stalled minority voted for outlives its chain database
   await rest.start().finalizesMore(5);
 });
 
+/** With the clock so far back, a skip's margin is the least, however long the test has taken. */
+const A_DAY_MILLIS = 86_400_000;
+
 test("operators can skip to a later round, and never to an earlier one", async (context) => {
   const node = testnet(context, 1).addTrusted([0]).start();
   await node.finalizesMore();
   const skip = (round: string) => node.command("history", "skip", "--round", round).status;
   assert.equal(skip("1000"), 1, "the node is running");
-  await node.stop();
+  await node.stop("SIGTERM");
+  node.setClock(-A_DAY_MILLIS);
   assert.deepEqual(["1", "1e3", `${2 ** 47}`, "1000", "1000"].map(skip), [1, 1, 1, 0, 1]);
-  assert.ok((await node.start().finalizesMore()).round > 1000);
+  assert.ok((await node.setClock(0).start().finalizesMore()).round > 1000);
 });
 
 test("nor to one that is near a round of their chain or logs, though the saved rounds are lost", async (context) => {
-  const node = testnet(context, 1).addTrusted([0]);
+  const node = testnet(context, 1).addTrusted([0]).setClock(-A_DAY_MILLIS);
   const skip = (round: number) => node.command("history", "skip", "--round", `${round}`);
   const lose = (path: string) => rmSync(join(node.folder, path), { recursive: true });
   const knownRound = () => Number(/round (\d+)/.exec(skip(1001).stderr)?.[1]);
   assert.deepEqual([skip(499).status, skip(2000).status], [1, 0]);
-  await node.start().finalizesMore();
+  await node.setClock(0).start().finalizesMore();
   await node.stop();
+  node.setClock(-A_DAY_MILLIS);
   const [chain, aside] = ["data/chain", "aside"].map((it) => join(node.folder, it));
   renameSync(chain, aside);
   lose("data/signing");
@@ -110,6 +115,20 @@ test("nor to one that is near a round of their chain or logs, though the saved r
   const known = knownRound();
   assert.ok(known >= 2000, "by the justification");
   assert.deepEqual([skip(known + 499).status, skip(known + 500).status], [1, 0]);
+});
+
+test("a skip gives up a lost finalized block only when told to, and needs more room with time", async (context) => {
+  const node = testnet(context, 1).addTrusted([0]).start();
+  await node.finalizesMore();
+  await node.stop();
+  rmSync(join(node.folder, "data/chain"), { recursive: true });
+  const skip = (...more: string[]) => node.command("history", "skip", "--round", "100000", ...more);
+  assert.match(skip().stderr, /above #0 may be final/);
+  assert.match(skip("--give-up-above", "1").stderr, /must be 0/);
+  node.setClock(A_DAY_MILLIS);
+  assert.match(skip("--give-up-above", "0").stderr, /at least 288\d{4} above/);
+  node.setClock(0);
+  assert.equal(skip("--give-up-above", "0").status, 0);
 });
 
 test("a node that never votes keeps the blocks above F through a kill (F11)", async (context) => {
@@ -235,23 +254,27 @@ test("an old log that lacks only a seal learns of that slot", async (context) =>
   const net = testnet(context, 4);
   const node = net.addTrusted([0, 1]);
   const [data, backup] = ["data", "backup"].map((name) => join(node.folder, name));
-  cpSync(data, backup, { recursive: true });
   await node.start().reaches("it answers", () => true);
   const { peer, status } = await dialler(net.genesis)(node);
   // A third member backs its seals, but names no fresh head, so no key resumes and votes.
-  await node.reaches("it has authored a few", ({ head }) => {
+  function back(): void {
     const slot = new Slots(net.genesis.params!).at(Date.now());
     const beat = { ...status, slot, challenge: ZERO_CHALLENGE, standing: TRUSTED };
     const signature = member(2).sign(heartbeatMessage(net.genesis.hash, beat));
     peer.send({ type: "heartbeats", heartbeats: [{ ...beat, key: member(2).key, signature }] });
-    return head.number > 8;
-  });
+  }
+  await node.reaches("it has authored", ({ head }) => (back(), head.number > 1));
+  // A backup that lacked the keys' claims would look like a machine that was replaced.
+  await node.snapshotTo(backup);
+  const backupSlot = new Slots(net.genesis.params!).at(Date.now());
+  const { number } = (await node.reaches("it answers", () => true)).head;
+  await node.reaches("it has authored more", ({ head }) => (back(), head.number > number + 8));
   await node.stop();
   rmSync(data, { recursive: true });
   cpSync(backup, data, { recursive: true });
   await node.start().reaches("it answers", () => true);
   const { logs } = await node.call("tessera_signingHistory");
-  const restored = logs.filter(({ slots }: { slots: number[] }) => slots.length > 0);
+  const restored = logs.filter(({ slots }: { slots: number[] }) => slots.at(-1)! > backupSlot);
   assert.ok(restored.length > 0);
   for (const { trusted, votes } of restored) assert.deepEqual([trusted, votes], [true, []]);
 });

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { chmodSync, mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { chmodSync, mkdirSync, mkdtempSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
@@ -20,6 +20,22 @@ test("a setting that would defeat a protection is refused by name", () => {
   assert.throws(() => read('validator.mirror = "data/mirror"'), /mirror must be outside/);
   assert.throws(() => read("network.max_peers = -1"), /max_peers must be/);
   assert.ok(read('validator = { mirror = "data-mirror", keys = "keys" }\npool.mib = 1'));
+});
+
+test("a link does not hide a mirror inside the data folder, even before either is made", () => {
+  function reading(mirror: string, links: Record<string, string>, made = ".") {
+    const home = mkdtempSync(join(folder, "links-"));
+    mkdirSync(join(home, made), { recursive: true });
+    for (const [name, target] of Object.entries(links)) symlinkSync(target, join(home, name));
+    const file = join(home, "node.toml");
+    writeFileSync(file, `genesis = "genesis.bin"\ndata = "data"\nvalidator.mirror = "${mirror}"`);
+    return () => readConfig(file);
+  }
+  assert.throws(reading("volume/mirror", { data: "volume" }, "volume"), /must be outside/);
+  assert.throws(reading("volume/mirror", { data: "volume" }), /must be outside/);
+  assert.throws(reading("state/ordo/mirror", { state: "data/state" }), /must be outside/);
+  assert.throws(reading("data/out", { "data/out": "../mirror" }, "data"), /must be outside/);
+  assert.doesNotThrow(reading("mirror", { data: "volume/data", mirror: "volume/mirror" }));
 });
 
 test("a full node may name a mirror, and its keepers must be addresses", () => {

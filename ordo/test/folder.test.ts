@@ -106,7 +106,7 @@ test("after a kill, either of the log and its mirror has each key's own last vot
     await run(
       async (logs) => {
         logs.close = () => logs["lock"].close();
-        await logs.save();
+        await logs.setTrust(true);
         for (const [index, log] of logs.own.entries()) {
           log.record(ballot(PREVOTE, 9, index >> 1));
           log.recordSlots([1 + index]);
@@ -129,6 +129,18 @@ test("a torn last write of the mirror costs only an old log its trust", async (c
     if (isOld) restore();
     assert.equal((await run()).trusted, !isOld);
   }
+});
+
+test("damage to the mirror's last vote untrusts a log that is just that vote old", async (context) => {
+  const { run, crash, restore, mirror } = await machine(context);
+  await crash(7, 8);
+  for (const file of bundleIn(mirror)) {
+    if (readFileSync(file).includes('"round":8')) writeFileSync(file, "torn", { flag: "r+" });
+  }
+  restore();
+  assert.equal((await run()).trusted, false);
+  await run((logs) => logs.setTrust(true));
+  assert.deepEqual([(await run()).trusted, bundleIn(mirror)], [true, []]);
 });
 
 test("a mirror whose bundle is lost vouches for nothing, even at the next start", async (context) => {
@@ -212,6 +224,7 @@ test("the mirror and an export keep the term, and each run's greatest claim abov
     log.raiseTerm(claim(5, 4));
   });
   old.restore();
+  await old.run((logs) => logs.setTrust(true));
   await old.run((logs) => logs.exportTo(old.file));
   await heir.change((log) => log.recordClaims([claim(4, 5), claim(6, 6)]));
   const { term, claims, trusted } = await heir.run((logs) => logs.importFrom(old.file));
@@ -291,6 +304,91 @@ test("a second data folder that shares the mirror does not lower it", async (con
   assert.equal((await run()).allows(ballot(PREVOTE, 20)), false);
 });
 
+/** A standby draws a claim, is admitted by it, and votes. */
+async function takeOver(logs: SigningFolder): Promise<void> {
+  const log = logs.log(key);
+  log.recordClaims([claim(9, 1)]);
+  await logs.save();
+  log.raiseTerm(claim(9, 1));
+  await logs.setTrust(true);
+  log.record(ballot(PREVOTE, 20));
+  await logs.save();
+}
+
+test("a replaced folder gets no trust from a shared mirror, and takes none from its standby", async (context) => {
+  const { run, folder, file } = await machine(context);
+  const standby = { folder: `${folder}-standby` };
+  await run(takeOver, standby);
+  const replaced = await run(async (logs) => {
+    logs.log(key).recordClaims([claim(30, 2)]);
+    await logs.save();
+  });
+  await run((logs) => logs.exportTo(file));
+  const { trusted, retired } = await run(undefined, standby);
+  assert.deepEqual([replaced.trusted, trusted, retired], [false, true, false]);
+});
+
+test("nor does a copy that has claimed and voted leave the original trusted", async (context) => {
+  for (const hasVoted of [false, true]) {
+    const { run, change, restore } = await machine(context);
+    await change((log) => {
+      log.recordClaims([claim(9, 1)]);
+      if (hasVoted) log.record(ballot(PREVOTE, 8));
+    });
+    restore();
+    const log = await run();
+    assert.deepEqual([log.trusted, log.knows(claim(9, 1))], [!hasVoted, hasVoted]);
+  }
+});
+
+test("a standby that is never admitted leaves a shared mirror alone", async (context) => {
+  const { run, folder } = await machine(context);
+  const before = (await run()).toJSON();
+  async function draw(logs: SigningFolder): Promise<void> {
+    logs.log(key).recordClaims([claim(9, 1)]);
+    await logs.save();
+  }
+  await run(draw, { folder: `${folder}-standby` });
+  assert.deepEqual((await run()).toJSON(), before);
+});
+
+test("a mirror keeps what another process writes while it is being replaced", async (context) => {
+  const { run, change, restore, mirror } = await machine(context);
+  const file = join(mirror, readdirSync(mirror)[0]);
+  const older = readFileSync(file);
+  await change((log) => log.recordSlots([9]));
+  const newer = readFileSync(file);
+  writeFileSync(file, older);
+  restore();
+  await run(async (logs) => {
+    const writing = logs["mirrors"].write([logs.log(key).toJSON()]);
+    writeFileSync(file, newer);
+    await writing;
+  });
+  assert.equal((await run()).allowsSlot(9), false);
+});
+
+test("a term that does not reach the log does not reach the mirror", async (context) => {
+  const { run, folder } = await machine(context);
+  await run(async (logs) => {
+    logs.close = () => logs["lock"].close();
+    await logs.save();
+    for (const file of bundleIn(folder)) rmSync(file);
+    logs.log(key).raiseTerm(claim(9, 1));
+    await assert.rejects(logs.save(), /cannot write/);
+  });
+  const { trusted, term } = await run();
+  assert.deepEqual([trusted, term], [true, ZERO_CHALLENGE]);
+});
+
+test("an import may be repeated after the key has gone to work", async (context) => {
+  const [old, heir] = [await machine(context), await machine(context)];
+  await old.run((logs) => logs.exportTo(old.file));
+  await heir.run((logs) => logs.importFrom(old.file));
+  const working = (await heir.run(takeOver)).toJSON();
+  assert.deepEqual((await heir.run((logs) => logs.importFrom(old.file))).toJSON(), working);
+});
+
 test("starting an exported log again does not retire its heir on the same machine", async (context) => {
   const { run, folder, file } = await machine(context);
   const heir = { folder: `${folder}-heir` };
@@ -321,6 +419,7 @@ test("an import that is not the latest, or not retired, is untrusted, and a conf
   async function imports(file: string, sign = (_: SigningLog) => {}, isRestored = false) {
     const heir = await machine(context);
     await heir.change(sign);
+    await heir.run((logs) => logs.exportTo(heir.file));
     if (isRestored) heir.restore();
     writeFileSync(heir.file, file);
     return (await heir.run((logs) => logs.importFrom(heir.file))).trusted;

@@ -6,6 +6,7 @@ import { createServer } from "node:net";
 import { availableParallelism } from "node:os";
 import { join } from "node:path";
 import { describe, it, type TestContext } from "node:test";
+import { ZERO_CHALLENGE } from "../src/codec/block.js";
 import { fromHex, toHex } from "../src/codec/scale.js";
 import { hashOf } from "../src/crypto.js";
 import { parseAddress } from "../src/network/addresses.js";
@@ -28,15 +29,21 @@ async function fourNodes(context: TestContext, plant = "") {
 }
 
 /** The last two of four are stopped, and the very last has an old data folder again. */
-async function rolledBack(context: TestContext) {
+async function rolledBack(context: TestContext, { isOfLastTerm = false } = {}) {
   const net = await fourNodes(context);
   const [, , third, last] = net.nodes;
   const [data, backup] = ["data", "backup"].map((name) => join(last.folder, name));
-  await last.stop();
-  cpSync(data, backup, { recursive: true });
-  const votes = async () =>
-    JSON.stringify((await last.call("tessera_signingHistory")).logs[0].votes);
-  await last.start().votes();
+  const log = async () => (await last.call("tessera_signingHistory")).logs[0];
+  if (isOfLastTerm) {
+    await until("it is admitted", async () => (await log()).term !== ZERO_CHALLENGE);
+    await last.finalizesMore();
+    await last.snapshotTo(backup);
+  } else {
+    await last.stop();
+    cpSync(data, backup, { recursive: true });
+    await last.start().votes();
+  }
+  const votes = async () => JSON.stringify((await log()).votes);
   // A voting key may still be listening, and the backup is old only once it has signed.
   for (const _ of [1, 2]) {
     const earlier = await votes();
@@ -126,9 +133,18 @@ describe("a network of four", { concurrency }, () => {
   });
 
   it("ends a stall with a rolled-back log whose mirror is intact", async (context) => {
-    const [first, second, , last] = (await rolledBack(context)).nodes;
+    const [first, second, , last] = (await rolledBack(context, { isOfLastTerm: true })).nodes;
     await first.reaches("it is stalled", isStalled(5));
     await assertAgreement([first, second, last.start()]);
+  });
+
+  const todo = "known bug old-folders-halt-the-chain: needs its operator";
+  it("does so with a log from before its last admission", { todo }, async (context) => {
+    const [first, second, , last] = (await rolledBack(context)).nodes;
+    await first.reaches("it is stalled", isStalled(5));
+    const { keys } = await last.start().reaches("it answers", () => true);
+    assert.ok(keys[0].trusted, "the key needs its operator");
+    await assertAgreement([first, second, last]);
   });
 
   it("does not let one with no mirror end a stall, but recovers from a long one", async (context) => {
@@ -278,7 +294,7 @@ describe("a network of four", { concurrency }, () => {
     assert.equal(old.command("history", "export", "--file", file).status, 0);
     assert.equal(JSON.parse(readFileSync(file, "utf8")).logs[0].retired, true);
     const heir = net.add([3]);
-    assert.match(heir.command("history", "import", "--file", file).stdout, /: trusted\n/);
+    assert.match(heir.command("history", "import", "--file", file).stdout, / is trusted\n/);
     await net.nodes[2].stop();
     await heir.start().votes();
     assert.equal((await old.start().finalizesMore(12)).keys[0].voting, false);

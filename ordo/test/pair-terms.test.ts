@@ -6,17 +6,10 @@ import { test, type TestContext } from "node:test";
 import type { Challenge } from "../src/codec/block.js";
 import { toHex } from "../src/codec/scale.js";
 import { PREVOTE } from "../src/codec/votes.js";
-import { Counting } from "../src/consensus/counting.js";
-import { Slots } from "../src/consensus/slots.js";
-import { TreeBlock } from "../src/consensus/tree.js";
 import { withFeatures } from "../src/network/features.js";
-import { PairClaimant } from "../src/pairing/claimant.js";
 import type { SignerMessage } from "../src/pairing/messages.js";
-import { baseOf, runOf, termAbove } from "../src/signing/claim.js";
-import { SigningLog } from "../src/signing/log.js";
-import { Signer } from "../src/signing/signer.js";
-import { hasKeys, start, waitFor } from "./fake-signer.js";
-import { FULL_PRESET } from "./program.js";
+import { baseOf, runOf } from "../src/signing/claim.js";
+import { hasKeys, newRun, own, start, waitFor } from "./fake-signer.js";
 import { dialler } from "./stranger.js";
 import { until } from "./testnet.js";
 
@@ -166,25 +159,18 @@ test("a key that was never voting withdraws in a stall, and beats with what the 
   await signer.hears("sign", ({ message }) => toHex(message).includes(withdrawal.slice(2)));
 });
 
-test("a claim in the backlog overtakes a key, but only one in a move makes it replaced", () => {
-  function outcome(isBacklog: boolean) {
-    const [key, claim, mark] = ["0x01", termAbove(1), { setId: 0, round: 1 }];
-    const signer = new Signer(undefined, new SigningLog(key));
-    signer.admit();
-    const claimant = new PairClaimant(
-      { tree: {} } as never,
-      signer,
-      { send() {} } as never,
-      () => {},
-    );
-    const block = new TreeBlock({ number: 2, echo: [claim] } as never);
-    block.parent = new TreeBlock({ number: 1 } as never);
-    const counting = new Counting(new Slots(FULL_PRESET), () => [{ key, claim }], block.parent);
-    if (isBacklog) counting.noteBacklog([block.header], mark);
-    else counting.noteMove(block, mark);
-    for (const move of counting.takeMoves()) claimant.takeMove(move);
-    return { admitted: signer.admitted, replaced: claimant["isReplaced"] };
-  }
-  assert.deepEqual(outcome(true), { admitted: false, replaced: false });
-  assert.deepEqual(outcome(false), { admitted: false, replaced: true });
-});
+for (const trigger of ["the node has restarted", "the signer has run without its key"]) {
+  test(`the signer is told of a final claim after ${trigger}`, async (context) => {
+    const { signer, node, others, claimElsewhere } = await offered(context);
+    await signer.hears("admitted");
+    Object.assign(signer, { keys: [], run: newRun() }).link.close("to lose its key");
+    await node.reaches("it has no key", ({ keys }) => keys.length === 0);
+    const claim = await claimElsewhere();
+    await node.finalizesMore(6);
+    await others.stop();
+    if (trigger === "the node has restarted") await node.stop().then(() => node.start());
+    Object.assign(signer, { keys: [own.key], run: newRun(), heard: [] }).link.close("to find it");
+    assert.equal((await signer.hears("overtaken")).claim, claim);
+    assert.ok(!signer.heard.some(isSigning));
+  });
+}

@@ -3,7 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { sealHeader, ZERO_CHALLENGE, ZERO_HASH, type Challenge } from "../src/codec/block.js";
-import { heartbeatMessage, PRECOMMIT, PREVOTE, VOTING, voteMessage } from "../src/codec/votes.js";
+import { heartbeatMessage, PRECOMMIT, PREVOTE, voteMessage } from "../src/codec/votes.js";
+import { TRUSTED, UNTRUSTED, VOTING, type Vote } from "../src/codec/votes.js";
 import { Consensus, emptyChain } from "../src/consensus/consensus.js";
 import { fire } from "../src/consensus/rules.js";
 import type { SignerLine } from "../src/pairing/line.js";
@@ -29,6 +30,7 @@ function started(signer: Signer) {
   signer.log.trusted = true;
   const node = new Consensus(genesis, emptyChain(genesis), [signer], start);
   const settle = () => [...fire(node)].map(({ type }) => type);
+  const headers = new Map([[genesis.hash, genesis]]);
   function add(...echo: Challenge[]) {
     const parent = node.tree.head.header;
     const place = { parentHash: parent.hash, number: parent.number + 1, slot: parent.slot + 1 };
@@ -36,6 +38,7 @@ function started(signer: Signer) {
       { ...genesis, ...place, echo: echo.sort(), announcement: null },
       voter,
     );
+    headers.set(header.hash, header);
     node.tree.add(header, "valid");
     settle();
     return node.tree.head;
@@ -49,7 +52,7 @@ function started(signer: Signer) {
     return settle();
   }
   if (signer.pair) settle();
-  return { node, signer, settle, add, finalize };
+  return { node, signer, settle, add, finalize, headers };
 }
 
 /** A pair's node that has drawn its claim at genesis. */
@@ -57,7 +60,8 @@ function paired() {
   const story = started(new Signer(undefined, new ToldLog(key)));
   const { node, settle } = story;
   const sent: SignerMessage[] = [];
-  const terms = new Terms(node, { send: (it) => void sent.push(it) } as SignerLine);
+  const line = { send: (it) => void sent.push(it) } as SignerLine;
+  const terms = new Terms(node, line, (hash) => story.headers.get(hash)!);
   const all = <T extends SignerMessage["type"]>(type: T) =>
     sent.filter((it) => it.type === type) as unknown as SignerMessage<T>[];
   function tell(odd: { term?: Challenge; claims?: Challenge[]; covered?: Challenge } = {}) {
@@ -71,8 +75,29 @@ function paired() {
     settle();
   }
   const claim = secret.claim(0, RUN);
-  terms.start(OFFERING_RUN, true);
-  tell();
+  /** Up to the first Terms. */
+  function connect({ trusted = [key], voted = 0, term = ZERO_CHALLENGE } = {}): void {
+    terms.start(OFFERING_RUN);
+    terms.takeTrusted(trusted);
+    terms.noteVoted({ key, targetNumber: voted } as Vote);
+    tell({ term });
+  }
+  function passSlot(): void {
+    const { clock, slots } = node;
+    clock.advance(clock.wall + slots.millis, clock.timer + slots.millis);
+    terms.review();
+  }
+  /** With no connection, a block for each list of values. */
+  function finalizeAway(...echoes: Challenge[][]): void {
+    terms.end();
+    sent.length = 0;
+    for (const echo of echoes) {
+      passSlot();
+      story.add(...echo);
+      story.finalize();
+    }
+  }
+  connect();
   terms.takeDrawn({ type: "drawn", key, value: claim, withdraw: false });
   function admit(): void {
     story.add(claim);
@@ -80,7 +105,7 @@ function paired() {
     story.finalize();
     assert.ok(story.signer.admitted);
   }
-  return { ...story, terms, all, tell, answer, claim, admit };
+  return { ...story, terms, all, tell, answer, claim, admit, connect, passSlot, finalizeAway };
 }
 
 test("a log that a final claim untrusts is saved before F is", () => {
@@ -158,4 +183,54 @@ test("a value that may withdraw a fence is shown to the signer once, and Terms l
   assert.equal(terms.objection(block, [key]), "better");
   tell({ claims: [foreign] });
   assert.equal(terms.objection(block, [key]), undefined);
+});
+
+test("each start reads the backlog, whose claim overtakes a key but does not make it replaced", () => {
+  const { node, signer, all, answer, admit, connect, finalizeAway } = paired();
+  admit();
+  const foreign = secret.claim(1, OTHER_RUN);
+  for (const echoes of [[[foreign], []], []]) {
+    finalizeAway(...echoes);
+    connect();
+    assert.ok(node.isReading());
+    answer(0);
+    assert.deepEqual(all("overtaken"), [{ type: "overtaken", key, claim: foreign }]);
+    assert.ok(signer.claimant!.isFenced(node.tree.finalized) && !signer.claimant!["isReplaced"]);
+  }
+});
+
+test("a backlog ends at the term's base, or 64 below the last vote", () => {
+  const { all, connect, finalizeAway } = paired();
+  const claims = [0, 1, 2].map((base) => secret.claim(base, OTHER_RUN));
+  finalizeAway(...claims.map((claim) => [claim]));
+  const read = [{ voted: 64 }, { voted: 65 }, { voted: 65, term: termAbove(3) }].map((log) => {
+    finalizeAway();
+    connect(log);
+    return all("read").flatMap(({ values }) => values.toReversed());
+  });
+  assert.deepEqual(read, [claims, claims.slice(1), claims.slice(2)]);
+});
+
+test("an untrusted log has no backlog, until Keys trusts it", () => {
+  const { terms, all, connect, finalizeAway } = paired();
+  finalizeAway([secret.claim(0, OTHER_RUN)]);
+  connect({ trusted: [] });
+  assert.equal(all("read").length, 0);
+  terms.takeTrusted([key]);
+  assert.equal(all("read").length, 1);
+});
+
+test("a long backlog is read to its end with pauses, and only its key waits for that", () => {
+  const { node, signer, terms, all, connect, passSlot, finalizeAway } = paired();
+  const runs = Array.from({ length: 1500 }, (_, index) => `0x${`${index}`.padStart(12, "0")}`);
+  finalizeAway(...[0, 1, 2].map((base) => runs.map((run) => secret.claim(base, run))));
+  connect();
+  const states = [1, 2, 3].map((count) => {
+    terms.takeCounted({ type: "counted", id: all("read").at(-1)!.id, counted: [] });
+    terms.review();
+    assert.equal(all("read").flatMap(({ values }) => values).length, count * runs.length);
+    passSlot();
+    return [node.isReading(), signer.standingAt(node)];
+  });
+  assert.deepEqual(states.flat(), [false, UNTRUSTED, false, UNTRUSTED, false, TRUSTED]);
 });

@@ -3,12 +3,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
-import { heartbeatMessage, VOTING } from "../src/codec/votes.js";
+import { heartbeatMessage, KINDS, VOTING, type Vote } from "../src/codec/votes.js";
+import { PASSED_PRECOMMIT, PASSED_PREVOTE, PRECOMMIT, PREVOTE } from "../src/codec/votes.js";
 import { Consensus, emptyChain } from "../src/consensus/consensus.js";
 import { fire } from "../src/consensus/rules.js";
 import { ValidatorSet } from "../src/consensus/set.js";
 import { SigningLog } from "../src/signing/log.js";
 import { Signer } from "../src/signing/signer.js";
+import { signOfFinality, type Kept } from "../src/signing/skip.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { member } from "./testnet.js";
 
@@ -39,4 +41,47 @@ test("a key votes in a skipped round only once t members give that position", ()
     [votesAfter(1, 1000), votesAfter(2, 1000), votesAfter(3, 7), votesAfter(3, 1000)],
     [false, false, false, true],
   );
+});
+
+const chain = emptyChain(genesis);
+const position = { setId: chain.set.id, round: 9 };
+
+/** One vote of each of the first members, for blocks of those numbers. */
+function votesFor(kind: number, round: number, ...numbers: number[]): Vote[] {
+  const alike = { ...position, round, kind, targetHash: ZERO_HASH, signature: Buffer.alloc(64) };
+  return numbers.map((targetNumber, index) => ({ ...alike, targetNumber, key: keys[index] }));
+}
+
+function isRefused(votes: Vote[], log: Partial<SigningLog> = {}, odd: Partial<Kept> = {}): boolean {
+  const logs = [Object.assign(new SigningLog(keys[0]), { trusted: true }, log)];
+  const saved = { number: 0, position, votes };
+  return !!signOfFinality({ chain, hasDiverged: false, saved, logs, ...odd });
+}
+
+test("a skip is refused if the node knows of a finalized block above F", () => {
+  const records = [{}, { hasDiverged: true }, { saved: { number: 1, position, votes: [] } }];
+  assert.deepEqual(
+    records.map((it) => isRefused([], {}, it)),
+    [false, true, true],
+  );
+});
+
+test("or a key has precommitted or passed above F", () => {
+  const refused = (number: number) =>
+    KINDS.filter((kind) => isRefused([], { votes: votesFor(kind, 9, number) }));
+  assert.deepEqual([refused(0), refused(1)], [[], [PRECOMMIT, PASSED_PREVOTE, PASSED_PRECOMMIT]]);
+});
+
+test("or the last round may have decided a block", () => {
+  assert.equal(isRefused(votesFor(PRECOMMIT, 8, 0, 0, 1, 1)), true);
+  assert.equal(isRefused(votesFor(PREVOTE, 8, 0, 0, 0)), true);
+  assert.equal(isRefused(votesFor(PASSED_PRECOMMIT, 8, 0, 0, 0, 1)), false);
+});
+
+test("or a quorum has prevoted, and no trusted log shows what the keys precommitted", () => {
+  const prevotes = votesFor(PREVOTE, 9, 1, 1, 1);
+  assert.equal(isRefused(prevotes), false);
+  assert.equal(isRefused(prevotes, { trusted: false }), true);
+  assert.equal(isRefused(prevotes, {}, { logs: [] }), true);
+  assert.equal(isRefused(prevotes.slice(1), { trusted: false }), false);
 });

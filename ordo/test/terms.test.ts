@@ -157,6 +157,9 @@ test("with auto_resume off, a start untrusts a log, and a command does not", asy
   const node = testnet(context, 2).add([0], {}, {}, settings);
   node.command("history", "trust");
   const file = join(node.folder, "history.json");
-  assert.match(node.command("history", "export", "--file", file).stdout, /: trusted, retired/);
+  assert.match(
+    node.command("history", "export", "--file", file).stdout,
+    / is trusted, and retired/,
+  );
   assert.equal((await node.start().reaches("it answers", () => true)).keys[0].trusted, false);
 });

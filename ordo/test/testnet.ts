@@ -93,6 +93,18 @@ export class TestNode {
     return this.child?.exitCode ?? null;
   }
 
+  /** Copies the data folder as a snapshot would, with no restart, and so with no new claim. */
+  async snapshotTo(backup: string): Promise<void> {
+    this.child!.kill("SIGSTOP");
+    // A call that was under way may still remove a file.
+    await until("it is copied", () => {
+      fs.rmSync(backup, { recursive: true, force: true });
+      fs.cpSync(join(this.folder, "data"), backup, { recursive: true });
+      return true;
+    });
+    this.child!.kill("SIGCONT");
+  }
+
   setClock(offsetMillis: number): this {
     fs.writeFileSync(join(this.folder, "clock"), `${offsetMillis}\n`);
     return this;

@@ -77,6 +77,11 @@ export class ChainStore {
     return this.headers.obtain(hash, () => this.partOf(hash, Header, "header"));
   }
 
+  /** For a block that is known to be finalized. It leaves the cache to newer ones. */
+  finalHeader(hash: Hash): Header {
+    return this.require(Header, `header/${hash}`);
+  }
+
   body(hash: Hash): Body | undefined {
     return this.bodies.obtain(hash, () => this.partOf(hash, Body, "body"));
   }

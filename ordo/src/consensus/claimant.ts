@@ -73,6 +73,11 @@ export abstract class Claimant {
     return this.signer.log.term;
   }
 
+  /** As S5, S7 and S13.2 take it. */
+  get trustsLog(): boolean {
+    return this.signer.log.trusted;
+  }
+
   /** What it wants echoed: its claim, or else its withdrawal (S7.1, N12.1). */
   get value(): Challenge | undefined {
     const { slots, tree } = this.node;
@@ -94,7 +99,7 @@ export abstract class Claimant {
     return this.countedBy(block).filter((claim) => this.isForeign(claim));
   }
 
-  private countedBy(block: TreeBlock): Challenge[] {
+  protected countedBy(block: TreeBlock): Challenge[] {
     const counted = this.node.counting!.ofChain(block)!;
     if (!this.ownByChain.has(counted)) this.ownByChain.set(counted, this.ownAmong(counted));
     return this.ownByChain.get(counted)!;
@@ -141,19 +146,22 @@ export abstract class Claimant {
   }
 
   /** S15's first case, and S14's claim anchor. */
-  takeMove({ mark, counted, isBacklog }: Move): void {
-    const { signer } = this;
-    const { log } = signer;
+  takeMove({ mark, counted }: Move): void {
     const claims = this.ownAmong(counted);
     if (this.claim && claims.includes(this.claim)) this.anchor ??= mark;
+    if (this.giveWayTo(claims)) this.isReplaced = this.signer.wasAdmitted;
+  }
+
+  /** Returns whether one of these final claims has overtaken the key. */
+  protected giveWayTo(claims: Challenge[]): boolean {
+    const { log } = this.signer;
     const unknown = claims.filter(
       (it) => this.isForeign(it) && log.exceedsTerm(it) && !log.knows(it),
     );
-    if (unknown.length === 0) return;
-    // G13.1: a key that learns of it only at a start is like one that has restarted.
-    if (!isBacklog) this.isReplaced = signer.wasAdmitted;
+    if (unknown.length === 0) return false;
     this.noteOvertaken(unknown.sort(compareClaims).at(-1)!);
-    signer.doubt();
+    this.signer.doubt();
+    return true;
   }
 
   /** The first that applies, in S16's order. */
@@ -251,21 +259,20 @@ export abstract class Claimant {
   /** These waits let a second process hear that the key is at work, and leave it there. */
   private hasWaitedToDraw(): boolean {
     const { clock, heardAtTimer = Infinity, set, slots, tree } = this.node;
-    const { key, log, voting } = this.signer;
-    if (log.trusted && !this.isFenced(tree.head) && !this.signer.yields(clock)) {
+    const { key, voting } = this.signer;
+    if (this.trustsLog && !this.isFenced(tree.head) && !this.signer.yields(clock)) {
       return voting || !set.has(key) || clock.timer >= heardAtTimer + 2 * slots.T;
     }
     const quietUnits = (clock.timer - this.quiet.sinceTimer) / slots.U;
     if (this.quiet.moves < QUIET_MOVES || quietUnits < QUIET_UNITS) return false;
-    return !this.isReplaced || (set.has(key) && quietUnits >= ABSENCE_UNITS);
+    return !this.isReplaced || quietUnits >= ABSENCE_UNITS;
   }
 
   /** S5 */
   private waiting(): Step | undefined {
     const { node } = this;
-    const { log, voting } = this.signer;
-    if (this.waitUntilTimer !== undefined || !log.trusted) return undefined;
-    if (!voting && countBackers(node, this.signer) < node.set.t) return undefined;
+    if (this.waitUntilTimer !== undefined || !this.trustsLog) return undefined;
+    if (!this.signer.voting && countBackers(node, this.signer) < node.set.t) return undefined;
     return () => (this.waitUntilTimer = this.endOfWait());
   }
 

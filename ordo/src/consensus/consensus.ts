@@ -104,7 +104,6 @@ export class Consensus {
   counting?: Counting;
   /** G13.1 */
   isReading = () => false;
-  noteUnread = (_finalized: TreeBlock) => {};
   /** G8 */
   isRejoinedDue = () => false;
   /** It is on a real network, and is no script. */
@@ -347,8 +346,7 @@ export class Consensus {
   /** S15: F is about to move to that block. It may be told so twice. */
   noteEndBy(block: TreeBlock): void {
     const mark = { setId: this.set.id, round: this.tree.marks.get(block)!.round };
-    if (!this.counting) return this.noteUnread(block);
-    this.counting.noteMove(block, mark);
+    this.counting?.noteMove(block, mark);
     this.readMoves();
   }
 

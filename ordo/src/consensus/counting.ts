@@ -18,7 +18,6 @@ export type Reader = (header: Header, candidates: Challenge[]) => Counted[] | un
 export interface Move {
   readonly mark: Position;
   readonly counted: Counted[];
-  readonly isBacklog: boolean;
 }
 
 /** Whether a block of that number would count the claim. */
@@ -32,7 +31,7 @@ export function candidatesOf(slots: Slots, { echo, number }: Header): Challenge[
 }
 
 /** Those that a move of F to this block finalizes. */
-export function headersUpTo(block: TreeBlock): Header[] {
+function headersUpTo(block: TreeBlock): Header[] {
   return [...block.chain()].slice(0, -1).map(({ header }) => header);
 }
 
@@ -46,7 +45,7 @@ export class Counting {
   /** What F's chain counts, up to the last move that has been read. */
   private final: Counted[] = [];
   /** Oldest first. They keep their headers, since F forgets its ancestors. */
-  private readonly unread: ({ block: TreeBlock; headers: Header[] } & Omit<Move, "counted">)[] = [];
+  private readonly unread: { block: TreeBlock; headers: Header[]; mark: Position }[] = [];
 
   /** It reads only the blocks above `finalized`. */
   constructor(
@@ -75,36 +74,22 @@ export class Counting {
   noteMove(block: TreeBlock, mark: Position): void {
     if (block === this.finalized) return;
     this.finalized = block;
-    this.ask(headersUpTo(block), mark);
-  }
-
-  /** G13.1: before anything else. F is unread until these are. */
-  noteBacklog(headers: Header[], mark: Position): void {
-    if (headers.length === 0) return;
-    this.byChain.delete(this.finalized);
-    this.ask(headers, mark, true);
-  }
-
-  get unreadHeaders(): Header[] {
-    return this.unread.flatMap(({ headers }) => headers);
-  }
-
-  private ask(headers: Header[], mark: Position, isBacklog = false): void {
+    const headers = headersUpTo(block);
     for (const header of headers) this.ofBlock(header);
-    this.unread.push({ block: this.finalized, headers, mark, isBacklog });
+    this.unread.push({ block, headers, mark });
   }
 
   /** The moves that have now been read, in their order. */
   *takeMoves(): Generator<Move> {
     while (this.unread.length > 0) {
-      const [{ block, headers, ...move }] = this.unread;
+      const [{ block, headers, mark }] = this.unread;
       const answers = headers.map((header) => this.ofBlock(header));
       if (!answers.every((answer) => !!answer)) return;
       this.unread.shift();
       const counted = answers.flat();
       this.final = withNew(this.final, counted);
       this.byChain.set(block, this.final);
-      yield { ...move, counted };
+      yield { mark, counted };
     }
   }
 

@@ -1,12 +1,17 @@
 /** S13.3: a chain may have grown while no process read it for a log. */
 
-import type { Hash, Header } from "../codec/block.js";
+import type { Challenge, Hash, Header } from "../codec/block.js";
 import { baseOf, ClaimSecret } from "../signing/claim.js";
 import type { Signer } from "../signing/signer.js";
 import { candidatesOf } from "./counting.js";
 import type { View } from "./view.js";
 
 const BELOW_VOTED = 64;
+
+/** The blocks above this number may count a claim that no process has read for a log. */
+export function readUpTo(term: Challenge, voted: number): number {
+  return Math.max(baseOf(term), voted - BELOW_VOTED);
+}
 
 /** Why the key's log can no longer be trusted, if so. */
 export function reasonToDistrust(
@@ -16,7 +21,7 @@ export function reasonToDistrust(
 ): string | undefined {
   const secret = new ClaimSecret(pair!, genesis.hash);
   const voted = Math.max(0, ...log.votes.map(({ targetNumber }) => targetNumber));
-  const lowest = Math.max(baseOf(log.term), voted - BELOW_VOTED);
+  const lowest = readUpTo(log.term, voted);
   for (let { hash, number } = tree.finalized.header; number > lowest; number--) {
     const header = headerOf(hash);
     if (!header) return number > voted ? `block ${number} is not here to be read` : undefined;

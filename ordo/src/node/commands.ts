@@ -8,7 +8,8 @@ import { readGenesis } from "../chain/genesis.js";
 import { ChainStore } from "../chain/store.js";
 import { describeSubstitute } from "../chain/substitutes.js";
 import type { Hash, Header } from "../codec/block.js";
-import { toSave, type SavedChain } from "../consensus/consensus.js";
+import { toSave } from "../consensus/consensus.js";
+import { Slots } from "../consensus/slots.js";
 import { hashOf } from "../crypto.js";
 import { makeFolder } from "../disk.js";
 import { migrateAccepted } from "../migrate.js";
@@ -23,13 +24,12 @@ import { termAbove } from "../signing/claim.js";
 import { SigningFolder } from "../signing/folder.js";
 import { endLaunch, launchIfStated } from "../signing/launch.js";
 import { RoundsStore } from "../signing/rounds.js";
+import { knownRound, marginAt, signOfFinality } from "../signing/skip.js";
 import type { Config } from "./config.js";
 import { Records } from "./records.js";
 import { Node } from "./node.js";
+import { Time } from "./time.js";
 import { describe, report } from "../report.js";
-
-/** S12: keys may have voted in later rounds than this node knows of. */
-const SKIP_MARGIN_ROUNDS = 500;
 
 /** Changes with Ordo, its plant, its substitutes or Node, since any of them might change a verdict. */
 function runningCode({ plant, substitutes }: Config): Hash {
@@ -130,7 +130,7 @@ export async function withLogs(config: Config, action: (logs: SigningFolder) => 
   const signing = await openSigning(config, readGenesis(config.genesis));
   await action(signing);
   for (const { key, trusted, retired } of signing.own) {
-    report(`${key}: ${trusted ? "trusted" : "untrusted"}${retired ? ", retired" : ""}`);
+    report(`${key} is ${trusted ? "trusted" : "not trusted"}${retired ? ", and retired" : ""}`);
   }
   await signing.close();
 }
@@ -158,30 +158,38 @@ export async function moveAccepted(config: Config, verb: "export" | "import", fi
   report(`${verb}ed ${count} accepted transactions`);
 }
 
-/** S12: a node that has lost its saved rounds is in round 1, whatever it has voted in. */
-async function knownRound(config: Config, genesis: Header, chain: SavedChain): Promise<number> {
-  const signing = config.pairs.length > 0 ? await openSigning(config, genesis) : undefined;
-  await signing?.close();
-  const logged = (signing?.own ?? []).flatMap(({ floor, votes }) => [floor, ...votes]);
-  const rounds = logged.filter(({ setId }) => setId === chain.set.id).map(({ round }) => round);
-  const justification = chain.finalized.announcement ? undefined : chain.justifications.at(-1);
-  return Math.max(justification?.round ?? 0, ...rounds);
-}
-
 /** S12 */
-export async function skipRounds(config: Config, text: string): Promise<void> {
+export async function skipRounds(config: Config, text: string, giveUpAbove?: string) {
   const round = /^[1-9]\d*$/.test(text) ? Number(text) : Infinity;
   if (round >= 2 ** 47) throw new Error("--round must be a whole number from 1 to below 2^47");
   const store = await openStore(config);
   const rounds = await openRounds(config, store);
   if (!rounds) throw new Error("the configuration has no validator keys");
-  const chain = new Records(store).load();
-  const { set } = chain;
-  const known = await knownRound(config, store.genesis, chain);
-  if (round < known + SKIP_MARGIN_ROUNDS) {
+  const signing = config.pairs.length > 0 ? await openSigning(config, store.genesis) : undefined;
+  await signing?.close();
+  const records = new Records(store);
+  const chain = records.load();
+  const { finalized, set } = chain;
+  const hasDiverged = !!records.divergence;
+  const kept = { chain, hasDiverged, saved: rounds.loaded, logs: signing?.own ?? [] };
+  const known = knownRound(kept);
+  const margin = marginAt(new Time(config).wall, new Slots(store.params), kept);
+  if (round < known + margin) {
     throw new Error(
-      `the chain or the logs show round ${known}: agree on one that is at least ` +
-        `${SKIP_MARGIN_ROUNDS} above the highest that any node names`,
+      `the chain or the logs show round ${known}: agree on one that is at least ${margin} ` +
+        `above the highest that any node names. That margin grows with time, so leave room`,
+    );
+  }
+  if (giveUpAbove !== undefined && giveUpAbove !== `${finalized.number}`) {
+    throw new Error(
+      `--give-up-above must be ${finalized.number}, this node's last finalized block`,
+    );
+  }
+  const sign = giveUpAbove === undefined && signOfFinality(kept);
+  if (sign) {
+    throw new Error(
+      `a block above #${finalized.number} may be final, since ${sign}. Start the node, so that it ` +
+        `fetches that block. Only if nobody has it, add --give-up-above ${finalized.number}`,
     );
   }
   await rounds.skipTo({ setId: set.id, round }, toSave(chain));

@@ -1,8 +1,8 @@
 /** The file that docs/configuration.md describes. Settings that Ordo does not use are ignored. */
 
-import { existsSync, readFileSync, statSync } from "node:fs";
+import { existsSync, lstatSync, readFileSync, readlinkSync, realpathSync, statSync } from "node:fs";
 import { homedir } from "node:os";
-import { dirname, resolve, sep } from "node:path";
+import { basename, dirname, join, resolve, sep } from "node:path";
 import { parse, TomlError } from "smol-toml";
 import { fromHex } from "../codec/scale.js";
 import { parseCheckpoint } from "../consensus/expiry.js";
@@ -32,6 +32,21 @@ function readToml(file: string): Record<string, any> {
     // The parser quotes the line, which is a secret if this is the seed file by mistake.
     throw error instanceof TomlError ? new Error(`${file}: line ${error.line} is not TOML`) : error;
   }
+}
+
+/** Where a path leads, even if its end has yet to be made. It is absolute. */
+function followLinks(path: string): string {
+  // This throws if the links form a loop.
+  if (statSync(path, { throwIfNoEntry: false })) return realpathSync(path);
+  const folder = followLinks(dirname(path));
+  const end = join(folder, basename(path));
+  const isLink = lstatSync(end, { throwIfNoEntry: false })?.isSymbolicLink();
+  return isLink ? followLinks(resolve(folder, readlinkSync(end))) : end;
+}
+
+/** By its name, or by where it leads. A link that is inside goes with the folder too. */
+function isInside(path: string, folder: string): boolean {
+  return [String, followLinks].some((form) => (form(path) + sep).startsWith(form(folder) + sep));
 }
 
 export function readConfig(file: string) {
@@ -94,7 +109,7 @@ export function readConfig(file: string) {
   const hasKeys = !isFull && !hasSigner;
   const data = path("data");
   const mirror = path("validator.mirror", "~/.local/state/ordo/mirror");
-  if (hasKeys && (mirror + sep).startsWith(data + sep)) {
+  if (isInside(mirror, data)) {
     throw new Error(`${file}: validator.mirror must be outside data, or it is restored with it`);
   }
   const [pinned, bootNodes] = [pins(), setting<string[]>("network.boot_nodes", [])];

@@ -3,6 +3,7 @@
 import { ZERO_CHALLENGE, type Challenge } from "../codec/block.js";
 import { Claimant, type Step } from "../consensus/claimant.js";
 import type { Consensus } from "../consensus/consensus.js";
+import type { TreeBlock } from "../consensus/tree.js";
 import { Recent } from "../recent.js";
 import { baseOf, compareClaims, runOf } from "../signing/claim.js";
 import type { Signer } from "../signing/signer.js";
@@ -16,8 +17,12 @@ export class PairClaimant extends Claimant {
   private covered = ZERO_CHALLENGE;
   /** The claim that last admitted the key, since the start. */
   private admittedBy?: Challenge;
-  /** Until the key is admitted or takes it back, each connection is told of it. */
+  /** For taking it back. */
   private overtakenBy?: Challenge;
+  /** Its backlog has not been read to the end. */
+  isUnchecked = false;
+  /** What its backlog counts, and so every chain. */
+  private backlog: Challenge[] = [];
   private greatestBase = -1;
   private unanswered?: { base: number; withdraw: boolean };
   private checked = new Recent<true>(REMEMBERED_WITHDRAWALS);
@@ -38,17 +43,29 @@ export class PairClaimant extends Claimant {
     this.admittedBy = this.withdrawal = undefined;
     this.greatestBase = this.withdrawnBase = -1;
     this.checked = new Recent(REMEMBERED_WITHDRAWALS);
+    this.isUnchecked = false;
+    this.backlog = [];
   }
 
-  tellOvertaken(): void {
-    const { overtakenBy: claim, signer } = this;
-    if (claim) this.line.send({ type: "overtaken", key: signer.key, claim });
+  /** A key that learns of a standby only so is like one that has restarted, and is not replaced. */
+  takeBacklog(claims: Challenge[]): void {
+    this.backlog = [...new Set([...this.backlog, ...claims])];
+    this.giveWayTo(claims);
+  }
+
+  protected override countedBy(block: TreeBlock): Challenge[] {
+    return super.countedBy(block).concat(this.backlog);
+  }
+
+  override get trustsLog(): boolean {
+    return super.trustsLog && !this.isUnchecked;
   }
 
   takeTerm({ term, claims, covered }: SignerMessage<"terms">["terms"][number]): void {
     const log = Object.assign(this.signer.log, { term, claims });
     this.covered = covered;
-    if (this.overtakenBy && log.knows(this.overtakenBy)) this.overtakenBy = undefined;
+    const claim = this.overtakenBy;
+    if (claim && (log.knows(claim) || !log.exceedsTerm(claim))) this.overtakenBy = undefined;
   }
 
   takeDrawn({ value, withdraw }: SignerMessage<"drawn">): void {
@@ -114,13 +131,14 @@ export class PairClaimant extends Claimant {
 
   protected beginTerm(claim: Challenge): void {
     this.admittedBy = claim;
+    this.isUnchecked = false;
     this.overtakenBy = undefined;
     this.line.send({ type: "admitted", key: this.signer.key, claim });
   }
 
   protected noteOvertaken(claim: Challenge): void {
     this.overtakenBy = claim;
-    this.tellOvertaken();
+    this.line.send({ type: "overtaken", key: this.signer.key, claim });
   }
 
   private ask(base: number, withdraw: boolean): void {

@@ -18,7 +18,7 @@ import { Ballot, Beat, Vote } from "../codec/votes.js";
 
 const KEY_BYTES = 32;
 const VOTE_BYTES = 149;
-const MAX_READ = 2000;
+export const MAX_READ = 2000;
 
 const Text = mapped(bytes(1024), String, (text) => Buffer.from(text));
 

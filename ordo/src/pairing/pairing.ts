@@ -59,7 +59,7 @@ export class Pairing {
     identity: Identity,
   ) {
     this.line = new SignerLine(node, identity, this.take.bind(this), () => this.terms.end());
-    this.terms = new Terms(node.consensus, this.line);
+    this.terms = new Terms(node.consensus, this.line, (hash) => node.store.finalHeader(hash));
     this.drafts = new Drafts(node, this.line, () => this.pair);
     this.showing = new Showing(node, this.line);
     this.judge = new Judge(node, this.line, this.drafts, this.showing, this.terms);
@@ -157,10 +157,11 @@ export class Pairing {
     if (isFirst) this.twins.reconnect();
     if (isStart) {
       this.twins.review();
-      this.terms.start(run, isFirst);
+      this.terms.start(run);
     }
     this.untrusted = new Set(keys.filter(({ trusted }) => !trusted).map(({ key }) => key));
     this.noteTrust();
+    this.terms.takeTrusted(keys.filter(({ trusted }) => trusted).map(({ key }) => key));
     consensus.wishes.clear();
     this.rejoined.clear();
     if (!isFirst) return;
@@ -199,6 +200,7 @@ export class Pairing {
     const log = consensus.signer(vote.key)?.log;
     if (log && !log.find(vote)) log.record(vote);
     this.twins.noteVoted(vote);
+    this.terms.noteVoted(vote);
     ensure(consensus.takeVote(vote), "a vote has a bad signature");
     this.node.emit("voted", vote);
   }
@@ -222,6 +224,7 @@ export class Pairing {
       this.rejoined.clear();
     }
     this.noteTrust();
+    this.terms.review();
     this.twins.review();
     this.showHead();
     this.drafts.concedeIfDue();

@@ -1,16 +1,17 @@
 /** A node's side of claims in a pair: starting, and having the signer read the chain (G13.1). */
 
-import type { Challenge, Header, Key } from "../codec/block.js";
+import type { Challenge, Hash, Header, Key } from "../codec/block.js";
 import { fromHex, type Hex } from "../codec/scale.js";
+import type { Vote } from "../codec/votes.js";
 import type { Consensus } from "../consensus/consensus.js";
-import { candidatesOf, Counting, headersUpTo, type Counted } from "../consensus/counting.js";
+import { Counting, type Counted } from "../consensus/counting.js";
 import type { TreeBlock } from "../consensus/tree.js";
+import { Backlog } from "./backlog.js";
 import { PairClaimant } from "./claimant.js";
 import type { SignerLine } from "./line.js";
 import type { SignerMessage } from "./messages.js";
 
 const OFFER = "signer";
-const BACKLOG_CANDIDATES = 2000;
 
 /** G1 */
 export function offersClaims(run: Hex): boolean {
@@ -21,34 +22,33 @@ export function offersClaims(run: Hex): boolean {
 export class Terms {
   /** By key, since they outlast a signer's run. */
   private readonly claimants = new Map<Key, PairClaimant>();
-  /** It is `reading` from a start until Terms. */
-  private state: "unserved" | "reading" | "served" = "unserved";
+  /** It is there from the first Terms of a start. */
+  private backlog?: Backlog;
+  /** Those that the last Keys called trusted. */
+  private trusted = new Set<Key>();
+  /** The highest number that a Voted of each key has named on this connection. */
+  private readonly voted = new Map<Key, number>();
   /** The answer for each header that has been asked about, once it has come. */
   private answers = new WeakMap<Header, Counted[] | undefined>();
   private readonly asked = new Map<number, Header>();
   private nextId = 0;
-  /** The finalized blocks that the next start must read. */
-  private backlog = { headers: new Set<Header>(), candidates: 0 };
 
   constructor(
     private readonly node: Consensus,
     private readonly line: SignerLine,
+    private readonly finalHeader: (hash: Hash) => Header,
   ) {
     node.isReading = () => this.isReading();
-    node.noteUnread = (block) => this.putOff(headersUpTo(block), BACKLOG_CANDIDATES);
   }
 
   /** On the first Keys of a connection, and on a new run. */
-  start(run: Hex, isFirst: boolean): void {
+  start(run: Hex): void {
     const { node, line } = this;
-    this.state = "reading";
+    this.backlog = undefined;
     this.answers = new WeakMap();
     this.asked.clear();
-    this.putOff(node.counting?.unreadHeaders);
     node.counting = new Counting(node.slots, this.answerFor.bind(this), node.tree.finalized);
     line.send({ type: "start", run });
-    node.counting.noteBacklog([...this.backlog.headers], node.position);
-    this.backlog = { headers: new Set(), candidates: 0 };
     for (const signer of node.signers) {
       const claimant =
         this.claimants.get(signer.key) ??
@@ -58,33 +58,44 @@ export class Terms {
       signer.claimant = claimant;
       signer.startTimer = node.clock.timer;
       claimant.reset();
-      if (isFirst) claimant.tellOvertaken();
     }
   }
 
   /** When a connection ends. */
   end(): void {
-    this.state = "unserved";
-    this.putOff(this.node.counting?.unreadHeaders);
+    this.backlog = undefined;
+    this.voted.clear();
     this.node.counting = undefined;
     for (const claimant of this.claimants.values()) claimant.reset();
   }
 
-  private putOff(headers: Header[] = [], mostCandidates = Infinity): void {
-    const { backlog } = this;
-    for (const header of headers) {
-      const { length } = candidatesOf(this.node.slots, header);
-      if (length === 0 || backlog.headers.has(header) || backlog.candidates >= mostCandidates)
-        continue;
-      backlog.headers.add(header);
-      backlog.candidates += length;
-    }
+  /** For each Keys, after any start that it brings. */
+  takeTrusted(keys: Key[]): void {
+    const isNew = (key: Key) => !this.trusted.has(key) && !this.node.signer(key)?.voting;
+    this.check(keys.filter(isNew));
+    this.trusted = new Set(keys);
+  }
+
+  noteVoted({ key, targetNumber }: Vote): void {
+    this.voted.set(key, Math.max(this.voted.get(key) ?? 0, targetNumber));
   }
 
   takeTerms({ run, terms }: SignerMessage<"terms">): void {
-    this.state = "served";
     this.node.tree.run = run;
     for (const term of terms) this.claimants.get(term.key)?.takeTerm(term);
+    if (this.backlog) return;
+    this.backlog = new Backlog(this.node, this.finalHeader, (values) => this.read(values));
+    this.check([...this.trusted]);
+  }
+
+  private check(keys: Key[]): void {
+    const claimants = keys.flatMap((key) => this.claimants.get(key) ?? []);
+    this.backlog?.add(claimants, this.voted);
+  }
+
+  /** Whenever anything may have changed. */
+  review(): void {
+    this.backlog?.review();
   }
 
   takeDrawn(drawn: SignerMessage<"drawn">): void {
@@ -92,6 +103,7 @@ export class Terms {
   }
 
   takeCounted({ id, counted }: SignerMessage<"counted">): void {
+    this.backlog?.takeCounted(id, counted);
     const header = this.asked.get(id);
     if (!header) return;
     this.asked.delete(id);
@@ -109,7 +121,7 @@ export class Terms {
 
   /** It also asks for what is unread. */
   private isReading(): boolean {
-    if (this.state !== "served") return true;
+    if (!this.backlog || this.backlog.isAtTop) return true;
     const { counting, rounds, tree } = this.node;
     const ghost = rounds.ghost(rounds.current) ?? tree.finalized;
     const blocks = [tree.finalized, tree.head, rounds.estimate(rounds.current - 1), ghost];

@@ -41,8 +41,21 @@ function doubtOf(log: SigningLog, mirror: Mirror | undefined): string | undefine
   if (!mirror) return "is missing or unreadable";
   if (!mirror.log.trusted) return "is untrusted, or lacks a part";
   if (log.conflictWith(mirror.log)) return "has another vote in the place of one of its own";
-  if (mirror.isTorn && !log.accountsFor(mirror.log)) return "is damaged, and the log is old";
+  if (log.exceedsTerm(mirror.log.term)) return "shows an admission that the log does not";
+  const isOld = log.lacksSignedOf(mirror.log);
+  const hasOthersClaim = mirror.log.claims.some((it) => log.exceedsTerm(it) && !log.knows(it));
+  if (isOld && hasOthersClaim) return "has a claim and signatures that the log lacks";
+  // Damage looks like a torn write, so the change may have been sent.
+  const showsTornChange = !isOld && mirror.log.lacksAnyOf(log);
+  if (mirror.isTorn && !showsTornChange) return "is damaged, and may have lost its last change";
 }
+
+/** S10: another data folder may be at work with this mirror. */
+function standsBack(log: SigningLog, mirror: Mirror | undefined): boolean {
+  return !log.trusted && !!mirror?.log.trusted && !mirror.log.retired;
+}
+
+const isAtWork = ({ trusted, retired }: LogJson | SigningLog) => trusted && !retired;
 
 export class SigningFolder {
   /** Also those of keys that the node no longer has, which are kept as they are. */
@@ -52,6 +65,9 @@ export class SigningFolder {
   private readonly file: string;
   private readonly bundle: Bundle;
   private hasBundles = false;
+  /** As of the last save: the keys that were trusted and not retired, and all terms and claims. */
+  private keysAtWork = new Set<Key>();
+  private claims = "";
 
   private constructor(
     private readonly options: FolderOptions,
@@ -85,6 +101,7 @@ export class SigningFolder {
     const missing = keys.filter((key) => !this.logs.has(key));
     // A log whose bundle is lost or damaged is merely old, and its mirror has the rest (S10).
     for (const logs of this.bundle.read()) for (const [key, log] of logs) this.log(key).absorb(log);
+    const due = [];
     for (const key of keys) {
       const log = this.log(key);
       await migrateMirror(this.mirrors, log);
@@ -94,15 +111,13 @@ export class SigningFolder {
         report(`the log of ${key} is now untrusted: ${this.mirrors.file(key)} ${doubt}`);
       }
       if (doubt || !autoResume) log.trusted = false;
-      if (mirror) log.absorb(mirror.log);
+      if (mirror && log.trusted) log.absorbSigned(mirror.log);
+      else if (mirror) log.absorb(mirror.log);
       if (mirror?.log.retired && !missing.includes(key)) log.retired = true;
+      if (!log.retired && !standsBack(log, mirror)) due.push(log.toJSON());
     }
-    await this.unbundle();
-  }
-
-  private async unbundle(): Promise<void> {
-    const copies = await this.saveLogs();
-    await Promise.all([this.bundle.remove(), this.mirrors.unbundle(copies)]);
+    await this.saveLogs();
+    await Promise.all([this.bundle.remove(), this.mirrors.write(due)]);
   }
 
   private async readLogs(): Promise<SigningLog[]> {
@@ -123,16 +138,29 @@ export class SigningFolder {
   }
 
   /** S1 */
-  async save({ isExport = false } = {}): Promise<void> {
-    const { bundle, mirrors, own } = this;
-    const contents = bundled(own);
-    if (mirrors.areCurrent(own)) {
-      await Promise.all([bundle.update(contents), mirrors.bundle.update(contents)]);
-      return;
-    }
+  async save(): Promise<void> {
+    const isTrustSaved = this.own.every((log) => isAtWork(log) === this.keysAtWork.has(log.key));
+    if (this.hasBundles && isTrustSaved && (await this.updateBundles())) return;
     this.hasBundles = true;
+    const [contents, wereAtWork] = [bundled(this.own), this.keysAtWork];
     const copies = await this.saveLogs();
-    await Promise.all([bundle.create(contents), mirrors.save(copies, contents, isExport)]);
+    const due = copies.filter((log) => isAtWork(log) || wereAtWork.has(log.key));
+    await Promise.all([this.bundle.create(contents), this.mirrors.save(due, contents)]);
+  }
+
+  /** Returns false if a mirror needs more than that. */
+  private async updateBundles(): Promise<boolean> {
+    const contents = bundled(this.own);
+    const logged = this.bundle.update(contents);
+    if (this.noteClaims()) await logged;
+    return (await Promise.all([this.mirrors.update(contents), logged]))[0];
+  }
+
+  /** Returns whether they have changed. */
+  private noteClaims(): boolean {
+    const earlier = this.claims;
+    this.claims = this.own.map(({ term, claims }) => [term, claims]).join();
+    return this.claims !== earlier;
   }
 
   /** All keys share one file, so twenty keys cost one write. Gives the node's own, as saved. */
@@ -140,18 +168,23 @@ export class SigningFolder {
     const text = JSON.stringify(history(this.options.genesis, this.logs.values()));
     // A log may change during the wait, and no mirror may be ahead of what was saved.
     const copies = this.own.map((log) => log.toJSON());
+    this.keysAtWork = new Set(copies.filter(isAtWork).map(({ key }) => key));
+    this.noteClaims();
     await replaceFile(this.file, withChecksum(FORMAT, Buffer.from(text)));
     return copies;
   }
 
   async exportTo(path: string): Promise<void> {
     ensurePlainFile(path);
+    const due = this.own.filter((log) => !log.retired && !this.standsBack(log));
     for (const log of this.own) log.retired = true;
-    await this.save({ isExport: true });
+    await this.mirrors.write(due.map((log) => log.toJSON()));
+    await this.saveLogs();
     await replaceFile(path, JSON.stringify(history(this.options.genesis, this.own), null, 2));
   }
 
   async importFrom(path: string): Promise<void> {
+    const due = [];
     for (const theirs of parseHistory(await readFile(path, "utf8"), this.options.genesis, path)) {
       const log = this.log(theirs.key);
       const conflict = log.conflictWith(theirs);
@@ -159,11 +192,23 @@ export class SigningFolder {
         const where = `set ${conflict.setId}, round ${conflict.round}`;
         throw new Error(`${path} conflicts with the log of ${log.key} in ${where}`);
       }
+      const isRepeated =
+        theirs.retired &&
+        (theirs.trusted || theirs.exceedsTerm(log.term)) &&
+        !log.lacksAnyOf(theirs);
+      if (isRepeated && isAtWork(log)) continue;
+      const stoodBack = this.standsBack(log);
       log.trusted = theirs.trusted && theirs.retired && theirs.accountsFor(log);
       log.retired = false;
       log.absorb(theirs);
+      if (!stoodBack || !this.standsBack(log)) due.push(log.toJSON());
     }
-    await this.save();
+    await this.saveLogs();
+    await this.mirrors.write(due);
+  }
+
+  private standsBack(log: SigningLog): boolean {
+    return standsBack(log, this.mirrors.read(log.key));
   }
 
   async setTrust(trusted: boolean, logs = this.own): Promise<void> {
@@ -172,7 +217,10 @@ export class SigningFolder {
   }
 
   async close(): Promise<void> {
-    if (this.hasBundles) await this.unbundle();
+    if (this.hasBundles) {
+      const copies = await this.saveLogs();
+      await Promise.all([this.bundle.remove(), this.mirrors.unbundle(copies)]);
+    }
     await this.lock.close();
   }
 }

@@ -131,13 +131,36 @@ export class SigningLog {
     return other.votes.find((vote) => this.find(vote) && !this.holds(vote));
   }
 
-  /** Takes the higher of each floor and term, and the votes, slots and claims of both (S10, S11). */
-  absorb(other: SigningLog): void {
+  /** Takes the higher of each floor, and the votes and slots of both (S10). */
+  absorbSigned(other: SigningLog): void {
     this.recordSlots(other.slots, other.slotFloor);
     this.votes.push(...other.votes.filter((vote) => !this.find(vote)));
     this.raiseFloor(other.floor);
+  }
+
+  /** Takes the greater term and the claims of both, too (S10, S11). */
+  absorb(other: SigningLog): void {
+    this.absorbSigned(other);
     this.raiseTerm(other.term);
     this.recordClaims(other.claims);
+  }
+
+  /** Whether the other has a floor, a vote or a slot to add to this one. */
+  lacksSignedOf(other: SigningLog): boolean {
+    return !this.accountsFor(other) || other.slotFloor > this.slotFloor;
+  }
+
+  /** Whether the other has anything to add to this one. */
+  lacksAnyOf(other: SigningLog): boolean {
+    const lacksClaim = other.claims.some((claim) => this.lacks(claim));
+    return lacksClaim || this.exceedsTerm(other.term) || this.lacksSignedOf(other);
+  }
+
+  /** S10 */
+  isFurtherThan(other: SigningLog): boolean {
+    const order = compareClaims(this.term, other.term);
+    const highest = [other.floor, ...other.votes].sort(comparePositions).at(-1)!;
+    return order === 0 ? this.isAheadOf(highest) : order > 0;
   }
 
   hasVotesOf({ floor, votes }: SigningLog): boolean {

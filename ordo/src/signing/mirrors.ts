@@ -1,11 +1,12 @@
 /** A whole copy of each key's log, kept outside the data folder (S10). */
 
+import { randomBytes } from "node:crypto";
 import { readFileSync, statSync } from "node:fs";
 import { join } from "node:path";
 import type { Hash, Key } from "../codec/block.js";
 import { EMPTY } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
-import { ifIntact, replaceFile, withChecksum } from "../disk.js";
+import { ifIntact, renameFile, withChecksum, writeDraft } from "../disk.js";
 import { Bundle } from "./bundle.js";
 import { SigningLog, type LogJson } from "./log.js";
 
@@ -14,7 +15,7 @@ type Stored = LogJson & { bundles?: string[] };
 
 export interface Mirror {
   readonly log: SigningLog;
-  /** Those that it names, and that could be read. */
+  /** Those that it names, and that are whole. */
   readonly bundles: string[];
   /** Its last change may be lost. */
   isTorn: boolean;
@@ -29,18 +30,26 @@ export interface FolderOptions {
 }
 
 export class Mirrors {
+  /** How the names of this data folder's bundles begin. Another machine may use the same path. */
+  private readonly bundlePrefix: string;
+  private readonly processId = randomBytes(6).toString("hex");
   private readonly bundleName: string;
-  readonly bundle: Bundle;
-  /** Each bundle is read once for all keys, and anew after a save. */
+  private readonly bundle: Bundle;
+  /** Each bundle is read once for all keys, and anew before they are written. */
   private readonly readBundles = new Map<string, Map<Key, SigningLog>[]>();
-  /** Each key's mark, as it was once its file named this node's bundle. */
+  /** The keys whose files name this process's bundle, each with the mark that its file then had. */
   private readonly marks = new Map<Key, string>();
 
   constructor(private readonly options: FolderOptions) {
-    const { folder, genesis, keys, mirror } = options;
+    const { folder, genesis, keys } = options;
     const owner = hashOf(Buffer.from([folder, ...keys.toSorted()].join()));
-    this.bundleName = `${genesis.slice(2, 18)}-running-${owner.slice(2, 18)}`;
-    this.bundle = new Bundle(join(mirror, this.bundleName));
+    this.bundlePrefix = `${genesis.slice(2, 18)}-running-${owner.slice(2, 18)}`;
+    this.bundleName = `${this.bundlePrefix}-${this.processId}`;
+    this.bundle = this.bundleNamed(this.bundleName);
+  }
+
+  private bundleNamed(name: string): Bundle {
+    return new Bundle(join(this.options.mirror, name));
   }
 
   file(key: Key): string {
@@ -60,64 +69,102 @@ export class Mirrors {
     }
   }
 
+  private stored(key: Key): Stored | undefined {
+    const contents = ifIntact(this.genesis + key, this.bytes(key));
+    return contents && (JSON.parse(contents.toString()) as Stored);
+  }
+
   /** Nothing if it is missing, unreadable or damaged. */
   read(key: Key): Mirror | undefined {
-    const contents = ifIntact(this.genesis + key, this.bytes(key));
-    if (!contents) return undefined;
-    const stored = JSON.parse(contents.toString()) as Stored;
+    const stored = this.stored(key);
+    if (!stored) return undefined;
     const mirror: Mirror = { log: SigningLog.fromJSON(stored), bundles: [], isTorn: false };
     for (const name of stored.bundles ?? []) {
-      const files =
-        this.readBundles.get(name) ?? new Bundle(join(this.options.mirror, name)).read();
+      const files = this.readBundles.get(name) ?? this.bundleNamed(name).read();
       this.readBundles.set(name, files);
       const copies = files.flatMap((logs) => logs.get(key) ?? []);
       for (const copy of copies) mirror.log.absorb(copy);
       mirror.isTorn ||= copies.length < files.length;
-      if (copies.length > 0) mirror.bundles.push(name);
-      else mirror.log.trusted = false;
+      if (copies.length === files.length) mirror.bundles.push(name);
+      if (copies.length === 0) mirror.log.trusted = false;
     }
     return mirror;
   }
 
-  /** Whether each key's file names the bundle, and says what its log does of trust and retirement. */
-  areCurrent(logs: SigningLog[]): boolean {
-    return logs.every((log) => this.marks.get(log.key) === this.markOf(log));
+  /**
+   * Writes the bundle. Returns false if that may not be enough, since another process has replaced
+   * a file that named it.
+   */
+  async update(contents: Buffer): Promise<boolean> {
+    const isUnchanged = () => [...this.marks.keys()].every((key) => this.isBundled(key));
+    if (this.marks.size === 0) return true;
+    await this.bundle.update(contents).catch((error) => {
+      if (isUnchanged()) throw error;
+    });
+    return isUnchanged();
   }
 
-  /** Makes them current. `contents` are those of the bundle. */
-  async save(logs: LogJson[], contents: Buffer, isExport: boolean): Promise<void> {
-    const stale = logs.filter((log) => this.marks.get(log.key) !== this.markOf(log));
+  /** From now on, `update` serves those of these logs that are trusted. `contents` are the bundle's. */
+  async save(logs: LogJson[], contents: Buffer): Promise<void> {
+    if (logs.length === 0) return;
     await this.bundle.create(contents);
-    this.readBundles.clear();
-    await Promise.all(stale.map((log) => this.write(log, isExport, [this.bundleName])));
-    for (const log of stale) this.marks.set(log.key, this.markOf(log));
+    const due = logs.filter(({ key, trusted }) => !trusted || !this.isBundled(key));
+    await this.write(due, { isBundling: true });
   }
 
-  /** At a start and at a clean stop, each key's own file becomes the whole of its mirror. */
+  /** At a clean stop, each key's own file takes what the bundle has. */
   async unbundle(logs: LogJson[]): Promise<void> {
-    this.readBundles.clear();
-    await Promise.all(logs.map((log) => this.write(log, false)));
+    await this.write(logs.filter(({ key }) => this.marks.has(key)));
     await this.bundle.remove();
   }
 
-  /** It changes with the log's flags, and if another process replaces the key's file. */
-  private markOf({ key, trusted, retired }: LogJson | SigningLog): string {
-    const file = statSync(this.file(key), { throwIfNoEntry: false });
-    return [trusted, retired, file?.ino, file?.ctimeMs].join();
+  private isBundled(key: Key): boolean {
+    return this.marks.get(key) === this.markOf(key);
   }
 
-  /** Another data folder of this machine may have the same key, and share its mirror. */
-  async write(log: LogJson, isExport: boolean, ownBundles: string[] = []): Promise<void> {
-    const { folder, genesis } = this.options;
-    const earlier = this.read(log.key);
-    // The key may since have been imported into that folder.
-    if (log.retired && !isExport && !earlier?.log.retired) return;
+  /** It changes if another process replaces the key's file. */
+  private markOf(key: Key): string {
+    const file = statSync(this.file(key), { throwIfNoEntry: false });
+    return [file?.ino, file?.ctimeMs].join();
+  }
+
+  /** S10's writing. An earlier process's bundle goes once no key's file names it. */
+  async write(logs: LogJson[], { isBundling = false } = {}): Promise<void> {
+    const named = () => new Set(this.options.keys.flatMap((it) => this.stored(it)?.bundles ?? []));
+    const before = named();
+    this.readBundles.clear();
+    await Promise.all(logs.map((log) => this.writeFile(log, isBundling && log.trusted)));
+    const after = named().add(this.bundleName);
+    for (const name of before) {
+      if (name.startsWith(this.bundlePrefix) && !after.has(name)) {
+        await this.bundleNamed(name).remove();
+      }
+    }
+  }
+
+  private async writeFile(log: LogJson, namesBundle: boolean): Promise<void> {
+    const { key } = log;
+    const draft = `${this.file(key)}.new-${this.processId}`;
+    // Another process may replace the file during the sync. A lock would let a frozen one stop this one.
+    for (let seen: Buffer | undefined; !seen?.equals(this.bytes(key));) {
+      seen = this.bytes(key);
+      const text = JSON.stringify(this.withAdded(log, namesBundle));
+      await writeDraft(draft, withChecksum(this.genesis + key, Buffer.from(text)));
+    }
+    const synced = renameFile(draft, this.file(key));
+    if (namesBundle) this.marks.set(key, this.markOf(key));
+    else this.marks.delete(key);
+    await synced;
+  }
+
+  /** A running process whose bundle is left out here names it again at its next change. */
+  private withAdded(log: LogJson, namesBundle: boolean): Stored {
     const copy = SigningLog.fromJSON(log);
+    const earlier = this.read(log.key);
+    const { trusted, retired } = earlier?.log.isFurtherThan(copy) ? earlier.log : log;
     if (earlier) copy.absorb(earlier.log);
-    const others = earlier?.bundles.filter((name) => name !== this.bundleName) ?? [];
-    const stored: Stored = { ...copy.toJSON(), bundles: [...others, ...ownBundles] };
-    const contents = withChecksum(genesis + log.key, Buffer.from(JSON.stringify(stored)));
-    const suffix = `.new-${hashOf(Buffer.from(folder)).slice(2, 10)}`;
-    await replaceFile(this.file(log.key), contents, suffix);
+    const bundles = earlier?.bundles.filter((name) => !name.startsWith(this.bundlePrefix)) ?? [];
+    if (namesBundle) bundles.push(this.bundleName);
+    return { ...copy.toJSON(), trusted, retired, bundles };
   }
 }

@@ -66,8 +66,9 @@ export class Signer {
 
   /** S7: `untrusted` tells the others not to count on this key's position, or on its log. */
   standingAt({ clock, position, rounds }: View): number {
-    if (!this.log.trusted || this.log.isAheadOf(position) || this.yields(clock)) return UNTRUSTED;
-    if (this.claimant!.isFenced(rounds.estimate(position.round - 1))) return UNTRUSTED;
+    const claimant = this.claimant!;
+    if (!claimant.trustsLog || this.log.isAheadOf(position) || this.yields(clock)) return UNTRUSTED;
+    if (claimant.isFenced(rounds.estimate(position.round - 1))) return UNTRUSTED;
     return this.voting ? VOTING : TRUSTED;
   }
 
