@@ -17,6 +17,7 @@ import kestrel.protocol.pair.Wish;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
