@@ -1,5 +1,7 @@
 # Noticing a chain that went back
 
+The note has since [come to be synced](flipped-bit-drops-synced-writes.md).
+
 **The problem.** Deleting the database's write-ahead log lowered the finalized block, and `db verify` passed. What is left is a perfectly consistent
 older database, so nothing inside the chain folder can tell.
 

@@ -26,6 +26,7 @@ public record Blockchain(
         new BlockImporter(
             store, new BlockExecutor(new ExecutionOptions(threads, true), substitutes));
     HighestFinalized highest = new HighestFinalized(data, store);
+    highest.follow();
     return new Blockchain(
         store, importer, new RecentBlockCache(store, importer), new BlockTimes(), highest);
   }
@@ -56,7 +57,6 @@ public record Blockchain(
 
   @Override
   public void close() {
-    highest.update();
     store.close();
   }
 }

@@ -4,16 +4,24 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
+import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.store.Store;
+import kestrel.store.disk.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,11 +29,15 @@ import org.slf4j.LoggerFactory;
  * The highest block that this node has ever finalized, noted outside the chain folder, because a
  * database that has lost its latest writes looks just like an older one.
  *
- * <p>The note is written after the block is durable and is not synced. So a power cut can leave it
- * behind the database, which is harmless, but never ahead: that always means a loss.
+ * <p>The note is synced after the block is durable, and before anybody hears of it. So it is never
+ * behind an answer, and if it is ahead of the database that always means a loss. The file has two
+ * copies, which are overwritten in turn, so that a write which is cut short leaves the one before.
  */
 public final class HighestFinalized {
   private static final Logger log = LoggerFactory.getLogger(HighestFinalized.class);
+
+  /** Each copy has a page of its own. */
+  private static final int COPY_BYTES = 4096;
 
   private final Path file;
   private final Store store;
@@ -35,12 +47,13 @@ public final class HighestFinalized {
 
   private volatile boolean regained;
   private boolean hasComplained;
+  private long writes;
 
   public HighestFinalized(Path data, Store store) {
     this.file = data.resolve("highest-finalized");
     this.store = store;
     this.noted = read().orElse(store.genesis().id());
-    this.regained = storeHoldsNoted();
+    this.regained = holdsNoted(store.finalized());
   }
 
   /** Whether answers that take this block as F are no older than any that the node has given. */
@@ -58,62 +71,82 @@ public final class HighestFinalized {
         finalized.number() < noted.number()
             ? "the chain folder has gone back: this node had finalized %s, but it now ends at %s"
                 .formatted(noted, finalized)
-            : "the chain folder holds another block than %s, which this node had finalized (see %s)"
-                .formatted(noted, file));
+            : otherBlock());
   }
 
-  /** Call on one thread, whenever F has moved and before anybody is told. */
-  public void update() {
-    regained = regained || storeHoldsNoted();
-    if (regained) {
-      write(store.finalized().id());
-    } else if (store.finalized().number() >= noted.number()) {
-      complainOnce("Not answering, because " + loss().orElseThrow());
+  /** Notes F, now and whenever it moves. A note that cannot be written is a {@link LocalFault}. */
+  public void follow() {
+    note(store.finalized());
+    store.blocks().beforeShowingFinality(this::note);
+  }
+
+  private void note(Header finalized) {
+    if (regained || holdsNoted(finalized)) {
+      write(finalized.id());
+      regained = true;
+    } else if (finalized.number() >= noted.number() && !hasComplained) {
+      hasComplained = true;
+      log.error("Not answering, because {}", otherBlock());
     }
   }
 
-  /** A join may have skipped the noted block. */
-  private boolean storeHoldsNoted() {
-    Hash held = store.blocks().finalizedHash(noted.number());
-    return held == null ? store.finalized().number() > noted.number() : held.equals(noted.hash());
+  private String otherBlock() {
+    return "the chain folder holds another block than %s, which this node had finalized (see %s)"
+        .formatted(noted, file);
   }
 
-  /** In place and within one sector, which costs the disk no metadata. */
+  /** A join may have skipped the noted block. */
+  private boolean holdsNoted(Header finalized) {
+    Hash held = store.blocks().finalizedHash(noted.number());
+    return held == null ? finalized.number() > noted.number() : held.equals(noted.hash());
+  }
+
+  /** All but the first are in place, which costs the disk no metadata. */
   private void write(BlockId block) {
+    byte[] copy = Arrays.copyOf(encode(block), COPY_BYTES);
     try {
-      Files.write(file, encode(block), CREATE, WRITE);
+      if (writes == 0) {
+        DurableFiles.write(file, out -> out.write(new ScaleWriter().raw(copy).raw(copy).toBytes()));
+      } else {
+        try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+          Channels.newOutputStream(channel.position(writes % 2 * COPY_BYTES)).write(copy);
+          if (store.isSynced()) {
+            channel.force(false);
+          }
+        }
+      }
+      writes++;
     } catch (IOException e) {
-      complainOnce("Cannot write %s, so a loss of blocks could pass unseen: %s".formatted(file, e));
+      throw new LocalFault("cannot write " + file + ": " + e, e);
     }
   }
 
   private Optional<BlockId> read() {
-    if (Files.notExists(file)) {
-      return Optional.empty();
-    }
-    try {
-      byte[] bytes = Arrays.copyOf(Files.readAllBytes(file), encode(store.genesis().id()).length);
-      BlockId block = BlockId.read(new ScaleReader(bytes));
-      if (Arrays.equals(bytes, encode(block))) {
-        return Optional.of(block);
+    try (InputStream in = Files.newInputStream(file)) {
+      Optional<BlockId> highest =
+          Stream.of(in.readNBytes(COPY_BYTES), in.readNBytes(COPY_BYTES))
+              .flatMap(copy -> decode(copy).stream())
+              .max(Comparator.comparingLong(BlockId::number));
+      if (highest.isEmpty()) {
+        log.warn("Ignoring {}, which is damaged or of another network", file);
       }
-      log.warn("Ignoring {}, which is damaged or of another network", file);
+      return highest;
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
     } catch (IOException e) {
-      log.warn("Ignoring {}, which cannot be read: {}", file, e.toString());
+      throw new LocalFault("cannot read " + file + ": " + e, e);
     }
-    return Optional.empty();
+  }
+
+  private Optional<BlockId> decode(byte[] copy) {
+    byte[] bytes = Arrays.copyOf(copy, encode(store.genesis().id()).length);
+    return Optional.of(BlockId.read(new ScaleReader(bytes)))
+        .filter(block -> Arrays.equals(bytes, encode(block)));
   }
 
   /** The checksum covers the genesis hash too. */
   private byte[] encode(BlockId block) {
     Hash checksum = Hash.of(new ScaleWriter().put(block).hash(store.genesis().hash()).toBytes());
     return new ScaleWriter().put(block).hash(checksum).toBytes();
-  }
-
-  private void complainOnce(String complaint) {
-    if (!hasComplained) {
-      hasComplained = true;
-      log.error(complaint);
-    }
   }
 }

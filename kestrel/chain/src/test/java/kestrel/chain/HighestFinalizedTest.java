@@ -1,6 +1,7 @@
 package kestrel.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import kestrel.crypto.Hash;
+import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.store.StateLoader;
@@ -24,14 +26,13 @@ class HighestFinalizedTest {
     finalizeTwoBlocks();
     try (SmallChain older = new SmallChain(data.resolve("older"))) {
       HighestFinalized highest = new HighestFinalized(data, older.store);
+      highest.follow();
       Header first = older.finalizeNext(1, null);
-      highest.update();
       assertThat(highest.isReachedBy(first)).isFalse();
       assertThat(new HighestFinalized(data, older.store).loss().orElseThrow())
           .contains("gone back", "#2", "#1");
 
       Header second = older.finalizeNext(2, null);
-      highest.update();
       assertThat(highest.loss()).isEmpty();
       assertThat(highest.isReachedBy(first)).isFalse();
       assertThat(highest.isReachedBy(second)).isTrue();
@@ -43,9 +44,9 @@ class HighestFinalizedTest {
     finalizeTwoBlocks();
     try (SmallChain other = new SmallChain(data.resolve("other"))) {
       HighestFinalized highest = new HighestFinalized(data, other.store);
+      highest.follow();
       for (long slot = 5; slot < 9; slot++) {
         Header block = other.finalizeNext(slot, null);
-        highest.update();
         assertThat(highest.isReachedBy(block)).isFalse();
       }
       assertThat(highest.loss().orElseThrow()).contains("another block than #2");
@@ -90,11 +91,39 @@ class HighestFinalizedTest {
     }
   }
 
+  @Test
+  void aWriteThatIsTornLeavesTheBlockBefore() throws IOException {
+    finalizeTwoBlocks();
+    Path note = data.resolve("highest-finalized");
+    byte[] bytes = Files.readAllBytes(note);
+    Arrays.fill(bytes, 0, 68, (byte) 0);
+    Files.write(note, bytes);
+
+    try (SmallChain empty = new SmallChain(data.resolve("empty"))) {
+      assertThat(new HighestFinalized(data, empty.store).loss().orElseThrow())
+          .contains("had finalized #1");
+    }
+  }
+
+  @Test
+  void aBlockThatCannotBeNotedIsShownToNobody() throws IOException {
+    try (SmallChain chain = new SmallChain(data.resolve("chain"))) {
+      new HighestFinalized(data, chain.store).follow();
+      Files.delete(data.resolve("highest-finalized"));
+      Files.createDirectory(data.resolve("highest-finalized"));
+
+      assertThatThrownBy(() -> chain.finalizeNext(1, null)).isInstanceOf(LocalFault.class);
+      assertThat(chain.store.finalized()).isEqualTo(SmallChain.GENESIS);
+      assertThatThrownBy(() -> new HighestFinalized(data, chain.store))
+          .hasMessageContaining("cannot read");
+    }
+  }
+
   private void finalizeTwoBlocks() {
     try (SmallChain chain = new SmallChain(data.resolve("chain"))) {
+      new HighestFinalized(data, chain.store).follow();
       chain.finalizeNext(1, null);
       chain.finalizeNext(2, null);
-      new HighestFinalized(data, chain.store).update();
     }
   }
 }

@@ -17,7 +17,6 @@ import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.store.Store;
-import kestrel.store.api.StoreOptions;
 import kestrel.trie.RootBuilder;
 import kestrel.trie.TrieCursor;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +53,8 @@ public final class DbCommand {
 
   @Command(
       name = "verify",
-      description = "Checks the finalized state and blocks against their hashes.")
+      description =
+          "Checks every file against its checksums, and the finalized state and blocks against their hashes.")
   void verify(@Mixin ConfigOptions options) {
     Config config = options.read();
     try (Store store = openExisting(config)) {
@@ -63,6 +63,7 @@ public final class DbCommand {
         throw new OperatorError(
             loss.get() + ". Check the disk. See \"Restoring\" in docs/operating.md.");
       }
+      store.verifyFiles();
       Header finalized = store.finalized();
       System.out.printf("%,d keys give the root of %s.%n", verifyState(store), finalized);
       System.out.printf("%,d blocks lead to it, each with its own body.%n", verifyBlocks(store));
@@ -196,13 +197,8 @@ public final class DbCommand {
     return hash == null ? null : store.blocks().block(hash);
   }
 
-  /** With no limit on history, so that looking at an archive can never prune it. */
   static Store openExisting(Config config) {
-    if (!Files.isDirectory(config.chainFolder())) {
-      throw new OperatorError("there is no database in " + config.chainFolder());
-    }
-    StoreOptions options = StoreOptions.defaults().withHistoryBlocks(StoreOptions.ARCHIVE);
-    Store store = Store.open(config.chainFolder(), config.genesis(), options);
+    Store store = Store.openToLook(config.chainFolder(), config.genesis());
     store.warnings().forEach(System.err::println);
     return store;
   }

@@ -6,6 +6,7 @@ import kestrel.chain.Blockchain;
 import kestrel.node.Launch;
 import kestrel.node.config.Config;
 import kestrel.protocol.OperatorError;
+import kestrel.store.api.StoreOptions.Purpose;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,10 +24,19 @@ final class InitCommand implements Callable<Integer> {
           "Says that the network is new, and that no key has signed anything on it. Said of any other network, it can cause double signing.")
   private boolean launch;
 
+  // Frees the disk of an archive that is no longer wanted; there is no speed to gain. Off, since no
+  // peer gives old states back. Turn it on once, after lowering a setting of [storage] on purpose.
+  // See journal/archive-pruned-by-one-command.md.
+  @Option(
+      names = "--discard-history",
+      description = "Lets the folder keep only what the settings ask for, though it has kept more.")
+  private boolean discardHistory;
+
   @Override
   public Integer call() throws IOException {
     Config settings = config.read();
-    try (Blockchain chain = settings.openChain()) {
+    Purpose purpose = discardHistory ? Purpose.DISCARD_HISTORY : Purpose.RUN;
+    try (Blockchain chain = settings.openChain(settings.storeOptions().withPurpose(purpose))) {
       if (launch) {
         if (chain.store().finalized().number() > 0) {
           throw new OperatorError("this network has finalized blocks, so it cannot be launched");

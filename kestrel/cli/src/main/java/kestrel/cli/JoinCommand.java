@@ -17,6 +17,7 @@ import kestrel.statesync.ValidatorSetProof;
 import kestrel.store.SnapshotFile;
 import kestrel.store.Store;
 import kestrel.store.api.StoreOptions;
+import kestrel.store.api.StoreOptions.Purpose;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -79,7 +80,10 @@ public final class JoinCommand implements Callable<Integer> {
       throw new OperatorError("joining needs network.boot_nodes, or addresses in network.pinned");
     }
     StoreOptions storage =
-        config.storeOptions().withCacheBytes(Math.min(config.storage().cacheBytes(), CACHE_BYTES));
+        config
+            .storeOptions()
+            .withCacheBytes(Math.min(config.storage().cacheBytes(), CACHE_BYTES))
+            .withPurpose(discardHistory ? Purpose.DISCARD_HISTORY : Purpose.RUN);
     try (Store store = Store.openToJoin(config.chainFolder(), config.genesis(), storage);
         NetworkSyncPeers peers =
             new NetworkSyncPeers(
@@ -112,8 +116,8 @@ public final class JoinCommand implements Callable<Integer> {
         System.out.println("Reading " + snapshot + "...");
         System.out.println("The snapshot gives the root of " + SnapshotFile.load(snapshot, store));
       }
+      new HighestFinalized(config.data(), store).follow();
       new StateSync(store, peers, setProof, Pacing.USUAL, config.substitutes().load()).run();
-      new HighestFinalized(config.data(), store).update();
       store
           .blocks()
           .unexecuted()

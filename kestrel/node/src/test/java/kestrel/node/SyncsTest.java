@@ -13,7 +13,12 @@ import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
+import kestrel.chain.HighestFinalized;
+import kestrel.protocol.block.Header;
 import kestrel.signer.FileDisk;
+import kestrel.store.Store;
+import kestrel.store.api.FinalHeader;
+import kestrel.store.api.StoreOptions;
 import kestrel.store.disk.DurableFiles;
 import kestrel.store.disk.PagedFile;
 import kestrel.store.disk.StoreFolder;
@@ -95,6 +100,18 @@ class SyncsTest {
     launch.declare();
 
     assertThat(syncedBy(() -> launch.claim(List.of(), top))).containsExactly("genesis.launch");
+  }
+
+  @Test
+  void theNoteOfTheHighestFinalizedBlockIsSyncedForEachBlock() throws IOException {
+    Header genesis = TestNetwork.writeGenesis(top, 1, 0);
+    try (Store store =
+        Store.open(top.resolve("chain"), top.resolve("genesis.bin"), StoreOptions.defaults())) {
+      new HighestFinalized(top, store).follow();
+      List<FinalHeader> block = List.of(new FinalHeader(genesis, null, store.blocks().setId()));
+
+      assertThat(syncedBy(() -> store.blocks().finalizeAll(block))).contains("highest-finalized");
+    }
   }
 
   private long descriptorsOf(String name) throws IOException {

@@ -9,6 +9,7 @@ import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.vote.Justification;
+import kestrel.store.SnapshotFile;
 import kestrel.store.StateLoader;
 import kestrel.store.Store;
 import kestrel.store.api.FinalHeader;
@@ -93,7 +94,7 @@ public record StateSync(
   }
 
   private Plan firstPlan(StateLoader loader) {
-    if (loader.progress().length == 0) {
+    if (loader.progress().length == 0 || SnapshotFile.isJustRead(loader)) {
       return atLatest(NEW_SWEEP);
     }
     Plan saved = ScaleReader.decode(loader.progress(), Plan::read);

@@ -24,6 +24,11 @@ public final class SnapshotFile {
 
   private SnapshotFile() {}
 
+  /** Whether the loader holds a snapshot, and nothing has been fetched since. */
+  public static boolean isJustRead(StateLoader loader) {
+    return Arrays.equals(loader.progress(), MAGIC);
+  }
+
   public static void write(Path file, Hash genesis, Header block, State state, Runnable afterPair)
       throws IOException {
     try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file), 1 << 20)) {
@@ -57,7 +62,7 @@ public final class SnapshotFile {
           throw new DecodeException(
               "it is damaged or cut short, since its root is not its block's");
         }
-        loader.checkpoint(new byte[0]);
+        loader.checkpoint(MAGIC);
       }
       return block;
     } catch (IOException | DecodeException e) {

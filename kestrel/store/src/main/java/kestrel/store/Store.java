@@ -21,6 +21,7 @@ import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
 import kestrel.store.api.FinalHeader;
 import kestrel.store.api.StoreOptions;
+import kestrel.store.api.StoreOptions.Purpose;
 import kestrel.store.api.StoreRefused;
 import kestrel.store.api.StoreStats;
 import kestrel.store.api.StoredBlock;
@@ -28,6 +29,7 @@ import kestrel.store.api.TransactionSearch;
 import kestrel.store.api.UnknownState;
 import kestrel.store.blocks.BlockStore;
 import kestrel.store.blocks.BlockUpkeep;
+import kestrel.store.blocks.Retention;
 import kestrel.store.disk.DivergenceFile;
 import kestrel.store.disk.RocksDatabase;
 import kestrel.store.disk.StoreFolder;
@@ -80,6 +82,7 @@ public final class Store implements AutoCloseable {
       if (!blocks.isCreated()) {
         StoreFolder.deleteTree(folder.state());
       }
+      keepHistory(folder, options);
       stateDatabase = new RocksDatabase(folder.state(), options);
       closers.add(stateDatabase::close);
       rows = new RowStore(stateDatabase, folder.rows(), options);
@@ -91,6 +94,7 @@ public final class Store implements AutoCloseable {
       closers.add(upkeep::close);
       if (isStateless()) {
         folder.claim();
+        rows.deleteUnnamedFiles();
         ifStateless.accept(this);
       }
       if (!isStateless()) {
@@ -100,6 +104,16 @@ public final class Store implements AutoCloseable {
     } catch (RuntimeException | Error e) {
       close();
       throw e;
+    }
+  }
+
+  private void keepHistory(StoreFolder folder, StoreOptions options) {
+    Retention asked = Retention.of(options);
+    if (options.purpose() == Purpose.RUN && blocks.isCreated() && finalized().number() > 0) {
+      asked.refuseIfLessThanIn(chain, folder.path());
+    }
+    if (options.purpose() != Purpose.LOOK) {
+      asked.noteIn(chain);
     }
   }
 
@@ -122,6 +136,31 @@ public final class Store implements AutoCloseable {
     Store store =
         new Store(new StoreFolder(folder), options, opened -> opened.beginChain(expected));
     return ifOf(expected, store, folder, genesisFile);
+  }
+
+  /** Opens the file's chain only to read it, so nothing is loaded, pruned or given up. */
+  public static Store openToLook(Path folder, Path genesisFile) {
+    if (!exists(folder)) {
+      throw new StoreRefused("there is no database in " + folder);
+    }
+    Header expected = GenesisFile.header(genesisFile);
+    Store store =
+        new Store(
+            new StoreFolder(folder),
+            StoreOptions.defaults()
+                .withHistoryBlocks(StoreOptions.ARCHIVE)
+                .withPurpose(Purpose.LOOK),
+            _ -> {
+              throw new StoreRefused(
+                  folder + " holds no state yet. Finish its kestrel join or kestrel init first.");
+            });
+    return ifOf(expected, store, folder, genesisFile);
+  }
+
+  /** Whether a store, or a part of one, has been made in this folder. */
+  public static boolean exists(Path folder) {
+    StoreFolder parts = new StoreFolder(folder);
+    return RocksDatabase.exists(parts.chain()) || RocksDatabase.exists(parts.state());
   }
 
   private static Store ifOf(Header expected, Store store, Path folder, Path genesisFile) {
@@ -356,6 +395,17 @@ public final class Store implements AutoCloseable {
 
   public void clearDivergence() {
     divergence.delete();
+  }
+
+  /** Reads all that is stored against its checksums, whether or not F needs it. */
+  public void verifyFiles() {
+    chain.verify();
+    stateDatabase.verify();
+    rows.verify();
+  }
+
+  public boolean isSynced() {
+    return rows.options().synced();
   }
 
   public StoreStats stats() {

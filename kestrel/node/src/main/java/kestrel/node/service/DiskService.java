@@ -105,7 +105,6 @@ public record DiskService(
       Header last = finalize.checkpoint().header();
 
       chain.store().finalize(last.hash(), finalize.justification());
-      chain.highest().update();
       finalized.accept(last);
       for (Header header : finalize.chain()) {
         chain.times().note(header.hash(), Moment.FINALIZED, clock.wallMillis());

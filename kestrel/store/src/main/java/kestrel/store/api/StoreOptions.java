@@ -3,7 +3,8 @@ package kestrel.store.api;
 import java.util.function.Consumer;
 
 /**
- * How a store uses the machine. None of these changes an answer, and all may differ between runs.
+ * How a store uses the machine. None of these changes an answer. All may differ between runs, but a
+ * folder keeps less history than before only if its {@link Purpose} says so.
  *
  * @param cacheBytes heap for rows of the trie; 0 turns the cache off
  * @param directReads bypass the operating system's page cache
@@ -26,7 +27,20 @@ public record StoreOptions(
     long historyBytes,
     int rowBytes,
     int fileBytes,
-    boolean synced) {
+    boolean synced,
+    Purpose purpose) {
+  /** What opening may give up. */
+  public enum Purpose {
+    /** Only the writes that follow damage in a log. */
+    RUN,
+
+    /** Also the history that the folder has kept, and these options do not. */
+    DISCARD_HISTORY,
+
+    /** Nothing. */
+    LOOK
+  }
+
   /** N11: what every node must serve. */
   public static final long MIN_HISTORY_BLOCKS = 256;
 
@@ -62,7 +76,8 @@ public record StoreOptions(
         0,
         3072,
         1 << 20,
-        true);
+        true,
+        Purpose.RUN);
   }
 
   public StoreOptions withCacheBytes(long bytes) {
@@ -102,6 +117,10 @@ public record StoreOptions(
     return with(copy -> copy.synced = false);
   }
 
+  public StoreOptions withPurpose(Purpose purpose) {
+    return with(copy -> copy.purpose = purpose);
+  }
+
   private StoreOptions with(Consumer<Builder> change) {
     Builder copy = new Builder();
     change.accept(copy);
@@ -119,6 +138,7 @@ public record StoreOptions(
     int rowBytes = rowBytes();
     int fileBytes = fileBytes();
     boolean synced = synced();
+    Purpose purpose = purpose();
 
     StoreOptions build() {
       return new StoreOptions(
@@ -130,7 +150,8 @@ public record StoreOptions(
           historyBytes,
           rowBytes,
           fileBytes,
-          synced);
+          synced,
+          purpose);
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Block;
@@ -69,6 +70,7 @@ public final class BlockStore {
   private volatile long forgottenBelow;
 
   private volatile long filledJoin;
+  private volatile Consumer<Header> beforeShown = _ -> {};
 
   public BlockStore(RocksDatabase database, long historyBlocks) {
     this.database = database;
@@ -310,6 +312,13 @@ public final class BlockStore {
         .orElseThrow(() -> database.corrupt("no change block is at or below block " + number));
   }
 
+  /**
+   * The listener hears of each new F once it is durable, and before {@link #finalized} gives it.
+   */
+  public void beforeShowingFinality(Consumer<Header> listener) {
+    beforeShown = listener;
+  }
+
   /** In one durable write, the last of these ascending blocks becomes F, and their rivals go. */
   public void finalizeAll(List<FinalHeader> chain) {
     moveTo(chain, false);
@@ -345,6 +354,7 @@ public final class BlockStore {
             new ScaleWriter().u64(last.header().number()).toBytes());
       }
     });
+    beforeShown.accept(last.header());
     tip = new Tip(last.header(), last.setId());
   }
 

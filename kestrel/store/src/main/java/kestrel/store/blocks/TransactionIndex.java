@@ -76,9 +76,13 @@ final class TransactionIndex {
     this.indexed = new Range(database.number(letters.first, 1), database.number(letters.last, 0));
   }
 
+  static boolean exists(RocksDatabase database, Letters letters) {
+    return database.number(letters.last, 0) > 0;
+  }
+
   /** For a node that has stopped being an archive. */
   static void delete(RocksDatabase database, Letters letters) {
-    if (database.number(letters.last, 0) > 0) {
+    if (exists(database, letters)) {
       database.write(batch -> {
         batch.deleteRange(
             RECORDS, DatabaseKeys.of(letters.place), DatabaseKeys.after(letters.place));

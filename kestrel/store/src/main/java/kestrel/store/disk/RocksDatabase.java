@@ -59,6 +59,7 @@ public final class RocksDatabase implements AutoCloseable {
 
   private final Path path;
   private final boolean synced;
+  private final ManifestNote manifest;
   private final RocksOptions tuning;
   private final RocksDB rocks;
   private final List<ColumnFamilyHandle> tables = new ArrayList<>();
@@ -77,13 +78,14 @@ public final class RocksDatabase implements AutoCloseable {
     NativeLibrary.load();
     this.path = path;
     this.synced = options.synced();
+    this.manifest = new ManifestNote(path);
     inspectFiles();
     this.tuning = new RocksOptions(options, true);
     try {
       if (RocksFiles.lacksLogs(path)) {
         beginLog(options);
       }
-      rocks = open(tuning.families());
+      rocks = open(tuning.families(), options.purpose() != StoreOptions.Purpose.LOOK);
     } catch (RocksDBException e) {
       tuning.close();
       if (String.valueOf(e.getMessage()).matches("(?s).*(While lock file|lock hold by).*")) {
@@ -99,6 +101,12 @@ public final class RocksDatabase implements AutoCloseable {
       throw e;
     }
     hideLock();
+    manifest.update();
+  }
+
+  /** Whether one has ever been made in this folder. */
+  public static boolean exists(Path path) {
+    return Files.exists(path.resolve("CURRENT")) || Files.exists(path.resolve("IDENTITY"));
   }
 
   /** Whoever could read the file could hold a lock on it, and keep the node from starting again. */
@@ -113,7 +121,8 @@ public final class RocksDatabase implements AutoCloseable {
 
   private void inspectFiles() {
     try {
-      if (RocksFiles.inspect(path).orElse(null) instanceof String damage) {
+      if (RocksFiles.inspect(path).orElse(manifest.damage().orElse(null))
+          instanceof String damage) {
         throw corrupt(damage);
       }
     } catch (IOException e) {
@@ -148,7 +157,8 @@ public final class RocksDatabase implements AutoCloseable {
   }
 
   /** By default RocksDB drops its log from the first bad record on, and tells nobody. */
-  private RocksDB open(List<ColumnFamilyDescriptor> families) throws RocksDBException {
+  private RocksDB open(List<ColumnFamilyDescriptor> families, boolean mayDropWrites)
+      throws RocksDBException {
     try {
       tuning.database.setWalRecoveryMode(WALRecoveryMode.AbsoluteConsistency);
       return RocksDB.open(tuning.database, path.toString(), families, tables);
@@ -160,7 +170,10 @@ public final class RocksDatabase implements AutoCloseable {
           ("The latest writes to %s were half written or damaged (%s), and are dropped. Unless the"
                   + " machine has just crashed, check the disk.")
               .formatted(path, e.getMessage());
-      tuning.database.setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery);
+      tuning.database.setWalRecoveryMode(
+          mayDropWrites
+              ? WALRecoveryMode.PointInTimeRecovery
+              : WALRecoveryMode.TolerateCorruptedTailRecords);
       return RocksDB.open(tuning.database, path.toString(), families, tables);
     }
   }
@@ -239,6 +252,9 @@ public final class RocksDatabase implements AutoCloseable {
         }
       }
     });
+    if (sync) {
+      manifest.update();
+    }
   }
 
   private void giveSerial(WriteBatch batch) throws RocksDBException {
@@ -273,7 +289,13 @@ public final class RocksDatabase implements AutoCloseable {
   public void sync() {
     if (synced) {
       run(rocks::syncWal);
+      manifest.update();
     }
+  }
+
+  /** Reads all of every table, as compactions will. */
+  public void verify() {
+    run(rocks::verifyChecksum);
   }
 
   @Override
@@ -297,6 +319,7 @@ public final class RocksDatabase implements AutoCloseable {
     }
     tables.forEach(ColumnFamilyHandle::close);
     rocks.close();
+    manifest.update();
     tuning.close();
   }
 

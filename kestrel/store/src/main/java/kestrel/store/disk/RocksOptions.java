@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import kestrel.store.api.StoreOptions;
+import org.rocksdb.AbstractEventListener;
 import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -16,6 +18,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.RocksDB;
+import org.rocksdb.Status;
 
 /** RocksDB's settings, and the native objects that hold them. */
 final class RocksOptions implements AutoCloseable {
@@ -39,6 +42,8 @@ final class RocksOptions implements AutoCloseable {
             .setWalBytesPerSync(1 << 20)
             .setBytesPerSync(1 << 20)
             .setAllowFAllocate(false)
+            .setMaxBgErrorResumeCount(0)
+            .setListeners(List.of(own(new NoRecovery())))
             .setStatsDumpPeriodSec(0)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setMaxLogFileSize(4 << 20)
@@ -58,6 +63,21 @@ final class RocksOptions implements AutoCloseable {
     settings.setProperty("track_and_verify_wals", "true");
     settings.setProperty("track_and_verify_wals_in_manifest", "true");
     return requireNonNull(DBOptions.getDBOptionsFromProps(settings));
+  }
+
+  /**
+   * On a full disk RocksDB would begin a new log and flush each table apart. If only one fits, no
+   * later start can open what is left. The node stops at a failed write, as if it had crashed.
+   */
+  private static final class NoRecovery extends AbstractEventListener {
+    NoRecovery() {
+      super(EnabledEventCallback.ON_ERROR_RECOVERY_BEGIN);
+    }
+
+    @Override
+    public boolean onErrorRecoveryBegin(BackgroundErrorReason reason, Status error) {
+      return false;
+    }
   }
 
   List<ColumnFamilyDescriptor> families() {

@@ -48,6 +48,7 @@ public record StoreFolder(Path path) {
       Files.createDirectories(path);
       if (Files.exists(marker()) && Files.size(marker()) > 0) {
         checkFormat();
+        checkParts();
       } else {
         checkEmpty();
         try (FileChannel channel = FileChannel.open(marker(), CREATE, WRITE)) {
@@ -91,16 +92,25 @@ public record StoreFolder(Path path) {
     }
   }
 
+  /** The chain's database is made first, and a new one would have the states deleted. */
+  private void checkParts() {
+    if (RocksDatabase.exists(state()) && !RocksDatabase.exists(chain())) {
+      throw new StoreRefused(
+          "%s is missing or empty. Put it back, or move all of %s aside to start anew."
+              .formatted(chain(), path));
+    }
+  }
+
+  /** A file system of its own comes with one folder. */
   private void checkEmpty() throws IOException {
     try (Stream<Path> entries = Files.list(path)) {
-      if (entries.anyMatch(entry -> !entry.equals(marker()))) {
+      if (entries.anyMatch(entry -> !entry.equals(marker()) && !entry.endsWith("lost+found"))) {
         throw new StoreRefused(
             path + " is not empty and is not a Kestrel database. Choose another folder.");
       }
     }
   }
 
-  /** The chain goes first: what is left after a crash is then a store that was never created. */
   public void delete() {
     deleteTree(chain());
     deleteTree(state());

@@ -91,7 +91,6 @@ public final class DiskRows implements AutoCloseable {
     try {
       entries.parallelStream()
           .forEach(entry -> io(() -> admit(new RowFile(folder, entry, direct))));
-      io(() -> deleteAllBut(entries.stream().map(RowFile.Entry::fileName).collect(toSet())));
     } catch (LocalFault e) {
       close();
       throw e;
@@ -99,10 +98,18 @@ public final class DiskRows implements AutoCloseable {
     garbage().forEach(note -> unswept.addAndGet(note.value().length / Long.BYTES));
   }
 
+  /**
+   * Deletes what a crash left. Call it before any write, once the database is known to be sound.
+   */
+  void deleteUnnamedFiles() {
+    io(() -> deleteAllBut(files.stream().map(file -> file.entry.fileName()).collect(toSet())));
+  }
+
   private void deleteAllBut(Set<String> names) throws IOException {
     try (Stream<Path> found = Files.list(folder)) {
       for (Path path : found.toList()) {
-        if (!names.contains(path.getFileName().toString())) {
+        String name = path.getFileName().toString();
+        if (name.endsWith(RowFile.SUFFIX) && !names.contains(name)) {
           Files.delete(path);
         }
       }
@@ -377,6 +384,11 @@ public final class DiskRows implements AutoCloseable {
 
   private List<KeyValue> garbage() {
     return database.scan(DatabaseKeys.of(GARBAGE), DatabaseKeys.after(GARBAGE));
+  }
+
+  /** Reads every row that a sweep may have to move. */
+  synchronized void verify() {
+    parts.values().forEach(part -> io(() -> part.forEachLive((_, _) -> {})));
   }
 
   /** The ids of the rows in files that are not marked dead. */

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * mark rows as dead.
  */
 final class RowFile {
+  static final String SUFFIX = ".rows";
+
   /** A rewrite reads this much at a time. */
   private static final int WINDOW_BYTES = 256 << 10;
 
@@ -307,7 +309,7 @@ final class RowFile {
   }
 
   private static String fileName(long serial, long generation) {
-    return serial + "-" + generation + ".rows";
+    return serial + "-" + generation + SUFFIX;
   }
 
   private static final class Builder implements AutoCloseable {

@@ -198,6 +198,14 @@ public final class RowStore implements AutoCloseable {
     disk.deleteSerials(from, until, others);
   }
 
+  public void deleteUnnamedFiles() {
+    disk.deleteUnnamedFiles();
+  }
+
+  public void verify() {
+    disk.verify();
+  }
+
   public void sweepIfDue() {
     disk.sweepIfDue();
   }

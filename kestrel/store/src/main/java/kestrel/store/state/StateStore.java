@@ -81,14 +81,15 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
   /** Finishes whatever the last run had left to do behind F, and finds the states above it. */
   public synchronized void recover() {
     Header finalized = blocks.finalized();
+    if (!isOnDisk(finalized)) {
+      throw database.corrupt("the state of the finalized block " + finalized + " is missing");
+    }
+    rows.deleteUnnamedFiles();
     LoadRecord load = LoadRecord.read(database);
     if (load != null && load.adopted().equals(finalized.hash())) {
       restartAt(finalized, load);
     }
     long topRow = records.topRow(finalized.id());
-    if (topRow < 0) {
-      throw database.corrupt("the state of the finalized block " + finalized + " is missing");
-    }
     live.put(finalized.hash(), Layer.stored(finalized, topRow));
     for (BlockId block : records.unsettled()) {
       Header header = blocks.header(block.hash());

@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +17,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.protocol.LocalFault;
 import kestrel.store.TestChain;
+import kestrel.store.api.StoreOptions.Purpose;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,6 +52,8 @@ class RocksDatabaseTest {
     List<String> faults = new ArrayList<>();
     for (int end : recordStarts(whole)) {
       Path copy = copyTo(copies.resolve("cut-" + end));
+      // Earlier versions left no note of the length.
+      Files.delete(copy.resolve("LENGTH"));
       Files.write(copy.resolve(file("MANIFEST").getFileName()), Arrays.copyOf(whole, end));
       try (RocksDatabase database = new RocksDatabase(copy, TestChain.SMALL)) {
         List<Long> numbers = numbersIn(database);
@@ -115,6 +120,55 @@ class RocksDatabaseTest {
     try (RocksDatabase database = open()) {
       assertThat(numbersIn(database)).hasSize(WRITES - 1);
     }
+  }
+
+  @Test
+  void aManifestThatIsCutBetweenRecordsIsRefusedAndCostsNoTable() throws IOException {
+    Path manifest = file("MANIFEST");
+    byte[] whole = Files.readAllBytes(manifest);
+    for (int end : recordStarts(whole).reversed()) {
+      Files.write(manifest, Arrays.copyOf(whole, end));
+      assertThatThrownBy(this::open).hasMessageContaining("is cut short");
+    }
+    Files.write(manifest, whole);
+    assertIsWhole();
+  }
+
+  @Test
+  void aLookDropsNoWriteOfADamagedLog() throws IOException {
+    Path log = file(".log");
+    int lastByte = (int) Files.size(log) - 1;
+    flip(log, lastByte, 1);
+
+    assertThatThrownBy(() -> new RocksDatabase(folder, TestChain.SMALL.withPurpose(Purpose.LOOK)))
+        .hasMessageContaining("checksum mismatch");
+    flip(log, lastByte, 1);
+    assertIsWhole();
+  }
+
+  /** The next few tables find no room, while RocksDB sees that the disk has some. */
+  @Test
+  @Timeout(120)
+  void afterAFullDiskNothingIsWrittenUntilTheNextStart() throws Exception {
+    try (RocksDatabase database = open()) {
+      int next = Integer.parseInt(file(".log").getFileName().toString().replace(".log", ""));
+      for (int number = next; number < next + 7; number++) {
+        Path table = folder.resolve("%06d.sst".formatted(number));
+        Files.createSymbolicLink(table, Path.of("/dev/full"));
+      }
+      byte[] large = new byte[TestChain.SMALL.bufferBytes()];
+      database.write(batch -> batch.put(RECORDS, DatabaseKeys.of('l'), large));
+      ThrowingCallable write = () -> database.write(batch -> batch.putNumber('s', 1));
+      while (catchThrowable(write) == null) {
+        Thread.sleep(10);
+      }
+      Path log = file(".log");
+      Thread.sleep(1_000);
+
+      assertThat(file(".log")).isEqualTo(log);
+      assertThatThrownBy(write).hasMessageContaining("No space left");
+    }
+    assertIsWhole();
   }
 
   private RocksDatabase open() {

@@ -67,6 +67,7 @@ class DiskRowsTest {
   private void open(StoreOptions options) {
     database = new RocksDatabase(state, options);
     disk = new DiskRows(database, folder, options);
+    disk.deleteUnnamedFiles();
   }
 
   @AfterEach
