@@ -1,6 +1,9 @@
 package kestrel.sandbox;
 
-/** The instructions that the JVM lacks, or that trap differently. Only compiled code calls them. */
+/**
+ * The instructions that the JVM lacks, or that trap differently. Only compiled code calls them.
+ * Unsigned comparisons are written out, since the simple compiler makes three of the library's.
+ */
 public final class Arithmetic {
   private Arithmetic() {}
 
@@ -37,11 +40,11 @@ public final class Arithmetic {
   }
 
   public static int ltU(int a, int b) {
-    return Integer.compareUnsigned(a, b) < 0 ? 1 : 0;
+    return a + Integer.MIN_VALUE < b + Integer.MIN_VALUE ? 1 : 0;
   }
 
   public static int ltU(long a, long b) {
-    return Long.compareUnsigned(a, b) < 0 ? 1 : 0;
+    return a + Long.MIN_VALUE < b + Long.MIN_VALUE ? 1 : 0;
   }
 
   public static int gtS(int a, int b) {
@@ -53,11 +56,11 @@ public final class Arithmetic {
   }
 
   public static int gtU(int a, int b) {
-    return Integer.compareUnsigned(a, b) > 0 ? 1 : 0;
+    return a + Integer.MIN_VALUE > b + Integer.MIN_VALUE ? 1 : 0;
   }
 
   public static int gtU(long a, long b) {
-    return Long.compareUnsigned(a, b) > 0 ? 1 : 0;
+    return a + Long.MIN_VALUE > b + Long.MIN_VALUE ? 1 : 0;
   }
 
   public static int leS(int a, int b) {
@@ -69,11 +72,11 @@ public final class Arithmetic {
   }
 
   public static int leU(int a, int b) {
-    return Integer.compareUnsigned(a, b) <= 0 ? 1 : 0;
+    return a + Integer.MIN_VALUE <= b + Integer.MIN_VALUE ? 1 : 0;
   }
 
   public static int leU(long a, long b) {
-    return Long.compareUnsigned(a, b) <= 0 ? 1 : 0;
+    return a + Long.MIN_VALUE <= b + Long.MIN_VALUE ? 1 : 0;
   }
 
   public static int geS(int a, int b) {
@@ -85,11 +88,11 @@ public final class Arithmetic {
   }
 
   public static int geU(int a, int b) {
-    return Integer.compareUnsigned(a, b) >= 0 ? 1 : 0;
+    return a + Integer.MIN_VALUE >= b + Integer.MIN_VALUE ? 1 : 0;
   }
 
   public static int geU(long a, long b) {
-    return Long.compareUnsigned(a, b) >= 0 ? 1 : 0;
+    return a + Long.MIN_VALUE >= b + Long.MIN_VALUE ? 1 : 0;
   }
 
   public static int clz(int a) {
