@@ -2,6 +2,7 @@
 // operator whose node was away all that time imports it from a file.
 
 import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
 import { Signer, TSR, call } from "../../attacks/protocol/transactions.js";
 import { elections, stakerOf } from "../../clients/stake.js";
 import { person } from "../../clients/wallet.js";
@@ -46,11 +47,18 @@ export const importTrustsOldKeys: Case = {
       away.command("db", "import", "--file", file, ...flags);
     await assert.rejects(importing(forged), /could forge/);
     await assert.rejects(importing(real), /could forge/);
-    away.configure({ checkpoint: [set, block, Number(endSlot) + 3600].join(":") });
+    const checkpoint = [set, block, Number(endSlot) + 3600].join(":");
+    away.configure({ checkpoint });
     await assert.rejects(importing(forged), /could forge/);
     await assert.doesNotReject(importing(real));
 
     const empty = site.add(client, {});
     await assert.doesNotReject(empty.command("db", "import", "--file", real, "--allow-expired"));
+
+    const [piped, pipe] = [site.add(client, {}), `${real}.pipe`];
+    piped.configure({ checkpoint });
+    execFileSync("mkfifo", [pipe]);
+    spawn("cp", [real, pipe], { timeout: 120_000 });
+    await assert.doesNotReject(piped.command("db", "import", "--file", pipe));
   },
 };

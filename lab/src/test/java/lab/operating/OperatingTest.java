@@ -133,7 +133,7 @@ class OperatingTest {
     Site copy = new Site(root, "copy", Client.KESTREL, List.of(), List.of(), Map.of());
     assertThat(copy.refusalOf("db", "import", "--file", forged.toString()))
         .contains("invalid justification");
-    copy.run("db", "import", "--file", file.toString());
+    assertThat(copy.run("db", "import", "--file", file.toString())).contains("added 0.");
     assertThat(copy.run("db", "verify"))
         .isEqualTo(from.run("db", "verify"))
         .contains("give the root");

@@ -50,6 +50,10 @@ class TroubleTest {
         halted.stop();
         halted.start();
       }
+      Map<String, Object> alone = Map.of("network.discovery", false);
+      Site unwarned = new Site(root, "unwarned", Client.KESTREL, List.of(), List.of(ordo), alone);
+      assertThat(unwarned.refusalOf("join", "--from-genesis"))
+          .containsAnyOf("a quorum finalized #3", "--trust-quorum");
     }
   }
 

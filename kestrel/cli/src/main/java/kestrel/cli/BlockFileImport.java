@@ -38,8 +38,9 @@ record BlockFileImport(Blockchain chain, LongPredicate isTrustedAt) {
       boolean isHeld = header.number() == 0 || header.number() >= store.blocks().oldest();
       return isHeld ? Outcome.HELD_ALREADY : Outcome.TOO_OLD;
     }
+    boolean isHeld = store.hasState(header.hash());
     add(item, place);
-    return Outcome.ADDED;
+    return isHeld ? Outcome.HELD_ALREADY : Outcome.ADDED;
   }
 
   private void add(BlockFile.Item item, long place) {

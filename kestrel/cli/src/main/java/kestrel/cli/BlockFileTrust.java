@@ -7,7 +7,7 @@ import kestrel.chain.Blockchain;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.OperatorCheckpoint;
-import kestrel.store.Store;
+import kestrel.store.blocks.BlockStore;
 import org.jspecify.annotations.Nullable;
 
 /** F12 and F13 for a file of blocks, which keys whose stake is free could have forged. */
@@ -15,6 +15,10 @@ final class BlockFileTrust {
   private final Blockchain chain;
   private final Path file;
   private final @Nullable OperatorCheckpoint checkpoint;
+
+  /** In which the import began. */
+  private final long slot;
+
   private boolean isCovered;
   private @Nullable Way way;
 
@@ -22,24 +26,35 @@ final class BlockFileTrust {
     this.chain = chain;
     this.file = file;
     this.checkpoint = checkpoint;
+    this.slot = chain.store().genesis().params().slotAt(System.currentTimeMillis());
   }
 
   /** Whether the current set's word counts for the block at this place in the file. */
   boolean allows(long place) {
-    Store store = chain.store();
-    Header finalized = store.finalized();
-    if (checkpoint != null && store.blocks().header(checkpoint.block()) instanceof Header held) {
-      isCovered |= store.blocks().isFinalized(held.id());
+    return sought() instanceof Hash block
+        ? wayTo(block).holds(place)
+        : !hasExpired() || isInForce();
+  }
+
+  /** The block that the file must be searched for before anything is taken from it, if any. */
+  @Nullable Hash sought() {
+    if (checkpoint == null) {
+      return null;
     }
-    long slot = store.genesis().params().slotAt(System.currentTimeMillis());
-    if (chain.stakeRules(finalized).stream()
-        .allMatch(rules -> slot < rules.lockEnd(finalized.slot()))) {
-      return true;
-    }
-    if (checkpoint == null || slot >= checkpoint.endSlot()) {
-      return false;
-    }
-    return isCovered || wayTo(checkpoint.block()).holds(place);
+    BlockStore blocks = chain.store().blocks();
+    isCovered |=
+        blocks.header(checkpoint.block()) instanceof Header held && blocks.isFinalized(held.id());
+    return !isCovered && hasExpired() && isInForce() ? checkpoint.block() : null;
+  }
+
+  private boolean hasExpired() {
+    Header finalized = chain.store().finalized();
+    return chain.stakeRules(finalized).stream()
+        .anyMatch(rules -> slot >= rules.lockEnd(finalized.slot()));
+  }
+
+  private boolean isInForce() {
+    return checkpoint != null && slot < checkpoint.endSlot();
   }
 
   private Way wayTo(Hash block) {

@@ -1,8 +1,10 @@
 package kestrel.cli;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +15,7 @@ import kestrel.chain.HighestFinalized;
 import kestrel.crypto.Hash;
 import kestrel.node.config.Config;
 import kestrel.node.monitor.DiskSpeed;
+import kestrel.node.service.Divergence;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
@@ -64,6 +67,9 @@ public final class DbCommand {
             loss.get() + ". Check the disk. See \"Restoring\" in docs/operating.md.");
       }
       store.verifyFiles();
+      if (Divergence.savedIn(store) instanceof Divergence found) {
+        System.out.println("This node has diverged on " + found.rejected() + ".");
+      }
       Header finalized = store.finalized();
       System.out.printf("%,d keys give the root of %s.%n", verifyState(store), finalized);
       System.out.printf("%,d blocks lead to it, each with its own body.%n", verifyBlocks(store));
@@ -102,6 +108,27 @@ public final class DbCommand {
       // A pipe may be the standard output, where this line would spoil the export.
       (Files.isRegularFile(file) ? System.out : System.err)
           .printf("Wrote blocks %d to %d to %s.%n", from, until, file);
+      sayWhatItLacks(store, from, until);
+    }
+  }
+
+  private static void sayWhatItLacks(Store store, long from, long until) {
+    long justified = from - 1;
+    for (long number = from; number <= until; number++) {
+      Header header = store.blocks().finalizedHeader(number);
+      if (store.blocks().justification(header.hash()) != null) {
+        justified = number;
+      } else if (header.announcement() != null) {
+        throw new OperatorError(
+            ("the file cannot be imported past block %s, which changes the set, since this node lacks"
+                    + " its justification. A running archive fetches that from one that has it.")
+                .formatted(header));
+      }
+    }
+    if (justified < until) {
+      System.err.printf(
+          "No justification is kept for blocks %d to %d, so an import of this file alone leaves them unfinalized.%n",
+          justified + 1, until);
     }
   }
 
@@ -124,32 +151,50 @@ public final class DbCommand {
       if (chain.store().divergence() != null) {
         throw new OperatorError("this node has diverged, and imports nothing (docs/operating.md)");
       }
-      ProgressLine progress = new ProgressLine("blocks");
-      BlockFileTrust trust = new BlockFileTrust(chain, file, config.checkpoint());
-      BlockFileImport blocks =
-          new BlockFileImport(chain, place -> allowExpired || trust.allows(place));
-      Map<BlockFileImport.Outcome, Long> counts = new EnumMap<>(BlockFileImport.Outcome.class);
-      BlockFile.read(
-          file,
-          chain.store().genesis().hash(),
-          item -> {
-            counts.merge(blocks.take(item, progress.count()), 1L, Long::sum);
-            progress.step();
-          });
-      long added = counts.getOrDefault(BlockFileImport.Outcome.ADDED, 0L);
-      System.out.printf(
-          "Read %,d blocks, and added %,d. %s is finalized.%n",
-          progress.count(), added, chain.store().finalized());
-      if (counts.get(BlockFileImport.Outcome.TOO_OLD) instanceof Long tooOld) {
-        String leftOut =
-            ("%,d blocks were left out, since this node's history begins at block %,d."
-                    + " A running archive fetches older ones from its peers. To have their states too, import the file into an empty chain folder")
-                .formatted(tooOld, chain.store().blocks().oldest());
-        if (added == 0 || config.storage().archive()) {
-          throw new OperatorError(leftOut);
-        }
-        System.out.println(leftOut + ".");
+      if (allowExpired
+          || Files.isRegularFile(file)
+          || new BlockFileTrust(chain, file, config.checkpoint()).sought() == null) {
+        importFrom(file, chain, config, allowExpired);
+        return;
       }
+      // It must be read twice, which a pipe cannot be.
+      Path copy = config.data().resolve("piped-blocks");
+      try (InputStream in = Files.newInputStream(file)) {
+        Files.copy(in, copy, StandardCopyOption.REPLACE_EXISTING);
+        importFrom(copy, chain, config, false);
+      } finally {
+        Files.deleteIfExists(copy);
+      }
+    }
+  }
+
+  private static void importFrom(Path file, Blockchain chain, Config config, boolean allowExpired)
+      throws IOException {
+    ProgressLine progress = new ProgressLine("blocks");
+    BlockFileTrust trust = new BlockFileTrust(chain, file, config.checkpoint());
+    BlockFileImport blocks =
+        new BlockFileImport(chain, place -> allowExpired || trust.allows(place));
+    Map<BlockFileImport.Outcome, Long> counts = new EnumMap<>(BlockFileImport.Outcome.class);
+    BlockFile.read(
+        file,
+        chain.store().genesis().hash(),
+        item -> {
+          counts.merge(blocks.take(item, progress.count()), 1L, Long::sum);
+          progress.step();
+        });
+    long added = counts.getOrDefault(BlockFileImport.Outcome.ADDED, 0L);
+    System.out.printf(
+        "Read %,d blocks, and added %,d. %s is finalized.%n",
+        progress.count(), added, chain.store().finalized());
+    if (counts.get(BlockFileImport.Outcome.TOO_OLD) instanceof Long tooOld) {
+      String leftOut =
+          ("%,d blocks were left out, since this node's history begins at block %,d."
+                  + " A running archive fetches older ones from its peers. To have their states too, import the file into an empty chain folder")
+              .formatted(tooOld, chain.store().blocks().oldest());
+      if (added == 0 || config.storage().archive()) {
+        throw new OperatorError(leftOut);
+      }
+      System.out.println(leftOut + ".");
     }
   }
 

@@ -2,6 +2,7 @@ package kestrel.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import kestrel.chain.Blockchain;
 import kestrel.chain.HighestFinalized;
@@ -10,6 +11,7 @@ import kestrel.node.config.Config;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.OperatorCheckpoint;
+import kestrel.statesync.NamedPeers;
 import kestrel.statesync.NetworkSyncPeers;
 import kestrel.statesync.Pacing;
 import kestrel.statesync.StateSync;
@@ -66,6 +68,15 @@ public final class JoinCommand implements Callable<Integer> {
       description = "Join although this node is an archive, which deletes all that it has kept.")
   private boolean discardHistory;
 
+  // Lets the first Kestrel of a network join; there is no gain to measure. Off, since the node
+  // would
+  // then serve a state that it might have rejected. Turn it on only if no Kestrel can be named, and
+  // the chain is too long to execute. See journal/join-adopts-bad-chain.md.
+  @Option(
+      names = "--trust-quorum",
+      description = "Take a state that no Kestrel among the boot nodes has finalized.")
+  private boolean trustQuorum;
+
   @Option(
       names = "--snapshot",
       paramLabel = "FILE",
@@ -90,7 +101,10 @@ public final class JoinCommand implements Callable<Integer> {
                 store.genesis(),
                 config.network().listen(),
                 config.network().firstPeers(),
-                config.network().discovery())) {
+                config.network().discovery());
+        NetworkSyncPeers named =
+            new NetworkSyncPeers(
+                store.genesis(), config.network().listen(), config.network().firstPeers(), false)) {
       if (store.divergence() != null) {
         throw new OperatorError(
             "this node has diverged, and joining would hide that. See docs/operating.md.");
@@ -117,7 +131,9 @@ public final class JoinCommand implements Callable<Integer> {
         System.out.println("The snapshot gives the root of " + SnapshotFile.load(snapshot, store));
       }
       new HighestFinalized(config.data(), store).follow();
-      new StateSync(store, peers, setProof, Pacing.USUAL, config.substitutes().load()).run();
+      NamedPeers voucher = new NamedPeers(named, trustQuorum, Duration.ofMinutes(1));
+      new StateSync(store, peers, setProof, Pacing.USUAL, config.substitutes().load(), voucher)
+          .run();
       store
           .blocks()
           .unexecuted()

@@ -11,6 +11,7 @@ import kestrel.node.NodeFailure;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.OperatorError;
 import kestrel.signer.SignerException;
+import kestrel.statesync.NoPeers;
 import kestrel.store.api.StateGone;
 import kestrel.store.api.StoreRefused;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,8 @@ public final class PlainErrors implements CommandLine.IExecutionExceptionHandler
 
   private static @Nullable String adviceFor(Throwable failure) {
     return switch (failure) {
-      case OperatorError _, StoreRefused _, StateGone _, SignerException _ -> failure.getMessage();
+      case OperatorError _, NoPeers _, StoreRefused _, StateGone _, SignerException _ ->
+          failure.getMessage();
       case LocalFault _ ->
           "stopped by a fault of this machine, which is no verdict on any block: "
               + failure.getMessage()

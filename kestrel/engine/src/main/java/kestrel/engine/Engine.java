@@ -127,6 +127,7 @@ public final class Engine {
       case Event.Received received -> protocol.received(received);
       case Event.Checked result -> protocol.checked(result);
       case Event.Doubted doubt -> protocol.doubted(doubt);
+      case Event.Inquiry inquiry -> protocol.inquire(inquiry);
       case Event.Served served -> protocol.served(served);
       case Event.Admitted admitted -> protocol.admitted(admitted.count());
 

@@ -227,6 +227,10 @@ public final class MessageRouter {
     withPeer(doubt.peer(), peer -> sync.askForRivalFinality(peer, doubt.setId()));
   }
 
+  public void inquire(Event.Inquiry inquiry) {
+    sync.inquire(inquiry);
+  }
+
   /** This node has sealed the block, which consensus is about to hear. */
   public void authored(Block block) {
     sync.intake.store(block);

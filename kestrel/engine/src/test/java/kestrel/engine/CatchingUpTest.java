@@ -74,6 +74,7 @@ class CatchingUpTest {
     final PeerId id = story.greetedPeer();
     UnaryOperator<List<Blocks.Item>> lie = items -> items;
     Header lastFinal = story.genesis;
+    boolean givesLastJustifications = true;
     int changes;
 
     Server() {
@@ -140,7 +141,7 @@ class CatchingUpTest {
       asked.add(request);
       return switch (request) {
         case GetBlocks get -> new Blocks(get.id(), lie.apply(items(get)));
-        case GetJustifications(long number, long setId) ->
+        case GetJustifications(long number, long setId) when givesLastJustifications ->
             new Justifications(
                 number, lastOfEachSet().stream().skip(setId - story.firstRound.setId()).toList());
         default -> request.emptyAnswer();
@@ -285,19 +286,35 @@ class CatchingUpTest {
       peer.grow(1, 0).justify();
     }
     peer.lastFinal = story.genesis;
+    peer.givesLastJustifications = false;
     peer.show();
 
     run(10_000);
 
     assertThat(finalized).containsExactly(6L, 12L, 44L, 76L);
-    assertThat(peer.justificationRequests()).isZero();
     assertThat(story.punished()).isEmpty();
+  }
+
+  @Test
+  void peersThatClaimNothingAreAskedInTurnOnceFHasStoodStill() {
+    List<Server> peers = List.of(new Server(), new Server(), new Server());
+    for (int slot = 1; slot <= 8; slot++) {
+      peers.forEach(Server::show);
+      run(SLOT);
+      if (slot == 3) {
+        assertThat(peers).allMatch(peer -> peer.justificationRequests() == 0);
+      }
+    }
+
+    assertThat(peers)
+        .allSatisfy(peer -> assertThat(peer.justificationRequests()).isBetween(1L, 2L));
   }
 
   @Test
   void aPageThatStartsAboveAnUnfinalizedChangeIsCheckedAgainstTheRightSet() {
     Server peer = new Server().grow(1, 0).changeSet().grow(1, 0).changeSet().grow(2, 0);
     Server headers = new Server().sharing(peer, 6).show();
+    headers.givesLastJustifications = false;
     run(1000);
     assertThat(node.head()).isEqualTo(headers.tip());
 

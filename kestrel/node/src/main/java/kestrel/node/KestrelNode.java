@@ -15,6 +15,7 @@ import kestrel.node.monitor.DiskSpeed;
 import kestrel.node.monitor.MonitorServer;
 import kestrel.node.monitor.StakeReport;
 import kestrel.node.monitor.StatusCollector;
+import kestrel.node.service.ConnectedPeers;
 import kestrel.node.service.JournalFile;
 import kestrel.node.service.SnapshotService;
 import kestrel.protocol.Version;
@@ -149,14 +150,19 @@ public final class KestrelNode {
     node.run(transport);
     logStart(finalized, signer);
     if (config.storage().archive()) {
-      threads.executor(NodeThread.BACKFILL).execute(() -> backfill(chain));
+      threads.executor(NodeThread.BACKFILL).execute(() -> backfill(chain, node));
     }
   }
 
-  private void backfill(Blockchain chain) {
+  private void backfill(Blockchain chain, NodeWiring node) {
     Config.Network network = config.network();
     try {
-      new Backfill(chain.store()).run(network.listen(), network.firstPeers(), network.discovery());
+      new Backfill(chain.store())
+          .run(
+              network.listen(),
+              network.firstPeers(),
+              network.discovery(),
+              new ConnectedPeers(node::post));
     } catch (IOException e) {
       log.warn("Older blocks will not be fetched until a restart: {}", e.getMessage());
     } catch (InterruptedException _) {

@@ -212,7 +212,7 @@ final class NodeWiring {
             chain.blocks()::header);
     EffectRouter effects =
         new EffectRouter(
-            new PeerService(network, chain.blocks(), threads, activity, loop::post),
+            new PeerService(network, divergences.served(), threads, activity, loop::post),
             new BlockService(
                 chain, transactions.pool(), signer, clock, threads, activity, loop::post),
             disk,

@@ -211,6 +211,10 @@ final class TestNode {
     threads().runAll();
   }
 
+  void post(Event event) {
+    life().wiring().post(event);
+  }
+
   /** F as the store has it, whoever has heard. */
   Header durable() {
     return chain().store().finalized();

@@ -81,7 +81,11 @@ class TrustTest {
       new DivergenceService(node.chain(), node.config.data(), node.threads())
           .record(
               new Effect.DivergedOnHeader(
-                  failed, parent, new Justification(1, failed.id(), List.of(), List.of()), 0));
+                  failed,
+                  parent,
+                  List.of(),
+                  new Justification(1, failed.id(), List.of(), List.of()),
+                  0));
       node.threads().runAll();
       node.kill();
       node.start();
@@ -130,9 +134,9 @@ class TrustTest {
 
       var service = new DivergenceService(node.chain(), node.config.data(), node.threads());
       if (rule.equals("header")) {
-        service.record(new Effect.DivergedOnHeader(header, network.genesis, proof, 0));
+        service.record(new Effect.DivergedOnHeader(header, network.genesis, List.of(), proof, 0));
       } else {
-        service.record(new Effect.DivergedOnBody(new Block(header, padded), proof, 0));
+        service.record(new Effect.DivergedOnBody(new Block(header, padded), List.of(), proof, 0));
       }
       node.threads().runAll();
       node.kill();

@@ -1,7 +1,9 @@
 package kestrel.statesync;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -15,6 +17,8 @@ import kestrel.execution.host.CallTrace.Detail;
 import kestrel.execution.host.Substitutes;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.BlockFault;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Witness;
@@ -24,6 +28,7 @@ import kestrel.protocol.wire.GetBlocks;
 import kestrel.protocol.wire.GetWitness;
 import kestrel.protocol.wire.WitnessAnswer;
 import kestrel.store.api.FinalHeader;
+import kestrel.store.api.StoreOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +50,9 @@ final class PeerComparison {
   private final Checkpoint trusted;
   private final BlockExecutor executor;
   private final Set<Hash> foundValid = new HashSet<>();
+
+  /** Whom a replay asks, of whom the first has served last. */
+  private final Deque<SyncPeers.Peer> witnesses = new ArrayDeque<>();
 
   /** Some of the pivot's chain, from which the rest is reached by following parents' hashes. */
   private final NavigableMap<Long, Header> known = new TreeMap<>();
@@ -79,6 +87,49 @@ final class PeerComparison {
     if (peers.size() < FEW_PEERS || kestrels == 0) {
       log.warn("That is little to go on. Name more peers, and Kestrels, in network.boot_nodes.");
     }
+  }
+
+  /**
+   * Checks and executes every block from the trusted one to the pivot, from peers' witnesses. Says
+   * whether they were all to be had.
+   */
+  boolean replay(Header pivot) throws InterruptedException {
+    long last = pivot.number();
+    known.clear();
+    known.put(last, pivot);
+    if (last - trusted.header().number()
+        > genesis.params().slotsIn(StoreOptions.MIN_HISTORY_BLOCKS)) {
+      return false;
+    }
+    for (Checkpoint at = trusted; at.header().number() < last; ) {
+      Header block = finalizedAt(at.header().number() + 1);
+      if (block == null
+          || !block.parentHash().equals(at.header().hash())
+          || !executeFromAnyPeer(block)) {
+        return false;
+      }
+      if (AuthorSchedule.faultOf(genesis, at.set(), at.header(), block)
+          instanceof BlockFault fault) {
+        throw new OperatorError(
+            "not joining: a quorum finalized %s, whose header does not pass: %s"
+                .formatted(block, fault.explanation()));
+      }
+      at = at.movedTo(block);
+    }
+    return true;
+  }
+
+  private boolean executeFromAnyPeer(Header block) throws InterruptedException {
+    // A peer is passed over once it has used up its time, and gets more by being listed anew.
+    for (int round = 0; round < 2; round++) {
+      for (; !witnesses.isEmpty(); witnesses.removeFirst()) {
+        if (execute(witnesses.getFirst(), block.number())) {
+          return true;
+        }
+      }
+      witnesses.addAll(source.peers());
+    }
+    return false;
   }
 
   private boolean claimsAnotherChain(SyncPeers.Peer peer, Header pivot)
@@ -131,8 +182,8 @@ final class PeerComparison {
     Verdict verdict = verdictOn(block, ((WitnessAnswer) reply.answer()).witness());
     if (verdict instanceof Verdict.Rejected rejected) {
       throw new OperatorError(
-          ("not joining: a quorum finalized %s, which this node rejects by rule %s: %s. The Kestrel"
-                  + " at %s has stopped below it. See \"When the node has diverged\" in"
+          ("not joining: a quorum finalized %s, which this node rejects by rule %s: %s. Its witness"
+                  + " came from %s. See \"When the node has diverged\" in"
                   + " docs/operating.md.")
               .formatted(block, rejected.rule(), rejected.detail(), peer.address()));
     }
@@ -190,7 +241,7 @@ final class PeerComparison {
     return lowest;
   }
 
-  private static List<Header> headers(SyncPeers from, GetBlocks.Start start, int count)
+  static List<Header> headers(SyncPeers from, GetBlocks.Start start, int count)
       throws InterruptedException {
     Blocks answer = (Blocks) from.ask(id -> new GetBlocks(id, start, count, false)).answer();
     return answer.items().stream().map(Blocks.Item::header).toList();

@@ -109,8 +109,8 @@ final class RangeDownload {
       sweep(new ExecutorCompletionService<>(workers));
       return checkpoint();
     } catch (ExecutionException e) {
-      throw e.getCause() instanceof LocalFault fault
-          ? fault
+      throw e.getCause() instanceof LocalFault || e.getCause() instanceof NoPeers
+          ? (RuntimeException) e.getCause()
           : new IllegalStateException("fetching a range failed", e);
     } finally {
       workers.shutdownNow();

@@ -23,7 +23,18 @@ public record StateSync(
     SyncPeers source,
     ValidatorSetProof setProof,
     Pacing pacing,
-    Substitutes substitutes) {
+    Substitutes substitutes,
+    Voucher voucher) {
+  /** Whose word, beside a quorum's, a join takes for a block. */
+  public interface Voucher {
+    /**
+     * Whether its execution can be taken on trust too.
+     *
+     * @throws OperatorError unless it is on the chain that the operator means
+     */
+    boolean vouchesFor(Header pivot) throws InterruptedException;
+  }
+
   private static final Logger log = LoggerFactory.getLogger(StateSync.class);
   private static final List<Gap> NEW_SWEEP = List.of(Gap.ALL);
 
@@ -57,13 +68,29 @@ public record StateSync(
       refuseIfPeersAreInOtherSets();
     }
     comparison.check(setProof.proven());
+    Header confirmed = setProof.last().header();
+    confirm(confirmed, comparison);
     try (StateLoader loader = store.loader(true)) {
       FinalHeader pivot = fetch(loader, firstPlan(loader));
       List<FinalHeader> proven = provenBelow(pivot);
       proven.add(pivot);
       // A fetch may take long, and move on to a later pivot.
       comparison.check(setProof.proven());
+      if (!pivot.header().equals(confirmed)) {
+        confirm(pivot.header(), comparison);
+      }
       store.join(loader, proven);
+    }
+  }
+
+  private void confirm(Header pivot, PeerComparison comparison) throws InterruptedException {
+    if (!voucher.vouchesFor(pivot) && !comparison.replay(pivot)) {
+      throw new OperatorError(
+          ("not joining: no Kestrel that you have named has finalized %s, and peers no longer serve"
+                  + " what executing the blocks up to it takes. Put a Kestrel that you trust in"
+                  + " network.boot_nodes, or run the node without joining. To take a quorum's word"
+                  + " for that state, add --trust-quorum.")
+              .formatted(pivot));
     }
   }
 

@@ -49,6 +49,7 @@ final class SyncLinks implements SyncPeers {
   private static final int SECONDS_PASSED_OVER = 30;
   private static final int SECONDS_FOR_ONE_PEER = 60;
   private static final int SECONDS_BETWEEN_WARNINGS = 10;
+  private static final int SECONDS_WITH_NOBODY = 90;
 
   private static final class Link {
     final PeerId id;
@@ -109,6 +110,9 @@ final class SyncLinks implements SyncPeers {
   private long requestId;
   private long second;
 
+  /** When a peer was last ready to be asked. */
+  private long readySecond;
+
   SyncLinks(Header genesis, PeerNetwork network, List<Address> bootNodes, boolean discovery) {
     this.genesis = genesis;
     this.network = network;
@@ -124,6 +128,9 @@ final class SyncLinks implements SyncPeers {
     synchronized (this) {
       Request request = numbered(withId);
       while ((link = leastBusy(request)) == null) {
+        if (second - readySecond > SECONDS_WITH_NOBODY) {
+          throw new NoPeers();
+        }
         wait();
       }
       answer = send(link, request);
@@ -232,6 +239,9 @@ final class SyncLinks implements SyncPeers {
   /** A second has passed. */
   synchronized void tick() {
     second++;
+    if (links.values().stream().anyMatch(link -> link.ready)) {
+      readySecond = second;
+    }
     for (Link link : links.values()) {
       if (link.asked.values().stream().anyMatch(asked -> second > asked.untilSecond())) {
         network.disconnect(link.id, "it did not answer");

@@ -8,7 +8,7 @@ import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Status;
 
 /** Somebody to ask: the network's peers, or in a test, functions. Any thread may ask. */
-interface SyncPeers {
+public interface SyncPeers {
   /**
    * @param blame stops using whoever answered, for the reason given
    */
@@ -22,6 +22,10 @@ interface SyncPeers {
     return List.of();
   }
 
-  /** Waits for a peer and its answer. A peer that is too slow counts as having answered nothing. */
+  /**
+   * Waits for a peer and its answer. A peer that is too slow counts as having answered nothing.
+   *
+   * @throws NoPeers if there is nobody to ask, and waiting longer is of no use
+   */
   Reply ask(LongFunction<Request> withId) throws InterruptedException;
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Named.named;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -236,22 +237,67 @@ class PeerComparisonTest {
     assertThat(answers).hasValue(0);
   }
 
-  private void compareWith(SyncPeers.Peer... peers) throws InterruptedException {
-    SyncPeers honest = peer(ours, PIVOT, MEMBER).source();
-    SyncPeers all =
-        new SyncPeers() {
-          @Override
-          public Reply ask(LongFunction<Request> withId) throws InterruptedException {
-            return new Reply(network.apply(honest.ask(withId).answer()), _ -> {});
-          }
+  @Test
+  void aReplayExecutesEveryBlockOrSaysThatItCouldNot() throws InterruptedException {
+    ours = chain(0, 21);
+    SyncPeers.Peer peer = peer(ours, PIVOT, MEMBER);
 
-          @Override
-          public List<Peer> peers() {
-            return List.of(peers);
-          }
-        };
-    new PeerComparison(GENESIS, all, Checkpoint.genesis(GENESIS), Substitutes.NONE)
-        .check(List.of(new FinalHeader(ours.get(PIVOT), null, FIRST.setId())));
+    assertThat(comparison(peer).replay(ours.get(20))).isTrue();
+    assertThatThrownBy(() -> comparison(peer).replay(ours.get(100)))
+        .hasMessageContainingAll("finalized #21", "rejects");
+    witnesses = witness -> witness.block().header().number() == 7 ? null : witness;
+    assertThat(comparison(peer).replay(ours.get(20))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {PIVOT, PIVOT + 50})
+  void onlyANamedKestrelVouchesForAStateUnlessTheOperatorSaysSo(int finalized)
+      throws InterruptedException {
+    SyncPeers.Peer kestrel = peer(ours, finalized, MEMBER);
+    SyncPeers.Peer other = new SyncPeers.Peer("other:1", false, kestrel.status(), kestrel.source());
+
+    assertThat(vouch(false, other, kestrel)).isTrue();
+    assertThat(vouch(false, other, peer(ours, 10, MEMBER))).isFalse();
+    assertThat(vouch(true, other)).isTrue();
+  }
+
+  @Test
+  void aChainThatNoNamedPeerHasFinalizedIsNeverJoined() {
+    assertThatThrownBy(() ->
+            vouch(
+                true,
+                peer(theirs, PIVOT, MEMBER),
+                peer(theirs, PIVOT + 50, MEMBER),
+                peer(ours, PIVOT - 1, MEMBER)))
+        .hasMessageContaining("none of network.boot_nodes");
+  }
+
+  private boolean vouch(boolean trustsAnyClient, SyncPeers.Peer... named)
+      throws InterruptedException {
+    return new NamedPeers(all(named), trustsAnyClient, Duration.ZERO).vouchesFor(ours.get(PIVOT));
+  }
+
+  private void compareWith(SyncPeers.Peer... peers) throws InterruptedException {
+    comparison(peers).check(List.of(new FinalHeader(ours.get(PIVOT), null, FIRST.setId())));
+  }
+
+  private PeerComparison comparison(SyncPeers.Peer... peers) {
+    return new PeerComparison(GENESIS, all(peers), Checkpoint.genesis(GENESIS), Substitutes.NONE);
+  }
+
+  private SyncPeers all(SyncPeers.Peer... peers) {
+    SyncPeers honest = peer(ours, PIVOT, MEMBER).source();
+    return new SyncPeers() {
+      @Override
+      public Reply ask(LongFunction<Request> withId) throws InterruptedException {
+        return new Reply(network.apply(honest.ask(withId).answer()), _ -> {});
+      }
+
+      @Override
+      public List<Peer> peers() {
+        return List.of(peers);
+      }
+    };
   }
 
   private SyncPeers.Peer peer(List<Header> chain, int finalized, SigningKey voter) {

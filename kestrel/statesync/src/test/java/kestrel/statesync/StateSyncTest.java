@@ -75,6 +75,8 @@ class StateSyncTest {
   private final Header pivot = header(20, null);
   private final List<String> blames = new CopyOnWriteArrayList<>();
 
+  private StateSync.Voucher voucher = _ -> true;
+
   @TempDir Path folder;
 
   @Test
@@ -94,12 +96,22 @@ class StateSyncTest {
   }
 
   @Test
+  void aStateThatNobodyVouchesForAndThatCannotBeReplayedIsNotTaken() {
+    voucher = _ -> false;
+
+    assertThatThrownBy(() -> join(this::honest)).hasMessageContaining("--trust-quorum");
+    try (Store store = open()) {
+      assertThat(store.finalized()).isEqualTo(GENESIS);
+    }
+  }
+
+  @Test
   void aCheckpointStandsInForTheSetsBeforeIt() throws InterruptedException {
     try (Store store = open()) {
       ValidatorSetProof setProof =
           new ValidatorSetProof(GENESIS.hash(), this::honest, Checkpoint.genesis(GENESIS));
       setProof.trust(FIRST_SET + 1, change.hash());
-      new StateSync(store, this::honest, setProof, HASTY, Substitutes.NONE).run();
+      new StateSync(store, this::honest, setProof, HASTY, Substitutes.NONE, voucher).run();
       assertThat(store.blocks().justification(change.hash())).isNull();
     }
     assertJoined();
@@ -628,7 +640,8 @@ class StateSyncTest {
               source,
               new ValidatorSetProof(GENESIS.hash(), source, Checkpoint.genesis(GENESIS)),
               HASTY,
-              Substitutes.NONE)
+              Substitutes.NONE,
+              voucher)
           .run();
     }
   }
@@ -642,7 +655,7 @@ class StateSyncTest {
       ValidatorSetProof setProof =
           new ValidatorSetProof(GENESIS.hash(), source, Checkpoint.genesis(GENESIS));
       setProof.trust(setId, change.hash());
-      new StateSync(store, source, setProof, HASTY, Substitutes.NONE).run();
+      new StateSync(store, source, setProof, HASTY, Substitutes.NONE, voucher).run();
     }
   }
 

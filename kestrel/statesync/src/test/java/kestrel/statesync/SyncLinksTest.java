@@ -2,6 +2,7 @@ package kestrel.statesync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -247,6 +248,17 @@ class SyncLinksTest {
 
     assertThat(IntStream.rangeClosed(2, 1025).filter(port -> !wasDialled[port]))
         .containsExactly(1025);
+  }
+
+  @Test
+  void aRequestIsGivenUpOnceNobodyHasTakenACallForLong() {
+    Future<SyncPeers.Reply> pending = ask(links);
+    pass(91);
+
+    assertThat(pending)
+        .failsWithin(Duration.ofSeconds(30))
+        .withThrowableThat()
+        .withCauseInstanceOf(NoPeers.class);
   }
 
   private SyncLinks linksTo(int bootNodes) {

@@ -82,17 +82,27 @@ public sealed interface Effect {
       Checkpoint checkpoint, List<Header> chain, Justification justification, long signedBySetId)
       implements Effect {}
 
-  /** D3. The justification's target is the rejected block or descends from it. Needs no answer. */
-  record Diverged(Header rejected, Justification justification, long signedBySetId)
+  /**
+   * D3. The justification's target is the rejected block or descends from it. Needs no answer.
+   *
+   * @param chain the headers from F's child up to that target, which peers will need (D3.2)
+   */
+  record Diverged(
+      Header rejected, List<Header> chain, Justification justification, long signedBySetId)
       implements Effect {}
 
-  /** D3, for a block whose header does not pass (B3) on this parent. Needs no answer. */
+  /** The same, for a header that does not pass (B3) on this parent. The chain leaves it out. */
   record DivergedOnHeader(
-      Header failed, Header parent, Justification justification, long signedBySetId)
+      Header failed,
+      Header parent,
+      List<Header> chain,
+      Justification justification,
+      long signedBySetId)
       implements Effect {}
 
-  /** D3, for a block whose body is malformed (D3.1). Needs no answer. */
-  record DivergedOnBody(Block malformed, Justification justification, long signedBySetId)
+  /** The same, for a block whose body is malformed (D3.1). */
+  record DivergedOnBody(
+      Block malformed, List<Header> chain, Justification justification, long signedBySetId)
       implements Effect {}
 
   /** D2, once for each rejected block: more than f members vote for it. Needs no answer. */

@@ -1,7 +1,10 @@
 package kestrel.engine.api;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Body;
@@ -16,12 +19,14 @@ import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Answer;
 import kestrel.protocol.wire.CopyName;
 import kestrel.protocol.wire.KeptPage;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.PinnedPeer;
+import kestrel.protocol.wire.Request;
 import org.jspecify.annotations.Nullable;
 
 /** All that can happen to an {@link kestrel.engine.Engine}. */
@@ -85,6 +90,13 @@ public sealed interface Event {
 
   /** The peer claims another finalized chain: ask for its justifications from this set on (D4). */
   record Doubted(PeerId peer, long setId) implements Event {}
+
+  /**
+   * The driver has a request of its own, for the peer whose turn this is. The listener hears the
+   * answer if one comes, or at once of none if no peer can be asked. It must not block.
+   */
+  record Inquiry(long turn, LongFunction<Request> withId, Consumer<Optional<Answer>> listener)
+      implements Event {}
 
   /**
    * Answers {@link Effect.Execute}. A local fault is no verdict, and has no event.

@@ -91,14 +91,23 @@ public record PeerQuery(Request request, Checkpoint finalized, List<Header> unfi
   private List<Justifications.Item> justifications(GetJustifications get, StoredChain chain) {
     Page<Justifications.Item> page = new Page<>(Justifications.MAX_COUNT);
     for (long setId = get.setId(); setId <= finalized.setId() && page.hasRoom(); setId++) {
-      Header target = setId < finalized.setId() ? chain.endOfSet(setId) : finalizedByCurrentSet();
-      Justification justification = target == null ? null : chain.justification(target.hash());
-      if (target == null || justification == null) {
+      Justifications.Item last = lastOfSet(setId, chain);
+      if (last == null) {
         break;
       }
-      page.offer(new Justifications.Item(target, justification));
+      page.offer(last);
     }
     return page.items;
+  }
+
+  private Justifications.@Nullable Item lastOfSet(long setId, StoredChain chain) {
+    if (chain.divergenceIn(setId) instanceof Justifications.Item proof) {
+      return proof;
+    }
+    Header target = setId < finalized.setId() ? chain.endOfSet(setId) : finalizedByCurrentSet();
+    return target != null && chain.justification(target.hash()) instanceof Justification held
+        ? new Justifications.Item(target, held)
+        : null;
   }
 
   private @Nullable Header finalizedByCurrentSet() {

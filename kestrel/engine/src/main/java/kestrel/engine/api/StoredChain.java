@@ -6,6 +6,7 @@ import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Witness;
 import kestrel.protocol.vote.Justification;
+import kestrel.protocol.wire.Justifications;
 import org.jspecify.annotations.Nullable;
 
 /** What a node has stored, as far as its peers may ask (N10). Null means that it is not held. */
@@ -21,6 +22,11 @@ public interface StoredChain {
 
   /** The finalized change block that ended this set. */
   @Nullable Header endOfSet(long setId);
+
+  /** D3.2: the justification by this set on which the node has diverged. */
+  default Justifications.@Nullable Item divergenceIn(long setId) {
+    return null;
+  }
 
   /** The proof that GetState asks for, or nothing. {@code maxBytes} is already within reason. */
   List<byte[]> proveRange(Hash block, byte[] from, byte @Nullable [] until, int maxBytes);

@@ -144,7 +144,9 @@ public final class Finalizer {
       LiveBlock rejected = mark.getKey().rejected;
       if (rejected != null && expiry.allows(mark.getKey())) {
         diverged = true;
-        outbox.ask(new Effect.Diverged(rejected.header, mark.getValue(), checkpoint.setId()));
+        outbox.ask(
+            new Effect.Diverged(
+                rejected.header, mark.getKey().chain(), mark.getValue(), checkpoint.setId()));
         return true;
       }
     }
@@ -159,7 +161,9 @@ public final class Finalizer {
     }
     Hash hash = awaited.target().hash();
     Header header = failed.getOrDefault(hash, placement.findHeader(hash));
+    List<Header> chain = new ArrayList<>();
     while (header != null && !failed.containsKey(header.hash())) {
+      chain.add(header);
       Hash below = header.parentHash();
       Header parent = failed.getOrDefault(below, placement.findHeader(below));
       header = parent != null && parent.announcement() == null ? parent : null;
@@ -168,7 +172,10 @@ public final class Finalizer {
         && tree.find(header.parentHash()) instanceof LiveBlock parent
         && parent.areChildrenInCurrentSet()) {
       diverged = true;
-      outbox.ask(new Effect.DivergedOnHeader(header, parent.header, awaited, checkpoint.setId()));
+      chain.addAll(parent.chain().reversed());
+      outbox.ask(
+          new Effect.DivergedOnHeader(
+              header, parent.header, chain.reversed(), awaited, checkpoint.setId()));
     }
     return diverged;
   }
@@ -185,7 +192,9 @@ public final class Finalizer {
       for (Map.Entry<LiveBlock, Justification> mark : marks.descendingMap().entrySet()) {
         if (mark.getKey().isAtOrAbove(block) && expiry.allows(mark.getKey())) {
           diverged = true;
-          outbox.ask(new Effect.DivergedOnBody(found, mark.getValue(), checkpoint.setId()));
+          outbox.ask(
+              new Effect.DivergedOnBody(
+                  found, mark.getKey().chain(), mark.getValue(), checkpoint.setId()));
           return true;
         }
       }

@@ -25,6 +25,7 @@ public final class JustificationSync {
   private final SyncView chain;
   private final Fetcher fetcher;
   private final JustificationQueue queue;
+  private final StallPoll poll;
 
   /** For each peer that claims to be ahead, when it may first be asked. */
   private final Map<Peer, Long> askMillis = new HashMap<>();
@@ -39,6 +40,7 @@ public final class JustificationSync {
     this.chain = context.chain;
     this.fetcher = fetcher;
     this.queue = new JustificationQueue(chain, context.inputs);
+    this.poll = new StallPoll(context, fetcher);
   }
 
   /** Takes the justifications that came with a run of blocks, lowest first. */
@@ -90,6 +92,7 @@ public final class JustificationSync {
   void forget(Peer peer) {
     askMillis.remove(peer);
     queue.forget(peer.id);
+    poll.forget(peer);
   }
 
   void advance() {
@@ -102,6 +105,7 @@ public final class JustificationSync {
     if (!hasSetEnded) {
       askIfBehind();
     }
+    poll.takeDue().forEach(peer -> ask(peer, () -> {}));
   }
 
   /** N4: the id of the set announced last strictly below this live block. */
@@ -143,14 +147,18 @@ public final class JustificationSync {
 
   /** An answer does not end the peer's turn. Only the progress that it brings does (N14). */
   private void ask(Peer peer, Lookup turns) {
-    long setId = currentSetId();
     turns.asked(peer, 2);
+    ask(peer, () -> turns.failed(peer));
+  }
+
+  private void ask(Peer peer, Runnable ifEmpty) {
+    long setId = currentSetId();
     fetcher.askForJustifications(
         peer,
         setId,
         answer -> {
           if (answer.items().isEmpty()) {
-            turns.failed(peer);
+            ifEmpty.run();
           }
           for (int i = 0; i < answer.items().size(); i++) {
             queue.offer(peer.id, setId + i, answer.items().get(i).justification());

@@ -1,17 +1,22 @@
 package kestrel.engine.sync;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import kestrel.engine.api.BlockStatus;
+import kestrel.engine.api.Event;
 import kestrel.engine.forkchoice.Expiry;
 import kestrel.engine.gossip.RecentTransactions;
 import kestrel.engine.peers.Favourites;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
+import kestrel.engine.peers.Prices;
 import kestrel.engine.peers.Timer;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Answer;
+import kestrel.protocol.wire.Blocks;
 import kestrel.protocol.wire.Status;
 
 /** All that concerns getting blocks and justifications, and the one timer that drives it. */
@@ -90,6 +95,28 @@ public final class Sync {
     if (peer.isActive() && fetcher.roomAt(peer) > 0) {
       fetcher.askForJustifications(peer, setId, _ -> {});
     }
+  }
+
+  /** The peer does not pay for the bodies that it gives, or its votes would be read late. */
+  public void inquire(Event.Inquiry inquiry) {
+    List<Peer> free = context.peers().stream().filter(peer -> fetcher.roomAt(peer) > 0).toList();
+    if (free.isEmpty()) {
+      inquiry.listener().accept(Optional.empty());
+      return;
+    }
+    Peer peer = free.get(Math.floorMod(inquiry.turn(), free.size()));
+    fetcher.ask(
+        peer,
+        inquiry.withId(),
+        Answer.class,
+        answer -> {
+          if (answer instanceof Blocks blocks) {
+            blocks.items().stream()
+                .flatMap(item -> Stream.ofNullable(item.body()))
+                .forEach(body -> context.charge(peer, -Prices.ofReading(body)));
+          }
+          inquiry.listener().accept(Optional.of(answer));
+        });
   }
 
   /** Something has changed in what the node lacks, or in who may have it. */

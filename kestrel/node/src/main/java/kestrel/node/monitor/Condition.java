@@ -39,6 +39,9 @@ public enum Condition {
   MUST_JOIN(
       false,
       "Its peers have pruned the blocks that this node needs. Add an archive node to network.boot_nodes. Or, unless this node is itself an archive, stop it and run kestrel join."),
+  UNREADABLE_BLOCK(
+      false,
+      "A quorum finalized a block that no peer gives in a form which this node can read. Check its peers and its bandwidth. If they are sound, the clients may disagree on what decodes: treat it as a divergence."),
   CATCHING_UP(
       false,
       "No block made since this node started is final yet. If this lasts, check its peers and its clock. If finality has stopped for want of its keys, and their logs are untrusted, see kestrel history trust in docs/operating.md."),

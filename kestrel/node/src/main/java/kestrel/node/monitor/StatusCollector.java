@@ -200,6 +200,7 @@ public record StatusCollector(
     }
     note(holding, Condition.DISK_LOW, diskRoom.isLow());
     note(holding, Condition.MUST_JOIN, warnings.mustJoin());
+    note(holding, Condition.UNREADABLE_BLOCK, warnings.lacksFinalBlock());
     note(holding, Condition.CATCHING_UP, !chain.isCaughtUp(status));
   }
 

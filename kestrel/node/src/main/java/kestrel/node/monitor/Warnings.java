@@ -31,6 +31,7 @@ public final class Warnings {
   private volatile ClockReport report = new ClockReport(0, 0, 0, 0);
   private final PeerWarnings peerWarnings = new PeerWarnings();
   private final HistoryGap gap;
+  private final UnreadableBlock unreadable;
   private volatile boolean mustJoin;
   private long wallOffsetMillis;
   private long jumps;
@@ -39,6 +40,7 @@ public final class Warnings {
 
   public Warnings(Clock clock, ChainParams params) {
     this.gap = new HistoryGap(params.slotsIn(StoreOptions.MIN_KEPT_BODIES));
+    this.unreadable = new UnreadableBlock(params);
     this.clock = clock;
   }
 
@@ -50,11 +52,16 @@ public final class Warnings {
     return mustJoin;
   }
 
+  boolean lacksFinalBlock() {
+    return unreadable.holds();
+  }
+
   /** Call on the consensus thread, after the engine has handled the event. */
   void look(Event event, Engine engine, Function<ConsensusStatus, Condition> conditionOf) {
     if (event instanceof Event.WallClockMoved(long offsetMillis)) {
       noteMove(offsetMillis);
     }
+    unreadable.follow(event, engine.consensus());
     if (clock.timerMillis() - LOOK_EVERY_MILLIS >= lookedMillis || hasJustLostAKey(event, engine)) {
       lookedMillis = clock.timerMillis();
       ConsensusStatus status = engine.consensus().status();
@@ -65,6 +72,7 @@ public final class Warnings {
               status.satOutMillis(),
               jumps));
       status.keys().forEach(this::note);
+      unreadable.look(engine.consensus(), status, lookedMillis);
       noteGap(status, engine.consensus().awaitedNumber(), PeerSummary.mostCredible(engine.peers()));
       note(conditionOf.apply(status));
       peerWarnings.look(engine);
@@ -86,7 +94,9 @@ public final class Warnings {
             status.head().number(),
             status.head().slot(),
             awaitedNumber);
-    mustJoin = gap.isUnbridgeable(progress, finalized, status.slot(), lookedMillis);
+    mustJoin =
+        gap.isUnbridgeable(progress, finalized, status.slot(), lookedMillis)
+            && !unreadable.seemsGarbled();
   }
 
   private void noteMove(long offsetMillis) {

@@ -6,10 +6,13 @@ import java.nio.file.Path;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.vote.Justification;
+import kestrel.store.Store;
+import kestrel.store.api.StoreRefused;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,17 @@ public record Divergence(
         rejected.stateRoot().toString(),
         computedRoot == null ? null : computedRoot.toString(),
         report == null ? null : report.toString());
+  }
+
+  public static @Nullable Divergence savedIn(Store store) {
+    try {
+      return store.divergence() instanceof byte[] saved ? decode(saved) : null;
+    } catch (DecodeException e) {
+      throw new StoreRefused(
+          "this node has diverged, and the file `divergence` in its chain folder is damaged. Its"
+              + " report is in the evidence folder. Delete that file to have the block judged again.",
+          e);
+    }
   }
 
   static Divergence decode(byte[] bytes) {

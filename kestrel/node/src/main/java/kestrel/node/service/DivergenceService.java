@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import kestrel.chain.Blockchain;
 import kestrel.chain.ImportResult;
 import kestrel.conformance.Json;
@@ -15,6 +16,7 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
+import kestrel.engine.api.StoredChain;
 import kestrel.execution.Verdict;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
@@ -44,6 +46,7 @@ public final class DivergenceService {
   private volatile @Nullable Header suspected;
   private volatile Divergence.@Nullable Summary summary;
   private volatile @Nullable String conflict;
+  private volatile @Nullable Divergence proof;
 
   public DivergenceService(Blockchain chain, Path data, Threads threads) {
     this.threads = threads;
@@ -67,6 +70,11 @@ public final class DivergenceService {
 
   public Divergence.@Nullable Summary summary() {
     return summary;
+  }
+
+  /** What the node's peers may ask for. */
+  public StoredChain served() {
+    return new ServedChain(chain.blocks(), () -> proof);
   }
 
   public void raise(Effect.Alarm alarm) {
@@ -101,7 +109,7 @@ public final class DivergenceService {
             diverged.justification(),
             diverged.signedBySetId(),
             block.body());
-    chain.store().saveDivergence(found.encode());
+    saveProof(found, diverged.chain());
     reportBody(found, block.body());
   }
 
@@ -115,7 +123,7 @@ public final class DivergenceService {
             diverged.signedBySetId(),
             null);
     chain.store().blocks().put(diverged.parent());
-    chain.store().saveDivergence(found.encode());
+    saveProof(found, diverged.chain());
     reportHeader(found);
   }
 
@@ -134,17 +142,23 @@ public final class DivergenceService {
             null);
     // The next start needs the block, which may still be in the disk thread's queue.
     chain.store().blocks().put(requireNonNull(chain.blocks().block(diverged.rejected().hash())));
-    chain.store().saveDivergence(found.encode());
+    saveProof(found, diverged.chain());
     report(found);
+  }
+
+  private void saveProof(Divergence found, List<Header> toTarget) {
+    toTarget.forEach(chain.store().blocks()::put);
+    chain.store().saveDivergence(found.encode());
+    proof = found;
   }
 
   /** D3, at start: tries the block again, and says whether the node is still diverged. */
   public boolean stillDiverged() {
-    byte[] saved = chain.store().divergence();
-    if (saved == null) {
+    Divergence earlier = Divergence.savedIn(chain.store());
+    if (earlier == null) {
       return false;
     }
-    Divergence earlier = Divergence.decode(saved);
+    proof = earlier;
     if (!canTryAgain(earlier)) {
       reportLost(earlier);
       return true;
@@ -164,6 +178,7 @@ public final class DivergenceService {
     }
     log.warn("{}, on which this node diverged, is valid now. Resuming.", earlier.rejected());
     chain.store().clearDivergence();
+    proof = null;
     return false;
   }
 

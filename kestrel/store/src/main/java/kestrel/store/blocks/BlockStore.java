@@ -1,6 +1,5 @@
 package kestrel.store.blocks;
 
-import static java.util.Objects.requireNonNull;
 import static kestrel.store.disk.RocksDatabase.Table.BULK;
 import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 
@@ -21,6 +20,7 @@ import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.stake.StakeRules;
+import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.FinalityProof;
 import kestrel.protocol.vote.Justification;
 import kestrel.store.api.FinalHeader;
@@ -55,6 +55,9 @@ public final class BlockStore {
 
   /** The block of a join below which blocks have since been filled in, down to the oldest. */
   private static final char FILLED_JOIN = '0';
+
+  /** Filled blocks have their justifications up to this one, which is noted with its set's id. */
+  private static final char PROVED = '+';
 
   /** Marks a block above F, and says whether its body is held. */
   private static final char UNFINALIZED = 'u';
@@ -117,7 +120,7 @@ public final class BlockStore {
   /** N11: what a node keeps is counted in U of blocks, so that short slots do not shorten it. */
   public long blocksIn(long units) {
     if (params == null) {
-      params = requireNonNull(header(requireNonNull(finalizedHash(0)))).params();
+      params = finalizedHeader(0).params();
     }
     return params.slotsIn(Math.min(units, Integer.MAX_VALUE / 2));
   }
@@ -172,7 +175,7 @@ public final class BlockStore {
     }
     return oldest > finalized().number()
         ? finalizedHash(oldest - 1)
-        : requireNonNull(header(requireNonNull(finalizedHash(oldest)))).parentHash();
+        : finalizedHeader(oldest).parentHash();
   }
 
   /**
@@ -205,10 +208,37 @@ public final class BlockStore {
       }
       batch.putNumber(OLDEST, oldest);
       batch.putNumber(FILLED_JOIN, joinedAt);
+      batch.delete(RECORDS, DatabaseKeys.of(PROVED));
     });
     forgottenBelow = oldest;
     filledJoin = joinedAt;
     return linked.size();
+  }
+
+  /** How far {@link #prove} has come, from genesis up. */
+  public Checkpoint proved() {
+    Checkpoint noted = database.read(RECORDS, DatabaseKeys.of(PROVED), Checkpoint::read);
+    return noted != null ? noted : Checkpoint.genesis(finalizedHeader(0));
+  }
+
+  /**
+   * Keeps a filled block's justification, if one is given. No other is needed up to the checkpoint.
+   */
+  public void prove(@Nullable FinalHeader filled, Checkpoint reached) {
+    database.write(batch -> {
+      if (filled != null) {
+        putFinal(batch, filled);
+      }
+      batch.put(RECORDS, DatabaseKeys.of(PROVED), reached.encode());
+    });
+  }
+
+  /** For a block that must be here. */
+  public Header finalizedHeader(long number) {
+    if (finalizedHash(number) instanceof Hash hash && header(hash) instanceof Header header) {
+      return header;
+    }
+    throw database.corrupt("the header of the finalized block #" + number + " is missing");
   }
 
   /** About how much disk a kept block takes, on average. */

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.jar.JarEntry;
+import kestrel.store.api.StoreRefused;
 import org.rocksdb.RocksDB;
 import org.rocksdb.util.Environment;
 
@@ -29,9 +30,24 @@ final class NativeLibrary {
     try {
       RocksDB.loadLibrary(List.of(unpack().toString()));
     } catch (IOException | InvalidPathException | UnsatisfiedLinkError _) {
-      RocksDB.loadLibrary();
+      loadFromTemporaryFolder();
     }
     loaded = true;
+  }
+
+  private static void loadFromTemporaryFolder() {
+    try {
+      RocksDB.loadLibrary();
+    } catch (RuntimeException | UnsatisfiedLinkError e) {
+      throw new StoreRefused(
+          ("the database's library can be run neither from %s/.cache nor from %s (%s). Name a folder"
+                  + " that is writable and not mounted noexec: KESTREL_OPTS=-Djava.io.tmpdir=FOLDER")
+              .formatted(
+                  System.getProperty("user.home"),
+                  System.getProperty("java.io.tmpdir"),
+                  e.getMessage()),
+          e);
+    }
   }
 
   private static Path unpack() throws IOException {
