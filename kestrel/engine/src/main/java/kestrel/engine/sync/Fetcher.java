@@ -92,6 +92,12 @@ final class Fetcher {
     ask(peer, id -> new GetJustifications(id, setId), Justifications.class, whenAnswered);
   }
 
+  /** The same, of a peer that claims none. It keeps no other request waiting. */
+  void pollForJustifications(Peer peer, long setId, Consumer<Justifications> whenAnswered) {
+    requests.askAside(
+        peer, id -> new GetJustifications(id, setId), Justifications.class, whenAnswered);
+  }
+
   /** Returns whether the answer was asked for. */
   boolean receive(Peer peer, Answer answer) {
     return requests.receive(peer, answer);

@@ -13,6 +13,7 @@ import kestrel.engine.peers.PeerContext;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.wire.Blocks;
+import kestrel.protocol.wire.Justifications;
 import kestrel.protocol.wire.PeerId;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +106,10 @@ public final class JustificationSync {
     if (!hasSetEnded) {
       askIfBehind();
     }
-    poll.takeDue().forEach(peer -> ask(peer, () -> {}));
+    long setId = currentSetId();
+    for (Peer peer : poll.takeDue()) {
+      fetcher.pollForJustifications(peer, setId, answer -> take(peer, setId, answer));
+    }
   }
 
   /** N4: the id of the set announced last strictly below this live block. */
@@ -147,23 +151,23 @@ public final class JustificationSync {
 
   /** An answer does not end the peer's turn. Only the progress that it brings does (N14). */
   private void ask(Peer peer, Lookup turns) {
-    turns.asked(peer, 2);
-    ask(peer, () -> turns.failed(peer));
-  }
-
-  private void ask(Peer peer, Runnable ifEmpty) {
     long setId = currentSetId();
+    turns.asked(peer, 2);
     fetcher.askForJustifications(
         peer,
         setId,
         answer -> {
           if (answer.items().isEmpty()) {
-            ifEmpty.run();
+            turns.failed(peer);
           }
-          for (int i = 0; i < answer.items().size(); i++) {
-            queue.offer(peer.id, setId + i, answer.items().get(i).justification());
-          }
+          take(peer, setId, answer);
         });
+  }
+
+  private void take(Peer peer, long firstSetId, Justifications answer) {
+    for (int i = 0; i < answer.items().size(); i++) {
+      queue.offer(peer.id, firstSetId + i, answer.items().get(i).justification());
+    }
   }
 
   private long currentSetId() {

@@ -51,6 +51,9 @@ final class PendingRequests {
   /** Those that hold no place any more. On a slow link their answers are still on the way (N14). */
   private final Map<PeerId, Map<Long, Pending>> overdue = new HashMap<>();
 
+  /** For each peer, one more request that takes no place from the others. */
+  private final Map<PeerId, Map<Long, Pending>> aside = new HashMap<>();
+
   private long lastSerial;
 
   PendingRequests(PeerContext context) {
@@ -71,6 +74,23 @@ final class PendingRequests {
 
   <A extends Answer> void ask(
       Peer peer, LongFunction<Request> withId, Class<A> type, Consumer<A> whenAnswered) {
+    ask(peer, withId, type, whenAnswered, pendingAt(peer));
+  }
+
+  /** Does nothing while the peer has yet to answer the last such request. */
+  <A extends Answer> void askAside(
+      Peer peer, LongFunction<Request> withId, Class<A> type, Consumer<A> whenAnswered) {
+    if (asideAt(peer).isEmpty()) {
+      ask(peer, withId, type, whenAnswered, asideAt(peer));
+    }
+  }
+
+  private <A extends Answer> void ask(
+      Peer peer,
+      LongFunction<Request> withId,
+      Class<A> type,
+      Consumer<A> whenAnswered,
+      Map<Long, Pending> open) {
     lastSerial++;
     long id = lastSerial & 0xffff_ffffL;
     Request request = withId.apply(id);
@@ -79,7 +99,7 @@ final class PendingRequests {
             whenAnswered.accept(
                 type.cast(type.isInstance(answer) ? answer : request.emptyAnswer()));
     boolean isKeptOverdue = !(request instanceof GetMissing);
-    pendingAt(peer).put(id, new Pending(lastSerial, typed, isKeptOverdue, context.now()));
+    open.put(id, new Pending(lastSerial, typed, isKeptOverdue, context.now()));
     context.send(peer, request);
   }
 
@@ -88,6 +108,9 @@ final class PendingRequests {
     Pending request = pendingAt(peer).remove(answer.id());
     if (request == null) {
       request = overdueAt(peer).remove(answer.id());
+    }
+    if (request == null) {
+      request = asideAt(peer).remove(answer.id());
     }
     if (request == null) {
       return false;
@@ -104,6 +127,7 @@ final class PendingRequests {
   void forget(Peer peer) {
     pending.remove(peer.id);
     overdue.remove(peer.id);
+    aside.remove(peer.id);
   }
 
   private long ageOfOldest(SequencedMap<Long, Pending> open) {
@@ -116,5 +140,9 @@ final class PendingRequests {
 
   private Map<Long, Pending> overdueAt(Peer peer) {
     return overdue.computeIfAbsent(peer.id, _ -> new BoundedMap<>(MAX_OVERDUE_PER_PEER));
+  }
+
+  private Map<Long, Pending> asideAt(Peer peer) {
+    return aside.computeIfAbsent(peer.id, _ -> new HashMap<>());
   }
 }

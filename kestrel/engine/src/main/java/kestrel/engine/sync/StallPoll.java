@@ -50,7 +50,7 @@ final class StallPoll {
 
   private Stream<Peer> first(boolean isVetted) {
     return line.stream()
-        .filter(peer -> peer.isVetted() == isVetted && fetcher.roomAt(peer) > 0)
+        .filter(peer -> peer.isVetted() == isVetted)
         .filter(peer -> peer.status().finalized().number() <= finalizedNumber)
         .limit(1);
   }

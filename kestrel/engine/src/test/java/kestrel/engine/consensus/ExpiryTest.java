@@ -93,6 +93,22 @@ class ExpiryTest {
     assertThat(story.finalized()).as("F after the step").isEqualTo(block);
   }
 
+  /**
+   * The time that it was off shows in no input. So it is like one that was off for a moment, which
+   * must finalize.
+   */
+  @Test
+  @KnownBug(value = "clock-set-back-finalizes-forgery", failsWith = "F on the old keys' word")
+  void aNodeThatStartsWithItsClockSetBackByTheLockFinalizesNothing() {
+    story.atSlot(block.slot());
+    story.restart();
+    lockTheStake();
+
+    story.finalizeBy(story.valid(block), 1, 2, 3);
+
+    assertThat(story.finalized()).as("F on the old keys' word").isEqualTo(story.genesis);
+  }
+
   @ParameterizedTest
   @CsvSource({"49, true", "50, false"})
   void aCheckpointAtOrBelowFHoldsUntilItsSlot(long slot, boolean isFinalized) {

@@ -163,7 +163,8 @@ class RocksDatabaseTest {
         Thread.sleep(10);
       }
       Path log = file(".log");
-      Thread.sleep(1_000);
+      // Its own recovery would begin after a second.
+      Thread.sleep(3_000);
 
       assertThat(file(".log")).isEqualTo(log);
       assertThatThrownBy(write).hasMessageContaining("No space left");
