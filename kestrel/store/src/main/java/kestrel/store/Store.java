@@ -80,6 +80,11 @@ public final class Store implements AutoCloseable {
       divergence.migrateFrom(chain);
       blocks = new BlockStore(chain, options.historyBlocks());
       if (!blocks.isCreated()) {
+        if (options.purpose() == Purpose.LOOK) {
+          throw new StoreRefused(
+              folder.path()
+                  + " holds no block. Its first start was cut short, or it has gone back by losing its log.");
+        }
         StoreFolder.deleteTree(folder.state());
       }
       keepHistory(folder, options);
