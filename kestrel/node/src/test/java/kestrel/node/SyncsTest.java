@@ -41,9 +41,9 @@ class SyncsTest {
     Path file = top.resolve("a/b/file");
 
     assertThat(syncedBy(() -> DurableFiles.write(file, "first")))
-        .containsExactly("", "a", "a/b/file.new", "a/b");
+        .containsExactly("", "a", "a/b/.file.unfinished", "a/b");
     assertThat(syncedBy(() -> DurableFiles.write(file, "second")))
-        .containsExactly("a/b/file.new", "a/b");
+        .containsExactly("a/b/.file.unfinished", "a/b");
     assertThat(syncedBy(() -> DurableFiles.delete(file))).containsExactly("a/b");
     assertThat(syncedBy(() -> DurableFiles.delete(file))).isEmpty();
   }

@@ -76,8 +76,9 @@ public final class DurableFiles {
   private static void replace(Path file, Contents contents, Access access) throws IOException {
     Path folder = folderOf(file);
     createFolder(folder, access);
-    // A fixed name, so that a repeated command overwrites what an interrupted one left.
-    Path unfinished = folder.resolve(file.getFileName() + ".new");
+    // A fixed name, so that a repeated command overwrites what an interrupted one left. No operator
+    // would choose it.
+    Path unfinished = folder.resolve("." + file.getFileName() + ".unfinished");
     Files.deleteIfExists(unfinished);
     try {
       create(unfinished, contents, access);

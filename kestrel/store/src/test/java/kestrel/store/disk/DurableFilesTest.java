@@ -31,7 +31,7 @@ class DurableFilesTest {
 
     assertThatThrownBy(() -> DurableFiles.write(file, failing)).hasMessage("the disk is full");
     assertThat(file).hasContent("whole");
-    assertThat(folder.resolve("evidence")).isDirectoryNotContaining("glob:**.new");
+    assertThat(folder.resolve("evidence")).isDirectoryNotContaining("glob:**.unfinished");
   }
 
   @Test
@@ -81,5 +81,14 @@ class DurableFilesTest {
     }
 
     assertThat(folder.chain()).isDirectory();
+  }
+
+  @Test
+  void aFileOfLikeNameIsLeftAlone(@TempDir Path folder) throws IOException {
+    Path neighbour = Files.writeString(folder.resolve("backup.new"), "the only copy");
+
+    DurableFiles.write(folder.resolve("backup"), "another");
+
+    assertThat(neighbour).hasContent("the only copy");
   }
 }
