@@ -64,6 +64,11 @@ async function sync(path: string, flags: string, contents?: Contents) {
   }
 }
 
+/** Makes the names of its files durable. */
+export function syncFolder(path: string): Promise<void> {
+  return sync(path, "r");
+}
+
 /** Its entry is durable, and so are those of any new folders above it. The path is absolute. */
 export async function makeFolder(path: string): Promise<void> {
   const top = await mkdir(path, { recursive: true }).catch((error: Error) => {
@@ -71,7 +76,7 @@ export async function makeFolder(path: string): Promise<void> {
   });
   const first = top ?? path;
   for (let made = path; made.length >= first.length; made = dirname(made)) {
-    await sync(dirname(made), "r");
+    await syncFolder(dirname(made));
   }
 }
 
@@ -99,7 +104,7 @@ export async function renameFile(from: string, path: string): Promise<void> {
   } catch (error) {
     throw new DiskFault(`cannot write ${path}: ${(error as Error).message}`);
   }
-  await sync(dirname(path), "r");
+  await syncFolder(dirname(path));
 }
 
 /** For a key. If another process makes the file first, that one's stays. */
@@ -118,10 +123,10 @@ export async function createUnlessPresent(path: string, contents: string): Promi
 /** Makes an empty file, and fails if there is one. */
 export async function createFile(path: string): Promise<void> {
   await sync(path, "wx");
-  await sync(dirname(path), "r");
+  await syncFolder(dirname(path));
 }
 
 export async function removeFile(path: string): Promise<void> {
   await rm(path, { force: true });
-  await sync(dirname(path), "r");
+  await syncFolder(dirname(path));
 }

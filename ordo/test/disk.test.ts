@@ -105,6 +105,17 @@ test("a hole in the database's log is noticed at every start", async (context) =
   for (const _ of [1, 2]) assert.match(node.command("init").stderr, /part of its log is lost/);
 });
 
+test("so is a flipped bit in the last finalized block's write", async (context) => {
+  const { node, chain } = await killedNode(context);
+  const name = readdirSync(chain).find((it) => it.endsWith(".log"))!;
+  const log = readFileSync(join(chain, name));
+  const [, number] = [...node.output.matchAll(/ finalized #(\d+)/g)].at(-1)!;
+  // The log ends with the damaged block, so that no later write shows the hole.
+  const at = log.lastIndexOf(`number/${number}`);
+  writeFileSync(join(chain, name), flipped(log, at).subarray(0, (at | 0x7fff) + 1));
+  assert.match(node.command("init").stderr, /part of its log is lost/);
+});
+
 test("a changed digit in the signing log is not believed", async (context) => {
   const { node } = await killedNode(context);
   const file = join(node.folder, "data/signing/logs");

@@ -4,17 +4,20 @@
  */
 
 import { ClassicLevel } from "classic-level";
+import { mkdirSync, readdirSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { decode, encode, type Codec } from "../codec/scale.js";
 import {
   DiskFault,
   ifIntact,
+  overwriteFile,
   readIfPresent,
-  removeFile,
   replaceFile,
+  syncFolder,
   withChecksum,
 } from "../disk.js";
 import { fromBinary, HASH_BYTES, type Binary } from "../trie/node.js";
+import { holdsData, openEmpty, recoverAside } from "./recovery.js";
 
 const FLUSH_DELAY_MILLIS = 50;
 const BACKLOG_BYTES = 4_000_000;
@@ -38,18 +41,15 @@ const TUNING = {
   blockSize: 1024,
 };
 
-/**
- * LevelDB names its first manifest in CURRENT without syncing it, so a power cut can leave that
- * empty. It says only that the database is new, and LevelDB writes it again if there is no CURRENT.
- */
-export async function openLevel(level: { location: string; open(): Promise<void> }): Promise<void> {
-  await level.open().catch(async (error: Error) => {
-    const current = join(level.location, "CURRENT");
-    const isCorrupt = (error.cause as Error | undefined)?.message.startsWith("Corruption");
-    if (!isCorrupt || `${await readIfPresent(current)}` !== "MANIFEST-000001\n") throw error;
-    await removeFile(current);
-    await level.open();
-  });
+function damageOf(folder: string, advice: string, what: string): DiskFault {
+  return new DiskFault(`the database in ${folder} is corrupt: ${what}. ${advice}`);
+}
+
+function faultOf(folder: string, advice: string, error: unknown): DiskFault {
+  if (error instanceof DiskFault) return error;
+  const { message } = ((error as Error).cause ?? error) as Error;
+  if (message.startsWith("Corruption")) return damageOf(folder, advice, message);
+  return new DiskFault(`cannot use the database in ${folder}: ${message}`);
 }
 
 export class Database {
@@ -62,8 +62,12 @@ export class Database {
   private flushed = Promise.resolve();
   private failure: unknown;
   private batches = 0;
+  /** The log that has the last batch, and whose name is durable. */
+  private log?: { path: string; bytes: number };
+  private hasVitalFile = false;
 
   private constructor(
+    private readonly folder: string,
     private readonly level: ClassicLevel<Buffer, Buffer>,
     private readonly durable: boolean,
     private readonly advice: string,
@@ -76,15 +80,28 @@ export class Database {
     advice: string,
     writeBufferSize = BUFFER_BYTES,
   ): Promise<Database> {
-    const level = new ClassicLevel<Buffer, Buffer>(directory, { ...TUNING, writeBufferSize });
-    const database = new Database(level, durable, advice);
+    const at = (location: string, createIfMissing = false) => {
+      const options = { ...TUNING, writeBufferSize, createIfMissing };
+      return new Database(directory, new ClassicLevel(location, options), durable, advice);
+    };
     try {
-      await openLevel(level);
-      await database.checkRecovery();
-      return database;
+      mkdirSync(directory, { recursive: true });
+      if (!holdsData(directory)) return await at(directory, true).start(openEmpty);
+      await recoverAside(directory, async (trial) => (await at(trial).start()).close());
+      return await at(directory).start();
     } catch (error) {
-      await level.close();
-      throw database.fault(error);
+      throw faultOf(directory, advice, error);
+    }
+  }
+
+  private async start(open: typeof openEmpty = (level) => level.open()): Promise<this> {
+    try {
+      await open(this.level);
+      await this.checkRecovery();
+      return this;
+    } catch (error) {
+      await this.level.close();
+      throw error;
     }
   }
 
@@ -92,24 +109,19 @@ export class Database {
     const keys = await this.keys(LAST_BATCH);
     if (keys.length > 1) throw this.damage("a part of its log is lost");
     this.batches = parseInt(keys.at(0)?.slice(LAST_BATCH.length) ?? "0");
-    const { location } = this.level;
-    const vital = (await readIfPresent(join(location, VITAL_BATCH))) ?? 0;
-    if (!(this.batches >= Number(vital))) throw this.damage("a part of its log is lost");
-    if ((await readIfPresent(join(location, "LOG")))?.includes("Corruption")) {
-      console.error(`${location}: its last writes were damaged or cut short, and are dropped`);
-    }
+    const vital = (await readIfPresent(join(this.folder, VITAL_BATCH))) ?? 0;
+    if (this.batches >= Number(vital)) return;
+    throw this.damage(
+      `a part of its log is lost (if no peer has that, delete only ${VITAL_BATCH} to go on without it)`,
+    );
   }
 
   damage(what: string): DiskFault {
-    const { location } = this.level;
-    return new DiskFault(`the database in ${location} is corrupt: ${what}. ${this.advice}`);
+    return damageOf(this.folder, this.advice, what);
   }
 
   private fault(error: unknown): DiskFault {
-    if (error instanceof DiskFault) return error;
-    const { message } = ((error as Error).cause ?? error) as Error;
-    if (message.startsWith("Corruption")) return this.damage(message);
-    return new DiskFault(`cannot use the database in ${this.level.location}: ${message}`);
+    return faultOf(this.folder, this.advice, error);
   }
 
   get(key: Binary): Buffer | undefined {
@@ -162,10 +174,16 @@ export class Database {
     return this.flushed;
   }
 
-  /** For what no peer can give back. If damage ever undoes it, the database does not open. */
+  /** For what others will be told of. If damage ever undoes it, the database does not open. */
   async flushVital(): Promise<void> {
-    const file = join(this.level.location, VITAL_BATCH);
-    await (this.flushed = this.flush().then(() => replaceFile(file, `${this.batches}\n`)));
+    await (this.flushed = this.flush().then(() => this.noteVital()));
+  }
+
+  /** The number only grows, and lies in one sector, so writing over it tears nothing. */
+  private async noteVital(): Promise<void> {
+    const write = this.hasVitalFile ? overwriteFile : replaceFile;
+    await write(join(this.folder, VITAL_BATCH), Buffer.from(`${this.batches}\n`));
+    this.hasVitalFile = true;
   }
 
   /** Resolves once the last write of that key is on disk, and starts no batch in vain. */
@@ -211,6 +229,23 @@ export class Database {
     await batch.write({ sync: this.durable }).catch((error) => {
       throw this.fault(error);
     });
+    if (this.durable) await this.syncNewLog();
     this.writing = new Map();
+  }
+
+  /** LevelDB does not sync the name of a new log. It has begun one if the last has not grown. */
+  private async syncNewLog(): Promise<void> {
+    const sized = (path: string) => {
+      return { path, bytes: statSync(path, { throwIfNoEntry: false })?.size ?? 0 };
+    };
+    const earlier = this.log;
+    try {
+      if (earlier && (this.log = sized(earlier.path)).bytes > earlier.bytes) return;
+      const logs = readdirSync(this.folder).filter((name) => /^\d+\.log$/.test(name));
+      this.log = sized(join(this.folder, logs.sort((a, b) => parseInt(b) - parseInt(a))[0]));
+    } catch (error) {
+      throw this.fault(error);
+    }
+    await syncFolder(this.folder);
   }
 }

@@ -38,7 +38,7 @@ export class Records {
   async saveFinalized(header: Header, justification: Justification, setId: number) {
     if (header.announcement) this.store.write(Hash, `record/end/${setId}`, header.hash);
     this.store.finalize(header.hash, justification);
-    await this.store.database.flush();
+    await this.store.database.flushVital();
   }
 
   /** F11: one of these chains may be final elsewhere, and this its last copy. Nothing waits for the write. */

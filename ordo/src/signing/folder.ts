@@ -3,7 +3,7 @@
 import { ClassicLevel } from "classic-level";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
-import { openLevel } from "../chain/database.js";
+import { openEmpty } from "../chain/recovery.js";
 import type { Hash, Key } from "../codec/block.js";
 import { ensurePlainFile, ifIntact, makeFolder, readIfPresent } from "../disk.js";
 import { replaceFile, withChecksum } from "../disk.js";
@@ -68,7 +68,7 @@ export class SigningFolder {
     await makeFolder(options.mirror);
     // Node has no file locks. LevelDB's dies with the process, which a file with a pid would not.
     const lock = new ClassicLevel(join(options.folder, "lock"));
-    await openLevel(lock).catch((error: Error) => {
+    await openEmpty(lock).catch((error: Error) => {
       const advice = `${error.cause}`.includes("Corruption")
         ? `${lock.location} is damaged. It holds no data: with no node running, delete that folder`
         : "is a node running?";

@@ -1,0 +1,21 @@
+# `damaged-table-aborts-ordo`: a zeroed sector ended Ordo with a C++ assertion
+
+**Found by** a tester of storage, at `5d4a5efb`.
+
+**How it showed.** With one sector of a table zeroed, 11 of 12 starts died of SIGABRT, and named no folder.
+
+**Cause.** Ordo puts checksums on its values, but LevelDB parses keys and indexes unchecked, and its binding keeps the assertions. Zeros decode as an empty key.
+
+**Fix, in part.** Before LevelDB opens, Ordo checks every block of the newest 128 MiB of tables against LevelDB's own checksums (`chain/level-files.ts`). It names a damaged table, and does not start.
+
+**Still open.** Damage to an older table of a larger database, or damage while the node runs, can still end it so. It gives no wrong answer.
+
+| Option | Why not |
+|---|---|
+| Check every table at each start | Ordo prunes nothing, so a start would read the whole chain |
+| Handle SIGABRT | `abort` ends the process before Node runs a handler |
+| Build the binding with `verify_checksums` | The whole cure, but every install would need a C++ compiler and a patch |
+
+**Tests.** `database.test.ts`, "each zeroed sector of a table is named as damage". The one after it, on a large database, is expected to fail.
+
+**Cost.** A start reads up to 128 MiB. Damage to a record that the node would never have read now stops it too.

@@ -1,0 +1,139 @@
+/** Opening a database gives all that it had, or changes nothing and says why. */
+
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { syncBuiltinESMExports } from "node:module";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { Database } from "../src/chain/database.js";
+
+const SMALLEST_BUFFER_BYTES = 65_536;
+const VALUE = Buffer.alloc(1000, 7);
+
+/** A closed database, with ten records in a table and ten in its log. */
+async function stored(context: TestContext) {
+  const folder = fs.mkdtempSync(join(tmpdir(), "ordo-database-"));
+  context.after(() => fs.rmSync(folder, { recursive: true }));
+  const open = () => Database.open(folder, true, "Advice", SMALLEST_BUFFER_BYTES);
+  let written = 0;
+  async function write(count: number, afterEach = () => {}, value = VALUE): Promise<void> {
+    const database = await open();
+    for (const end = written + count; written < end; written++) {
+      database.put(`record/${1e6 + written}`, value);
+      await database.flush().then(afterEach);
+    }
+    await database.close();
+  }
+  const named = (pattern: RegExp) =>
+    fs.readdirSync(folder).flatMap((name) => (pattern.test(name) ? join(folder, name) : []));
+  async function assertRefused(reason: RegExp): Promise<void> {
+    const files = () => named(/./).map((path) => [path, fs.lstatSync(path).mtimeMs]);
+    const before = files();
+    await assert.rejects(
+      open().then((it) => it.close()),
+      reason,
+    );
+    assert.deepEqual(files(), before);
+  }
+  async function assertWhole(): Promise<void> {
+    const database = await open();
+    assert.equal((await database.keys("record/").finally(() => database.close())).length, written);
+  }
+  for (const count of [10, 10]) await write(count);
+  return { folder, write, named, assertRefused, assertWhole };
+}
+
+test("a log that cannot be read is kept for the next start", async (context) => {
+  const { named, assertRefused, assertWhole } = await stored(context);
+  const [log] = named(/\.log$/);
+  fs.renameSync(log, `${log}.aside`);
+  fs.mkdirSync(log);
+  await assertRefused(/cannot use the database .* IO error/);
+  fs.rmdirSync(log);
+  fs.renameSync(`${log}.aside`, log);
+  await assertWhole();
+});
+
+test("a folder that lacks a file is not taken for new, or for whole", async (context) => {
+  const { named, assertRefused, assertWhole } = await stored(context);
+  for (const file of named(/^CURRENT|^MANIFEST|\.log$|\.ldb$/)) {
+    fs.renameSync(file, `${file}.aside`);
+    await assertRefused(/is corrupt.* is missing/);
+    fs.renameSync(`${file}.aside`, file);
+  }
+  await assertWhole();
+});
+
+test("a manifest that is cut between two records costs no table", async (context) => {
+  const { write, named, assertRefused, assertWhole } = await stored(context);
+  let early: Buffer | undefined;
+  await write(200, () => (early ??= fs.readFileSync(named(/^MANIFEST/)[0])));
+  const [manifest] = named(/^MANIFEST/);
+  const whole = fs.readFileSync(manifest);
+  fs.writeFileSync(manifest, early!);
+  await assertRefused(/the end of MANIFEST/);
+  fs.writeFileSync(manifest, whole);
+  await assertWhole();
+});
+
+test("each zeroed sector of a table is named as damage", async (context) => {
+  const { named, assertRefused } = await stored(context);
+  const [table] = named(/\.ldb$/);
+  const whole = fs.readFileSync(table);
+  for (let end = whole.length; end > 0; end -= 512) {
+    fs.writeFileSync(table, Buffer.from(whole).fill(0, Math.max(end - 512, 0), end));
+    await assertRefused(/is corrupt.*\.ldb.*Advice/);
+  }
+});
+
+const todo = "known bug damaged-table-aborts-ordo: Missing expected rejection";
+test("so is one of an old table, in a large database", { todo }, async (context) => {
+  const { write, named, assertRefused } = await stored(context);
+  await write(40, undefined, Buffer.alloc(2 ** 22, 7));
+  const table = named(/\.ldb$/).find((path) => fs.statSync(path).size > 2 ** 22)!;
+  fs.writeFileSync(table, fs.readFileSync(table).fill(0, 2 ** 20, 2 ** 20 + 512));
+  await assertRefused(/is corrupt/);
+});
+
+test("a start that ends before it replaces CURRENT loses nothing", async (context) => {
+  const { write, named, assertWhole } = await stored(context);
+  const { renameSync } = fs;
+  mocking(context, "renameSync", (from: string, to: string) => {
+    if (to.endsWith("CURRENT")) throw new Error("cut");
+    renameSync(from, to);
+  });
+  mocking(context, "rmSync", () => {});
+  await assert.rejects(write(0), /cut/).finally(() => stopMocking(context));
+  assert.equal(named(/^opening/).length, 1);
+  await write(10);
+  await assertWhole();
+  assert.deepEqual(named(/^opening/), []);
+});
+
+test("a write is done only once the name of its log is durable", async (context) => {
+  const { folder, write, named } = await stored(context);
+  const { fsync } = fs;
+  let durable: string[] = [];
+  mocking(context, "fsync", (file: number, done: fs.NoParamCallback) => {
+    if (fs.fstatSync(file).ino === fs.statSync(folder).ino) durable = named(/\.log$/);
+    fsync(file, done);
+  });
+  const logs = new Set<string>();
+  await write(200, () => {
+    const log = named(/\.log$/).at(-1)!;
+    logs.add(log);
+    assert.ok(durable.includes(log), `${log} is not durable`);
+  }).finally(() => stopMocking(context));
+  assert.ok(logs.size > 1);
+});
+
+function mocking(context: TestContext, name: "renameSync" | "rmSync" | "fsync", stand: Function) {
+  context.mock.method(fs, name, stand);
+  syncBuiltinESMExports();
+}
+
+function stopMocking(context: TestContext): void {
+  context.mock.restoreAll();
+  syncBuiltinESMExports();
+}
