@@ -5,7 +5,9 @@ import { randomBytes } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { Chain } from "../src/chain/chain.js";
 import { authors } from "../src/chain/schedule.js";
+import { ChainStore } from "../src/chain/store.js";
 import { bodyRoot, digestItems, sealHeader, ZERO_HASH } from "../src/codec/block.js";
 import type { Body, Header } from "../src/codec/block.js";
 import { LooseHeader } from "../src/codec/malformed.js";
@@ -13,11 +15,14 @@ import { compact, decode, toHex } from "../src/codec/scale.js";
 import { PRECOMMIT, voteMessage } from "../src/codec/votes.js";
 import type { Duty } from "../src/consensus/consensus.js";
 import { ValidatorSet } from "../src/consensus/set.js";
+import { StuckWarning } from "../src/network/stuck.js";
 import { Executor } from "../src/node/executor.js";
 import type { Node } from "../src/node/node.js";
+import { finish } from "../src/steps.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { dialler, type Caller } from "./stranger.js";
 import { member, Testnet, until, type TestNode } from "./testnet.js";
+import { puppetOf, transactionFor, upgradingTo } from "#generators/puppet.js";
 
 const members = [0, 1, 2, 3].map(member);
 const keys = members.map(({ key }) => key);
@@ -68,8 +73,8 @@ test("a node whose F has expired finalizes only the chain of its checkpoint", as
 });
 
 /** A node with no keys, on a chain of four members that has stalled at genesis for 1,000 slots. */
-async function stalled(context: TestContext) {
-  const net = new Testnet(4, { ageMillis: 300_000 });
+async function stalled(context: TestContext, code?: Buffer) {
+  const net = new Testnet(4, { ageMillis: 300_000, code });
   context.after(() => net.close());
   const { genesis } = net;
   const node = net.add([]).start();
@@ -79,7 +84,7 @@ async function stalled(context: TestContext) {
     const author = keys.indexOf(authors(genesis, keys, parent, slot)[0]) + Number(isMisplaced);
     return sealHeader({ ...genesis, params: undefined, ...place, ...odd }, members[author % 4]);
   }
-  return { genesis, node, childOf, caller: await dialler(genesis)(node) };
+  return { net, genesis, node, childOf, caller: await dialler(genesis)(node) };
 }
 
 type Stall = Awaited<ReturnType<typeof stalled>>;
@@ -122,7 +127,7 @@ function finalChain(
   };
 }
 
-/** Serves the chain, each block with that body, until the node diverges. */
+/** Serves the chain, each block with that body, until the node diverges. So must one behind it. */
 async function divergence(stall: Stall, chain: Header[], body: Body) {
   const { node } = stall;
   const answer = finalChain(stall, chain, chain, body);
@@ -133,6 +138,11 @@ async function divergence(stall: Stall, chain: Header[], body: Body) {
   await node.stop();
   const again = await node.start().reaches("it answers", () => true);
   assert.deepEqual(again.divergence, status.divergence);
+  const behind = await stall.net
+    .add([])
+    .start()
+    .reaches("it has the proof", (it) => it.divergence);
+  assert.deepEqual(behind.divergence, status.divergence);
   return [status.divergence.rule, status.divergence.hash];
 }
 
@@ -169,7 +179,6 @@ for (const length of [1, 300]) {
     await stall.caller.isRead();
     assert.equal(await held(stall.caller, chain[0]), undefined);
     assert.deepEqual(await divergence(stall, chain, []), ["header", chain[0].hash]);
-    assert.equal(await held(await dialler(stall.genesis)(stall.node), chain[0]), undefined);
   });
 }
 
@@ -222,6 +231,56 @@ for (const isFinal of [true, false]) {
     assert.equal((await held(caller, block, true))?.body, null);
   });
 }
+
+test("an upgrade with no mark is not the head until it is backed, even after a restart", async (context) => {
+  const stall = await stalled(context, puppetOf({ letters: "bev" }));
+  const { genesis, node } = stall;
+  const [folder, file] = ["author", "../genesis.bin"].map((it) => join(node.folder, it));
+  const store = await ChainStore.open(folder, file, { durable: false, executedBy: ZERO_HASH });
+  const [author] = authors(genesis, keys, genesis, 1);
+  const body = [transactionFor(upgradingTo(2))];
+  const draft = finish(
+    new Chain(store).building({ parent: genesis, slot: 1, rank: 0, author }, body),
+  );
+  await store.database.close();
+  assert.ok(draft.verdict === "valid" && draft.header.upgrades);
+  const block = sealHeader({ ...draft.header, upgrades: undefined }, members[keys.indexOf(author)]);
+
+  for (const isProved of [false, false, true]) {
+    await node.stop();
+    node.output = "";
+    await node.start().reaches("it answers", () => true);
+    const caller = await dialler(genesis)(node);
+    const answer = finalChain({ ...stall, caller }, [block], [block], body, isProved);
+    const { head } = await node.reaches("it has judged the block", ({ head }) => {
+      answer();
+      return head.number > 0 || (!isProved && node.output.includes("upgrades with no mark"));
+    });
+    assert.equal(head.hash, isProved ? block.hash : genesis.hash);
+  }
+});
+
+test("a finalized block that comes no nearer for 30 s is reported", async (context) => {
+  const { mock } = context.mock.method(console, "log", () => {});
+  const [clock, headers] = [{ timer: 0 }, [] as object[]];
+  const marks = new Map([[{}, { targetHash: ZERO_HASH, targetNumber: 9 }]]);
+  const tree = { marks, ancestry: () => headers, finalized: { header: {} } };
+  const consensus = { clock, tree, expiry: {}, slots: { U: 1000 } };
+  const stuck = new StuckWarning({
+    consensus,
+    tree,
+    blocks: { lacks: () => true },
+    on() {},
+  } as never);
+  const told = [];
+  for (clock.timer of [0, 29_000, 58_000, 59_000, 60_000]) {
+    if (clock.timer === 29_000) headers.push({});
+    await stuck.onUnit([]);
+    told.push(mock.callCount());
+  }
+  assert.deepEqual(told, [0, 0, 0, 1, 1]);
+  assert.match(mock.calls[0].arguments[0], /finalized #9 .* cannot be fetched or read/);
+});
 
 test("a sound header in a message of too many items is not taken for malformed", () => {
   const genesis = genesisHeader(FULL_PRESET, ZERO_HASH, keys);

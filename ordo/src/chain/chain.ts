@@ -62,11 +62,17 @@ export class Chain {
 
   /** Executes a block that passed B3 and E6, on a valid parent, and stores it if it is valid. */
   *importing(block: Block, author: Key, trace?: TracedCall[]): Steps<Verdict> {
+    const verdict = yield* this.judging(block, author, trace);
+    if (verdict.verdict === "valid") this.keep(block, verdict);
+    return verdict;
+  }
+
+  /** The same, but it stores nothing. */
+  *judging(block: Block, author: Key, trace?: TracedCall[]): Steps<Verdict> {
     const assumed: Assumption[] | undefined = trace ? undefined : [];
     let verdict = yield* this.execution(block, author, trace, assumed).checking(block);
     if (!(yield* holding(assumed ?? [])))
       verdict = yield* this.execution(block, author).checking(block);
-    if (verdict.verdict === "valid") this.keep(block, verdict);
     return verdict;
   }
 
@@ -88,7 +94,7 @@ export class Chain {
     this.keep({ header, body: draft.body }, draft);
   }
 
-  private keep(block: Block, valid: Valid): void {
+  keep(block: Block, valid: Valid): void {
     this.store.putValid(block, valid);
     const used = valid.receipts.reduce((sum, it) => sum + it.admitUsed + it.dispatchUsed, 0);
     this.fuel.obtain(block.header.hash, () => used);

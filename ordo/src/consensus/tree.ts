@@ -57,6 +57,8 @@ export class TreeBlock {
   isLeading = false;
   /** It is in the saved rounds, and so is never dropped (S3.2). */
   isSaved = false;
+  /** X2: it is valid, but upgrades with no mark. */
+  isUnmarkedUpgrade = false;
 
   constructor(readonly header: Header) {}
 
@@ -84,8 +86,19 @@ export class TreeBlock {
     return block;
   }
 
+  /** X2: earlier releases reject it, so it gets no verdict until an honest member has voted for it. */
+  get isWithheld(): boolean {
+    return this.isUnmarkedUpgrade && !this.isBacked;
+  }
+
+  get haltsExecution(): boolean {
+    return this.status === "rejected" || this.isWithheld;
+  }
+
   get isReady(): boolean {
-    for (const block of this.chain()) if (block.status !== "whole") return block.status === "valid";
+    for (const block of this.chain()) {
+      if (block.status !== "whole" || block.isWithheld) return block.status === "valid";
+    }
     return false;
   }
 }

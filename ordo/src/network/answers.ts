@@ -3,7 +3,8 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { unlessDropped } from "../chain/states.js";
 import type { Body, Hash, Header } from "../codec/block.js";
-import { byteLength, encode } from "../codec/scale.js";
+import { LooseBody } from "../codec/malformed.js";
+import { byteLength, decode, encode } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import type { Node } from "../node/node.js";
 import { inSlices, type Steps } from "../steps.js";
@@ -105,12 +106,12 @@ export class Answerer {
   }
 
   private *blocks({ from, count, bodies }: Message<"getBlocks">) {
-    const { blocks, store } = this.node;
+    const { blocks } = this.node;
     const ascending = typeof from === "number" ? blocks.chainFrom(from, count) : undefined;
     let hash = ascending ? ascending[0] : (from as Hash);
     let justifiedSpan;
-    for (let given = 1, header; hash && given <= count && (header = blocks.header(hash)); given++) {
-      const body = (bodies && store.body(hash)) || null;
+    for (let given = 1, header; hash && given <= count && (header = this.header(hash)); given++) {
+      const body = (bodies && this.body(hash)) || null;
       const span = Math.floor(header.number / JUSTIFIED_SPAN);
       const isDue: boolean = span !== justifiedSpan || !!header.announcement;
       const justification = isDue ? blocks.justification(header) : null;
@@ -120,11 +121,32 @@ export class Answerer {
     }
   }
 
+  /** Only a node that has diverged gives what is malformed (D3.2). */
+  private header(hash: Hash): Header | undefined {
+    const { blocks, divergence, records } = this.node;
+    return blocks.header(hash) ?? (divergence && records.malformedHeader(hash));
+  }
+
+  private body(hash: Hash): Body | undefined {
+    const { divergence, records, store } = this.node;
+    const isMalformed = divergence?.hash === hash && divergence.rule === "body";
+    return isMalformed ? decode(LooseBody, records.malformed) : store.body(hash);
+  }
+
+  /** D3.2 */
+  private divergenceProof() {
+    const justification = this.node.divergence && this.node.records.divergenceProof;
+    const header = justification && this.header(justification.targetHash);
+    return header && { header, justification };
+  }
+
   private *justifications(firstSetId: number) {
     const { blocks, consensus, records, tree } = this.node;
     const last = Math.min(consensus.set.id, firstSetId + MAX_JUSTIFICATIONS - 1);
     for (let setId = firstSetId; setId <= last; setId++) {
       const isCurrent = setId === consensus.set.id;
+      const proof = isCurrent && this.divergenceProof();
+      if (proof) return void (yield proof);
       const header = isCurrent ? tree.finalized.header : records.endOf(setId);
       if (!header || (isCurrent && header.announcement)) return;
       yield { header, justification: blocks.justification(header)! };

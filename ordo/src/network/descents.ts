@@ -1,5 +1,5 @@
 /**
- * Following a chain of headers down by their hashes, however long it is, and keeping none of them:
+ * Following a chain of headers down by their hashes, however long it is, with none kept in memory:
  * from the operator's checkpoint (F13), and from a justified block that never becomes live (D3).
  */
 
@@ -52,7 +52,7 @@ export class Descents {
     const request = { type: "getBlocks" as const, from, count: MAX_BLOCKS, bodies: false };
     return {
       key: `down/${from}`,
-      claims: ({ status }) => status.finalizedNumber > number,
+      claims: (peer) => peer.status.finalizedNumber > number || peer.justifications.length > 0,
       ask: (peer: Peer) =>
         peer.request(request, ({ blocks }) => blocks.every(({ header }) => take(header))),
     };
@@ -71,6 +71,7 @@ export class Descents {
     const isPastChange =
       isChange(header) || (!!parent?.parent && (!!parent.changeBelow || isChange(parent.header)));
     search.next = header.parentHash;
+    if (!isPastChange) this.node.records.saveCovered(header);
     if (header.isMalformed) this.footing = { hash: header.parentHash, number: header.number - 1 };
     if (!isPastChange && !parent && header.number > tree.finalized.header.number + 1) return true;
     this.search = undefined;

@@ -73,6 +73,7 @@ export class Network {
     });
     const stuck = new StuckWarning(node);
     peers.on("unit", () => void stuck.onUnit([...peers.connected]));
+    peers.on("unit", () => this.sync.askNextPeer());
     peers.on("status", () => this.onChange());
     // Anything else can wait for the next tick.
     node.on("changed", () => (this.sync.isBusy || this.isNews(this.status())) && this.onChange());

@@ -11,6 +11,7 @@ import { byteLength } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
 import { isValidJustification } from "../consensus/justification.js";
 import { giveTurns, noteBacking, noteLosers, wantsBody } from "../consensus/rationing.js";
+import { STALE_UNITS } from "../consensus/slots.js";
 import { REACH_BYTES, upToBytes, type TreeBlock } from "../consensus/tree.js";
 import type { Node } from "../node/node.js";
 import { attentiveMillis } from "../steps.js";
@@ -76,6 +77,8 @@ export class Sync {
   /** When a third block last could have its turn (F10). */
   private turnTimer = 0;
   private readonly descents: Descents;
+  /** In the order in which they are next asked for a justification that they do not claim. */
+  private readonly unasked = new Set<Peer>();
 
   constructor(
     private readonly node: Node,
@@ -108,6 +111,18 @@ export class Sync {
     this.inquiries.set(`body/${hash}`, inquiry);
     if (inquiry.awaited === peer) return true;
     return keepsPace(peer, inquiry) && inquiry.next([peer], this.patienceMillis / 2).length > 0;
+  }
+
+  /** N10, once in each U: a peer that has diverged has a justification, and claims none. */
+  askNextPeer(): void {
+    const { clock, diverged } = this.node.consensus;
+    const { peers, unasked } = this;
+    for (const peer of unasked) if (!peers.has(peer)) unasked.delete(peer);
+    for (const peer of peers) unasked.add(peer);
+    const next = [...unasked].find(({ room }) => room > ROOM_FOR_CLAIMS);
+    if (!next || diverged || !clock.hasStoodFor(STALE_UNITS)) return;
+    unasked.delete(next);
+    void this.getJustifications(next).then(() => this.node.wake());
   }
 
   pass(): void {
@@ -203,12 +218,12 @@ export class Sync {
 
   /** Anyone can make up headers, so only these and their ancestors are sought and kept (F10). */
   private named(): Named[] {
-    const { rounds, heartbeats, tree, set, savedJustifications } = this.node.consensus;
+    const { clock, rounds, heartbeats, tree, set, savedJustifications } = this.node.consensus;
     const heads = new Set(heartbeats.all.map(({ head }) => head));
     const sought = new Map<string, Named>();
     // By number too, so that one who gives a false number hides no block that others name.
-    const name = ({ hash, number }: Place, peer?: Peer, neededBytes = 0) => {
-      if (number <= tree.finalized.header.number || !this.isNear(number)) return;
+    const name = ({ hash, number }: Place, peer?: Peer, neededBytes = 0, isFar = false) => {
+      if (number <= tree.finalized.header.number || !(isFar || this.isNear(number))) return;
       const named = sought.get(hash + number) ?? {
         hash,
         number,
@@ -237,7 +252,12 @@ export class Sync {
       name({ hash: status.head, number: status.headNumber }, peer);
       if (lead && tree.header(lead.hash)) name(lead, peer);
       if (justifications.length > 0) name(targetOf(justifications[0]), peer);
-      if (this.provesFinality(peer)) name(targetOf(justifications[0]), undefined, Infinity);
+      if (!this.provesFinality(peer)) continue;
+      const target = targetOf(justifications[0]);
+      name(target, undefined, Infinity);
+      // D3.2: a diverged peer gives the blocks above its head only by hash, however far they are.
+      const isPastHead = status.headNumber < target.number && clock.hasStoodFor(STALE_UNITS);
+      if (isPastHead) name(target, peer, UNPLACED_BYTES, true);
     }
     return [...sought.values()];
   }
@@ -249,7 +269,7 @@ export class Sync {
     const number = named.number - headers.length;
     let graceMillis = headers.length > 0 ? 0 : consensus.slots.T / 4;
     const depth = number - tree.finalized.header.number;
-    if (depth <= 0 || tree.header(hash) || !this.isNear(number)) return;
+    if (depth <= 0 || tree.header(hash)) return;
     const gap = number - this.tip.header.number;
     // The longer the chain that waits, the deeper the fork probably is.
     const count = Math.min(depth, MAX_BLOCKS, Math.max(gap, 1) + headers.length);
@@ -269,9 +289,9 @@ export class Sync {
       claims: ({ status }: Peer) => status.headNumber > number + MAX_BLOCKS,
       ask: (peer: Peer) => this.getBlocks(peer, number + 1, MAX_BLOCKS, false),
     });
-    // Past a rejected block nothing is executed, but a justification may lie ahead (D3).
+    // Past a rejected or withheld block nothing is executed, but a justification may lie ahead (D3).
     const isFarAhead = this.tip.header.number > tree.head.header.number + HEADERS_AHEAD;
-    if (!isFarAhead || this.tip.firstNotValid?.status === "rejected") yield after(this.tip, "tip");
+    if (!isFarAhead || this.tip.firstNotValid?.haltsExecution) yield after(this.tip, "tip");
     if (this.tip !== tree.head) yield { ...after(tree.head, "head"), graceMillis: slots.U };
   }
 
@@ -319,12 +339,7 @@ export class Sync {
     const { marked, set, slots, tree } = this.node.consensus;
     const peers = [...this.peers];
     if (marked.length > 0 || peers.some((peer) => this.provesFinality(peer))) return;
-    const ask = (peer: Peer) => {
-      const setId = Math.min(set.id, peer.status.setId);
-      return peer.request({ type: "getJustifications", setId }, (it) =>
-        this.keep(peer, it.justified),
-      );
-    };
+    const ask = (peer: Peer) => this.getJustifications(peer);
     const hasEnded = ({ status }: Peer) => status.setId > set.id;
     const isAhead = ({ status: { setId, finalized: hash, finalizedNumber: number } }: Peer) =>
       setId <= set.id && !this.node.blocks.isFinal({ hash, number });
@@ -333,6 +348,13 @@ export class Sync {
       const key = `justification/${tree.finalized.header.number}`;
       yield { key, claims: isAhead, ask, graceMillis: this.node.relays ? slots.T : 0 };
     }
+  }
+
+  private getJustifications(peer: Peer) {
+    const setId = Math.min(this.node.consensus.set.id, peer.status.setId);
+    return peer.request({ type: "getJustifications", setId }, (it) =>
+      this.keep(peer, it.justified),
+    );
   }
 
   /** Whether its lowest justification is valid, and waits only for its target. */

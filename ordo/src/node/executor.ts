@@ -53,8 +53,8 @@ export class Executor {
 
   /** The blocks that could be executed now. */
   get ready(): TreeBlock[] {
-    return [...this.node.tree.unexecuted].filter(({ status, parent }) => {
-      return status === "whole" && parent!.status === "valid";
+    return [...this.node.tree.unexecuted].filter(({ status, parent, isWithheld }) => {
+      return status === "whole" && !isWithheld && parent!.status === "valid";
     });
   }
 
@@ -163,17 +163,20 @@ export class Executor {
     });
   }
 
-  /** Returns the node's own result if it rejects the block. */
-  async execute(header: Header): Promise<Divergence | undefined> {
+  /** Returns the node's own result if it rejects the block. Only a `live` one may be withheld. */
+  async execute(header: Header, live?: TreeBlock): Promise<Divergence | undefined> {
     const { chain, pairing, store } = this.node;
     const block = { header, body: store.body(header.hash)! };
     let asDraft = await pairing?.drafts.verdictFor(header);
     // Its parent may have been dropped since, and stored anew in other pages (F10).
     const { address } = store.state(store.header(header.parentHash)!);
     if (asDraft?.verdict === "valid" && asDraft.baseAddress !== address) asDraft = undefined;
-    if (asDraft?.verdict === "valid") store.putValid(block, asDraft);
-    const verdict = asDraft ?? (await inSlices(chain.importing(block, chain.authorOf(header))));
-    if (verdict.verdict === "valid") return undefined;
+    const verdict = asDraft ?? (await inSlices(chain.judging(block, chain.authorOf(header))));
+    if (verdict.verdict === "valid") {
+      if (live) live.isUnmarkedUpgrade = !!verdict.isUnmarkedUpgrade;
+      if (!live?.isWithheld) chain.keep(block, verdict);
+      return undefined;
+    }
     report(`rejected ${describe(header)} by the rule ${verdict.rule}: ${verdict.reason}`);
     const { hash, number, stateRoot: headerRoot } = header;
     return { hash, number, rule: verdict.rule, headerRoot, computedRoot: verdict.root ?? null };
@@ -183,8 +186,11 @@ export class Executor {
     const startMillis = performance.now();
     // F11: this may be a final block's last copy, so it counts as valid only once it is on disk.
     const saved = this.node.store.flushBody(block.header.hash);
-    const [rejection] = await Promise.all([this.execute(block.header), saved]);
+    const [rejection] = await Promise.all([this.execute(block.header, block), saved]);
     if (this.node.consensus.diverged) return;
+    if (block.isUnmarkedUpgrade && !this.node.store.isValid(block.header.hash)) {
+      return report(`${describe(block.header)} upgrades with no mark, and waits for others' votes`);
+    }
     if (rejection) this.rejections.set(block, rejection);
     else this.imported("imported", block.header, Math.round(performance.now() - startMillis));
     this.node.tree.add(block.header, rejection ? "rejected" : "valid");

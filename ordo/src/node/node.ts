@@ -199,6 +199,7 @@ export class Node extends Core {
         return this.records.saveFinalized(block.header, justification, this.consensus.set.id);
       case "diverged":
         const divergence = this.executor.rejections.get(effect.rejected)!;
+        for (const { header } of this.tree.live.values()) this.store.putHeader(header);
         await this.records.saveDivergence(divergence, effect.justification);
         this.divergence = divergence;
         this.emit("diverged");

@@ -2,6 +2,7 @@
 
 import type { ChainStore } from "../chain/store.js";
 import { Hash, Header } from "../codec/block.js";
+import { LooseHeader } from "../codec/malformed.js";
 import { bytes, EMPTY, option, struct, text, u32, u64, vec, type Decoded } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import type { SavedChain } from "../consensus/consensus.js";
@@ -115,7 +116,21 @@ export class Records {
     await this.store.database.flushVital();
   }
 
-  /** D3.1: kept apart from the blocks, since it does not decode and is served to nobody. */
+  get divergenceProof(): Justification | undefined {
+    return this.store.read(Justification, "record/divergence/justification");
+  }
+
+  /** D3.2, for a header that a justification covers. One that is malformed is kept apart. */
+  saveCovered(header: Header): void {
+    if (header.isMalformed) this.store.write(LooseHeader, `record/header/${header.hash}`, header);
+    else this.store.putHeader(header);
+  }
+
+  malformedHeader(hash: Hash): Header | undefined {
+    return this.store.read(LooseHeader, `record/header/${hash}`);
+  }
+
+  /** D3.1: the header or the body that it diverged on, if that does not decode. */
   get malformed(): Buffer {
     return this.store.read(bytes(), "record/divergence/malformed") ?? EMPTY;
   }
