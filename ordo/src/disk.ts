@@ -98,6 +98,19 @@ export function ensurePlainFile(path: string): void {
   }
 }
 
+/** Replaces a file that an operator names. Any fixed name for the draft might be another of theirs. */
+export async function exportFile(path: string, contents: Contents): Promise<void> {
+  const draft = newDraftFor(path);
+  try {
+    await sync(draft, "wx", contents);
+    await renameFile(draft, path);
+  } finally {
+    await rm(draft, { force: true });
+  }
+}
+
+const newDraftFor = (path: string) => `${path}.${randomBytes(8).toString("hex")}`;
+
 export async function renameFile(from: string, path: string): Promise<void> {
   try {
     renameSync(from, path);
@@ -109,7 +122,7 @@ export async function renameFile(from: string, path: string): Promise<void> {
 
 /** For a key. If another process makes the file first, that one's stays. */
 export async function createUnlessPresent(path: string, contents: string): Promise<void> {
-  const draft = `${path}.${randomBytes(4).toString("hex")}`;
+  const draft = newDraftFor(path);
   await sync(draft, "wx", contents);
   try {
     linkSync(draft, path);

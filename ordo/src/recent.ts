@@ -28,6 +28,12 @@ export class Recent<V, K = string> {
     return value;
   }
 
+  deleteEach(isSpent: (value: V) => boolean): void {
+    for (const half of [this.young, this.old]) {
+      for (const [key, value] of half) if (isSpent(value)) half.delete(key);
+    }
+  }
+
   delete(key: K): void {
     this.young.delete(key);
     this.old.delete(key);

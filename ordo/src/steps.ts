@@ -3,6 +3,8 @@
 import { setImmediate as breathe } from "node:timers/promises";
 
 const SLICE_MILLIS = 8;
+/** No longer wait than this makes a slice grow. */
+const MAX_MATCHED_MILLIS = 64;
 /** On a crowded machine a job can seem long only because the process had to wait for a core. */
 const MAX_REST_MILLIS = 200;
 /** A job that seems longer was probably paused with the process, which is not its origin's doing. */
@@ -160,6 +162,20 @@ export async function inLongSlices<T>(steps: Steps<T>): Promise<T> {
   for (;;) {
     await breathe();
     const step = slice(steps, 4 * SLICE_MILLIS);
+    if (step.done) return step.value;
+  }
+}
+
+/**
+ * For what the node must keep up with. The less CPU it has, the more messages wait in each turn of the
+ * event loop, so a slice grows with the wait before it: by `weight`, or not at all while that is 0.
+ */
+export async function inGrowingSlices<T>(steps: Steps<T>, weight: () => number): Promise<T> {
+  for (;;) {
+    const pausedMillis = performance.now();
+    await breathe();
+    const waitMillis = Math.min(performance.now() - pausedMillis, MAX_MATCHED_MILLIS);
+    const step = slice(steps, Math.max(weight() * waitMillis, SLICE_MILLIS));
     if (step.done) return step.value;
   }
 }

@@ -41,6 +41,18 @@ test("a signer needs its identity, and takes the place of seeds", () => {
   assert.throws(() => read(both + 'validator.seed_file = "seeds.txt"'), /has no seed_file/);
 });
 
+test("XDG_STATE_HOME moves the default mirror, unless only the home folder has one", (context) => {
+  const before = { ...process.env };
+  context.after(() => Object.assign(process.env, { XDG_STATE_HOME: "" }, before));
+  Object.assign(process.env, { HOME: join(folder, "home"), XDG_STATE_HOME: join(folder, "xdg") });
+  const [moved, atHome] = ["xdg", "home/.local/state"].map((it) => join(folder, it, "ordo/mirror"));
+  const chosen = [folder, atHome, moved].map((made) => {
+    mkdirSync(made, { recursive: true });
+    return read("").mirror;
+  });
+  assert.deepEqual(chosen, [moved, atHome, moved]);
+});
+
 test("a line that is not TOML is not quoted", () => {
   assert.throws(() => read("0x" + "5e".repeat(32)), /node.toml: line 3 is not TOML$/);
 });

@@ -419,6 +419,13 @@ test("a damaged lock is not taken for a running node, and deleting it loses noth
   assert.equal((await run()).trusted, true);
 });
 
+test("an export touches no file beside its own", async (context) => {
+  const { run, file } = await machine(context);
+  writeFileSync(`${file}.new`, "a backup");
+  await run((logs) => logs.exportTo(file));
+  assert.equal(readFileSync(`${file}.new`, "utf8"), "a backup");
+});
+
 test("an export to a link is refused, and retires nothing", async (context) => {
   const { run, file } = await machine(context);
   writeFileSync(`${file}.earlier`, "");

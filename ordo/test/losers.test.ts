@@ -7,7 +7,7 @@ import { Chain } from "../src/chain/chain.js";
 import { pageKey, unlessDropped } from "../src/chain/states.js";
 import { ChainStore } from "../src/chain/store.js";
 import { sealHeader, ZERO_HASH, type Block, type Header } from "../src/codec/block.js";
-import { fromHex } from "../src/codec/scale.js";
+import { fromHex, toHex } from "../src/codec/scale.js";
 import { noteLosers } from "../src/consensus/rationing.js";
 import { hashOf } from "../src/crypto.js";
 import { readConfig } from "../src/node/config.js";
@@ -39,13 +39,13 @@ async function start(context: TestContext) {
   let slot = 0;
 
   /** Its one payment, and so its state, differs by the tip. */
-  function build(parent: Header, tip: number): Block {
+  function build(parent: Header, tip: number, echo?: string[]): Block {
     const [chain, author] = [new Chain(authors), member(0)];
     const payment = fromHex(net.transfer(net.users[0], net.users[1], parent.number, tip));
     const order = { parent, slot: ++slot, rank: 0, author: author.key };
     const draft = finish(chain.building(order, [payment]));
     assert.ok(draft.verdict === "valid" && draft.body.length === 1);
-    const header = sealHeader(draft.header, author);
+    const header = sealHeader({ ...draft.header, echo }, author);
     chain.commit(draft, header);
     return { header, body: draft.body };
   }
@@ -162,6 +162,24 @@ test("a long fork is kept while an author's best block is on it, and then the ch
   for (const half of [cache["young"], cache["old"]]) half.clear();
   store.states["numbers"].fill(0);
   assert.equal(finish(reading), undefined);
+});
+
+test("a better fork is executed, though its headers do not fit in their budget", async (context) => {
+  const { node, chain, build, give } = await start(context);
+  const echo = Array.from({ length: 2000 }, (_, it) => toHex(Buffer.from(`${it}`.padStart(16))));
+  while (chain.length < 540) chain.push(await give(build(chain.at(-1)!, 0)));
+  const rival = [build(chain[1], 1000, echo)];
+  while (rival.length < 540) rival.push(build(rival.at(-1)!.header, 0, echo));
+  let fetches = 0;
+  for (const block of rival) {
+    if (!node.tree.live.has(block.header.hash)) {
+      for (const { header } of rival) node.blocks.add(header);
+      node.blocks.trim();
+      fetches++;
+    }
+    await give(block);
+  }
+  assert.deepEqual([node.tree.head.header.hash, fetches], [rival.at(-1)!.header.hash, 2]);
 });
 
 test("a state stays whole when another block with the same entries is dropped", async (context) => {

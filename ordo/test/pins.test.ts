@@ -86,6 +86,19 @@ test("a boot name is reached at its second address", async (context) => {
   await node.start().reaches("it has a peer", ({ peers }) => peers === 1);
 });
 
+test("so is one whose first address is the node's own", async (context) => {
+  const net = testnet(context);
+  const { host, port } = parseAddress(net.add([]).address)!;
+  const other = host.replace(/^127\.(\d+)/, (_, second) => `127.${second - 64}`);
+  const [own, peer] = [host, other].sort((a, b) => a.localeCompare(b));
+  net.add([], { listen: `${peer}:${port}`, boot_nodes: [] }).start();
+  const node = net.add([], { listen: `${own}:${port}`, boot_nodes: [`boot.test:${port}`] });
+  const preload = new URL("./two-addresses.js", import.meta.url);
+  node.environment = { BOOT_HOSTS: `${own},${peer}`, NODE_OPTIONS: `--import ${preload}` };
+  await node.start().reaches("it has a peer", ({ peers }) => peers === 1);
+  assert.match(node.output, /it is this node/);
+});
+
 test("pins that cannot work are refused", (context) => {
   const net = testnet(context);
   for (const network of [

@@ -100,7 +100,10 @@ test("turns go to the oldest and the heaviest that lead to a better block, which
   const child = Object.assign(third(7, 5, heavy), { earlierRivals: 0 });
   const blocks = [worse, third(6, 12), low, third(6, 11, low), third(6, 3), heavy, child];
   const isBetter = (a: Header, b: Header) => a.number > b.number;
-  const node = { slot: 10, tree: { head, isBetter, unexecuted: new Set(blocks) } };
+  const node = {
+    slot: 10,
+    tree: { head, isBetter, unexecuted: new Set(blocks), stumps: new Map() },
+  };
   const turns = [1, 2, 3].map(() => {
     giveTurns({ ...node, slots: { perUnit: 1 } } as unknown as Consensus);
     return blocks.map(({ hasHadTurn }) => Number(hasHadTurn)).join("");

@@ -4,7 +4,7 @@
  */
 
 import type { Consensus } from "./consensus.js";
-import { holderOf, neededBlocks } from "./surplus.js";
+import { holderOf, neededBlocks, surplus } from "./surplus.js";
 import type { BlockTree, TreeBlock } from "./tree.js";
 
 const KEPT_LOSERS = 64;
@@ -19,7 +19,8 @@ export function nextLoser(node: Consensus, canGo: (block: TreeBlock) => boolean)
   const { tree, duty } = node;
   if (!mayNeedDropping(tree)) return undefined;
   const valid = [...tree.live.values()].filter(({ status }) => status === "valid");
-  const kept = new Set([...neededBlocks(node), ...leaders(node), tree.head, duty?.parent]);
+  const leading = [...leaders(node).values(), ...tree.stumps.values()];
+  const kept = new Set([...neededBlocks(node), ...leading, tree.head, duty?.parent]);
   for (const block of valid) if (!canGo(block)) kept.add(block);
   for (const block of kept) kept.add(block?.parent);
   const losers = valid.filter((block) => !kept.has(block));
@@ -35,7 +36,7 @@ export function nextLoser(node: Consensus, canGo: (block: TreeBlock) => boolean)
  * Each author's best block, if that is better than the head. Headers cost a faulty author nothing,
  * so it could make any number of forks lead. A fork that an honest author is on needs only that one.
  */
-function leaders({ tree, set, slot, slots }: Consensus): Iterable<TreeBlock> {
+function leaders({ tree, set, slot, slots }: Consensus): Map<string, TreeBlock> {
   const best = new Map<string, TreeBlock>();
   for (const block of tree.live.values()) {
     const { author, header } = block;
@@ -44,5 +45,22 @@ function leaders({ tree, set, slot, slots }: Consensus): Iterable<TreeBlock> {
     if (header.slot <= slot + slots.perUnit && tree.isBetter(header, rival.header))
       best.set(holder, block);
   }
-  return best.values();
+  return best;
+}
+
+/**
+ * Keeps the live headers within their budget, and gives those that went. A better fork may be longer
+ * than that, so its lower part goes on leading, and is executed while the rest is fetched again.
+ */
+export function dropSurplus(node: Consensus): Set<TreeBlock> {
+  const { tree } = node;
+  const spare = surplus(node);
+  const tops = spare.length > 0 ? [...tree.stumps, ...leaders(node)] : [];
+  const dropped = tree.drop(spare);
+  for (const [holder, top] of tops.filter(([, top]) => dropped.has(top))) {
+    let stump = top;
+    while (dropped.has(stump)) stump = stump.parent!;
+    tree.stumps.set(holder, stump);
+  }
+  return dropped;
 }

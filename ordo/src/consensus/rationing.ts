@@ -78,9 +78,9 @@ function heaviest({ tree, slot, slots }: Consensus, blocks: TreeBlock[]): TreeBl
   return blocks.reduce((a, b) => (weightOf(b) > weightOf(a) ? b : a));
 }
 
-/** The blocks that lead to one which is better than the head, and of no later slot than the next. */
+/** The blocks that lead, or led, to one which is better than the head, and of no later slot than the next. */
 function leadingBlocks({ tree, slot, slots }: Consensus): Set<TreeBlock> {
-  const leading = new Set<TreeBlock>();
+  const leading = new Set(tree.stumps.values());
   for (const block of [...tree.unexecuted].reverse()) {
     const { header } = block;
     if (header.slot <= slot + slots.perUnit && tree.isBetter(header, tree.head.header))

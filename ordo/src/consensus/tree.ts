@@ -123,6 +123,8 @@ export class BlockTree {
   provenNumber = 0;
   /** F10: the bodies that are off the head's chain have used up their budget. */
   hasManyLosers = false;
+  /** F10: what is left of each author's best chain, where its top was dropped for want of room. */
+  readonly stumps = new Map<string, TreeBlock>();
   /** A running node may discard a header that passes, and fetch it again if it matters (N4). */
   admits = (_block: TreeBlock, _parent: TreeBlock) => true;
   /** What came from the node's own disks. It is not fresh (S2), and is never dropped (S3.2). */
@@ -448,6 +450,9 @@ export class BlockTree {
         this.marks.delete(block);
         this.unexecuted.delete(block);
       }
+    }
+    for (const [holder, { header }] of this.stumps) {
+      if (!this.live.has(header.hash)) this.stumps.delete(holder);
     }
     for (const header of dead.sort((a, b) => a.number - b.number)) this.discardOrBury(header);
     this.clock.follow(target.header);

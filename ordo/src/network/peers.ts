@@ -42,6 +42,8 @@ const REFUSAL_MILLIS = 1000;
 /** N5: strangers may hold every place, so a node with no room still takes these from a newcomer. */
 const TAKEN_WITHOUT_ROOM: MessageType[] = ["transactions", "challenge", "getKept", ...REQUESTS];
 const DUPLICATE_MILLIS = 5000;
+/** For how long a boot name that led to this node is left alone. It may be a pool's, or be moving. */
+const SELF_MILLIS = 10_000;
 
 const isAny = (_: Contact) => true;
 const isHinted = ({ validator }: Contact) => !!validator;
@@ -95,6 +97,8 @@ export class Peers extends EventEmitter<Events> {
     super();
     const { config } = node;
     node.peers = this.connected;
+    // Each part of the protocol listens once, and Node takes more than ten for a leak.
+    this.setMaxListeners(0);
     this.server = createTcpServer({ pauseOnConnect: true, noDelay: true }, (socket) => {
       const { remoteAddress: host = "", remotePort: port } = socket;
       const origin = originOf(host);
@@ -322,8 +326,10 @@ export class Peers extends EventEmitter<Events> {
   private unconnected(): Contact[] {
     const identities = new Set([...this.all].map((peer) => peer.identity));
     return [...this.book.contacts.values()].filter(
-      ({ identity, isDialling, isBoot, insistence, pinned }) => {
-        const isOfUse = (isBoot || this.node.config.discovery) && identity !== this.identity.key;
+      ({ identity, isDialling, isBoot, insistence, pinned, notBeforeMillis }) => {
+        const hasLapsed = isBoot && performance.now() >= notBeforeMillis + SELF_MILLIS;
+        const isOther = identity !== this.identity.key || hasLapsed;
+        const isOfUse = (isBoot || this.node.config.discovery) && isOther;
         // A keeper's address that led back here may lead to the keeper next time.
         const mayDial = this.node.config.pinnedOnly ? !!pinned : isOfUse || insistence > 0;
         return mayDial && !isDialling && !identities.has(pinned ?? identity!);

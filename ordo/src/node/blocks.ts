@@ -3,10 +3,9 @@
 import { isWithinLimits } from "../chain/execution.js";
 import { isBodyOf, type Body, type Hash, type Header } from "../codec/block.js";
 import type { Justification } from "../codec/votes.js";
-import { nextLoser } from "../consensus/losers.js";
+import { dropSurplus, nextLoser } from "../consensus/losers.js";
 import { back, wantsBody } from "../consensus/rationing.js";
 import { STALE_UNITS } from "../consensus/slots.js";
-import { surplus } from "../consensus/surplus.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { Recent } from "../recent.js";
 import { LeftOut } from "./left-out.js";
@@ -136,7 +135,7 @@ export class Blocks {
   trim(): void {
     const { consensus, records, store, tree } = this.node;
     if (this.trimmedVersion === tree.version) return;
-    for (const block of tree.drop(surplus(consensus))) {
+    for (const block of dropSurplus(consensus)) {
       store.forget(block.header.hash);
       // An honest chain must be free to come back, but large headers not to go round for ever.
       if (block.status !== "header" || block.header.bytes.length > SMALL_HEADER_BYTES) continue;

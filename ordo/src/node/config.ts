@@ -93,7 +93,7 @@ export function readConfig(file: string) {
   const isFull = !toml.validator || (namesOnlyMirror && !existsSync(seedFile()));
   const hasKeys = !isFull && !hasSigner;
   const data = path("data");
-  const mirror = path("validator.mirror", "~/.local/state/ordo/mirror");
+  const mirror = path("validator.mirror", defaultMirror());
   if (hasKeys && (mirror + sep).startsWith(data + sep)) {
     throw new Error(`${file}: validator.mirror must be outside data, or it is restored with it`);
   }
@@ -145,6 +145,14 @@ export function readConfig(file: string) {
     clockOffsetFile: setting("test.clock_offset_file", "") && path("test.clock_offset_file"),
     plant: setting("test.plant", ""),
   };
+}
+
+/** A mirror that is already in the home folder stays in use, or its logs would lose their trust. */
+function defaultMirror(): string {
+  const { XDG_STATE_HOME: state = "" } = process.env;
+  const states = [...(state.startsWith(sep) ? [state] : []), resolve(homedir(), ".local/state")];
+  const mirrors = states.map((it) => resolve(it, "ordo/mirror"));
+  return mirrors.find(existsSync) ?? mirrors[0];
 }
 
 function readSeeds(file: string): KeyPair[] {

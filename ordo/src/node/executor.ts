@@ -6,7 +6,7 @@ import { ZERO_HASH, type Draw, type Header } from "../codec/block.js";
 import type { Duty } from "../consensus/consensus.js";
 import { isUndoubted, nextToExecute } from "../consensus/rationing.js";
 import type { TreeBlock } from "../consensus/tree.js";
-import { inLongSlices, inSlices } from "../steps.js";
+import { inGrowingSlices, inLongSlices, inSlices } from "../steps.js";
 import type { Blocks } from "./blocks.js";
 import type { Core } from "./core.js";
 import { EarlyBlock } from "./early-block.js";
@@ -14,6 +14,7 @@ import type { Divergence } from "./records.js";
 import { describe, report } from "../report.js";
 
 const LAGGING_UNITS = 2;
+const BEHIND_WEIGHT = 4;
 /** B7: higher above F than this, a block gets no transactions, so that a stall fills no disk. */
 const LOADED_BLOCKS = 1024;
 /** V8 compiles only what has run, so a first block takes four times as long as a later one. */
@@ -171,7 +172,8 @@ export class Executor {
     // Its parent may have been dropped since, and stored anew in other pages (F10).
     const { address } = store.state(store.header(header.parentHash)!);
     if (asDraft?.verdict === "valid" && asDraft.baseAddress !== address) asDraft = undefined;
-    const verdict = asDraft ?? (await inSlices(chain.judging(block, chain.authorOf(header))));
+    const judging = chain.judging(block, chain.authorOf(header));
+    const verdict = asDraft ?? (await inGrowingSlices(judging, () => this.weightOf(live)));
     if (verdict.verdict === "valid") {
       if (live) live.isUnmarkedUpgrade = !!verdict.isUnmarkedUpgrade;
       if (!live?.isWithheld) chain.keep(block, verdict);
@@ -180,6 +182,13 @@ export class Executor {
     report(`rejected ${describe(header)} by the rule ${verdict.rule}: ${verdict.reason}`);
     const { hash, number, stateRoot: headerRoot } = header;
     return { hash, number, rule: verdict.rule, headerRoot, computedRoot: verdict.root ?? null };
+  }
+
+  /** How much time a block gets for each millisecond of all else. No faulty author can raise it. */
+  private weightOf(block?: TreeBlock): number {
+    if (!block?.isBacked) return 0;
+    const { slot, slots } = this.node.consensus;
+    return block.header.slot < slot - slots.inSlots(LAGGING_UNITS) ? BEHIND_WEIGHT : 1;
   }
 
   private async import(block: TreeBlock): Promise<void> {

@@ -1,8 +1,8 @@
 /** Offers the node's own pool its reports of presence and of offences (X12). */
 
 import { periodIn, Presence, PresenceMessage, TwoSeals, TwoVotes } from "../chain/stake.js";
-import type { Header, Key, Transaction } from "../codec/block.js";
-import { encode, fromHex } from "../codec/scale.js";
+import { Key, type Header, type Transaction } from "../codec/block.js";
+import { bytes, encode, fromHex, struct, vec } from "../codec/scale.js";
 import { isPass, type Vote } from "../codec/votes.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { Recent } from "../recent.js";
@@ -11,11 +11,15 @@ import type { Signer } from "../signing/signer.js";
 import type { Blocks } from "./blocks.js";
 import type { Core } from "./core.js";
 
+const OFFENCES = "record/offences";
+const Offences = vec(struct({ key: Key, evidence: bytes() }));
+
 export class Reports {
-  /** The first header that passed, for each author and slot. */
+  /** The first header that passed, for each author and each slot after F's. */
   private readonly sealed = new Recent<Header>(2 ** 22, ({ bytes }) => bytes.length);
   /** The evidence that the program has accepted, and has not yet acted on. */
   private readonly offences = new Map<Key, Transaction>();
+  private hasUnsaved = false;
   private readonly shown = new WeakSet<Vote>();
   private voting = new Set<Signer>();
   private finalized?: { header: Header; period: number | undefined };
@@ -33,7 +37,10 @@ export class Reports {
     const { header } = tree.finalized;
     const before = this.finalized?.header.number ?? header.number;
     if (this.finalized?.header !== header) {
+      const isFirst = !this.finalized;
       this.finalized = { header, period: periodIn(store.state(header)) };
+      this.sealed.deleteEach(({ slot }) => slot <= header.slot);
+      if (isFirst) this.takeUp();
     }
     const { period } = this.finalized;
     const hasReached = (phase: number) =>
@@ -56,6 +63,18 @@ export class Reports {
     for (const { equivocators, byMember } of [...consensus.rounds.polls.values()].flat()) {
       for (const member of equivocators) this.noteVotes(byMember.get(member)!);
     }
+    if (!this.hasUnsaved) return;
+    this.hasUnsaved = false;
+    const offences = [...this.offences].map(([key, evidence]) => ({ key, evidence }));
+    store.write(Offences, OFFENCES, offences);
+  }
+
+  /** What an earlier process had found, or would have. */
+  private takeUp(): void {
+    const { store, tree } = this.node;
+    for (const { key, evidence } of store.read(Offences, OFFENCES) ?? [])
+      this.accuse(key, evidence);
+    for (const block of tree.live.values()) this.noteSeal(block);
   }
 
   private async reportPresence(key: Key, { number, hash }: Header): Promise<void> {
@@ -86,5 +105,6 @@ export class Reports {
   private offer(key: Key, evidence: Transaction): void {
     if (this.node.pool.submit(evidence)?.why === "invalid") this.offences.delete(key);
     else this.offences.set(key, evidence);
+    this.hasUnsaved = true;
   }
 }

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { openEmpty } from "../chain/recovery.js";
 import type { Hash, Key } from "../codec/block.js";
 import { ensurePlainFile, ifIntact, makeFolder, readIfPresent } from "../disk.js";
-import { replaceFile, withChecksum } from "../disk.js";
+import { exportFile, replaceFile, withChecksum } from "../disk.js";
 import { migrateMirror } from "../migrate.js";
 import { report } from "../report.js";
 import { Bundle, bundled } from "./bundle.js";
@@ -148,7 +148,7 @@ export class SigningFolder {
     ensurePlainFile(path);
     for (const log of this.own) log.retired = true;
     await this.save({ isExport: true });
-    await replaceFile(path, JSON.stringify(history(this.options.genesis, this.own), null, 2));
+    await exportFile(path, JSON.stringify(history(this.options.genesis, this.own), null, 2));
   }
 
   async importFrom(path: string): Promise<void> {
