@@ -1,0 +1,14 @@
+# `long-split-never-heals`: after a long split, each Ordo kept its own fork
+
+**Found by** a tester of the network, at `5d4a5efb`.
+
+**How it showed.** Two halves of a network each made 14,600 blocks. After the heal, each imported 64 blocks of the other's fork, and finality never returned.
+
+**Cause.** Two of F10's budgets hid the fork together. Its headers did not fit, so their top was dropped. What was left led to nothing better than the head, and so counted as a fork that had lost.
+
+**Fix.** When an author's best block is dropped for room, the highest ancestor that stays takes its place as a leader. Ordo executes up to there, which frees the budget, and fetches the rest again.
+Each author has one such block, so a faulty one can now keep two forks where it could keep one. A larger budget would only have moved the limit.
+
+**Test.** `losers.test.ts`, "a better fork is executed, though its headers do not fit in their budget".
+
+**Still a limit.** A fork is fetched from its top, and all headers that wait for a parent may have 32 MiB. That is over 100,000 ordinary headers, or about seven hours of the fast preset. By reading, a longer split does not heal by itself.
