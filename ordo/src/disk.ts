@@ -64,6 +64,11 @@ async function sync(path: string, flags: string, contents?: Contents) {
   }
 }
 
+/** Makes the names of its files durable. */
+export function syncFolder(path: string): Promise<void> {
+  return sync(path, "r");
+}
+
 /** Its entry is durable, and so are those of any new folders above it. The path is absolute. */
 export async function makeFolder(path: string): Promise<void> {
   const top = await mkdir(path, { recursive: true }).catch((error: Error) => {
@@ -71,7 +76,7 @@ export async function makeFolder(path: string): Promise<void> {
   });
   const first = top ?? path;
   for (let made = path; made.length >= first.length; made = dirname(made)) {
-    await sync(dirname(made), "r");
+    await syncFolder(dirname(made));
   }
 }
 
@@ -98,18 +103,31 @@ export function ensurePlainFile(path: string): void {
   }
 }
 
+/** Replaces a file that an operator names. Any fixed name for the draft might be another of theirs. */
+export async function exportFile(path: string, contents: Contents): Promise<void> {
+  const draft = newDraftFor(path);
+  try {
+    await sync(draft, "wx", contents);
+    await renameFile(draft, path);
+  } finally {
+    await rm(draft, { force: true });
+  }
+}
+
+const newDraftFor = (path: string) => `${path}.${randomBytes(8).toString("hex")}`;
+
 export async function renameFile(from: string, path: string): Promise<void> {
   try {
     renameSync(from, path);
   } catch (error) {
     throw new DiskFault(`cannot write ${path}: ${(error as Error).message}`);
   }
-  await sync(dirname(path), "r");
+  await syncFolder(dirname(path));
 }
 
 /** For a key. If another process makes the file first, that one's stays. */
 export async function createUnlessPresent(path: string, contents: string): Promise<void> {
-  const draft = `${path}.${randomBytes(4).toString("hex")}`;
+  const draft = newDraftFor(path);
   await sync(draft, "wx", contents);
   try {
     linkSync(draft, path);
@@ -123,10 +141,10 @@ export async function createUnlessPresent(path: string, contents: string): Promi
 /** Makes an empty file, and fails if there is one. */
 export async function createFile(path: string): Promise<void> {
   await sync(path, "wx");
-  await sync(dirname(path), "r");
+  await syncFolder(dirname(path));
 }
 
 export async function removeFile(path: string): Promise<void> {
   await rm(path, { force: true });
-  await sync(dirname(path), "r");
+  await syncFolder(dirname(path));
 }

@@ -3,10 +3,10 @@
 import { ClassicLevel } from "classic-level";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
-import { openLevel } from "../chain/database.js";
+import { openEmpty } from "../chain/recovery.js";
 import type { Hash, Key } from "../codec/block.js";
 import { ensurePlainFile, ifIntact, makeFolder, readIfPresent } from "../disk.js";
-import { replaceFile, withChecksum } from "../disk.js";
+import { exportFile, replaceFile, withChecksum } from "../disk.js";
 import { migrateMirror } from "../migrate.js";
 import { report } from "../report.js";
 import { Bundle, bundled } from "./bundle.js";
@@ -84,7 +84,7 @@ export class SigningFolder {
     await makeFolder(options.mirror);
     // Node has no file locks. LevelDB's dies with the process, which a file with a pid would not.
     const lock = new ClassicLevel(join(options.folder, "lock"));
-    await openLevel(lock).catch((error: Error) => {
+    await openEmpty(lock).catch((error: Error) => {
       const advice = `${error.cause}`.includes("Corruption")
         ? `${lock.location} is damaged. It holds no data: with no node running, delete that folder`
         : "is a node running?";
@@ -180,7 +180,7 @@ export class SigningFolder {
     for (const log of this.own) log.retired = true;
     await this.mirrors.write(due.map((log) => log.toJSON()));
     await this.saveLogs();
-    await replaceFile(path, JSON.stringify(history(this.options.genesis, this.own), null, 2));
+    await exportFile(path, JSON.stringify(history(this.options.genesis, this.own), null, 2));
   }
 
   async importFrom(path: string): Promise<void> {
