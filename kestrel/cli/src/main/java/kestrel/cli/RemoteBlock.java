@@ -1,13 +1,16 @@
 package kestrel.cli;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
+import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleReader;
@@ -25,16 +28,29 @@ import tools.jackson.databind.JsonNode;
  * @param stateRoot against which every value is proved, or null if the node is believed
  */
 record RemoteBlock(RunningNode node, String hash, long number, @Nullable Hash stateRoot) {
+  /**
+   * @param index that of a transaction in the block, or negative
+   */
+  record Search(int index, RemoteBlock parent) {}
+
   private static final int PRUNED = 4002;
+  private static final String READ = "state_getStorage";
+
+  /** Pruned, unknown block and behind: a node that has yet to get a block may say any (R3.3). */
+  private static final Set<Integer> LACKS_BLOCK = Set.of(PRUNED, 4003, 4005);
+
+  private static final int TRIES = 40;
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(250);
 
   static RemoteBlock lastFinalized(RunningNode node) throws InterruptedException {
     String hash = node.ask("chain_getFinalizedHead").asString();
-    String number = node.ask("chain_getHeader", hash).required("number").asString();
+    String number = await(node, "chain_getHeader", hash).required("number").asString();
     return new RemoteBlock(node, hash, Long.decode(number), null);
   }
 
   static RemoteBlock numbered(RunningNode node, long number) throws InterruptedException {
-    return new RemoteBlock(node, node.ask("chain_getBlockHash", number).asString(), number, null);
+    return new RemoteBlock(
+        node, await(node, "chain_getBlockHash", number).asString(), number, null);
   }
 
   static RemoteBlock proven(RunningNode node, Header header) {
@@ -48,7 +64,7 @@ record RemoteBlock(RunningNode node, String hash, long number, @Nullable Hash st
       return Optional.ofNullable(
           State.ofProof(stateRoot, proof.valueStream().map(Json::bytes).toList()).get(key));
     }
-    JsonNode value = node.ask("state_getStorage", Hex.encode(key), hash);
+    JsonNode value = await(node, READ, Hex.encode(key), hash);
     return value.isNull() ? Optional.empty() : Optional.of(Json.bytes(value));
   }
 
@@ -76,7 +92,7 @@ record RemoteBlock(RunningNode node, String hash, long number, @Nullable Hash st
 
   /** Whether the node has let go of its state. */
   boolean isPruned() throws InterruptedException {
-    JsonNode reply = node.reply("state_getStorage", Hex.encode(StorageItem.NUMBER.key()), hash);
+    JsonNode reply = node.reply(READ, Hex.encode(StorageItem.NUMBER.key()), hash);
     return reply.at("/error/code").asInt(0) == PRUNED;
   }
 
@@ -92,12 +108,30 @@ record RemoteBlock(RunningNode node, String hash, long number, @Nullable Hash st
     return events;
   }
 
-  /** Negative if the block does not hold it. */
-  int indexOf(Transaction transaction) throws InterruptedException {
-    JsonNode body = node.ask("chain_getBlock", hash).at("/block/extrinsics");
-    return body.valueStream()
-        .map(JsonNode::asString)
-        .toList()
-        .indexOf(Hex.encode(transaction.encode()));
+  Search search(Transaction transaction) throws InterruptedException {
+    JsonNode block = await(node, "chain_getBlock", hash).required("block");
+    List<String> body = block.required("extrinsics").valueStream().map(JsonNode::asString).toList();
+    String parent = block.requiredAt("/header/parentHash").asString();
+    return new Search(
+        body.indexOf(Hex.encode(transaction.encode())),
+        new RemoteBlock(node, parent, number - 1, null));
+  }
+
+  /** Behind a balancer, the node that answers may not yet have a block that another has named. */
+  private static JsonNode await(RunningNode node, String method, Object... parameters)
+      throws InterruptedException {
+    for (int tries = 1; ; tries++) {
+      JsonNode reply = node.reply(method, parameters);
+      // Only of a value is null an answer.
+      if (method.equals(READ) ? reply.has("result") : reply.hasNonNull("result")) {
+        return reply.get("result");
+      }
+      if (tries == TRIES || !LACKS_BLOCK.contains(reply.at("/error/code").asInt(PRUNED))) {
+        throw new OperatorError(
+            "the node did not answer %s: %s"
+                .formatted(method, reply.has("error") ? reply.get("error") : "it lacks the block"));
+      }
+      Thread.sleep(BETWEEN_TRIES);
+    }
   }
 }

@@ -74,7 +74,7 @@ final class SendOptions {
     if (offline != null) {
       System.out.println(Hex.encode(transaction.encode()));
     } else {
-      new Submission(node, transaction).sendNew(key.key(), nonce);
+      new Submission(node, transaction).sendNew();
     }
   }
 

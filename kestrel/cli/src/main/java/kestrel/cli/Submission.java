@@ -6,10 +6,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import kestrel.crypto.Hex;
-import kestrel.crypto.Key;
+import kestrel.execution.TransactionName;
 import kestrel.node.config.Config;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.scale.DecodeException;
 import kestrel.store.disk.DurableFiles;
 import kestrel.wallet.CallError;
 import kestrel.wallet.ProgramEvent;
@@ -20,7 +21,10 @@ import tools.jackson.databind.JsonNode;
  * Sends a transaction through a node, and waits to see what it did in a finalized block.
  *
  * <p>Whoever is told that it failed will sign it again, with the next nonce. So once it may have
- * reached any node, no trouble ends the wait, and no message calls it lost.
+ * reached any node, no trouble ends the wait, and it is called lost only if its rival is named.
+ *
+ * <p>Each call may reach another node. So blocks are followed by their hashes, down from one that
+ * some node has called final: by number, a node that lags could give a block that has lost.
  */
 final class Submission {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
@@ -38,19 +42,22 @@ final class Submission {
   /** From there it goes further back, this far at each poll, for as long as it waits. */
   private static final int OLDER_BLOCKS_PER_POLL = 16;
 
+  /** A node that lacks the state of a younger block than this may only have yet to get it. */
+  private static final int BLOCKS_OF_LAG = 64;
+
   private sealed interface Outcome {}
 
   private record Included(long number, int index, List<ProgramEvent> events) implements Outcome {}
 
-  private record Forgotten(long number) implements Outcome {}
+  private record Unread(long number, String why) implements Outcome {}
 
   private record NotTaken(String why) implements Outcome {}
 
-  private record Beaten() implements Outcome {}
+  private record Beaten(String rival, long number) implements Outcome {}
 
   private record Unknown(String why) implements Outcome {}
 
-  private record Spend(Key sender, long nonce) {}
+  private record Place(RemoteBlock block, int index) {}
 
   private final RunningNode node;
   private final Transaction transaction;
@@ -58,11 +65,13 @@ final class Submission {
   /** The last finalized block that is known not to hold it. */
   private long searched;
 
-  /** The last block before the search that may still hold it, or 0. */
+  /** Blocks up to this one may hold an earlier sending, and have yet to be searched. */
   private long older;
 
-  /** Given only if no block before the search can hold it, so that a used nonce proves a rival. */
-  private @Nullable Spend spend;
+  /** The next block on the way down to those. */
+  private @Nullable RemoteBlock nextOlder;
+
+  private @Nullable Place place;
 
   private boolean mayBeOut;
   private boolean isAccepted;
@@ -72,6 +81,7 @@ final class Submission {
    */
   private long invalidAtNumber = Long.MAX_VALUE;
 
+  private String scope = "";
   private String trouble = "no finalized block that was searched holds it";
 
   Submission(RunningNode node, Transaction transaction) {
@@ -80,8 +90,7 @@ final class Submission {
   }
 
   /** For one that has just been signed. It is kept in a file for as long as its fate is unknown. */
-  void sendNew(Key sender, long nonce) throws InterruptedException {
-    spend = new Spend(sender, nonce);
+  void sendNew() throws InterruptedException {
     searched = RemoteBlock.lastFinalized(node).number();
     Path file = saveCopy();
     System.out.println("Signed. If this is cut short, finish it with: " + commandFor(file));
@@ -98,9 +107,15 @@ final class Submission {
     JsonNode search =
         node.reply("tessera_findTransaction", transaction.hash().toString()).path("result");
     if (search.hasNonNull("found")) {
-      searched = search.at("/found/number").asLong() - 1;
+      JsonNode found = search.get("found");
+      place = placeOf(found.required("block"), found.required("number"), found.required("index"));
     } else if (search.isObject()) {
       searched = search.get("searchedTo").asLong();
+      if (search.get("searchedFrom").asLong() > 1) {
+        scope =
+            " This node searches only from block %d on, so ask an archive too."
+                .formatted(search.get("searchedFrom").asLong());
+      }
     } else {
       searched = Math.max(0, RemoteBlock.lastFinalized(node).number() - BLOCKS_SEARCHED_BACK);
       older = searched;
@@ -121,17 +136,27 @@ final class Submission {
         trouble = String.valueOf(noAnswer.getMessage());
       }
     }
-    return new Unknown(trouble);
+    return place == null ? new Unknown(trouble) : new Unread(place.block.number(), trouble);
   }
 
   private @Nullable Outcome poll() throws InterruptedException {
-    if (!isAccepted && submit() instanceof Outcome refusal) {
+    if (place == null && !isAccepted && submit() instanceof Outcome refusal) {
       return refusal;
     }
-    if (search() instanceof Outcome found) {
-      return found;
+    if (place == null && askFate() instanceof Outcome beaten) {
+      return beaten;
     }
-    return searched >= invalidAtNumber && older == 0 ? new Unknown(trouble) : searchOlder();
+    RemoteBlock last = RemoteBlock.lastFinalized(node);
+    search(last);
+    if (place != null) {
+      return read(place, last);
+    }
+    if (searched < invalidAtNumber || older > 0) {
+      return null;
+    }
+    // The rival may be in a block that became final during this search.
+    Outcome beaten = askFate();
+    return beaten != null || place != null ? beaten : new Unknown(trouble + scope);
   }
 
   private @Nullable Outcome submit() throws InterruptedException {
@@ -162,58 +187,80 @@ final class Submission {
     return null;
   }
 
-  private @Nullable Outcome search() throws InterruptedException {
-    RemoteBlock last = RemoteBlock.lastFinalized(node);
-    for (; searched < last.number(); searched++) {
-      if (lookIn(searched + 1) instanceof Outcome found) {
-        return found;
-      }
+  /** Notes the place if it has used its nonce itself (R1.2). */
+  private @Nullable Beaten askFate() throws InterruptedException {
+    if (!(TransactionName.inUsualLayout(transaction) instanceof TransactionName name)) {
+      return null;
     }
-    return spend != null && last.nonceOf(spend.sender()) > spend.nonce() ? new Beaten() : null;
-  }
-
-  private @Nullable Outcome searchOlder() throws InterruptedException {
-    for (long end = Math.max(0, older - OLDER_BLOCKS_PER_POLL); older > end; older--) {
-      if (lookIn(older) instanceof Outcome found) {
-        return found;
-      }
+    JsonNode fate =
+        node.reply("tessera_nonceFate", name.sender().toString(), name.nonce()).path("result");
+    if (!fate.hasNonNull("transaction")) {
+      return null;
     }
+    String user = fate.get("transaction").asString();
+    JsonNode block = fate.required("block");
+    if (!user.equals(transaction.hash().toString())) {
+      return new Beaten(user, block.required("number").asLong());
+    }
+    place = placeOf(block.required("hash"), block.required("number"), fate.required("index"));
     return null;
   }
 
-  private @Nullable Outcome lookIn(long number) throws InterruptedException {
-    RemoteBlock block = RemoteBlock.numbered(node, number);
-    int index = block.indexOf(transaction);
-    if (index < 0) {
-      return null;
+  private Place placeOf(JsonNode hash, JsonNode number, JsonNode index) {
+    return new Place(new RemoteBlock(node, hash.asString(), number.asLong(), null), index.asInt());
+  }
+
+  private void search(RemoteBlock last) throws InterruptedException {
+    RemoteBlock below = searchDown(last, searched);
+    searched = Math.max(searched, last.number());
+    RemoteBlock from = nextOlder == null ? below : nextOlder;
+    if (place == null && older > 0 && from.number() >= older) {
+      nextOlder = searchDown(from, Math.max(0, from.number() - OLDER_BLOCKS_PER_POLL));
+      older = nextOlder.number();
     }
-    return block.isPruned() ? new Forgotten(number) : new Included(number, index, block.events());
+  }
+
+  /** Searches those above a number, unless the place is known. Gives the next block down. */
+  private RemoteBlock searchDown(RemoteBlock from, long above) throws InterruptedException {
+    RemoteBlock block = from;
+    while (place == null && block.number() > above) {
+      RemoteBlock.Search search = block.search(transaction);
+      if (search.index() >= 0) {
+        place = new Place(block, search.index());
+      }
+      block = search.parent();
+    }
+    return block;
+  }
+
+  private @Nullable Outcome read(Place found, RemoteBlock last) throws InterruptedException {
+    long number = found.block.number();
+    if (found.block.isPruned()) {
+      trouble = "this node no longer has that block's events. Ask an archive";
+      return last.number() - number > BLOCKS_OF_LAG ? new Unread(number, trouble) : null;
+    }
+    try {
+      return new Included(number, found.index, found.block.events());
+    } catch (DecodeException _) {
+      return new Unread(number, "this version cannot read that block's events. See what it did");
+    }
   }
 
   private static void report(Outcome outcome, Path file) {
     switch (outcome) {
-      case Included(long number, _, List<ProgramEvent> events) when events.isEmpty() ->
-          System.out.println(
-              "Final, in block " + number + ". This program does not say whether it succeeded.");
-      case Included(long number, int index, List<ProgramEvent> events) -> {
-        for (ProgramEvent event : events) {
-          if (event.transaction() == index && event.kind() == ProgramEvent.Kind.EXTRINSIC_FAILED) {
-            throw new OperatorError(
-                "it failed in block %d: %s".formatted(number, CallError.of(event).explanation()));
-          }
-        }
-        System.out.println("Done, in block " + number + ".");
-      }
-      case Forgotten(long number) ->
+      case Included included -> report(included);
+      case Unread(long number, String why) ->
           throw new OperatorError(
-              ("it was finalized in block %d, and may well have succeeded, but this node no longer"
-                      + " has that block's events. Ask an archive before you sign it again.")
-                  .formatted(number));
+              ("it was finalized in block %d, and may well have succeeded, so do not sign it again"
+                      + " yet: %s")
+                  .formatted(number, why));
       case NotTaken(String why) -> throw new OperatorError("nothing was sent, since " + why);
-      case Beaten() ->
+      case Beaten(String rival, long number) ->
           throw new OperatorError(
-              "it can never be finalized, since another transaction of this account has used its"
-                  + " nonce. Run the command again, unless that one was an earlier try at this.");
+              ("it can never be finalized, since another transaction of this account has used its"
+                      + " nonce: %s, in block %d. Run the command again that signed this one,"
+                      + " unless that one was an earlier try at this.")
+                  .formatted(rival, number));
       case Unknown(String why) ->
           throw new OperatorError(
               why
@@ -221,6 +268,24 @@ final class Submission {
                   + " pay twice. This is safe to repeat, through any node: "
                   + commandFor(file));
     }
+  }
+
+  private static void report(Included included) {
+    String result = "Final, in block %d. This program does not say whether it succeeded.";
+    for (ProgramEvent event : included.events) {
+      if (event.transaction() != included.index) {
+        continue;
+      }
+      if (event.kind() == ProgramEvent.Kind.EXTRINSIC_FAILED) {
+        throw new OperatorError(
+            "it failed in block %d: %s"
+                .formatted(included.number, CallError.of(event).explanation()));
+      }
+      if (event.kind() == ProgramEvent.Kind.EXTRINSIC_SUCCESS) {
+        result = "Done, in block %d.";
+      }
+    }
+    System.out.println(result.formatted(included.number));
   }
 
   /** Only these bytes can finish the payment safely, so they must outlast a power cut. */

@@ -58,6 +58,12 @@ class SubmissionTest {
   /** The node knows of no block until it has accepted a transaction, which then comes too late. */
   private volatile boolean isCutOff;
 
+  /** These requests, in turn, reach a node that has yet to get the latest block. */
+  private final List<String> lagging = new CopyOnWriteArrayList<>();
+
+  /** The hash of what has used the nonce, if the node knows it. */
+  private volatile @Nullable String rival;
+
   private volatile int nextNonce;
   private HttpServer node;
   private Path folder;
@@ -137,6 +143,35 @@ class SubmissionTest {
   }
 
   @Test
+  void aNodeThatLacksTheBlockDoesNotMakeAFinalPaymentLookBeaten() {
+    lagging.add("chain_getBlock");
+    bond();
+    assertThat(blocks).hasSize(1);
+  }
+
+  @Test
+  void norDoesOneThatLacksAHeaderEndTheCommand() {
+    lagging.addAll(List.of("chain_getHeader", "chain_getBlock"));
+    bond();
+    assertThat(lagging).isEmpty();
+  }
+
+  @Test
+  void submittingWhatWasBeatenNamesTheRival() throws IOException {
+    bond();
+    Files.writeString(folder.resolve("signed"), blocks.set(0, TRANSACTION));
+    rival = hashOf(77);
+    assertThatThrownBy(() -> run("submit", folder.resolve("signed").toString()))
+        .hasMessageContainingAll("can never be finalized", hashOf(77));
+  }
+
+  @Test
+  void anEventOfAnUnknownKindDoesNotHideThatThePaymentIsFinal() {
+    store(StorageItem.EVENTS.key(), new ScaleWriter().compact(1).u8(0).u32(0).u8(99).u8(0).u8(0));
+    assertThatThrownBy(this::bond).hasMessageContaining("it was finalized in block 1");
+  }
+
+  @Test
   void aFailureIsFoundOnALaterPageOfEvents() {
     ScaleWriter abortOfTheFirst = new ScaleWriter().compact(1).u8(0).u32(0).u8(0).u8(1).u8(0);
     store(StorageItem.moreEvents(1), abortOfTheFirst.compact(0).raw(new byte[3 + 16 + 1]));
@@ -175,15 +210,25 @@ class SubmissionTest {
   }
 
   private Object reply(String method, JsonNode first) throws IOException {
+    if (!lagging.isEmpty() && lagging.getFirst().equals(method)) {
+      lagging.removeFirst();
+      return result(null);
+    }
     return switch (method) {
+      case "tessera_nonceFate" ->
+          rival instanceof String hash
+              ? result(Map.of("transaction", hash, "block", Map.of("number", 1)))
+              : error(4002);
       case SUBMIT -> submit(first.asString());
       case "system_accountNextIndex" -> result(nextNonce);
       case "chain_getFinalizedHead" -> result(hashOf(height()));
       case "chain_getBlockHash" -> result(hashOf(first.asInt()));
       case "chain_getHeader" -> result(Map.of("number", "0x" + Integer.toHexString(height())));
       case "chain_getBlock" -> {
-        String transaction = blocks.get(Integer.decode(first.asString()) - 1);
-        yield result(Map.of("block", Map.of("extrinsics", List.of(transaction))));
+        int parent = Integer.decode(first.asString()) - 1;
+        var header = Map.of("parentHash", hashOf(parent));
+        yield result(
+            Map.of("block", Map.of("header", header, "extrinsics", List.of(blocks.get(parent)))));
       }
       case "state_getStorage" -> result(storage.get(first.asString()));
       default -> error(-32601);
@@ -200,12 +245,13 @@ class SubmissionTest {
     if (Files.exists(copy)) {
       savedFirst.add(Files.readString(copy).strip());
     }
+    store(StorageItem.reapedNonce(new AccountKey(SEED).key()), new ScaleWriter().u32(1));
     if (isCutOff) {
       isCutOff = false;
-      store(StorageItem.reapedNonce(new AccountKey(SEED).key()), new ScaleWriter().u32(1));
+      rival = hashOf(77);
       return result(hashOf(0));
     }
-    if (isFull || blocks.contains(transaction)) {
+    if (isFull || rival != null || blocks.contains(transaction)) {
       return error(isFull ? 1016 : 1010);
     }
     blocks.add(transaction);

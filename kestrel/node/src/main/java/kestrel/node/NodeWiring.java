@@ -122,6 +122,7 @@ final class NodeWiring {
     transactions =
         new PoolService(
             chain,
+            config.substitutes().load(),
             config.pool(),
             world.transactions(),
             recent,

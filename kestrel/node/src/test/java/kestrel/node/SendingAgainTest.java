@@ -80,7 +80,7 @@ class SendingAgainTest {
   }
 
   @Test
-  void nothingIsRefusedForGoodWhileTheSearchLagsBehindFinality() {
+  void nothingIsRefusedForGoodOrDeniedWhileTheSearchLagsBehindFinality() {
     // The thread that indexes blocks asks this first, and so is held.
     CompletableFuture<Long> held = new CompletableFuture<>();
     node.chain().store().spareBlocksFrom(held::join);
@@ -89,6 +89,8 @@ class SendingAgainTest {
       node.pool().offer(PAYMENT);
       network.runSlots(4);
       assertThat(node.rpc().errorOf("author_submitExtrinsic", RIVAL)).isEqualTo(4005);
+      assertThat(node.rpc().errorOf("tessera_findTransaction", PAYMENT.hash().toString()))
+          .isEqualTo(4005);
     } finally {
       held.complete(Long.MAX_VALUE);
     }

@@ -64,12 +64,15 @@ record BlockMethods(ChainView view, EncodedResults results) {
   /** Finding nothing means little without the range, since old blocks are forgotten. */
   private Found findTransaction(Arguments arguments) {
     Hash hash = arguments.parsed(0, Hash::fromHex);
-    view.caughtUp();
+    long finalized = view.caughtUp().finalized().number();
     TransactionSearch search = view.store().findTransaction(hash);
     // The store hears of a new F before clients do.
     long last = Math.min(search.last(), view.standing().finalized().number());
     TransactionSearch.Place place = search.place();
     if (place == null || place.number() > last) {
+      if (last < finalized) {
+        throw Errors.indexBehind();
+      }
       return new Found(search.first(), last, null);
     }
     String block = view.finalizedHeader(place.number()).hash().toString();

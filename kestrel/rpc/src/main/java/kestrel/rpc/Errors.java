@@ -51,6 +51,10 @@ final class Errors {
         "no block has been finalized since this node started, or by its clock the last has expired");
   }
 
+  static RpcError noNonce() {
+    return RpcError.internal("the program gives no nonce for that account");
+  }
+
   static RpcError nonceContested() {
     return new RpcError(
         4005,
@@ -71,7 +75,7 @@ final class Errors {
 
   static RpcError indexBehind() {
     return new RpcError(
-        4005, "behind", "that nonce is used, in a block that this node has yet to read; ask again");
+        4005, "behind", "it may be in a block that this node has yet to read; ask again");
   }
 
   static RpcError useForgotten() {

@@ -28,7 +28,8 @@ record NonceFates(ChainView view, BlockImporter importer, NonceIndex index) {
     Key account = arguments.parsed(0, Ss58::account);
     long nonce = arguments.number(1, Long.MAX_VALUE);
     Header finalized = view.caughtUp().finalized();
-    long next = view.at(finalized.hash(), at -> importer.nonce(at, account).orElse(0));
+    long next =
+        view.at(finalized.hash(), at -> importer.nonce(at, account).orElseThrow(Errors::noNonce));
     if (Long.compareUnsigned(next, nonce) <= 0) {
       return new Unused("unused", new BlockName(finalized));
     }

@@ -248,7 +248,7 @@ record PoolMethods(
 
   long nextNonce(Key account) {
     // The pool follows the head from behind, and the client may have heard of a later block.
-    long atHead = view.at(null, head -> importer.nonce(head, account).orElse(0));
+    long atHead = view.at(null, head -> importer.nonce(head, account).orElseThrow(Errors::noNonce));
     checkRecalled();
     pool.reach(view.standing().finalized());
     return pool.nextNonce(account, atHead).orElseThrow(Errors::nonceContested);

@@ -13,9 +13,9 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
+import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
@@ -208,7 +208,7 @@ public final class Store implements AutoCloseable {
   }
 
   /** The function gives each transaction's key for {@link #findNonce}, or null if it has none. */
-  public void indexNoncesWith(Function<List<Transaction>, List<@Nullable Hash>> keysOf) {
+  public void indexNoncesWith(Function<Block, List<@Nullable Hash>> keysOf) {
     upkeep.indexNoncesWith(keysOf);
   }
 

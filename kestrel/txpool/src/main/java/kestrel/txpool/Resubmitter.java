@@ -2,6 +2,7 @@ package kestrel.txpool;
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
 import kestrel.chain.NonceIndex;
@@ -107,7 +108,8 @@ public final class Resubmitter {
     if (leaderToJudge(record) == null) {
       return;
     }
-    if (pool.nonceAt(finalized, record.claim.sender()) > record.claim.nonce()) {
+    OptionalLong next = pool.validator.nonce(finalized, record.claim.sender());
+    if (next.isPresent() && next.getAsLong() > record.claim.nonce()) {
       closeUsed(record, finalized);
       return;
     }
@@ -115,7 +117,8 @@ public final class Resubmitter {
         && deathOf(leader, finalized) instanceof TransactionStatus death) {
       synchronized (pool) {
         if (records.isOpen(record) && record.included == null) {
-          leader.death = death;
+          // "Invalid" would also say that the nonce is unused (R2.1).
+          leader.death = next.isPresent() ? death : new TransactionStatus.Dropped();
           pool.remove(leader.transaction);
           records.review(record);
         }

@@ -40,7 +40,7 @@ public final class RpcError extends RuntimeException {
     return new RpcError(-32601, "Method not found", why);
   }
 
-  static RpcError internal(String why) {
+  public static RpcError internal(String why) {
     return new RpcError(-32603, "Internal error", why);
   }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import kestrel.crypto.Hash;
+import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.stake.StakeRules;
 import kestrel.store.api.StoreOptions;
@@ -66,11 +67,14 @@ public final class BlockUpkeep implements AutoCloseable {
         finder(
             Letters.BY_HASH,
             Letters.ALL_BY_HASH,
-            all -> all.stream().<@Nullable Hash>map(Transaction::hash).toList());
+            block ->
+                block.body().transactions().stream()
+                    .<@Nullable Hash>map(Transaction::hash)
+                    .toList());
   }
 
   private TransactionFinder finder(
-      Letters recent, Letters whole, Function<List<Transaction>, List<@Nullable Hash>> keysOf) {
+      Letters recent, Letters whole, Function<Block, List<@Nullable Hash>> keysOf) {
     if (!isArchive) {
       TransactionIndex.delete(database, whole);
     }
@@ -94,7 +98,8 @@ public final class BlockUpkeep implements AutoCloseable {
   }
 
   /** Only the program can name a transaction, so this index waits for someone who runs it. */
-  public void indexNoncesWith(Function<List<Transaction>, List<@Nullable Hash>> keysOf) {
+  public void indexNoncesWith(Function<Block, List<@Nullable Hash>> keysOf) {
+    Letters.RETIRED.forEach(letters -> TransactionIndex.delete(database, letters));
     nonces = finder(Letters.BY_NONCE, Letters.ALL_BY_NONCE, keysOf);
     follow();
   }

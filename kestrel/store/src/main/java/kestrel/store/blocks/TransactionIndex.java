@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.function.Function;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Block;
-import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.store.api.TransactionSearch;
 import kestrel.store.api.TransactionSearch.Place;
@@ -43,9 +42,13 @@ final class TransactionIndex {
   /** The first bytes of one index's keys in the database. */
   record Letters(char first, char last, char place, boolean isWhole) {
     static final Letters BY_HASH = new Letters('I', 'i', 't', false);
-    static final Letters BY_NONCE = new Letters('P', 'p', 'q', false);
+    static final Letters BY_NONCE = new Letters('Q', 'R', 'r', false);
     static final Letters ALL_BY_HASH = new Letters('1', '2', '3', true);
-    static final Letters ALL_BY_NONCE = new Letters('4', '5', '6', true);
+    static final Letters ALL_BY_NONCE = new Letters('7', '8', '9', true);
+
+    /** Earlier versions named transactions by a later program than ran them, and so wrongly. */
+    static final List<Letters> RETIRED =
+        List.of(new Letters('P', 'p', 'q', false), new Letters('4', '5', '6', true));
   }
 
   /** The blocks that are indexed: none, if the first is above the last. */
@@ -57,7 +60,7 @@ final class TransactionIndex {
 
   private final IndexedBlocks source;
   private final Letters letters;
-  private final Function<List<Transaction>, List<@Nullable Hash>> hashesOf;
+  private final Function<Block, List<@Nullable Hash>> hashesOf;
   private volatile Range indexed;
 
   TransactionIndex(
@@ -66,7 +69,7 @@ final class TransactionIndex {
       long keptBodies,
       IndexedBlocks source,
       Letters letters,
-      Function<List<Transaction>, List<@Nullable Hash>> hashesOf) {
+      Function<Block, List<@Nullable Hash>> hashesOf) {
     this.source = source;
     this.letters = letters;
     this.hashesOf = hashesOf;
@@ -163,7 +166,7 @@ final class TransactionIndex {
 
   private List<KeyValue> entriesOf(Block block) {
     long number = block.header().number();
-    List<@Nullable Hash> hashes = hashesOf.apply(block.body().transactions());
+    List<@Nullable Hash> hashes = hashesOf.apply(block);
     List<KeyValue> entries = new ArrayList<>();
     for (int index = 0; index < hashes.size(); index++) {
       if (hashes.get(index) instanceof Hash each) {
