@@ -1,16 +1,24 @@
 package kestrel.cli;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.function.Predicate.not;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.List;
 import java.util.stream.Stream;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
 import kestrel.node.config.Config;
+import kestrel.node.service.ExportedNames;
 import kestrel.node.service.JournalFile;
+import kestrel.node.service.KeeperList;
+import kestrel.protocol.OperatorError;
 import kestrel.signer.FileDisk;
+import kestrel.store.GenesisFile;
 import kestrel.store.disk.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,7 +29,10 @@ import picocli.CommandLine.Option;
     name = "accepted",
     description = "Moves the transactions that a stopped node has accepted from its clients.")
 final class AcceptedCommand {
-  @Command(name = "export", description = "Writes them, one on each line. The node keeps them too.")
+  @Command(
+      name = "export",
+      description =
+          "Writes them to FILE, and whose copies they are to FILE.names. The node keeps them too.")
   void export(
       @Mixin ConfigOptions config,
       @Option(names = "--file", required = true, paramLabel = "FILE") Path file)
@@ -37,27 +48,66 @@ final class AcceptedCommand {
     System.out.printf("This node keeps those %d transactions.%n", importFrom(file, config.read()));
   }
 
+  /** Where an export says for which peers each is kept. A link may be {@code /dev/stdout}. */
+  static Path namesBeside(Path file) throws IOException {
+    return Path.of((Files.isRegularFile(file) ? file.toRealPath() : file) + ".names");
+  }
+
   static int exportTo(Path file, Config config) throws IOException {
+    if (!JournalFile.isIn(config.transactionsFolder()) && !Files.exists(config.chainFolder())) {
+      throw new OperatorError(
+          "nothing was written, since no node has run on "
+              + config.data()
+              + ". Is that the right folder, and is its disk mounted?");
+    }
     try (JournalFile journal = journalOf(config)) {
-      Iterator<String> lines = journal.lines().iterator();
-      AtomicInteger count = new AtomicInteger();
-      DurableFiles.write(
-          file,
-          out -> {
-            while (lines.hasNext()) {
-              out.write((lines.next() + "\n").getBytes(US_ASCII));
-              count.incrementAndGet();
-            }
-          });
-      return count.get();
+      JournalFile.Contents contents = journal.read();
+      Hash genesis = GenesisFile.header(config.genesis()).hash();
+      if (KeeperList.showsOld(
+          new FileDisk(config.keepersFolder()), genesis, config.data(), contents.stamps())) {
+        throw new OperatorError(
+            "nothing was written, since "
+                + config.data()
+                + " is older than its list of keepers."
+                + " Run the node until they have given back what it had accepted.");
+      }
+      List<Key> keepers = new ArrayList<>(journal.heirOf());
+      if (Files.exists(config.identityFile())) {
+        keepers.add(config.identity().key());
+      }
+      Path names = namesBeside(file);
+      boolean isPipe = Files.exists(file) && !Files.isRegularFile(file);
+      write(file, contents.lines());
+      if (!isPipe) {
+        write(names, ExportedNames.of(keepers, contents.kept()).lines());
+      }
+      return contents.kept().size();
     }
   }
 
   static int importFrom(Path file, Config config) throws IOException {
+    ExportedNames names = ExportedNames.NONE;
+    if (Files.exists(namesBeside(file))) {
+      try (Stream<String> lines = Files.lines(namesBeside(file))) {
+        names =
+            ExportedNames.parse(lines.filter(not(String::isBlank)), namesBeside(file).toString());
+      }
+    }
     try (JournalFile journal = journalOf(config);
         Stream<String> lines = Files.lines(file)) {
-      return journal.takeOver(lines.filter(line -> !line.isBlank()), file.toString());
+      return journal.takeOver(lines.filter(not(String::isBlank)), file.toString(), names);
     }
+  }
+
+  private static void write(Path file, Stream<String> all) throws IOException {
+    Iterator<String> lines = all.iterator();
+    DurableFiles.write(
+        file,
+        out -> {
+          while (lines.hasNext()) {
+            out.write((lines.next() + "\n").getBytes(US_ASCII));
+          }
+        });
   }
 
   private static JournalFile journalOf(Config config) throws IOException {

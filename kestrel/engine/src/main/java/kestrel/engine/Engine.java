@@ -188,6 +188,11 @@ public final class Engine {
     return protocol.copies.hasCandidate();
   }
 
+  /** Whether a peer may be about to give back what the node had accepted (R5.7). */
+  public boolean holdsClients() {
+    return protocol.copies.holdsClients();
+  }
+
   /** The addresses that are most worth keeping for the next run (N5). */
   public Peers addresses() {
     return protocol.addresses();

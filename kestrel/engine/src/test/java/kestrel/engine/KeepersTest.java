@@ -172,14 +172,36 @@ class KeepersTest {
   }
 
   @Test
-  void whoeverIsAtAKeepersAddressAnswersForIt() {
+  void anotherNodeAtAKeepersAddressDoesNotAnswerForItAndTheAddressIsDialledAgain() {
     begin(List.of(), List.of(listed(1), listed(2)));
-    story.hear(story.peer(NEW, PeerStory.identity(11), address(1)), ONLY_PAGE);
+    PeerId other = story.peer(NEW, PeerStory.identity(11), address(1));
     story.peer(OLD, PeerStory.identity(12), address(2));
-    story.pass(TIMEOUT_MILLIS);
+    story.hear(other, KeptPage.of(List.of(), story.sentTo(other, GetKept.class).getFirst()));
+    story.take(Effect.Dial.class);
+    story.pass(5 * TIMEOUT_MILLIS);
+    assertThat(story.take(Effect.Recalled.class)).isEmpty();
+    assertThat(story.take(Effect.Dial.class)).contains(new Effect.Dial(address(1), true));
+
+    story.hear(dialled(NEW, 1), ONLY_PAGE);
+    dialled(OLD, 2);
     assertThat(story.take(Effect.Recalled.class))
         .extracting(Effect.Recalled::keeper)
         .containsExactly(listed(1), listed(2));
+  }
+
+  @Test
+  void aPastKeeperIsDialledAndHoldsClientsOnlyForAWhile() {
+    begin(List.of(), List.of());
+    story.handle(new Event.KeepersKnown(List.of(listed(1)), Long.MAX_VALUE));
+    story.pass(100);
+    assertThat(story.take(Effect.Dial.class)).contains(new Effect.Dial(address(1), true));
+    assertThat(story.engine.holdsClients()).isTrue();
+    story.pass(2 * PeerStory.SLOT_MILLIS + 2000 + TIMEOUT_MILLIS);
+    assertThat(story.engine.holdsClients()).isFalse();
+
+    story.hear(dialled(NEW, 1), ONLY_PAGE);
+    assertThat(story.take(Effect.ForCopies.class))
+        .containsExactly(new Effect.RestoreCopies(List.of(PAYMENT)));
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import kestrel.chain.Blockchain;
 import kestrel.node.config.Config;
+import kestrel.node.config.IdentityCopy;
 import kestrel.node.keys.ValidatorKeys;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.SystemThreads;
@@ -119,10 +120,12 @@ public final class KestrelNode {
             journal.disk(),
             new FileDisk(config.keepersFolder()),
             identity.key(),
+            identity.secretHash(),
             surroundings.challenge(),
             new SplittableRandom());
     NodeWiring node = new NodeWiring(config, world, launch);
     files.push(node::stopped);
+    new IdentityCopy(config).save();
 
     libraries.join();
     Transport transport = new Transport(identity, config.network().listen(), node::post);

@@ -29,6 +29,7 @@ import kestrel.node.service.DiskService;
 import kestrel.node.service.DiskWait;
 import kestrel.node.service.DivergenceService;
 import kestrel.node.service.HeadPublisher;
+import kestrel.node.service.JournalFile;
 import kestrel.node.service.KeeperList;
 import kestrel.node.service.PairService;
 import kestrel.node.service.PeerService;
@@ -42,6 +43,7 @@ import kestrel.protocol.Version;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.stake.StatementSigner;
+import kestrel.protocol.wire.CopyName;
 import kestrel.rpc.ChainApi;
 import kestrel.rpc.ChainView;
 import kestrel.rpc.RecentBlocks;
@@ -134,10 +136,17 @@ final class NodeWiring {
     KeeperList keepers =
         new KeeperList(
             world.keepers(),
-            KeeperList.fileName(genesis.hash(), config.data()),
-            config.name(),
-            config.rpc().keepers());
-    copies = new CopyService(copyNeeds, keepers, transactions, config.pool(), threads, loop::post);
+            genesis.hash(),
+            config.data(),
+            config.rpc().keepers().isEmpty()
+                ? CopyName.of(world.identitySecret())
+                : CopyName.of(config.name()),
+            config.rpc().keepers(),
+            transactions.journal().stamps());
+    List<Key> heirOf = new JournalFile(world.transactions()).heirOf();
+    copies =
+        new CopyService(
+            copyNeeds, keepers, heirOf, transactions, config.pool(), threads, loop::post);
     launch.follow(chain.store().finalized());
     disk =
         new DiskService(

@@ -2,6 +2,7 @@ package kestrel.node;
 
 import java.util.random.RandomGenerator;
 import kestrel.chain.Blockchain;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.Threads;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param transactions where clients' transactions are kept until they are final
  * @param keepers the folder of the list of keepers, which is outside the data folder (R5.4)
  * @param identity the key by which peers know this node (N1)
+ * @param identitySecret a hash of that key's secret, which names the node's copies (R5.4)
  * @param challenge new at each start, so that old blocks cannot pass for fresh ones (S2)
  * @param random for the choice of peers, and nothing that is secret
  */
@@ -33,5 +35,6 @@ record NodeWorld(
     Disk transactions,
     Disk keepers,
     Key identity,
+    Hash identitySecret,
     Challenge challenge,
     RandomGenerator random) {}

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,8 +14,10 @@ import java.util.stream.LongStream;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.execution.host.ProgramCache;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.service.ExportedNames;
+import kestrel.node.service.JournalFile;
 import kestrel.protocol.block.Transaction;
-import kestrel.protocol.wire.GetKept;
 import kestrel.protocol.wire.KeepFor;
 import kestrel.protocol.wire.KeptPage;
 import kestrel.protocol.wire.Transactions;
@@ -130,7 +133,9 @@ class LostDiskNonceTest {
     network.runUntil(() -> answers.stream().allMatch(CompletableFuture::isDone));
     assertThat(answers).allMatch(answer -> answer.join().has("result"));
     loseData(node);
-    assertThat(keeper.wires().sent(KeptPage.class)).hasSize(2);
+    assertThat(keeper.wires().sent(KeptPage.class))
+        .filteredOn(page -> !page.transactions().isEmpty())
+        .hasSize(2);
     assertThat(nextNonce()).isEqualTo(5001);
   }
 
@@ -154,13 +159,60 @@ class LostDiskNonceTest {
   }
 
   @Test
-  void aPlainRestartAsksNobodyAndWaitsForNoKeeper() {
+  void aPlainRestartDoesNotWaitForAKeeperThatHasGone() {
     accept(1);
     keeper.kill();
     node.kill();
     restart(node);
+    assertThat(node.rpc().begin(NEXT_NONCE, Hex.encode(SENDER))).isDone();
     assertThat(nextNonce()).isEqualTo(2);
-    assertThat(node.wires().sent(GetKept.class)).isEmpty();
+  }
+
+  @Test
+  void aMachineThatIsRestoredWholeAsksItsPeersAndHoldsItsClientsMeanwhile() {
+    restoreWholeAfterAccepting();
+    keeper.threads().stick(NodeThread.ADMIT);
+    restart(node);
+    node.pool().offer(payment(0));
+    var nonce = node.rpc().begin(NEXT_NONCE, Hex.encode(SENDER));
+    Transaction equal =
+        Transaction.ofContent(Arrays.copyOf(NonceProgram.content(SENDER, 1, 0), 49));
+    var rival = node.rpc().begin(SUBMIT, Hex.encode(equal.encode()));
+    keeper.heal();
+    network.runUntil(() -> nonce.isDone() && rival.isDone());
+    assertThat(nonce.join().path("result").asLong()).isEqualTo(2);
+    assertThat(rival.join().at("/error/code").asInt()).isEqualTo(1014);
+  }
+
+  @Test
+  void itWaitsForItsNamedKeeperHoweverLongThatIsAway() {
+    node.kill();
+    node = network.start(named(keeper));
+    network.runSlots(5);
+    restoreWholeAfterAccepting();
+    keeper.kill();
+    restart(node);
+    network.runSlots(20);
+    assertThat(node.rpc().errorOf(NEXT_NONCE, Hex.encode(SENDER))).isEqualTo(BEHIND);
+    keeper.start();
+    network.runSlots(12);
+    assertThat(nextNonce()).isEqualTo(2);
+  }
+
+  @Test
+  void aKeeperThatHasMovedWithAnExportStillGivesTheCopiesBack() throws IOException {
+    accept(1);
+    node.kill();
+    node.loseData();
+    keeper.kill();
+    JournalFile.Contents exported = new JournalFile(keeper.transactions).read();
+    ExportedNames names = ExportedNames.of(List.of(keeper.identity()), exported.kept());
+    keeper.loseMachine();
+    new JournalFile(keeper.transactions)
+        .takeOver(exported.lines(), "export", ExportedNames.parse(names.lines(), "names"));
+    restart(keeper);
+    restart(node);
+    assertThat(nextNonce()).isEqualTo(2);
   }
 
   @Test
@@ -224,6 +276,15 @@ class LostDiskNonceTest {
 
   private static Map<String, String> named(TestNode keeper) {
     return Map.of("name", "till", "rpc.keepers", "['" + keeper.address() + "']");
+  }
+
+  private void restoreWholeAfterAccepting() {
+    MemoryDisk transactions = node.transactions.copy();
+    MemoryDisk keepers = node.keepers.copy();
+    accept(1);
+    node.kill();
+    node.transactions = transactions;
+    node.keepers = keepers;
   }
 
   private void accept(long nonce) {

@@ -92,6 +92,7 @@ final class TestNode {
                   transactions,
                   keepers,
                   identity(),
+                  Hash.of(identity().toBytes()),
                   challenge,
                   random),
               new Launch(config.genesis()));
@@ -119,7 +120,7 @@ final class TestNode {
     life = null;
   }
 
-  /** For a stopped full node. Its identity goes with the folder. */
+  /** For a stopped full node. */
   void loseData() {
     try (Stream<Path> files = Files.walk(config.data())) {
       for (Path file : files.toList().reversed()) {
@@ -129,6 +130,12 @@ final class TestNode {
       throw new UncheckedIOException(e);
     }
     transactions = new MemoryDisk();
+  }
+
+  /** Its list of keepers and its identity go too. */
+  void loseMachine() {
+    loseData();
+    keepers = new MemoryDisk();
     losses++;
   }
 

@@ -46,6 +46,7 @@ public final class ChainApi {
             wallSlot,
             afterWinner,
             new FinalityWaits(view, afterSlot),
+            new HeldCalls(admitting),
             early);
     new NonceFates(view, importer, nonces).addTo(methods);
     new ProgramMethods(view, importer, poolMethods).addTo(methods);

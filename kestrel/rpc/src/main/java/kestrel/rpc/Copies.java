@@ -19,6 +19,13 @@ public interface Copies {
   Optional<String> awaitedKeepers();
 
   /**
+   * Completes once no inquiry holds clients, and all that keepers have given back is kept (R5.7).
+   * Ask after {@link #awaitedKeepers}. What follows it must not run on the thread that completes
+   * it.
+   */
+  CompletableFuture<?> whenRestored();
+
+  /**
    * Gives true once the transaction is saved here and has a copy, or false once the client has
    * waited too long. It completes on a thread that may take the pool's lock.
    *

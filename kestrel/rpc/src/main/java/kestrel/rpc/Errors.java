@@ -69,6 +69,11 @@ final class Errors {
         "this node's data may be old, and it waits for its keepers " + keepers + "; ask again");
   }
 
+  static RpcError askingPeers() {
+    return new RpcError(
+        4005, "behind", "this node is asking its peers for transactions; ask again");
+  }
+
   static RpcError setUnknown() {
     return new RpcError(4005, "behind", "that set has not begun, as far as this node knows");
   }

@@ -35,6 +35,7 @@ record PoolMethods(
     LongSupplier wallSlot,
     Executor afterWinner,
     FinalityWaits waits,
+    HeldCalls held,
     EarlySubmissions early) {
   /**
    * @param slot the one in which it came
@@ -58,7 +59,8 @@ record PoolMethods(
         this::submitAndWatch);
     methods.addPreview(this::expect, "author_submitExtrinsic", "author_submitAndWatchExtrinsic");
     methods.add(
-        "system_accountNextIndex", arguments -> nextNonce(arguments.parsed(0, Ss58::account)));
+        "system_accountNextIndex",
+        arguments -> nextNonce(arguments.parsed(0, Ss58::account), arguments.address()));
   }
 
   private void expect(List<Arguments> calls) {
@@ -114,6 +116,16 @@ record PoolMethods(
                   caughtUp ->
                       copied(submission, CompletableFuture.allOf(journal.whenSafe(), caughtUp))));
     }
+    if (view.standing().diverged()) {
+      throw Errors.diverged();
+    }
+    CompletableFuture<?> restored = whenRestored();
+    if (!restored.isDone()) {
+      int bytes = submission.transaction.encodedLength();
+      return held.after(
+              restored, submission.arguments.address(), bytes, () -> attemptAgain(submission))
+          .thenCompose(outcome -> outcome);
+    }
     return keep(submission, standing)
         .map(unsure -> attemptAtFinality(submission, unsure))
         .orElseGet(() -> answer(submission, () -> confirmed(submission, standing)));
@@ -122,6 +134,7 @@ record PoolMethods(
   private boolean keepEarly(Submission submission) {
     return early.areTakenIn(submission.slot)
         && copies.awaitedKeepers().isEmpty()
+        && copies.whenRestored().isDone()
         && pool.accept(submission.transaction, submission.arguments.address(), submission.watcher)
             .isTaken();
   }
@@ -142,13 +155,16 @@ record PoolMethods(
     return waits
         .await(
             submission.slot, submission.arguments.address(), submission.transaction.encodedLength())
-        .thenCompose(isReached -> {
-          try {
-            return isReached ? attempt(submission) : completedFuture(Optional.of(unsure));
-          } catch (RpcError error) {
-            return completedFuture(Optional.of(error));
-          }
-        });
+        .thenCompose(isReached ->
+            isReached ? attemptAgain(submission) : completedFuture(Optional.of(unsure)));
+  }
+
+  private CompletableFuture<Optional<RpcError>> attemptAgain(Submission submission) {
+    try {
+      return attempt(submission);
+    } catch (RpcError error) {
+      return completedFuture(Optional.of(error));
+    }
   }
 
   private CompletableFuture<Optional<RpcError>> answer(
@@ -176,11 +192,7 @@ record PoolMethods(
     Transaction transaction = submission.transaction;
     String address = submission.arguments.address();
     Watcher watcher = submission.watcher;
-    if (view.standing().diverged()) {
-      throw Errors.diverged();
-    }
     Header finalized = view.caughtUp().finalized();
-    checkRecalled();
     pool.reach(finalized);
     SubmitResult result =
         standing == Copies.Standing.ALONE
@@ -240,16 +252,25 @@ record PoolMethods(
         || reason.equals(TransactionPool.TOO_LONG);
   }
 
-  private void checkRecalled() {
+  /** Throws for a wait that may be long. */
+  private CompletableFuture<?> whenRestored() {
+    view.caughtUp();
     if (copies.awaitedKeepers().orElse(null) instanceof String keepers) {
       throw Errors.recalling(keepers);
     }
+    return copies.whenRestored();
   }
 
-  long nextNonce(Key account) {
+  CompletableFuture<Long> nextNonce(Key account, String address) {
+    CompletableFuture<?> ready = whenRestored();
+    return ready.isDone()
+        ? completedFuture(nextNonce(account))
+        : held.after(ready, address, 0, () -> nextNonce(account));
+  }
+
+  private long nextNonce(Key account) {
     // The pool follows the head from behind, and the client may have heard of a later block.
     long atHead = view.at(null, head -> importer.nonce(head, account).orElseThrow(Errors::noNonce));
-    checkRecalled();
     pool.reach(view.standing().finalized());
     return pool.nextNonce(account, atHead).orElseThrow(Errors::nonceContested);
   }

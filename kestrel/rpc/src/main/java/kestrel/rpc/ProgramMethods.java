@@ -31,13 +31,14 @@ record ProgramMethods(ChainView view, BlockImporter importer, PoolMethods pool) 
     methods.add("state_call", this::call);
   }
 
-  private String call(Arguments arguments) {
+  private Object call(Arguments arguments) {
     String name = arguments.parsed(0, text -> text);
     // polkadot-api writes no data as "", not "0x".
     byte[] data = arguments.parsed(1, hex -> hex.isEmpty() ? new byte[0] : Hex.decode(hex));
     Hash block = arguments.optionalHash(2);
     if (block == null && name.equals(NEXT_NONCE) && data.length == Key.BYTES) {
-      return Hex.encode(new ScaleWriter().u32(pool.nextNonce(Key.fromBytes(data))).toBytes());
+      return pool.nextNonce(Key.fromBytes(data), arguments.address())
+          .thenApply(nonce -> Hex.encode(new ScaleWriter().u32(nonce).toBytes()));
     }
     Supplier<String> answer = () -> Hex.encode(view.at(block, at -> answer(at, name, data)));
     return name.startsWith("Metadata_") ? Errors.onceCaughtUp(answer) : answer.get();

@@ -31,7 +31,9 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.protocol.scale.ScaleWriter;
 import org.bouncycastle.asn1.edec.EdECObjectIdentifiers;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.AlgorithmIdentifier;
@@ -47,10 +49,12 @@ public final class Identity {
   private static final String PROTOCOL = "TLSv1.3";
 
   private final Key key;
+  private final Hash secretHash;
   private final PrivateKey secret;
   private final X509Certificate certificate;
 
   private Identity(byte[] seed) {
+    secretHash = Hash.of(new ScaleWriter().ascii("kestrel/identity").raw(seed).toBytes());
     key = Key.fromBytes(new Ed25519PrivateKeyParameters(seed).generatePublicKey().getEncoded());
     try {
       secret =
@@ -70,7 +74,7 @@ public final class Identity {
   /** Reads the identity kept in this file, making one if there is none. */
   public static Identity loadOrCreate(Path file) throws IOException {
     if (!Files.exists(file)) {
-      create(file.toAbsolutePath());
+      create(file.toAbsolutePath(), randomSeed());
     }
     byte[] seed = Files.readAllBytes(file);
     if (seed.length != SEED_BYTES) {
@@ -80,11 +84,14 @@ public final class Identity {
   }
 
   /** Others pin the key, so it never replaces one, and is durable before anyone is told of it. */
-  private static void create(Path file) throws IOException {
+  public static void create(Path file, byte[] seed) throws IOException {
+    if (seed.length != SEED_BYTES) {
+      throw new IllegalArgumentException("that is no identity");
+    }
     // A temporary file is readable by its owner alone.
     Path draft = Files.createTempFile(file.getParent(), "identity", ".tmp");
     try {
-      Files.write(draft, randomSeed(), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      Files.write(draft, seed, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
       Files.createLink(file, draft);
     } catch (FileAlreadyExistsException _) {
       // Unlike a rename, a link leaves the one that is there.
@@ -103,6 +110,11 @@ public final class Identity {
 
   public Key key() {
     return key;
+  }
+
+  /** It lasts as long as the identity, but nobody can work it out from the key. */
+  public Hash secretHash() {
+    return secretHash;
   }
 
   /** For a blocking socket. The handshake is still to come. */

@@ -158,6 +158,13 @@ public sealed interface Event {
       long maxRecallBytes)
       implements OfCopies {}
 
+  /**
+   * It follows {@link CopiesBegun}, and begins the inquiries (R5.7).
+   *
+   * @param keepers those in the node's lists that it does not await. Each has an identity
+   */
+  record KeepersKnown(List<ListedKeeper> keepers, long maxRecallBytes) implements OfCopies {}
+
   /** Every own transaction from before this start, saved or recalled, has been reported. */
   record CopiesRestored() implements OfCopies {}
 

@@ -1,5 +1,6 @@
 package kestrel.engine.api;
 
+import java.util.Objects;
 import kestrel.crypto.Key;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.CopyName;
@@ -14,8 +15,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record ListedKeeper(
     @Nullable Key identity, @Nullable Address address, boolean mayBePrivate, CopyName name) {
+  /** Stands for the keepers of a list that cannot be read, and so never finishes. */
+  public static final ListedKeeper UNKNOWN = new ListedKeeper(null, null, false, CopyName.NOBODY);
+
   @Override
   public String toString() {
-    return address != null ? address.toString() : "the peer " + identity;
+    if (identity == null) {
+      return Objects.toString(address, "those of a list that cannot be read");
+    }
+    return address == null ? "the peer " + identity : identity.brief() + " at " + address;
   }
 }

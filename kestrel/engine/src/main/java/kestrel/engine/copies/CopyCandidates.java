@@ -6,8 +6,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import kestrel.crypto.Key;
 import kestrel.engine.api.ListedKeeper;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerConnections;
@@ -33,6 +37,7 @@ final class CopyCandidates {
   private final PeerConnections roster;
   private final Map<PeerId, Long> answeredMillis = new HashMap<>();
   private final Map<PeerId, Long> failedMillis = new HashMap<>();
+  private final Set<Key> familiar = new HashSet<>();
   private CopyName name = CopyName.NOBODY;
   private List<Address> named = List.of();
   private @Nullable PeerId lastKeeper;
@@ -46,6 +51,15 @@ final class CopyCandidates {
     name = ownName;
     named = namedKeepers;
     named.forEach(address -> roster.want(address, null, true));
+  }
+
+  CopyName name() {
+    return name;
+  }
+
+  /** If the same keepers serve from start to start, an old list still names them (R5.7). */
+  void prefer(List<ListedKeeper> keepers) {
+    keepers.stream().map(ListedKeeper::identity).filter(Objects::nonNull).forEach(familiar::add);
   }
 
   boolean includes(Peer peer) {
@@ -75,6 +89,7 @@ final class CopyCandidates {
             .thenComparing(peer -> !peer.wasDialled())
             .thenComparing(peer -> peer.isMemberOf(context.currentSet()))
             .thenComparing(Peer::isBootNode)
+            .thenComparing(peer -> !familiar.contains(peer.identity()))
             .thenComparing(peer -> !peer.id.equals(lastKeeper)));
     return peers;
   }

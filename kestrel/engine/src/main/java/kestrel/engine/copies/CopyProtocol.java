@@ -1,6 +1,7 @@
 package kestrel.engine.copies;
 
 import java.util.List;
+import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerConnections;
@@ -20,7 +21,10 @@ public final class CopyProtocol {
   private final CopyCandidates candidates;
   private final Reliance reliance;
   private final CopySeeker seeker;
+  private final PeerContext context;
+  private final PageRequests requests;
   private final Recall recall;
+  private final KeeperInquiries inquiries;
   private final CopyKeeper keeper;
   private final CopyPages pages;
 
@@ -28,7 +32,10 @@ public final class CopyProtocol {
     this.candidates = new CopyCandidates(context, roster);
     this.reliance = new Reliance(context);
     this.seeker = new CopySeeker(context, candidates, reliance);
-    this.recall = new Recall(context, roster);
+    this.context = context;
+    this.requests = new PageRequests(context);
+    this.recall = new Recall(context, roster, requests);
+    this.inquiries = new KeeperInquiries(context, roster, candidates, requests);
     this.keeper = new CopyKeeper(context);
     this.pages = new CopyPages(context, beacon);
   }
@@ -37,12 +44,21 @@ public final class CopyProtocol {
     return candidates.hasAny();
   }
 
+  public boolean holdsClients() {
+    return inquiries.holdsClients();
+  }
+
   public void handle(Event.OfCopies event) {
     switch (event) {
       case Event.CopiesBegun start -> {
         candidates.begin(start.name(), start.named());
+        candidates.prefer(start.listed());
         reliance.begin(start.listed());
         recall.begin(start.toAsk(), start.maxRecallBytes());
+      }
+      case Event.KeepersKnown known -> {
+        candidates.prefer(known.keepers());
+        inquiries.begin(known.keepers(), known.maxRecallBytes());
       }
       case Event.CopiesRestored _ -> seeker.restored();
       case Event.CopiesNeeded change -> seeker.update(change);
@@ -60,13 +76,23 @@ public final class CopyProtocol {
       case Kept kept -> seeker.receive(peer, kept);
       case GetKept(CopyName name, var from) ->
           pages.receive(peer, new GetKept(foreign(name), from));
-      case KeptPage page -> recall.receive(peer, page);
+      case KeptPage page -> take(peer, page);
+    }
+  }
+
+  private void take(Peer peer, KeptPage page) {
+    if (requests.close(peer, page)) {
+      boolean isRecalled = recall.receive(peer, page);
+      if ((inquiries.receive(peer, page) || isRecalled) && !page.transactions().isEmpty()) {
+        context.emit(new Effect.RestoreCopies(page.transactions()));
+      }
     }
   }
 
   public void welcome() {
     seeker.lookAgain();
     recall.lookAgain();
+    inquiries.lookAgain();
   }
 
   public void forget(Peer peer) {
@@ -74,10 +100,12 @@ public final class CopyProtocol {
     candidates.forget(peer);
     keeper.forget(peer);
     pages.forget(peer);
+    requests.forget(peer);
   }
 
   public void advance() {
     recall.advance();
+    inquiries.advance();
     seeker.advance();
     reliance.advance();
     keeper.advance();

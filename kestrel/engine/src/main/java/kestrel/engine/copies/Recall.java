@@ -1,11 +1,9 @@
 package kestrel.engine.copies;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedMap;
-import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.ListedKeeper;
 import kestrel.engine.peers.Peer;
@@ -13,55 +11,53 @@ import kestrel.engine.peers.PeerConnections;
 import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.Timer;
 import kestrel.protocol.wire.Address;
-import kestrel.protocol.wire.Feature;
 import kestrel.protocol.wire.GetKept;
 import kestrel.protocol.wire.KeptPage;
 import kestrel.protocol.wire.PeerId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets the node's copies back from its keepers, after a start with old data or none (R5.5). It
- * never gives up on one, since that may hold the only copy.
+ * Gets the node's copies back from the keepers that it awaits (R5.5). It never gives up on one,
+ * since that may hold the only copy.
  */
 final class Recall {
-  private static final int PATIENCE_UNITS = 2;
-  private static final long PATIENCE_EXTRA_MILLIS = 2000;
+  private static final int QUICK_DIALS = 16;
+  private static final long QUICK_DIAL_MILLIS = 2000;
+  private static final long SLOW_DIAL_MILLIS = 60_000;
 
-  /** What holding any transaction costs, counted as if it were this much longer. */
-  private static final int OVERHEAD_BYTES = 64;
+  private static final class Awaited {
+    final PageReading reading;
 
-  private static final class Reading {
-    final ListedKeeper keeper;
-    Hash from = Hash.ZERO;
-    long bytes;
-    @Nullable PeerId asked;
-    long dueMillis;
+    /** The peer that has said that it has the listed identity's copies (R5.2). */
+    @Nullable Key heir;
 
-    Reading(ListedKeeper keeper) {
-      this.keeper = keeper;
+    /** The last that said that it has not. */
+    @Nullable PeerId stranger;
+
+    int dials;
+    long nextDialMillis = Long.MIN_VALUE;
+
+    Awaited(PageReading reading) {
+      this.reading = reading;
     }
   }
 
   private final PeerContext context;
   private final PeerConnections roster;
+  private final PageRequests requests;
   private final Timer timer;
-  private final List<Reading> unfinished = new ArrayList<>();
+  private final List<Awaited> unfinished = new ArrayList<>();
 
-  /** Those that have given all their pages, each with the finalized number that it then had. */
-  private final SequencedMap<Reading, Long> ahead = new LinkedHashMap<>();
-
-  private long maxBytes;
-
-  Recall(PeerContext context, PeerConnections roster) {
+  Recall(PeerContext context, PeerConnections roster, PageRequests requests) {
     this.context = context;
     this.roster = roster;
+    this.requests = requests;
     this.timer = context.newTimer();
   }
 
   void begin(List<ListedKeeper> keepers, long maxBytesOfEach) {
-    maxBytes = maxBytesOfEach;
     for (ListedKeeper keeper : keepers) {
-      unfinished.add(new Reading(keeper));
+      unfinished.add(new Awaited(new PageReading(keeper, maxBytesOfEach)));
       if (keeper.address() instanceof Address address) {
         roster.want(address, keeper.identity(), keeper.mayBePrivate());
       }
@@ -73,74 +69,87 @@ final class Recall {
     timer.now();
   }
 
-  void receive(Peer peer, KeptPage page) {
-    for (Reading reading : unfinished) {
-      if (peer.id.equals(reading.asked)
-          && page.name().equals(reading.keeper.name())
-          && page.from().equals(reading.from)) {
-        take(reading, page, peer);
-        return;
+  /** Says whether the page is to be restored. */
+  boolean receive(Peer peer, KeptPage page) {
+    boolean isTaken = false;
+    for (Awaited each : unfinished) {
+      if (each.reading.keeper.identity() instanceof Key listed
+          && GetKept.probe(listed).equals(page.request())) {
+        if (page.isOfHeir()) {
+          each.heir = peer.identity();
+        } else {
+          each.stranger = peer.id;
+        }
+      } else {
+        isTaken |= each.reading.take(peer, page);
       }
     }
+    lookAgain();
+    return isTaken;
   }
 
   void advance() {
     if (timer.fires() && !unfinished.isEmpty()) {
-      List.copyOf(unfinished).forEach(this::ask);
+      List.copyOf(unfinished).stream().filter(each -> !each.reading.isRead()).forEach(this::ask);
       timer.after(context.timeoutMillis());
     }
-    if (!ahead.isEmpty()) {
+    if (!unfinished.isEmpty()) {
       long finalized = context.consensus.checkpoint().header().number();
-      for (Reading reading : List.copyOf(ahead.keySet())) {
-        if (ahead.getOrDefault(reading, 0L) <= finalized) {
-          ahead.remove(reading);
-          finish(reading);
-        }
-      }
+      List.copyOf(unfinished).stream()
+          .filter(each -> each.reading.isFinishedAt(finalized))
+          .forEach(this::finish);
     }
   }
 
-  private void take(Reading reading, KeptPage page, Peer keeper) {
-    context.emit(new Effect.RestoreCopies(page.transactions()));
-    page.transactions().forEach(each -> reading.bytes += OVERHEAD_BYTES + each.encodedLength());
-    if (page.next() == null || reading.bytes > maxBytes) {
-      // It has left out what is final for it, and until that is final here the nonces look free.
-      unfinished.remove(reading);
-      ahead.put(reading, keeper.status().finalized().number());
-    } else if (page.next().compareTo(reading.from) > 0) {
-      reading.from = page.next();
-      reading.asked = null;
-    }
-    lookAgain();
-  }
-
-  private void ask(Reading reading) {
-    ListedKeeper keeper = reading.keeper;
+  private void ask(Awaited awaited) {
+    ListedKeeper keeper = awaited.reading.keeper;
     Peer peer =
         context.peers().stream()
-            .filter(each ->
-                Objects.equals(each.identity(), keeper.identity())
-                    || roster.book.leadsTo(keeper.address(), each.identity()))
+            .filter(each -> is(awaited, each.identity()))
             .findFirst()
             .orElse(null);
-    // An address that a keeper gave may mean this node here, which does not make it that keeper.
-    if ((keeper.identity() == null
-            && roster.book.leadsTo(keeper.address(), context.settings.identity()))
-        || (peer != null && !peer.understands(Feature.KEEPERS))) {
-      finish(reading);
-    } else if (peer != null
-        && (!peer.id.equals(reading.asked) || context.now() >= reading.dueMillis)) {
-      reading.asked = peer.id;
-      reading.dueMillis = context.now() + context.units(PATIENCE_UNITS) + PATIENCE_EXTRA_MILLIS;
-      context.send(peer, new GetKept(keeper.name(), reading.from));
+    if (is(awaited, context.settings.identity())
+        || (peer != null && !CopyCandidates.isKeeper(peer))) {
+      finish(awaited);
+    } else if (peer != null) {
+      requests.send(peer, awaited.reading.nextRequestTo(peer));
+    } else if (keeper.identity() instanceof Key listed
+        && keeper.address() instanceof Address address) {
+      context.peers().stream()
+          .filter(each -> roster.book.leadsTo(address, each.identity()))
+          .findFirst()
+          .ifPresent(other -> lookPast(other, awaited, listed, address));
     }
   }
 
-  private void finish(Reading reading) {
-    unfinished.remove(reading);
-    if (reading.keeper.address() instanceof Address address) {
+  /** One address may lead to several nodes, so it counts only where no identity is known. */
+  private boolean is(Awaited awaited, Key identity) {
+    ListedKeeper keeper = awaited.reading.keeper;
+    return keeper.identity() == null
+        ? roster.book.leadsTo(keeper.address(), identity)
+        : Objects.equals(identity, keeper.identity()) || Objects.equals(identity, awaited.heir);
+  }
+
+  /** The keeper's address has led to another peer, which is its heir, or shares that address. */
+  private void lookPast(Peer other, Awaited awaited, Key listed, Address address) {
+    if (CopyCandidates.isKeeper(other) && !Objects.equals(other.id, awaited.stranger)) {
+      requests.send(other, GetKept.probe(listed));
+    }
+    if (context.now() >= awaited.nextDialMillis) {
+      // The probe gets a head start, since a dial may replace its connection (N1).
+      if (awaited.dials++ > 0) {
+        roster.dialAgain(address);
+      }
+      awaited.nextDialMillis =
+          context.now() + (awaited.dials <= QUICK_DIALS ? QUICK_DIAL_MILLIS : SLOW_DIAL_MILLIS);
+    }
+  }
+
+  private void finish(Awaited awaited) {
+    unfinished.remove(awaited);
+    if (awaited.reading.keeper.address() instanceof Address address) {
       roster.stopWanting(address);
     }
-    context.emit(new Effect.Recalled(reading.keeper));
+    context.emit(new Effect.Recalled(awaited.reading.keeper));
   }
 }

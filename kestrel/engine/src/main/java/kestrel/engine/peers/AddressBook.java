@@ -123,6 +123,15 @@ public final class AddressBook {
         && Objects.equals(identity, entry.identity);
   }
 
+  /** Whether the first dial of this address is yet to end, or has just reached this identity. */
+  public boolean maySoonLeadTo(@Nullable Address address, Key identity) {
+    return byAddress.get(address) instanceof Entry entry
+        && (entry.isBoot || entry.wants > 0)
+        && pins.mayDial(entry)
+        && entry.trouble == null
+        && (!entry.isProved || leadsTo(address, identity));
+  }
+
   void want(Address address, boolean mayBePrivate) {
     Entry entry = entryOf(address);
     entry.wants++;

@@ -51,6 +51,13 @@ final class Dialler {
     timer.paced(PACE_MILLIS);
   }
 
+  void dialAgain(Address address) {
+    AddressBook.Entry entry = book.entryOf(address);
+    if (book.pins.mayDial(entry) && !dialling.containsKey(address)) {
+      dial(entry);
+    }
+  }
+
   void failed(Address address, String why) {
     dialling.remove(address);
     book.backOff(address, false, why);

@@ -113,6 +113,11 @@ public final class PeerConnections {
     dialler.reconsider();
   }
 
+  /** Dials once more though the address has led to a peer, since it may lead to others too. */
+  public void dialAgain(Address address) {
+    dialler.dialAgain(address);
+  }
+
   public void stopWanting(Address address) {
     book.stopWanting(address);
   }

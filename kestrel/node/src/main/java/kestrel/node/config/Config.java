@@ -302,11 +302,15 @@ public record Config(
     return !serving.nodes().isEmpty();
   }
 
-  /** N1. It is made if there is none. */
+  public Path identityFile() {
+    return Objects.requireNonNullElse(serving.identityFile(), data.resolve("identity"));
+  }
+
+  /** N1. If there is none, it is that of a lost data folder, or else it is made. */
   public Identity identity() throws IOException {
-    Path file = Objects.requireNonNullElse(serving.identityFile(), data.resolve("identity"));
-    Files.createDirectories(file.getParent());
-    return Identity.loadOrCreate(file);
+    Files.createDirectories(identityFile().getParent());
+    new IdentityCopy(this).restoreIfLost();
+    return Identity.loadOrCreate(identityFile());
   }
 
   public Path chainFolder() {
@@ -334,6 +338,10 @@ public record Config(
   }
 
   public Path transactionsFolder() {
+    return transactionsFolderIn(data);
+  }
+
+  public static Path transactionsFolderIn(Path data) {
     return data.resolve("transactions");
   }
 

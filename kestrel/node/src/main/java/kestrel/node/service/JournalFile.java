@@ -1,19 +1,28 @@
 package kestrel.node.service;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.signer.Disk;
+import kestrel.signer.RecordFile;
 import kestrel.txpool.SavedTransaction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +38,7 @@ public record JournalFile(Disk disk) implements AutoCloseable {
   private static final String FILE = "journal";
   private static final String COPY = "journal.copy";
   private static final List<String> BOTH = List.of(FILE, COPY);
+  private static final String HEIR_OF = "heir-of";
   private static final String NEXT = ".new";
   private static final String DAMAGED = ".damaged";
 
@@ -39,7 +49,12 @@ public record JournalFile(Disk disk) implements AutoCloseable {
    * @param kept oldest first
    * @param stamps all that was saved before these is there (R5.4)
    */
-  record Contents(List<SavedTransaction> kept, List<Long> stamps) {}
+  public record Contents(List<SavedTransaction> kept, List<Long> stamps) {
+    /** The lines of an export (R5.2). Some may be final by now. */
+    public Stream<String> lines() {
+      return kept.stream().map(SavedTransaction::toLine);
+    }
+  }
 
   /** Keeps other processes out until it is closed. */
   public static JournalFile lock(Disk disk) throws IOException {
@@ -49,19 +64,35 @@ public record JournalFile(Disk disk) implements AutoCloseable {
     return new JournalFile(disk);
   }
 
-  /** The lines of an export (R5.2), oldest first. Some may be final by now. */
-  public Stream<String> lines() {
-    return read().kept.stream().map(SavedTransaction::toLine);
+  /** Whether a node, or an import, has saved anything in this folder. */
+  public static boolean isIn(Path folder) {
+    return BOTH.stream().anyMatch(name -> Files.exists(folder.resolve(name)));
+  }
+
+  /** The identities whose copies were imported (R5.2). If that is damaged, peers only wait. */
+  public List<Key> heirOf() throws IOException {
+    RecordFile.Contents contents = new RecordFile(disk, HEIR_OF).read();
+    return contents == null || contents.records().isEmpty()
+        ? List.of()
+        : ScaleReader.decode(contents.records().getFirst(), in -> in.list(ScaleReader::key));
   }
 
   /** Adds what another client had accepted (R5.2), and says how many lines that was. */
-  public int takeOver(Stream<String> lines, String source) throws IOException {
-    List<SavedTransaction> given = lines.map(line -> parse(line, source)).toList();
+  public int takeOver(Stream<String> lines, String source, ExportedNames names) throws IOException {
+    List<SavedTransaction> given = lines.map(line -> names.addTo(parse(line, source))).toList();
     Map<Transaction, SavedTransaction> all = new LinkedHashMap<>();
     Contents before = read();
     Stream.concat(before.kept.stream(), given.stream())
         .forEach(each -> all.merge(each.transaction(), each, JournalFormat::combine));
     replace(List.copyOf(all.values()), before.stamps);
+    Set<Hash> hashes = given.stream().map(each -> each.transaction().hash()).collect(toSet());
+    // An heir's empty page ends a recall, so it must have all that those keepers had.
+    if (!names.keepers().isEmpty() && hashes.equals(names.byTransaction().keySet())) {
+      List<Key> keepers =
+          Stream.concat(heirOf().stream(), names.keepers().stream()).distinct().toList();
+      new RecordFile(disk, HEIR_OF)
+          .rewrite(new ScaleWriter().list(keepers, ScaleWriter::key).toBytes());
+    }
     return given.size();
   }
 
@@ -74,7 +105,7 @@ public record JournalFile(Disk disk) implements AutoCloseable {
   }
 
   /** A file that cannot be read stops the node, which would otherwise write over it. */
-  Contents read() {
+  public Contents read() {
     try {
       return read(disk.names().contains(COPY));
     } catch (IOException e) {

@@ -3,24 +3,29 @@ package kestrel.node.service;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.ListedKeeper;
-import kestrel.protocol.scale.DecodeException;
-import kestrel.protocol.scale.ScaleReader;
+import kestrel.node.config.Config;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.CopyName;
 import kestrel.signer.Disk;
 import kestrel.signer.RecordFile;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * The file, outside the data folder, that names the peers which keep this node's copies (R5.4).
@@ -38,62 +43,72 @@ public final class KeeperList {
 
   private static final Logger log = LoggerFactory.getLogger(KeeperList.class);
 
-  private record Version(CopyName name, long stamp, List<ListedKeeper> keepers) {
-    static Version read(ScaleReader in) {
-      return new Version(CopyName.read(in), in.u64(), in.list(Version::readKeeper));
-    }
+  /** Every file in the folder that is named so is a list. */
+  private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{32}");
 
-    byte[] encode() {
-      return new ScaleWriter().put(name).u64(stamp).list(keepers, Version::writeKeeper).toBytes();
-    }
+  private static final int PAST_KEEPERS = 4;
 
-    private static ListedKeeper readKeeper(ScaleReader in) {
-      return new ListedKeeper(
-          in.option(ScaleReader::key),
-          Address.parse(new String(in.bytes(), UTF_8)),
-          in.bool(),
-          CopyName.read(in));
-    }
-
-    private static void writeKeeper(ScaleWriter out, ListedKeeper keeper) {
-      out.option(keeper.identity(), ScaleWriter::key)
-          .bytes(Objects.toString(keeper.address(), "").getBytes(UTF_8))
-          .bool(keeper.mayBePrivate())
-          .put(keeper.name());
-    }
-  }
-
+  private final Disk outside;
+  private final Hash genesis;
+  private final Path data;
   private final RandomGenerator random = new SecureRandom();
   private final RecordFile list;
   private final CopyName name;
   private final List<Address> named;
-  private final List<ListedKeeper> listed;
-  private long stamp;
+
+  // What the lists said at the start.
+  private final Set<ListedKeeper> listed = new LinkedHashSet<>();
+  private final Set<ListedKeeper> awaited = new LinkedHashSet<>();
+  private final List<RecordFile> awaitedBy = new ArrayList<>();
+  private boolean isUpToDate;
+
+  /** Of the last version: its listed keepers, and then its past ones. */
+  private List<ListedKeeper> known = List.of();
+
+  private long stamp = random.nextLong();
 
   /** Nothing may be appended after a torn record. */
   private boolean isFileWhole;
 
   private boolean hasFailed;
 
-  /** Reads the file, and writes nothing, so that a node with no clients needs no such folder. */
-  public KeeperList(Disk outside, String fileName, String nodeName, List<Address> named) {
-    this.list = new RecordFile(outside, fileName);
+  /** Decides whom the node must ask at this start (R5.5). It changes no list. */
+  public KeeperList(
+      Disk outside,
+      Hash genesis,
+      Path data,
+      CopyName name,
+      List<Address> named,
+      List<Long> stampsInData) {
+    this.outside = outside;
+    this.genesis = genesis;
+    this.data = data;
+    this.name = name;
     this.named = named;
-    Version saved = readList();
-    if (!named.isEmpty()) {
-      this.name = CopyName.of(nodeName);
-    } else {
-      this.name = saved == null ? CopyName.draw(random) : saved.name();
+    this.list = new RecordFile(outside, fileName(genesis, data));
+    named.forEach(each -> awaited.add(new ListedKeeper(null, each, true, name)));
+    List<String> files = listsInFolder();
+    if (files.remove(fileName(genesis, data))) {
+      readOwn(stampsInData);
     }
-    this.listed =
-        saved != null
-            ? saved.keepers()
-            : named.stream().map(each -> new ListedKeeper(null, each, true, name)).toList();
-    this.stamp = saved == null ? random.nextLong() : saved.stamp();
+    if (!isUpToDate) {
+      files.forEach(each -> readIfFormer(new RecordFile(outside, each), stampsInData));
+    }
+    listed.addAll(awaited);
+  }
+
+  /** Whether the node's own list shows that its keepers may have what its data lacks. */
+  public static boolean showsOld(Disk outside, Hash genesis, Path data, List<Long> stampsInData) {
+    try {
+      ListVersion own = ListVersion.lastIn(new RecordFile(outside, fileName(genesis, data)));
+      return !own.listed().isEmpty() && !stampsInData.contains(own.stamp());
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Nodes may share the folder, and only its path tells a lost data folder from another's. */
-  public static String fileName(Hash genesis, Path data) {
+  static String fileName(Hash genesis, Path data) {
     byte[] both = new ScaleWriter().hash(genesis).raw(data.toString().getBytes(UTF_8)).toBytes();
     return Hash.of(both).toString().substring(2, 34);
   }
@@ -108,21 +123,40 @@ public final class KeeperList {
 
   /** Those that may keep what the node had accepted before this start. */
   List<ListedKeeper> listed() {
-    return listed;
+    return List.copyOf(listed);
   }
 
-  /** R5.5. Call before the first draft. */
-  List<ListedKeeper> toAsk(List<Long> stampsInData) {
-    return stampsInData.contains(stamp) ? List.of() : listed;
+  /** R5.5. */
+  List<ListedKeeper> toAwait() {
+    return List.copyOf(awaited);
+  }
+
+  /** The lists that name some of those. */
+  List<RecordFile> awaitedBy() {
+    return awaitedBy;
+  }
+
+  /** R5.7. Call before the first draft. */
+  List<ListedKeeper> toInquireOf() {
+    return known.stream().filter(each -> !awaited.contains(each)).toList();
+  }
+
+  /** Whether, at the start, there was a list whose stamp was in the data. */
+  boolean isUpToDate() {
+    return isUpToDate;
   }
 
   /** Call on the journal's thread. */
   Draft draft(List<ListedKeeper> keepers) {
-    Version next = new Version(name, random.nextLong(), keepers);
+    List<ListedKeeper> past =
+        known.stream().filter(each -> !keepers.contains(each)).limit(PAST_KEEPERS).toList();
+    known = identified(keepers, past);
+    ListVersion next =
+        new ListVersion(name, random.nextLong(), keepers, past, genesis, data.toString());
     return new Draft(List.of(stamp, next.stamp()), () -> write(next));
   }
 
-  private boolean write(Version next) {
+  private boolean write(ListVersion next) {
     try {
       boolean mayAppend = isFileWhole;
       isFileWhole = false;
@@ -136,38 +170,76 @@ public final class KeeperList {
       hasFailed = false;
     } catch (IOException e) {
       if (!hasFailed) {
-        log.error(
-            "Cannot note in {} which peers keep clients' transactions, so clients are answered only"
-                + " at finality. Set validator.mirror to a folder that can be written: {}",
-            list,
-            e.toString());
+        log.atLevel(next.listed().isEmpty() ? Level.WARN : Level.ERROR)
+            .log(
+                "Cannot note in {} which peers keep clients' transactions, so clients are answered only"
+                    + " at finality. Set validator.mirror to a folder that can be written: {}",
+                list,
+                e.toString());
       }
       hasFailed = true;
     }
     return !hasFailed;
   }
 
-  @Override
-  public String toString() {
-    return list.toString();
+  private List<String> listsInFolder() {
+    try {
+      return new ArrayList<>(
+          outside.names().stream().filter(FILE_NAME.asMatchPredicate()).toList());
+    } catch (IOException e) {
+      log.debug("Cannot look into {}, as the first note will report", outside, e);
+      return new ArrayList<>();
+    }
   }
 
-  /** A torn last version was never noted, so the one before it stands. */
-  private @Nullable Version readList() {
+  private void readOwn(List<Long> stampsInData) {
     try {
-      RecordFile.Contents contents = list.read();
-      if (contents != null && contents.ending() == RecordFile.Ending.DAMAGED) {
-        throw new DecodeException("it is damaged");
-      }
-      return contents == null
-          ? null
-          : ScaleReader.decode(contents.records().getLast(), Version::read);
-    } catch (IOException | DecodeException e) {
+      ListVersion own = ListVersion.lastIn(list);
+      stamp = own.stamp();
+      isUpToDate = stampsInData.contains(stamp);
+      take(list, own, stampsInData);
+    } catch (IOException e) {
       log.error(
           "Cannot read {}, so this node cannot tell whether its data is old: {}",
           list,
           e.toString());
-      return null;
+      if (stampsInData.isEmpty()) {
+        awaited.add(ListedKeeper.UNKNOWN);
+        awaitedBy.add(list);
+      }
     }
+  }
+
+  /** Takes in a list that this node may have had under another path. */
+  private void readIfFormer(RecordFile file, List<Long> stampsInData) {
+    try {
+      ListVersion other = ListVersion.lastIn(file);
+      if (other.genesis().equals(genesis)
+          && (other.name().equals(name) || !isOfAnotherNode(Path.of(other.data())))) {
+        take(file, other, stampsInData);
+      }
+    } catch (IOException | InvalidPathException e) {
+      log.debug("Cannot read {}, which may be another client's", file, e);
+    }
+  }
+
+  private boolean isOfAnotherNode(Path folder) throws IOException {
+    return JournalFile.isIn(Config.transactionsFolderIn(folder)) && !Files.isSameFile(folder, data);
+  }
+
+  private void take(RecordFile file, ListVersion version, List<Long> stampsInData) {
+    listed.addAll(version.listed());
+    known = identified(known, identified(version.listed(), version.past()));
+    if (!stampsInData.contains(version.stamp()) && !version.listed().isEmpty()) {
+      awaited.addAll(version.listed());
+      awaitedBy.add(file);
+    }
+  }
+
+  private static List<ListedKeeper> identified(List<ListedKeeper> first, List<ListedKeeper> then) {
+    return Stream.concat(first.stream(), then.stream())
+        .filter(each -> each.identity() != null)
+        .distinct()
+        .toList();
   }
 }

@@ -85,7 +85,7 @@ public final class TransactionJournal implements Journal {
   }
 
   /** The last that were saved (R5.4). */
-  List<Long> stamps() {
+  public List<Long> stamps() {
     return stamps;
   }
 

@@ -45,7 +45,7 @@ class JournalFileTest {
   @Test
   void format1OpensWhole() throws IOException {
     disk.write("journal", Hex.decode(FORMAT_1));
-    assertThat(file.lines())
+    assertThat(file.read().lines())
         .containsExactly("0x080101 " + SENDER + " 7 18446744073709551615 0", "0x080201");
     assertThat(disk.names()).noneMatch(name -> name.endsWith(".damaged"));
   }
@@ -54,15 +54,15 @@ class JournalFileTest {
   void format2OpensWholeAndBringsNothingBackThatWasLetGo() throws IOException {
     disk.write("journal", FORMAT_2.getBytes(US_ASCII));
     disk.write("journal.copy", FORMAT_2.getBytes(US_ASCII));
-    assertThat(file.lines()).containsExactlyElementsOf(EXPORT_2);
+    assertThat(file.read().lines()).containsExactlyElementsOf(EXPORT_2);
     assertThat(file.read().kept()).allMatch(saved -> saved.owners().equals(SavedTransaction.OWN));
     assertThat(disk.names()).noneMatch(name -> name.endsWith(".damaged"));
   }
 
   @Test
   void anExportOfEitherFormatIsTakenOver() throws IOException {
-    assertThat(file.takeOver(EXPORT_2.stream(), "export")).isEqualTo(2);
-    assertThat(file.lines()).containsExactlyElementsOf(EXPORT_2);
+    assertThat(file.takeOver(EXPORT_2.stream(), "export", ExportedNames.NONE)).isEqualTo(2);
+    assertThat(file.read().lines()).containsExactlyElementsOf(EXPORT_2);
   }
 
   @Test

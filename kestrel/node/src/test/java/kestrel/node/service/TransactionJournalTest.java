@@ -150,7 +150,10 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     save(large(1));
     disk.append("journal", Arrays.copyOf(large(2).encode(), 100));
     new JournalFile(disk)
-        .takeOver(Stream.of(3, 1, 4).map(sender -> Hex.encode(large(sender).encode())), "export");
+        .takeOver(
+            Stream.of(3, 1, 4).map(sender -> Hex.encode(large(sender).encode())),
+            "export",
+            ExportedNames.NONE);
     restartAfterAPowerCut();
     assertThat(keptOn(disk)).containsExactly(large(1), large(3), large(4));
     assertThat(List.of(large(1), large(3), large(4))).allMatch(this::isPooled);
@@ -162,7 +165,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     lastBlock = 99;
     save(small(1, 2));
     JournalFile next = new JournalFile(new MemoryDisk());
-    next.takeOver(new JournalFile(disk).lines(), "export");
+    next.takeOver(new JournalFile(disk).read().lines(), "export", ExportedNames.NONE);
     assertThat(next.read().kept()).isEqualTo(pool.toSave());
     assertThat(next.read().kept().getFirst().claim()).isNotNull();
   }
@@ -289,7 +292,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     start();
     threads.runAll();
     assertStampStandsForBoth();
-    new JournalFile(disk).takeOver(Stream.of(), "export");
+    new JournalFile(disk).takeOver(Stream.of(), "export", ExportedNames.NONE);
     assertStampStandsForBoth();
   }
 

@@ -2,16 +2,12 @@ package kestrel.protocol.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.random.RandomGenerator;
 import kestrel.crypto.Hash;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 
-/**
- * The name under which peers keep a node's copies (R5.4). An identity would not do, since it is
- * lost with the data folder.
- */
+/** The name under which peers keep a node's copies (R5.4). */
 public record CopyName(long first, long second) implements Encodable, Comparable<CopyName> {
   /** Stands in a record for a peer that gave no name. */
   public static final CopyName NOBODY = new CopyName(0, 0);
@@ -19,13 +15,13 @@ public record CopyName(long first, long second) implements Encodable, Comparable
   /** Stands in a record for this node, so no peer may use it. */
   public static final CopyName SELF = new CopyName(1, 0);
 
-  public static CopyName draw(RandomGenerator random) {
-    return new CopyName(random.nextLong(), random.nextLong());
-  }
-
   /** That of a node with named keepers, which needs only its settings to find its copies. */
   public static CopyName of(String nodeName) {
-    return read(new ScaleReader(Hash.of(nodeName.getBytes(UTF_8)).toBytes()));
+    return of(Hash.of(nodeName.getBytes(UTF_8)));
+  }
+
+  public static CopyName of(Hash hash) {
+    return read(new ScaleReader(hash.toBytes()));
   }
 
   public static CopyName read(ScaleReader in) {

@@ -40,6 +40,19 @@ public record KeptPage(
     return new KeptPage(request.name(), from, page, null);
   }
 
+  /** An heir's answer to a probe. */
+  public static KeptPage ofHeir(GetKept probe) {
+    return new KeptPage(probe.name(), probe.from(), List.of(), probe.from());
+  }
+
+  public GetKept request() {
+    return new GetKept(name, from);
+  }
+
+  public boolean isOfHeir() {
+    return request().isProbe() && equals(ofHeir(request()));
+  }
+
   static KeptPage read(ScaleReader in) {
     return new KeptPage(
         CopyName.read(in),

@@ -36,6 +36,7 @@ final class Exchange {
   boolean isEarly;
   private @Nullable Subscription started;
   private @Nullable CompletableFuture<Optional<RpcError>> hold;
+  private @Nullable CompletableFuture<?> lateResult;
 
   // These are for a batch.
   private @Nullable JsonNode batch;
@@ -93,10 +94,16 @@ final class Exchange {
     hold = release;
   }
 
+  /** The held call's result is not known yet. */
+  void answerWith(CompletableFuture<?> result) {
+    lateResult = result;
+  }
+
   private void add(JsonNode request, Outgoing answer) {
-    reply.add(new Response.Part(Session.idOf(request), answer, started, hold));
+    reply.add(new Response.Part(Session.idOf(request), answer, started, hold, lateResult));
     started = null;
     hold = null;
+    lateResult = null;
   }
 
   private void fail(RpcError error) {

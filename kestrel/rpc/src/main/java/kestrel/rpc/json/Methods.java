@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The methods that a server offers, by name. Fill it before the server starts. */
 public final class Methods {
-  /** Answers with anything that Jackson can write, or throws {@link RpcError}. */
+  /**
+   * Answers with anything that Jackson can write, or a future of something small, or throws {@link
+   * RpcError}.
+   */
   public interface Call {
     @Nullable Object answer(Arguments arguments);
   }

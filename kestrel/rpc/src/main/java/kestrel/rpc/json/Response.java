@@ -19,21 +19,26 @@ final class Response {
   /**
    * @param answer with no bytes for a notification
    * @param started the subscription whose id the answer gives
+   * @param lateResult takes the place of the answer's result, once the hold is over
    */
   record Part(
       JsonNode id,
       Outgoing answer,
       @Nullable Subscription started,
-      @Nullable CompletableFuture<Optional<RpcError>> hold) {
+      @Nullable CompletableFuture<Optional<RpcError>> hold,
+      @Nullable CompletableFuture<?> lateResult) {
     Optional<RpcError> lateError() {
       return hold == null ? Optional.empty() : hold.join();
     }
 
     Outgoing settled() {
+      if (answer.length() == 0) {
+        return answer;
+      }
       return lateError()
-          .filter(_ -> answer.length() > 0)
           .map(error -> Session.failure(id, error))
-          .orElse(answer);
+          .orElseGet(() ->
+              lateResult == null ? answer : Session.envelope(id, "result", lateResult.join()));
     }
   }
 

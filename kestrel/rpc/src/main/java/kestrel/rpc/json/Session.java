@@ -1,6 +1,7 @@
 package kestrel.rpc.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -9,11 +10,16 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
+import kestrel.protocol.LocalFault;
 import kestrel.protocol.Shares;
 import kestrel.protocol.wire.BoundedMap;
 import org.jspecify.annotations.Nullable;
@@ -158,11 +164,25 @@ final class Session {
       exchange.isEarly = socket != null && error.isWorthWaitingOut();
       answer = failure(id, error);
     } catch (RuntimeException e) {
-      log.error("{} failed", name.stringValue(), e);
-      service.failures().accept(e);
-      answer = failure(id, RpcError.internal(String.valueOf(e.getMessage())));
+      answer = failure(id, errorOf(name.stringValue(), e));
     }
     return request.has("id") ? answer : Outgoing.NONE;
+  }
+
+  private RpcError errorOf(String method, Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
+    if (cause instanceof RpcError error) {
+      return error;
+    }
+    log.error("{} failed", method, cause);
+    service
+        .failures()
+        .accept(
+            cause instanceof RuntimeException e
+                ? e
+                : new LocalFault(method + " failed: " + cause, cause));
+    return RpcError.internal(String.valueOf(cause.getMessage()));
   }
 
   private @Nullable Object call(String name, JsonNode params, Exchange exchange) {
@@ -180,7 +200,17 @@ final class Session {
     try {
       Object result = call(method, arguments, exchange);
       exchange.holdUntil(arguments.hold());
-      return result;
+      if (!(result instanceof CompletableFuture<?> later)) {
+        return result;
+      }
+      if (later.state() == Future.State.SUCCESS) {
+        return later.resultNow();
+      }
+      exchange.holdUntil(
+          later.handle(
+              (_, failure) -> Optional.ofNullable(failure).map(each -> errorOf(name, each))));
+      exchange.answerWith(later);
+      return null;
     } finally {
       service.meter().answered(name, System.nanoTime() - startNanos);
     }
@@ -257,7 +287,7 @@ final class Session {
     return envelope(id, "error", fields);
   }
 
-  private static Outgoing envelope(JsonNode id, String field, @Nullable Object value) {
+  static Outgoing envelope(JsonNode id, String field, @Nullable Object value) {
     String idText = id.isIntegralNumber() ? id.asString() : id.toString();
     byte[] start =
         ("{\"jsonrpc\":\"2.0\",\"id\":" + idText + ",\"" + field + "\":").getBytes(UTF_8);
