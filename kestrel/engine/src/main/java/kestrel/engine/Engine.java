@@ -188,6 +188,11 @@ public final class Engine {
     return protocol.copies.hasCandidate();
   }
 
+  /** Whether it takes no gossip of transactions (N13.1). */
+  public boolean isResting() {
+    return protocol.isResting();
+  }
+
   /** Whether a peer may be about to give back what the node had accepted (R5.7). */
   public boolean holdsClients() {
     return protocol.copies.holdsClients();

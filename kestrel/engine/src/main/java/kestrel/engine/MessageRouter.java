@@ -251,6 +251,10 @@ public final class MessageRouter {
     heartbeats.sendSoon();
   }
 
+  boolean isResting() {
+    return !context.followsVotes();
+  }
+
   /** A client has a use for the pool, so the node relays (N13.1). */
   public void clientCame() {
     routes.clientCame();

@@ -34,6 +34,7 @@ import kestrel.node.service.KeeperList;
 import kestrel.node.service.PairService;
 import kestrel.node.service.PeerService;
 import kestrel.node.service.PoolService;
+import kestrel.node.service.PoolWaking;
 import kestrel.node.service.SavedAddresses;
 import kestrel.node.service.ShadowRecord;
 import kestrel.node.stake.Reporter;
@@ -85,6 +86,7 @@ final class NodeWiring {
   private final SavedAddresses addresses;
   private final PoolService transactions;
   private final CopyService copies;
+  private final PoolWaking waking;
   private final DiskService disk;
   private final ChainView view;
   private final StatusCollector collector;
@@ -147,6 +149,7 @@ final class NodeWiring {
     copies =
         new CopyService(
             copyNeeds, keepers, heirOf, transactions, config.pool(), threads, loop::post);
+    waking = new PoolWaking(genesis.params(), threads, loop::post);
     launch.follow(chain.store().finalized());
     disk =
         new DiskService(
@@ -202,6 +205,7 @@ final class NodeWiring {
             transactions.nonces(),
             transactions.journal(),
             copies,
+            waking::whenRelaying,
             transactions::wallSlot,
             transactions.afterWinner(),
             transactions.afterSlot(),
@@ -247,6 +251,7 @@ final class NodeWiring {
           Consensus consensus = engine.consensus();
           effects.handled(event);
           copies.handled(event, engine);
+          waking.follow(engine);
           publisher.publish(consensus);
           collector.count(event, consensus);
           collector.warn(event, engine);

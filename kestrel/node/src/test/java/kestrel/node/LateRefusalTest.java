@@ -8,11 +8,12 @@ import kestrel.crypto.Hex;
 import kestrel.execution.Scribe;
 import kestrel.node.loop.NodeThread;
 import kestrel.protocol.block.ChainParams.Timings;
+import kestrel.protocol.block.Transaction;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** R3.1, where U is longer than a slot. */
+/** R3.1: refusals that wait for finality. */
 class LateRefusalTest {
   private static final Timings TIMINGS = new Timings(1200, 200, 2400);
 
@@ -33,6 +34,25 @@ class LateRefusalTest {
       network.runSlots(9);
       assertThat(answer).isDone();
       assertThat(answer.join().get("error").get("code").asInt()).isEqualTo(error);
+    }
+  }
+
+  /** An upgrade that the node lacks may allow it. */
+  @ParameterizedTest
+  @CsvSource({"false, 1010", "true, 4005"})
+  void whatIsMalformedIsRefusedForGoodOnlyByANodeThatKeepsUp(
+      boolean isCutOff, int error, @TempDir Path folder) throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 1)) {
+      network.start(0);
+      TestNode full = network.start();
+      network.runUntil(() -> full.durable().number() >= 2);
+      if (isCutOff) {
+        full.wires().pull();
+      }
+      network.freezeFor(TestNetwork.SLOT_MILLIS);
+      Transaction tooLong = Transaction.ofContent(new byte[Transaction.MAX_BYTES]);
+      assertThat(full.rpc().errorOf("author_submitExtrinsic", Hex.encode(tooLong.encode())))
+          .isEqualTo(error);
     }
   }
 }

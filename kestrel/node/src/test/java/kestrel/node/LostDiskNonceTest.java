@@ -258,6 +258,16 @@ class LostDiskNonceTest {
   }
 
   @Test
+  void aRestingNodesFirstNonceCountsWhatOthersHavePooled() {
+    network.runSlots(12);
+    validator.threads().stick(NodeThread.BUILD);
+    validator.pool().offer(payment(0));
+    network.settle();
+    assertThat(node.pool().size()).isZero();
+    assertThat(node.rpc().call(NEXT_NONCE, Hex.encode(SENDER)).asLong()).isOne();
+  }
+
+  @Test
   void ifTheListCannotBeWrittenOnlyFinalityAnswers() {
     node.keepers.failAfter(0);
     assertThat(node.rpc().errorOf(SUBMIT, hexOf(1))).isEqualTo(4006);

@@ -56,9 +56,20 @@ class RpcMethodsTest {
     assertThat(rpc.call("chain_getHeader", hash).get("number").asString()).isEqualTo("0x2");
     assertThat(rpc.call("chain_getBlock").at("/block/header"))
         .isEqualTo(rpc.call("chain_getHeader"));
-    assertThat(rpc.call("chain_getBlock", Hash.ZERO.toString()).isNull()).isTrue();
+    for (String method : List.of("chain_getBlock", "chain_getHeader", "tessera_justification")) {
+      assertThat(rpc.errorOf(method, Hash.ZERO.toString())).isEqualTo(4002);
+    }
     byte[] proof = Hex.decode(rpc.call("tessera_justification", hash).asString());
     assertThat(ScaleReader.decode(proof, Justification::read).target()).isEqualTo(last.id());
+  }
+
+  @Test
+  void aNodeThatIsCutOffDoesNotSayThatALaterBlockIsYetToBeMade() {
+    TestNode full = network.start();
+    network.runUntil(() -> full.durable().number() == 5);
+    full.wires().pull();
+    network.runSlots(5);
+    assertThat(full.rpc().errorOf("chain_getBlockHash", 7)).isEqualTo(4005);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package kestrel.rpc;
 
+import java.util.function.LongSupplier;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.protocol.block.Block;
@@ -12,10 +13,12 @@ import kestrel.store.api.TransactionSearch;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes, headers, blocks and justifications (R1). */
-record BlockMethods(ChainView view, EncodedResults results) {
+record BlockMethods(ChainView view, EncodedResults results, LongSupplier wallSlot) {
   record Found(long searchedFrom, long searchedTo, @Nullable Inclusion found) {}
 
   record Inclusion(String block, long number, int index) {}
+
+  private static final int UNITS_BEHIND = 4;
 
   void addTo(Methods methods) {
     methods.add("chain_getBlockHash", this::blockHash);
@@ -32,24 +35,33 @@ record BlockMethods(ChainView view, EncodedResults results) {
         arguments.has(0)
             ? view.hashAt(arguments.number(0, Long.MAX_VALUE))
             : view.caughtUp().head().hash();
-    return hash == null ? null : hash.toString();
+    return hash == null ? notYet() : hash.toString();
   }
 
-  private @Nullable Object header(Arguments arguments) {
+  /** Only a node that is keeping up can say so (R3.3). */
+  private @Nullable String notYet() {
+    long slotsBehind = wallSlot.getAsLong() - view.standing().finalized().slot();
+    if (slotsBehind >= view.store().genesis().params().slotsIn(UNITS_BEHIND)) {
+      throw Errors.mayLackBlocks();
+    }
+    return null;
+  }
+
+  private Object header(Arguments arguments) {
     Hash at = arguments.optionalHash(0);
     Header header =
         view.recent(at) instanceof RecentBlocks.Kept kept ? kept.block().header() : view.header(at);
-    return header == null ? null : JsonShapes.header(header);
+    return JsonShapes.header(header);
   }
 
-  private @Nullable Object block(Arguments arguments) {
+  private Object block(Arguments arguments) {
     Hash at = arguments.optionalHash(0);
     if (view.recent(at) instanceof RecentBlocks.Kept kept) {
       return results.block(kept.block().hash(), kept::block);
     }
-    return at != null && view.header(at) == null
-        ? null
-        : view.at(at, header -> results.block(header.hash(), () -> read(header)));
+    return view.at(
+        at == null ? null : view.header(at).hash(),
+        header -> results.block(header.hash(), () -> read(header)));
   }
 
   /** A block's body never goes before its state. */
@@ -83,7 +95,10 @@ record BlockMethods(ChainView view, EncodedResults results) {
   private @Nullable String justification(Arguments arguments) {
     long finalizedNumber = view.standing().finalized().number();
     Header header = view.header(arguments.parsed(0, Hash::fromHex));
-    if (header == null || header.number() == 0 || header.number() > finalizedNumber) {
+    if (header.number() > finalizedNumber) {
+      return notYet();
+    }
+    if (header.number() == 0) {
       return null;
     }
     Justification justification = view.store().blocks().justification(header.hash());

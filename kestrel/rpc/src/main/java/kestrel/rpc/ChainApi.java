@@ -1,9 +1,11 @@
 package kestrel.rpc;
 
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import kestrel.chain.BlockImporter;
 import kestrel.chain.NonceIndex;
 import kestrel.rpc.json.Methods;
@@ -23,6 +25,7 @@ public final class ChainApi {
       NonceIndex nonces,
       Journal journal,
       Copies copies,
+      Supplier<CompletableFuture<?>> whenRelaying,
       LongSupplier wallSlot,
       Executor afterWinner,
       Executor afterSlot,
@@ -43,6 +46,7 @@ public final class ChainApi {
             pool,
             journal,
             copies,
+            whenRelaying,
             wallSlot,
             afterWinner,
             new FinalityWaits(view, afterSlot),
@@ -50,7 +54,7 @@ public final class ChainApi {
             early);
     new NonceFates(view, importer, nonces).addTo(methods);
     new ProgramMethods(view, importer, poolMethods).addTo(methods);
-    new BlockMethods(view, results).addTo(methods);
+    new BlockMethods(view, results, wallSlot).addTo(methods);
     new FinalityProofs(view).addTo(methods);
     new FeeMethods(view, importer).addTo(methods);
     poolMethods.addTo(methods);

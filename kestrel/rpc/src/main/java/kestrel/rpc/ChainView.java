@@ -84,10 +84,16 @@ public final class ChainView {
   }
 
   /** The finalized or valid block that a request names, by default the head. */
-  @Nullable Header header(@Nullable Hash at) {
-    if (at == null) {
-      return caughtUp().head();
+  Header header(@Nullable Hash at) {
+    Header header = at == null ? caughtUp().head() : find(at);
+    if (header == null) {
+      // It may have lost, or be on its way, and null would deny it (R3.3).
+      throw Errors.notHeld();
     }
+    return header;
+  }
+
+  private @Nullable Header find(Hash at) {
     if (recall(at) instanceof Final known) {
       return known.header;
     }
@@ -101,17 +107,11 @@ public final class ChainView {
     }
     long oldest = store.blocks().oldest();
     if (header == null ? oldest > 0 : header.number() < oldest) {
-      // It may be a finalized block that this node skipped or forgot, and null would deny it.
+      // It may be a finalized block that this node skipped or forgot.
       throw Errors.pruned();
     }
     // Finality may have leapt so far that the state is gone before clients have heard of the block.
-    if (header != null && (store.hasState(at) || isFinal(header))) {
-      return header;
-    }
-    if (recent.mayHaveBeenNamed(at)) {
-      throw Errors.lostFork();
-    }
-    return null;
+    return header != null && (store.hasState(at) || isFinal(header)) ? header : null;
   }
 
   private boolean isFinal(Header block) {
@@ -123,7 +123,7 @@ public final class ChainView {
     if (at == null) {
       return atHead(question);
     }
-    Header header = header(at);
+    Header header = find(at);
     if (header == null) {
       throw Errors.unknownBlock(at);
     }

@@ -88,8 +88,18 @@ final class Errors {
         4002, "pruned", "that nonce is used, but this node cannot tell by what; do not pay again");
   }
 
-  static RpcError lostFork() {
-    return new RpcError(4002, "pruned", "that block has lost to the finalized chain");
+  static RpcError notHeld() {
+    return new RpcError(
+        4002,
+        "pruned",
+        "this node does not have that block: it may have lost, or be yet to arrive");
+  }
+
+  static RpcError mayLackBlocks() {
+    return new RpcError(
+        4005,
+        "behind",
+        "this node has finalized nothing lately, so others may have that; ask again, or elsewhere");
   }
 
   static RpcError pruned() {

@@ -26,10 +26,14 @@ final class FinalityWaits {
     this.slotsInUnit = view.store().genesis().params().slotsIn(1);
   }
 
-  /** Gives whether F has reached the slot. That is false at once for one that may not wait. */
-  CompletableFuture<Boolean> await(long slot, String address, int bytes) {
+  /**
+   * Gives whether F has reached the slot. That is false at once for one that may not wait.
+   *
+   * @param isLikelyToLast such a refusal waits on every chain
+   */
+  CompletableFuture<Boolean> await(long slot, boolean isLikelyToLast, String address, int bytes) {
     int weight = Math.max(bytes, LEAST_BYTES);
-    if (slotsInUnit == 1 || !room.tryTake(address, weight)) {
+    if ((slotsInUnit == 1 && !isLikelyToLast) || !room.tryTake(address, weight)) {
       return CompletableFuture.completedFuture(false);
     }
     CompletableFuture<Boolean> isReached = new CompletableFuture<>();

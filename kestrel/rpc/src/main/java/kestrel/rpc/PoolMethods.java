@@ -32,6 +32,7 @@ record PoolMethods(
     TransactionPool pool,
     Journal journal,
     Copies copies,
+    Supplier<CompletableFuture<?>> whenRelaying,
     LongSupplier wallSlot,
     Executor afterWinner,
     FinalityWaits waits,
@@ -46,7 +47,8 @@ record PoolMethods(
   private static final int UNITS_BEHIND = 8;
 
   /** The program's reasons that no block could cure, short of an upgrade (R3.1). */
-  private static final Set<String> LASTING_REASONS = Set.of("malformed", "fuel");
+  private static final Set<String> LASTING_REASONS =
+      Set.of("malformed", "fuel", TransactionPool.TOO_LONG);
 
   private static final String STALE = "stale";
 
@@ -127,7 +129,7 @@ record PoolMethods(
           .thenCompose(outcome -> outcome);
     }
     return keep(submission, standing)
-        .map(unsure -> attemptAtFinality(submission, unsure))
+        .map(reason -> attemptAtFinality(submission, reason))
         .orElseGet(() -> answer(submission, () -> confirmed(submission, standing)));
   }
 
@@ -151,12 +153,17 @@ record PoolMethods(
   }
 
   private CompletableFuture<Optional<RpcError>> attemptAtFinality(
-      Submission submission, RpcError unsure) {
+      Submission submission, String reason) {
     return waits
         .await(
-            submission.slot, submission.arguments.address(), submission.transaction.encodedLength())
+            submission.slot,
+            LASTING_REASONS.contains(reason),
+            submission.arguments.address(),
+            submission.transaction.encodedLength())
         .thenCompose(isReached ->
-            isReached ? attemptAgain(submission) : completedFuture(Optional.of(unsure)));
+            isReached
+                ? attemptAgain(submission)
+                : completedFuture(Optional.of(Errors.behind(reason))));
   }
 
   private CompletableFuture<Optional<RpcError>> attemptAgain(Submission submission) {
@@ -187,8 +194,11 @@ record PoolMethods(
         });
   }
 
-  /** Throws each error but the one of rule 1 in R3.1, which a later F may lift. */
-  private Optional<RpcError> keep(Submission submission, Copies.Standing standing) {
+  /**
+   * Throws each error but the one of rule 1 in R3.1, which a later F may lift: of that it gives the
+   * reason.
+   */
+  private Optional<String> keep(Submission submission, Copies.Standing standing) {
     Transaction transaction = submission.transaction;
     String address = submission.arguments.address();
     Watcher watcher = submission.watcher;
@@ -208,10 +218,10 @@ record PoolMethods(
           if (search.last() < finalized.number() || isBehind(submission, reason, finalized)) {
             throw Errors.behind(reason);
           }
-          if (finalized.slot() >= submission.slot || isLasting(reason)) {
+          if (finalized.slot() >= submission.slot || reason.equals(STALE)) {
             throw Errors.refused(reason);
           }
-          return Optional.of(Errors.behind(reason));
+          return Optional.of(reason);
         }
       }
       case SubmitResult.Outbid(var needed) -> throw Errors.outbid(needed);
@@ -246,12 +256,6 @@ record PoolMethods(
     return false;
   }
 
-  private static boolean isLasting(String reason) {
-    return reason.equals(STALE)
-        || LASTING_REASONS.contains(reason)
-        || reason.equals(TransactionPool.TOO_LONG);
-  }
-
   /** Throws for a wait that may be long. */
   private CompletableFuture<?> whenRestored() {
     view.caughtUp();
@@ -262,7 +266,7 @@ record PoolMethods(
   }
 
   CompletableFuture<Long> nextNonce(Key account, String address) {
-    CompletableFuture<?> ready = whenRestored();
+    CompletableFuture<?> ready = CompletableFuture.allOf(whenRestored(), whenRelaying.get());
     return ready.isDone()
         ? completedFuture(nextNonce(account))
         : held.after(ready, address, 0, () -> nextNonce(account));

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.PriorityQueue;
 import java.util.SequencedMap;
-import java.util.Set;
 import kestrel.chain.BlockImporter;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
@@ -13,7 +12,6 @@ import kestrel.execution.RuntimeVersion;
 import kestrel.protocol.Setback;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.wire.BoundedMap;
 import kestrel.store.Store;
 import kestrel.store.api.StateGone;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +42,6 @@ public final class RecentBlocks {
 
   // Guarded by this. The store is never asked under the lock.
   private final SequencedMap<Hash, Kept> byHash = new LinkedHashMap<>();
-  private final Set<Hash> pushedOut = BoundedMap.newSet(MAX_BLOCKS);
   private long bytes;
 
   /** Those that no F has yet decided, by number. Only the caller of {@link #keep} uses it. */
@@ -74,7 +71,6 @@ public final class RecentBlocks {
       add(new Kept(block, events, importer.version(block.header())));
     } catch (StateGone gone) {
       Setback.STATE_GONE.note(gone);
-      pushOut(block.hash());
     }
   }
 
@@ -87,23 +83,13 @@ public final class RecentBlocks {
     return kept == null || isFinalized(kept.block.header()) ? null : kept;
   }
 
-  /** Whether a watch may have named it, so that null would be no true answer (R2.1). */
-  synchronized boolean mayHaveBeenNamed(Hash block) {
-    return byHash.containsKey(block) || pushedOut.contains(block);
-  }
-
   private synchronized void add(Kept kept) {
     remove(kept.block.hash());
     byHash.put(kept.block.hash(), kept);
     bytes += kept.bytes();
     while (bytes > MAX_BYTES || byHash.size() > MAX_BLOCKS) {
-      pushOut(byHash.firstEntry().getKey());
+      remove(byHash.firstEntry().getKey());
     }
-  }
-
-  private synchronized void pushOut(Hash block) {
-    remove(block);
-    pushedOut.add(block);
   }
 
   private synchronized void remove(Hash block) {

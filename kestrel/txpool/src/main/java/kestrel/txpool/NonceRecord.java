@@ -26,10 +26,16 @@ final class NonceRecord {
 
   /** The one to offer. Null once all are dead, which closes the record. */
   @Nullable KeptTransaction leader() {
-    KeptTransaction leader = null;
+    return leaderAfter(leaderAfter(null, true), false);
+  }
+
+  /** The node's own come first, and only one that can replace the leader so far takes over. */
+  private @Nullable KeptTransaction leaderAfter(@Nullable KeptTransaction first, boolean areOwn) {
+    KeptTransaction leader = first;
     for (KeptTransaction rival : rivals) {
       if (rival.death == null
-          && (leader == null || Long.compareUnsigned(rival.tip, leader.tip) > 0)) {
+          && rival.isOwn() == areOwn
+          && (leader == null || Tips.refusal(rival.tip, leader.tip) == null)) {
         leader = rival;
       }
     }

@@ -93,6 +93,7 @@ final class Records {
       unsaved.add(kept);
       if (owner.equals(CopyName.SELF)) {
         listener.owned(kept.transaction);
+        review(kept.record);
       }
     }
   }

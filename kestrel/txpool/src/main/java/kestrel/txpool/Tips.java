@@ -2,7 +2,7 @@ package kestrel.txpool;
 
 import org.jspecify.annotations.Nullable;
 
-/** Only a tip replaces (X11). It is signed, so the order of rivals never changes. */
+/** Only a tip replaces (X11). It is signed, so one that was replaced cannot push its way back. */
 final class Tips {
   static final long MIN_RAISE = 10_000_000;
 

@@ -163,6 +163,23 @@ class KeptTest extends PoolFixture {
   }
 
   @Test
+  void aCopyWhoseTipIsHigherByTooLittleDoesNotTakeTheLeadAtARestart() {
+    Transaction own = sentBy(1, 0, 100);
+    SavedTransaction copy =
+        new SavedTransaction(sentBy(1, 0, 101), claimOf(0), 99, 0, List.of(new CopyName(7, 1)));
+    pool.restore(List.of(copy, SavedTransaction.unclaimed(own)));
+    extend();
+    assertThat(candidates()).containsExactly(own);
+  }
+
+  @Test
+  void norAfterAnImportWhichMakesBothTheNodesOwn() {
+    restore(sentBy(1, 0, 100), sentBy(1, 0, 101));
+    extend();
+    assertThat(candidates()).containsExactly(sentBy(1, 0, 100));
+  }
+
+  @Test
   void aCopyIsTakenThoughItsSenderCannotPayAndIsKeptUnderEachName() {
     chain.broke.add(1);
     assertThat(pool.accept(first, "client", null)).isEqualTo(new SubmitResult.Refused("fee"));
