@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
 import { readFileSync } from "node:fs";
 import { WebSocket } from "ws";
 import { CODE } from "./genesis.js";
@@ -108,6 +109,15 @@ async function overWebSocket(url: string, text: string): Promise<string> {
   return String(answer);
 }
 
+/** Error 4005 says only that finality is late just now, and to ask again (spec R3.1, R3.3). */
+async function decided(ask: () => Promise<string>): Promise<string> {
+  for (let tries = 1; ; tries++) {
+    const answer = await ask();
+    if (!answer.includes('"code":4005') || tries === 10) return answer;
+    await sleep(500);
+  }
+}
+
 function expect(text: string, answer: string, wanted: RegExp): void {
   assert.ok(wanted.test(answer), `${text.slice(0, EXCERPT)} got ${answer.slice(0, EXCERPT)}`);
 }
@@ -117,13 +127,15 @@ export const PROBES: Record<string, (node: Subject) => Promise<void>> = {
   async "refuses malformed requests"({ url }) {
     for (const [text, ...codes] of MALFORMED) {
       const wanted = new RegExp(`"code":(${codes.join("|")})`);
-      expect(text, await post(url, text), wanted);
-      expect(text, await overWebSocket(url, text), wanted);
+      expect(text, await decided(() => post(url, text)), wanted);
+      expect(text, await decided(() => overWebSocket(url, text)), wanted);
     }
   },
 
   async "answers awkward ones"({ url }) {
-    for (const [text, wanted] of AWKWARD) expect(text, await post(url, text), wanted);
+    for (const [text, wanted] of AWKWARD) {
+      expect(text, await decided(() => post(url, text)), wanted);
+    }
   },
 
   /** Spec R1: an answer within 16 MiB is owed. A larger one may be refused, but not cut short. */

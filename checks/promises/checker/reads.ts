@@ -24,6 +24,8 @@ const BLOCK_PARAMETER: Record<string, number> = {
   tessera_justification: 0,
 };
 const OTHER_HEAD_READS = ["chain_getBlockHash", "chain_newHead", "state_runtimeVersion"];
+/** A node that is behind answers these with 4005, in place of null (spec R3.3). */
+const SAYS_NOT_YET = ["chain_getBlockHash", "tessera_justification"];
 const ALWAYS_ANSWERED = /^(system_(?!account)|rpc_methods|tessera_status|tessera_signingHistory)/;
 /** How far below its finalized block a node must still answer (spec N11, F11). */
 const KEPT = { blocks: 4095, states: 255, changes: 90 };
@@ -147,10 +149,11 @@ export class Reads {
     const { line, block, number, wasFinal, joinedAt } = read;
     const { code } = line.error;
     const isAboutABlock = code === Code.Pruned || code === Code.UnknownBlock;
+    const mayBeYetToCome = SAYS_NOT_YET.includes(line.method) && namesABlock(read) && !wasFinal;
     const isAllowed =
       code === Code.CatchingUp ||
       (isAboutABlock && namesABlock(read)) ||
-      (code === Code.Behind && this.nonces.mayBeContested(line));
+      (code === Code.Behind && (mayBeYetToCome || this.nonces.mayBeContested(line)));
     this.hold(28, isAllowed && !ALWAYS_ANSWERED.test(line.method), "wrong-error", read);
 
     if (code === Code.CatchingUp) {

@@ -50,6 +50,7 @@ final class KeeperInquiries {
   private final Set<Key> met = BoundedMap.newSet(PEERS_REMEMBERED);
 
   private boolean hasBegun;
+  private boolean wasEarly;
   private boolean holdsClients;
   private long unlistedBytes;
 
@@ -102,7 +103,7 @@ final class KeeperInquiries {
   void advance() {
     boolean isEarly = !context.consensus.isCaughtUp();
     // No event tells of a peer that is vetted late, and the first clients must not miss it.
-    if (!(timer.fires() || isEarly || holdsClients) || !hasBegun) {
+    if (!(timer.fires() || wasEarly || holdsClients) || !hasBegun) {
       return;
     }
     timer.after(context.timeoutMillis());
@@ -114,6 +115,7 @@ final class KeeperInquiries {
       }
     }
     holdsClients = false;
+    wasEarly = isEarly;
     for (Inquiry each : List.copyOf(open)) {
       boolean holds = advance(each, isEarly) && context.now() < each.holdsUntilMillis;
       holdsClients |= holds;
@@ -136,7 +138,8 @@ final class KeeperInquiries {
         open.remove(inquiry);
         return false;
       }
-      return true;
+      // What is taken before the node has caught up is judged again afterwards (R5.6).
+      return !isEarly;
     }
     Key identity = Objects.requireNonNull(reading.keeper.identity());
     for (Peer peer : context.peers()) {

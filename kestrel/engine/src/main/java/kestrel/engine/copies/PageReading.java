@@ -1,5 +1,6 @@
 package kestrel.engine.copies;
 
+import java.util.Objects;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.ListedKeeper;
@@ -35,7 +36,7 @@ final class PageReading {
   }
 
   GetKept nextRequestTo(Peer peer) {
-    if (!peer.identity().equals(source)) {
+    if (!Objects.equals(peer.identity(), source)) {
       source = peer.identity();
       from = Hash.ZERO;
     }
@@ -45,7 +46,7 @@ final class PageReading {
   /** Says whether it was the next page. */
   boolean take(Peer peer, KeptPage page) {
     if (isRead()
-        || !peer.identity().equals(source)
+        || !Objects.equals(peer.identity(), source)
         || !page.name().equals(keeper.name())
         || !page.from().equals(from)) {
       return false;
