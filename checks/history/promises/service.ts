@@ -48,6 +48,15 @@ function failures(history: History): LineTypes["error"][] {
   return history.honest([...failed("state_getStorage", read), ...failed(WATCH, watch), ...error]);
 }
 
+/** A node that is behind answers 4005, in place of null, for a number above its head (spec R3.3). */
+function mayLackBlock(history: History, { node, sent, method, code, params }: LineTypes["error"]) {
+  return (
+    method === "chain_getBlockHash" &&
+    code === Code.Behind &&
+    Number(params?.[0]) > history.finalizedBefore(node, sent).highest
+  );
+}
+
 export const catchingUp: Check = {
   name: "catching-up",
   unit: "answers of a node that had caught up after a restart",
@@ -116,7 +125,9 @@ export const nodesAnswer: Check = {
       const { node, sent, t, method, code, params } = line;
       if (code === Code.NoAnswer || !timeline.isSound(node, sent, t)) continue;
       findings.expect(
-        allowedErrors(method, params).includes(code) || explained.has(line),
+        allowedErrors(method, params).includes(code) ||
+          explained.has(line) ||
+          mayLackBlock(history, line),
         () => `${node} at ${t} answered ${method} with error ${code}`,
       );
     }

@@ -54,11 +54,11 @@ final class AcceptedCommand {
   }
 
   static int exportTo(Path file, Config config) throws IOException {
-    if (!JournalFile.isIn(config.transactionsFolder()) && !Files.exists(config.chainFolder())) {
+    if (!JournalFile.isIn(config.transactionsFolder()) && !hasOwnChain(config)) {
       throw new OperatorError(
-          "nothing was written, since no node has run on "
+          "nothing was written, since no Kestrel has run on "
               + config.data()
-              + ". Is that the right folder, and is its disk mounted?");
+              + ". Is it the right folder, for this client, and is its disk mounted?");
     }
     try (JournalFile journal = journalOf(config)) {
       JournalFile.Contents contents = journal.read();
@@ -86,6 +86,13 @@ final class AcceptedCommand {
   }
 
   static int importFrom(Path file, Config config) throws IOException {
+    if (Files.exists(config.operatorAddressFile())
+        && Files.exists(config.chainFolder())
+        && !hasOwnChain(config)
+        && !JournalFile.isIn(config.transactionsFolder())) {
+      throw new OperatorError(
+          "nothing was taken, since another client has run on " + config.data());
+    }
     ExportedNames names = ExportedNames.NONE;
     if (Files.exists(namesBeside(file))) {
       try (Stream<String> lines = Files.lines(namesBeside(file))) {
@@ -97,6 +104,10 @@ final class AcceptedCommand {
         Stream<String> lines = Files.lines(file)) {
       return journal.takeOver(lines.filter(not(String::isBlank)), file.toString(), names);
     }
+  }
+
+  private static boolean hasOwnChain(Config config) {
+    return Files.exists(config.chainFolder().resolve("FORMAT"));
   }
 
   private static void write(Path file, Stream<String> all) throws IOException {

@@ -53,6 +53,10 @@ final class SendOptions {
   }
 
   void send(Call call) throws InterruptedException {
+    send(call, _ -> {});
+  }
+
+  void send(Call call, Submission.Check beforeDone) throws InterruptedException {
     if (tip.bitLength() > 62) {
       throw new OperatorError("no tip may be that large");
     }
@@ -74,7 +78,7 @@ final class SendOptions {
     if (offline != null) {
       System.out.println(Hex.encode(transaction.encode()));
     } else {
-      new Submission(node, transaction).sendNew();
+      new Submission(node, transaction).sendNew(beforeDone);
     }
   }
 

@@ -27,6 +27,11 @@ import tools.jackson.databind.JsonNode;
  * some node has called final: by number, a node that lags could give a block that has lost.
  */
 final class Submission {
+  /** Looks at the block in which it ran without failing, and may throw an {@link OperatorError}. */
+  interface Check {
+    void of(RemoteBlock block) throws InterruptedException;
+  }
+
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Duration POLL = Duration.ofMillis(500);
 
@@ -47,7 +52,8 @@ final class Submission {
 
   private sealed interface Outcome {}
 
-  private record Included(long number, int index, List<ProgramEvent> events) implements Outcome {}
+  private record Included(RemoteBlock block, int index, List<ProgramEvent> events)
+      implements Outcome {}
 
   private record Unread(long number, String why) implements Outcome {}
 
@@ -90,7 +96,7 @@ final class Submission {
   }
 
   /** For one that has just been signed. It is kept in a file for as long as its fate is unknown. */
-  void sendNew() throws InterruptedException {
+  void sendNew(Check check) throws InterruptedException {
     searched = RemoteBlock.lastFinalized(node).number();
     Path file = saveCopy();
     System.out.println("Signed. If this is cut short, finish it with: " + commandFor(file));
@@ -98,7 +104,7 @@ final class Submission {
     if (!(outcome instanceof Unknown)) {
       file.toFile().deleteOnExit();
     }
-    report(outcome, file);
+    report(outcome, file, check);
   }
 
   /** For one that may have been sent before, and even finalized. */
@@ -120,7 +126,7 @@ final class Submission {
       searched = Math.max(0, RemoteBlock.lastFinalized(node).number() - BLOCKS_SEARCHED_BACK);
       older = searched;
     }
-    report(await(), file);
+    report(await(), file, _ -> {});
   }
 
   private Outcome await() throws InterruptedException {
@@ -240,15 +246,15 @@ final class Submission {
       return last.number() - number > BLOCKS_OF_LAG ? new Unread(number, trouble) : null;
     }
     try {
-      return new Included(number, found.index, found.block.events());
+      return new Included(found.block, found.index, found.block.events());
     } catch (DecodeException _) {
       return new Unread(number, "this version cannot read that block's events. See what it did");
     }
   }
 
-  private static void report(Outcome outcome, Path file) {
+  private static void report(Outcome outcome, Path file, Check check) throws InterruptedException {
     switch (outcome) {
-      case Included included -> report(included);
+      case Included included -> report(included, check);
       case Unread(long number, String why) ->
           throw new OperatorError(
               ("it was finalized in block %d, and may well have succeeded, so do not sign it again"
@@ -270,7 +276,7 @@ final class Submission {
     }
   }
 
-  private static void report(Included included) {
+  private static void report(Included included, Check check) throws InterruptedException {
     String result = "Final, in block %d. This program does not say whether it succeeded.";
     for (ProgramEvent event : included.events) {
       if (event.transaction() != included.index) {
@@ -279,13 +285,14 @@ final class Submission {
       if (event.kind() == ProgramEvent.Kind.EXTRINSIC_FAILED) {
         throw new OperatorError(
             "it failed in block %d: %s"
-                .formatted(included.number, CallError.of(event).explanation()));
+                .formatted(included.block.number(), CallError.of(event).explanation()));
       }
       if (event.kind() == ProgramEvent.Kind.EXTRINSIC_SUCCESS) {
         result = "Done, in block %d.";
       }
     }
-    System.out.println(result.formatted(included.number));
+    check.of(included.block);
+    System.out.println(result.formatted(included.block.number()));
   }
 
   /** Only these bytes can finish the payment safely, so they must outlast a power cut. */

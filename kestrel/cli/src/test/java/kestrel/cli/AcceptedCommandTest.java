@@ -44,12 +44,12 @@ class AcceptedCommandTest {
   }
 
   @Test
-  void anExportOfAMissingOrUnusedFolderFailsAndLeavesTheFileAlone() throws IOException {
+  void anExportOfAMissingOrForeignFolderFailsAndLeavesTheFileAlone() throws IOException {
     assertThatThrownBy(() -> AcceptedCommand.exportTo(file, config))
-        .hasMessageContaining("no node has run");
-    Files.createDirectory(config.data());
+        .hasMessageContaining("no Kestrel has run");
+    Files.createFile(Files.createDirectories(config.chainFolder()).resolve("CURRENT"));
     assertThatThrownBy(() -> AcceptedCommand.exportTo(file, config))
-        .hasMessageContaining("no node has run");
+        .hasMessageContaining("no Kestrel has run");
     assertThat(file).hasContent(LINE);
   }
 
