@@ -83,7 +83,7 @@ public final class CopyProtocol {
   private void take(Peer peer, KeptPage page) {
     if (requests.close(peer, page)) {
       boolean isRecalled = recall.receive(peer, page);
-      if ((inquiries.receive(peer, page) || isRecalled) && !page.transactions().isEmpty()) {
+      if (inquiries.receive(peer, page) || isRecalled) {
         context.emit(new Effect.RestoreCopies(page.transactions()));
       }
     }

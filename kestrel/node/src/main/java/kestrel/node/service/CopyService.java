@@ -111,6 +111,7 @@ public final class CopyService implements Copies {
       case Effect.NoteKeepers note ->
           note(note.keepers())
               .thenAccept(isNoted -> needs.copied(isNoted ? note.copied() : List.of()));
+      case Effect.RestoreCopies page when page.transactions().isEmpty() -> {}
       case Effect.RestoreCopies page -> {
         CompletableFuture<?> saved =
             transactions.restore(
