@@ -51,6 +51,10 @@ final class Errors {
         "no block has been finalized since this node started, or by its clock the last has expired");
   }
 
+  static RpcError noNonce() {
+    return RpcError.internal("the program gives no nonce for that account");
+  }
+
   static RpcError nonceContested() {
     return new RpcError(
         4005,
@@ -65,13 +69,18 @@ final class Errors {
         "this node's data may be old, and it waits for its keepers " + keepers + "; ask again");
   }
 
+  static RpcError askingPeers() {
+    return new RpcError(
+        4005, "behind", "this node is asking its peers for transactions; ask again");
+  }
+
   static RpcError setUnknown() {
     return new RpcError(4005, "behind", "that set has not begun, as far as this node knows");
   }
 
   static RpcError indexBehind() {
     return new RpcError(
-        4005, "behind", "that nonce is used, in a block that this node has yet to read; ask again");
+        4005, "behind", "it may be in a block that this node has yet to read; ask again");
   }
 
   static RpcError useForgotten() {
@@ -79,8 +88,18 @@ final class Errors {
         4002, "pruned", "that nonce is used, but this node cannot tell by what; do not pay again");
   }
 
-  static RpcError lostFork() {
-    return new RpcError(4002, "pruned", "that block has lost to the finalized chain");
+  static RpcError notHeld() {
+    return new RpcError(
+        4002,
+        "pruned",
+        "this node does not have that block: it may have lost, or be yet to arrive");
+  }
+
+  static RpcError mayLackBlocks() {
+    return new RpcError(
+        4005,
+        "behind",
+        "this node has finalized nothing lately, so others may have that; ask again, or elsewhere");
   }
 
   static RpcError pruned() {
