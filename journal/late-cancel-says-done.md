@@ -6,8 +6,8 @@
 
 **The cause.** `upgrade.cancel` never looked whether anything was scheduled. It succeeded, and emitted `Cancelled`. So it did when it overtook the `schedule` that it was meant to stop.
 
-**The fix.** It fails with the new error `NotScheduled` if `Upgrade.At` is absent. A running chain gets that with [version 4](outbid-newcomer-locked-for-ever.md).
+**The fix.** It fails with the new error `NotScheduled` if `Upgrade.At` is absent. A running chain gets that with [version 4](outbid-newcomer-locked-for-ever.md). Until then the command itself fails unless the block's parent had `Upgrade.At`. A cancel that was signed offline, and sent by `validator submit`, gets no such check.
 
 **What it cost.** A batch that holds a `cancel` only as a precaution now fails.
 
-**Tests.** "a cancel fails before an upgrade is scheduled, and once it is in force", in `runtime/test/upgrade.test.ts`, and a vector in `stake.jsonl`.
+**Tests.** "a cancel fails before an upgrade is scheduled, and once it is in force", in `runtime/test/upgrade.test.ts`, and a vector in `stake.jsonl`. `SubmissionTest` has the command's.

@@ -57,6 +57,11 @@ record RemoteBlock(RunningNode node, String hash, long number, @Nullable Hash st
     return new RemoteBlock(node, header.hash().toString(), header.number(), header.stateRoot());
   }
 
+  RemoteBlock parent() throws InterruptedException {
+    String parent = await(node, "chain_getHeader", hash).required("parentHash").asString();
+    return new RemoteBlock(node, parent, number - 1, null);
+  }
+
   Optional<byte[]> read(byte[] key) throws InterruptedException {
     if (stateRoot != null) {
       JsonNode proof =

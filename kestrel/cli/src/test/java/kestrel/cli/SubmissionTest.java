@@ -179,15 +179,30 @@ class SubmissionTest {
     assertThatThrownBy(this::bond).hasMessageContaining("it failed in block 1");
   }
 
+  @Test
+  void aCancelIsDoneOnlyIfAnUpgradeWasScheduled() {
+    String[] cancel = {"cancel", "--account", folder.resolve("key").toString()};
+    assertThatThrownBy(() -> run(new CouncilCommand(), cancel))
+        .hasMessageContaining("no upgrade was scheduled");
+
+    store(StorageItem.UPGRADE_AT.key(), new ScaleWriter().u32(9));
+    run(new CouncilCommand(), cancel);
+    assertThat(blocks).hasSize(2);
+  }
+
   private void bond() {
     run("bond", "1", "--account", folder.resolve("key").toString());
   }
 
   private void run(String... words) {
+    run(new ValidatorCommand(), words);
+  }
+
+  private void run(Object parent, String[] words) {
     List<String> line = new CopyOnWriteArrayList<>(words);
     line.add("--rpc=127.0.0.1:" + node.getAddress().getPort());
     CommandLine command =
-        new CommandLine(new ValidatorCommand()).registerConverter(BigInteger.class, Amounts::parse);
+        new CommandLine(parent).registerConverter(BigInteger.class, Amounts::parse);
     new CommandLine.RunLast().execute(command.parseArgs(line.toArray(String[]::new)));
   }
 
@@ -223,7 +238,8 @@ class SubmissionTest {
       case "system_accountNextIndex" -> result(nextNonce);
       case "chain_getFinalizedHead" -> result(hashOf(height()));
       case "chain_getBlockHash" -> result(hashOf(first.asInt()));
-      case "chain_getHeader" -> result(Map.of("number", "0x" + Integer.toHexString(height())));
+      case "chain_getHeader" ->
+          result(Map.of("number", "0x" + Integer.toHexString(height()), "parentHash", hashOf(0)));
       case "chain_getBlock" -> {
         int parent = Integer.decode(first.asString()) - 1;
         var header = Map.of("parentHash", hashOf(parent));
