@@ -43,7 +43,7 @@ choices, and are no claim about how Kestrel performs.
 
 ## Bugs
 
-Each says how the bug showed, what caused it, the fix and its cost, and the test. [The known issues](../docs/known-issues.md) say which are still open.
+Each says how the bug showed, what caused it, the fix and its cost, and the test. [The known issues](../README.md#known-issues) say which are still open.
 
 | About | Entries |
 |---|---|

@@ -1,6 +1,6 @@
 # The known faults in detail
 
-What was seen of each fault up to `4c4be946`, with its figures and our guesses. [The known issues](../docs/known-issues.md) say which are still open.
+What was seen of each fault up to `4c4be946`, with its figures and our guesses. [The known issues](../README.md#known-issues) say which are still open.
 
 ## Signing and clocks
 

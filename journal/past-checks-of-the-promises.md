@@ -15,7 +15,7 @@ Two networks at once shared 6 cores with other jobs, at a load of about 70 on 32
 ### The verdicts
 
 The counts are pieces of evidence, in two records on each preset.
-"Held" speaks only of these runs. The last column names [open bugs](../docs/known-issues.md), staged here or not, and the list has each promise's other known breaches.
+"Held" speaks only of these runs. The last column names [open bugs](../README.md#known-issues), staged here or not, and the list has each promise's other known breaches.
 
 | | Promise | Verdict | Full | Fast | Open bugs |
 |---|---|---|---|---|---|
@@ -331,7 +331,7 @@ These runs were made by someone who wrote none of the fixes: first at `aaf0399b`
 **At both commits the records broke only P11, by `unseen-rollback`. The cases of two open bugs still break P10 and P21,** and P20 falls with P10 and P11. Notes 1 and 2 broke at the first commit, and held at the second.
 
 At each commit, two records played all 40 acts between them, each half of them after `calm`. The counts are pieces of evidence in those two together, or in the trial named.
-"Held" speaks only of these runs. The breaches that [the known issues](../docs/known-issues.md) name were not staged, but for those two.
+"Held" speaks only of these runs. The breaches that [the known issues](../README.md#known-issues) name were not staged, but for those two.
 
 | | Promise | Verdict | `aaf0399b` | `7d96b73b` |
 |---|---|---|---|---|
@@ -621,7 +621,7 @@ The counts below are from the first cut. They are of pieces of evidence, such as
 | P60 | A node that was away for longer than the lock trusts no old keys | Not exercised |  |  |
 
 P34's 43 were accepted in the last 27 s before the record was cut. By a separate look at the rest of the record, each was finalized soon after, or beaten by its sender's rival.
-"Held" speaks of this run alone. [The known issues](../docs/known-issues.md) have breaches that it did not stage.
+"Held" speaks of this run alone. [The known issues](../README.md#known-issues) have breaches that it did not stage.
 
 ## The runs of `bin/promises`
 

@@ -5,7 +5,7 @@ import type { Runs } from "./runs.js";
 export const WHOLE_RECORD = 0;
 
 /**
- * The kinds of violation that open bugs cause (docs/known-issues.md), with the bug's name. They are
+ * The kinds of violation that open bugs cause (README.md, "Known issues"), with the bug's name. They are
  * reported like any other, and change only the exit code.
  */
 const KNOWN_BUGS: Record<string, string> = {
