@@ -153,6 +153,7 @@ final class Failovers {
       return new MemoryDisk();
     }
     world.note(other, "shared mirrors");
+    world.sharedMirrors.add(mirrorOf(other));
     return mirrorOf(other);
   }
 

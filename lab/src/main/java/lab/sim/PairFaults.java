@@ -83,7 +83,7 @@ final class PairFaults {
       case FLAP -> flap(signer);
       case FAILED_WRITE -> {
         if (signer.status() != null) {
-          (dice.percent(50) ? signer.log : signer.mirror).failAfter(dice.nextInt(4));
+          world.failAWriteSoon(signer.log, signer.mirror);
         }
       }
     }

@@ -233,7 +233,7 @@ final class SimulatedNode {
 
   /** One of the signer's next few writes fails, and then this happens. */
   void breakDisk(Runnable then) {
-    (world.dice.percent(50) ? machine.log : machine.mirror).failAfter(world.dice.nextInt(4));
+    world.failAWriteSoon(machine.log, machine.mirror);
     hasBadDisk = true;
     afterFailedWrite = then;
   }

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
+import kestrel.signer.MemoryDisk;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.signer.SlashingProtection;
@@ -33,6 +34,7 @@ final class World {
   final TermPromises termPromises = new TermPromises(this);
   final PassPromises passPromises = new PassPromises(this);
   final Rollbacks rollbacks = new Rollbacks(this);
+  final Set<MemoryDisk> sharedMirrors = new HashSet<>();
   final List<Machine> machines = new ArrayList<>();
   final @Nullable PairPlan pairs;
   final List<SimulatedSigner> signers = new ArrayList<>();
@@ -221,5 +223,10 @@ final class World {
     if (machine.process == null && !machine.isRetired && (isHealed || !machine.isOnStandby)) {
       SimulatedNode.start(this, machine);
     }
+  }
+
+  /** Never a shared mirror, whose other user would not expect the failure. */
+  void failAWriteSoon(MemoryDisk log, MemoryDisk mirror) {
+    (dice.percent(50) || sharedMirrors.contains(mirror) ? log : mirror).failAfter(dice.nextInt(4));
   }
 }

@@ -278,6 +278,7 @@ class TroubleTest {
       site.run("history", "export", "--file", file.toString());
 
       assertThat(file).content().contains("\"trusted\" : true").doesNotContain("false");
+      assertThat(site.refusalOf("history", "trust")).contains("were exported");
     }
   }
 

@@ -71,6 +71,10 @@ final class HistoryCommand {
   void trust(@Mixin ConfigOptions options) throws IOException, SignerException {
     Config config = options.read();
     try (SlashingProtection logs = ValidatorKeys.openLogs(config)) {
+      if (logs.active().isEmpty() && !ValidatorKeys.keys(config).isEmpty()) {
+        throw new OperatorError(
+            "this node's keys were exported, so it signs nothing. If this data folder is from before they came back, and no other node has them, run history export and then history import with that file");
+      }
       logs.trust(ValidatorKeys.keys(config), highestBlockNumber(config));
       describe(logs);
     }

@@ -1,5 +1,6 @@
 package kestrel.signer;
 
+import kestrel.crypto.KnownBug;
 import static kestrel.signer.Machine.GENESIS;
 import static kestrel.signer.Machine.KEY;
 import static kestrel.signer.Machine.SEED;
@@ -141,6 +142,19 @@ class MirrorTest {
     copy.start().carryOut(prevote(5, 1));
 
     assertThat(old.logAtStart().trusted()).isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "restored-folder-stays-retired", failsWith = "logs that may sign")
+  void aFolderFromWhileItsKeyWasAwayGetsItBackFromTheMirror() throws SignerException {
+    Machine machine = Machine.trusted();
+    SigningHistory history = machine.openLogs().export();
+    MemoryDisk backup = machine.logDisk.copy();
+    machine.openLogs().importHistory(history);
+
+    machine.logDisk = backup;
+
+    assertThat(machine.start().logs()).as("logs that may sign").isNotEmpty();
   }
 
   enum Bystander {

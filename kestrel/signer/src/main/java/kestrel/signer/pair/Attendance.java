@@ -15,15 +15,28 @@ final class Attendance {
   /** After this long a node's own record lets it back in, whatever its partner claims. */
   private static final int RETURN_UNITS = 4;
 
+  /** By then a connection that has not recovered has been closed (G1). */
+  private static final int SILENT_UNITS = 3;
+
+  /** A dial that began while the signer was out of reach may take this long to fail. */
+  private static final long REDIAL_MILLIS = 5000;
+
   private final long gossipMillis;
+  private final long silentMillis;
   private final long returnMillis;
   private final long hangMillis;
   private final List<Seat> both;
   private final List<Seat> configured;
   private @Nullable Seat chosen;
 
+  /** Since either node was last heard, counting time in which the signer was held up. */
+  private long outOfTouchMillis;
+
+  private boolean hasHeardAnyone;
+
   Attendance(ChainParams params, int nodes, int keys) {
     this.gossipMillis = params.gossipMillis();
+    this.silentMillis = SILENT_UNITS * params.unitMillis();
     this.returnMillis = RETURN_UNITS * params.unitMillis();
     this.hangMillis = HANG_UNITS * params.unitMillis();
     this.both = List.of(new Seat(0, params, keys), new Seat(1, params, keys));
@@ -58,7 +71,7 @@ final class Attendance {
 
   /** A signer that had no connection may itself have been cut off, so it expects both nodes. */
   void connected(Seat seat, long nowMillis) {
-    boolean wasPresent = seat.isPresent() && !seat.isConnected;
+    boolean wasPresent = seat.isPresent() && (!seat.isConnected || seat.graceMillis > 0);
     seat.disconnect();
     if (!partnerOf(seat).isConnected) {
       configured.forEach(each -> each.heardMillis = nowMillis);
@@ -73,8 +86,37 @@ final class Attendance {
   }
 
   void disconnected(Seat seat) {
+    boolean isExpectedBack = seat.isPresent() && seat.graceMillis > 0;
     seat.disconnect();
-    leave(seat);
+    if (isExpectedBack) {
+      enter(seat);
+      seat.graceMillis = seat.mayRedial ? REDIAL_MILLIS : seat.graceMillis;
+      seat.mayRedial = false;
+    } else {
+      leave(seat);
+    }
+  }
+
+  void heard(Seat seat, long nowMillis) {
+    seat.heardMillis = nowMillis;
+    hasHeardAnyone = true;
+    outOfTouchMillis = 0;
+  }
+
+  /**
+   * A signer that hears neither node may itself be paused or cut off. Its links then recover one by
+   * one, since TCP backs off for about as long as it has failed.
+   */
+  void noteSilence(long millis) {
+    outOfTouchMillis += hasHeardAnyone ? millis : 0;
+    if (outOfTouchMillis > gossipMillis) {
+      for (Seat seat : configured) {
+        long neededMillis =
+            seat.isConnected ? Math.min(outOfTouchMillis, silentMillis) : REDIAL_MILLIS;
+        seat.graceMillis = seat.isPresent() ? Math.max(seat.graceMillis, neededMillis) : 0;
+        seat.mayRedial = seat.isConnected;
+      }
+    }
   }
 
   /** Its answers are stuck behind its own flood, so there is no point in waiting for them. */
@@ -115,7 +157,8 @@ final class Attendance {
       boolean isLate =
           isSilent(seat, nowMillis)
               || (isInDispute ? heldUpMillis > hangMillis : keepsPartnerWaiting(seat, nowMillis));
-      boolean hasRunOut = seat.presence.spend(millis, isLate);
+      boolean hasRunOut = !(isLate && seat.graceMillis > 0) && seat.presence.spend(millis, isLate);
+      seat.graceMillis = Math.max(0, seat.graceMillis - millis);
       boolean hasDiverged = seat.progress != null && seat.progress.diverged();
       if (seat.isPresent() && (hasRunOut || hasDiverged)) {
         leave(seat);

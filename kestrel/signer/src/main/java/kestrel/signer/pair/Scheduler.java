@@ -93,6 +93,7 @@ final class Scheduler {
   /** Comes before the inputs of a step. */
   void tick(long timerMillis) {
     long millis = Math.clamp(timerMillis - lastTimerMillis, 0, params.gossipMillis() / 2);
+    attendance.noteSilence(timerMillis - lastTimerMillis);
     lastTimerMillis = timerMillis;
     nowMillis += millis;
     attendance.pass(millis, nowMillis, dispute.isOn(nowMillis));
@@ -120,7 +121,7 @@ final class Scheduler {
   }
 
   void receive(Seat seat, SignerMessage message) {
-    seat.heardMillis = nowMillis;
+    attendance.heard(seat, nowMillis);
     // Each value that is read costs two hashes for every key.
     int count = message instanceof ClaimMessage.Read read ? Math.max(read.values().size(), 1) : 1;
     seat.isFlooding = IntStream.range(0, count).anyMatch(_ -> !seat.messages.take(nowMillis));

@@ -140,6 +140,12 @@ final class Seat {
 
   long connectedMillis;
 
+  /** For how much longer its lateness may be the signer's own fault (G10). */
+  long graceMillis;
+
+  /** Only one end of a connection renews that, or a node could stay present by hanging up. */
+  boolean mayRedial;
+
   /** For how long it has been absent, on this connection. */
   long absentMillis;
 

@@ -128,11 +128,12 @@ class PairSignerTest {
     assertThat(last(A, Pair.class).partner()).isEqualTo(Partner.ABSENT);
   }
 
-  @Test
-  void aNodeThatFreezesIsWaitedForFourSecondsOfTheSignersOwnRunning() throws SignerException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60_000})
+  void aNodeThatFreezesIsWaitedForFourSecondsBeyondItsGrace(int pauseMillis) throws SignerException {
     say(A, prevote(5, 1));
-    timerMillis += 60_000;
-    pass(2500, A);
+    timerMillis += pauseMillis;
+    pass(Math.min(pauseMillis, 3 * PARAMS.unitMillis()) + 2500, A);
     assertThat(votes()).isEmpty();
     pass(1500, A);
     assertThat(votes()).hasSize(1);
@@ -1370,16 +1371,55 @@ class PairSignerTest {
   @Test
   void aNodeThatFollowsBlocksFromBeforeTheRunBearsNoFloorOut() throws SignerException {
     timerMillis = PARAMS.slotStartMillis(1000);
-    disk = new MemoryDisk();
-    signer = restart();
-    for (int slot = 11; slot < 60; slot++) {
-      progress[A] = at(slot, slot);
-      progress[B] = at(slot, slot);
-      pass(6000, A, B);
-      say(A, new Rejoined(last(A, Keys.class).run(), KEY));
-    }
+    loseTheLogAndFollowSlots11To59();
 
     assertThat(signer.status().untrustedKeys()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5000, 8000, 11_000})
+  void aSignerThatWasCutOffWaitsForTheNodeWhoseLinkRecoversLast(int cutMillis)
+      throws SignerException {
+    pass(cutMillis);
+
+    say(A, prevote(5, 1));
+    pass(cutMillis, A);
+    assertThat(votes()).isEmpty();
+
+    pass(4000, A);
+    assertThat(votes()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneThatWasPausedWaitsForTheNodeThatHungUpMeanwhile(boolean seesTheEnd)
+      throws SignerException {
+    timerMillis += 30_000;
+    signer.begin(timerMillis);
+    say(B, progress[B]);
+    say(A, prevote(5, 1));
+
+    if (seesTheEnd) {
+      signer.disconnected(B);
+      pass(4000, A);
+    }
+    signer.connected(B);
+    pass(500, A);
+
+    assertThat(votes()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "slow-signer-clock-weakens-floors", failsWith = "untrusted keys")
+  void aNodeThatFollowsOldBlocksBearsNoFloorOutThoughTheSignersClockIsSlow()
+      throws SignerException {
+    for (int node : List.of(A, B)) {
+      say(node, at(1000, 1000));
+    }
+    agree(prevote(1000, 2));
+    loseTheLogAndFollowSlots11To59();
+
+    assertThat(signer.status().untrustedKeys()).as("untrusted keys").isOne();
   }
 
   @Test
@@ -1696,5 +1736,16 @@ class PairSignerTest {
 
   private static Hash hash(long value) {
     return new Hash(0, 0, 0, value);
+  }
+
+  private void loseTheLogAndFollowSlots11To59() throws SignerException {
+    disk = new MemoryDisk();
+    signer = restart();
+    for (int slot = 11; slot < 60; slot++) {
+      progress[A] = at(slot, slot);
+      progress[B] = at(slot, slot);
+      pass(6000, A, B);
+      say(A, new Rejoined(last(A, Keys.class).run(), KEY));
+    }
   }
 }
