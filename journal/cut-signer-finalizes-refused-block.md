@@ -6,8 +6,9 @@
 
 **Cause.** The spec's. Silence cost a node its credit even when the signer heard neither (G10). The two were made absent in turn, and TCP then brought their links back at different moments.
 
-**Fix.** A signer that has heard nothing for T gives each present node grace: during the silence, and for as long again, since TCP backs off by about as long as it has failed. After 3U a link is closed and dialled anew, so that is the most. In its grace a node loses no credit.
-Stopping the credit only during the silence would not do, since the second link may come back later than `PATIENCE` after the first.
+**Fix.** A signer that has heard nothing for T gives each present node grace, in which it loses no credit. That lasts until the node's link is seen to work both ways, or for 3U + T, by when a dead link has been closed.
+
+The first attempt, `0f8bbec3`, gave as long as the silence had lasted, since TCP should back off by no more. On real processes both nodes then hung up after their grace: the signer heard them again, but they did not hear it. Nothing wrong was signed in those six cuts, but it could have been.
 
 **What is left.** A link that fails for one node alone looks like that node's crash, which must not stop the key.
 

@@ -1,6 +1,5 @@
 package kestrel.signer;
 
-import kestrel.crypto.KnownBug;
 import static kestrel.signer.Machine.GENESIS;
 import static kestrel.signer.Machine.KEY;
 import static kestrel.signer.Machine.SEED;
@@ -11,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import kestrel.crypto.Hash;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;

@@ -80,6 +80,8 @@ final class Attendance {
       enter(seat);
     }
     seat.isConnected = true;
+    seat.graceMillis = 0;
+    outOfTouchMillis = 0;
     seat.isReturning = !seat.isPresent();
     seat.connectedMillis = nowMillis;
     seat.heardMillis = nowMillis;
@@ -90,8 +92,7 @@ final class Attendance {
     seat.disconnect();
     if (isExpectedBack) {
       enter(seat);
-      seat.graceMillis = seat.mayRedial ? REDIAL_MILLIS : seat.graceMillis;
-      seat.mayRedial = false;
+      seat.graceMillis = REDIAL_MILLIS;
     } else {
       leave(seat);
     }
@@ -104,17 +105,16 @@ final class Attendance {
   }
 
   /**
-   * A signer that hears neither node may itself be paused or cut off. Its links then recover one by
-   * one, since TCP backs off for about as long as it has failed.
+   * A signer that hears neither node may itself be paused or cut off. Each direction of each link
+   * then recovers in its own time, or not at all.
    */
   void noteSilence(long millis) {
     outOfTouchMillis += hasHeardAnyone ? millis : 0;
     if (outOfTouchMillis > gossipMillis) {
       for (Seat seat : configured) {
-        long neededMillis =
-            seat.isConnected ? Math.min(outOfTouchMillis, silentMillis) : REDIAL_MILLIS;
+        long neededMillis = seat.isConnected ? silentMillis + gossipMillis : REDIAL_MILLIS;
         seat.graceMillis = seat.isPresent() ? Math.max(seat.graceMillis, neededMillis) : 0;
-        seat.mayRedial = seat.isConnected;
+        seat.freshWishes.clear();
       }
     }
   }

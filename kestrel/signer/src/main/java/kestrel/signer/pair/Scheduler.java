@@ -260,12 +260,18 @@ final class Scheduler {
 
   private Seat.Open passOn(Seat seat, Wish wish) {
     Seat.Open open = new Seat.Open(wish, nowMillis);
-    seat.open.put(wish.kind(), open);
+    Seat.Open last = seat.open.put(wish.kind(), open);
+    if (last == null || !last.id.equals(open.id)) {
+      attendance.partnerOf(seat).freshWishes.add(open.id);
+    }
     send(attendance.partnerOf(seat), wish);
     return open;
   }
 
   private void answered(Seat seat, Answer answer) {
+    if (seat.freshWishes.contains(answer.id())) {
+      seat.graceMillis = 0;
+    }
     // What the node wished before this is taken first, so that its last word stands.
     takeArrivals(seat);
     if (answer.reply() == Reply.Wait.BETTER) {

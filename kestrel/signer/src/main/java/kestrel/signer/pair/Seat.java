@@ -143,8 +143,8 @@ final class Seat {
   /** For how much longer its lateness may be the signer's own fault (G10). */
   long graceMillis;
 
-  /** Only one end of a connection renews that, or a node could stay present by hanging up. */
-  boolean mayRedial;
+  /** First passed on to it after a silence, so that an answer shows its link to work both ways. */
+  final Set<Hash> freshWishes = BoundedMap.newSet(16);
 
   /** For how long it has been absent, on this connection. */
   long absentMillis;

@@ -121,6 +121,17 @@ class PairSignerTest {
   }
 
   @Test
+  void anAnswerToANewWishEndsANodesGrace() throws SignerException {
+    pass(2000);
+    agree(prevote(5, 1));
+
+    signer.disconnected(B);
+
+    step();
+    assertThat(last(A, Pair.class).partner()).isEqualTo(Partner.ABSENT);
+  }
+
+  @Test
   void aNodeThatExitsIsNotWaitedFor() throws SignerException {
     signer.disconnected(B);
     say(A, prevote(5, 1));
@@ -130,10 +141,11 @@ class PairSignerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 60_000})
-  void aNodeThatFreezesIsWaitedForFourSecondsBeyondItsGrace(int pauseMillis) throws SignerException {
+  void aNodeThatFreezesIsWaitedForFourSecondsBeyondItsGrace(int pauseMillis)
+      throws SignerException {
     say(A, prevote(5, 1));
     timerMillis += pauseMillis;
-    pass(Math.min(pauseMillis, 3 * PARAMS.unitMillis()) + 2500, A);
+    pass(Math.min(pauseMillis, 19_000) + 2500, A);
     assertThat(votes()).isEmpty();
     pass(1500, A);
     assertThat(votes()).hasSize(1);
@@ -1377,13 +1389,13 @@ class PairSignerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5000, 8000, 11_000})
+  @ValueSource(ints = {2000, 8000, 11_000})
   void aSignerThatWasCutOffWaitsForTheNodeWhoseLinkRecoversLast(int cutMillis)
       throws SignerException {
     pass(cutMillis);
 
     say(A, prevote(5, 1));
-    pass(cutMillis, A);
+    pass(19_000, A);
     assertThat(votes()).isEmpty();
 
     pass(4000, A);
