@@ -140,6 +140,12 @@ final class Seat {
 
   long connectedMillis;
 
+  /** For how much longer its lateness may be the signer's own fault (G10). */
+  long graceMillis;
+
+  /** First passed on to it after a silence, so that an answer shows its link to work both ways. */
+  final Set<Hash> freshWishes = BoundedMap.newSet(16);
+
   /** For how long it has been absent, on this connection. */
   long absentMillis;
 
