@@ -333,7 +333,9 @@ final class PairPromises {
     Wish wish = new Wish.ToVote(ballot, List.of(vote.voter()));
     if (isOld) {
       boolean wasWished = agreed.stream().anyMatch(ids -> ids.contains(wish.id()));
-      boolean isFromMirror = world.termPromises.hasSingleNodeVoted(vote.voter(), ballot.position());
+      boolean isFromMirror =
+          world.sharedMirrors.contains(signer.mirror)
+              && world.termPromises.hasSingleNodeCast(vote.voter(), ballot);
       Promises.require(
           wasWished || isFromMirror, "only what was wished is in the log", signer, vote);
     } else {

@@ -17,7 +17,6 @@ import kestrel.protocol.pair.Wish;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
-import kestrel.protocol.vote.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +54,7 @@ final class TermPromises {
   /** Those that had finalized another holder's admission before their last event. */
   private final Set<KeyOn> replaced = new HashSet<>();
 
+  private final Set<Place> singleNodesVotes = new HashSet<>();
   private final Set<Key> copied = new HashSet<>();
   private final Set<Key> outOfEarshot = new HashSet<>();
   private long admittedMillis = Long.MIN_VALUE;
@@ -76,9 +76,8 @@ final class TermPromises {
     copied.add(key);
   }
 
-  boolean hasSingleNodeVoted(Key key, Position position) {
-    return acts.getOrDefault(new Place(key, position), List.of()).stream()
-        .anyMatch(act -> act.process instanceof SimulatedNode);
+  boolean hasSingleNodeCast(Key key, Ballot ballot) {
+    return singleNodesVotes.contains(new Place(key, ballot));
   }
 
   /** Listening (S6.2) could not keep this key's twins apart. */
@@ -160,6 +159,9 @@ final class TermPromises {
         && state.voting()
         && state.tenure() != Tenure.ADMITTED) {
       admissions.remove(own);
+    }
+    if (node.machine.role == Scenario.Role.TWIN) {
+      singleNodesVotes.add(new Place(key, ballot));
     }
     Act act = new Act(process, admissions.get(own));
     for (Act other : rivalsOf(act, new Place(key, ballot.position()))) {

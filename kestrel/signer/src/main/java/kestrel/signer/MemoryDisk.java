@@ -4,9 +4,11 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import kestrel.protocol.scale.ScaleWriter;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,13 @@ public final class MemoryDisk implements Disk {
   private Map<String, File> syncedFiles = new TreeMap<>();
   private boolean locked;
   private long operationsLeft = Long.MAX_VALUE;
+
+  private final Queue<Runnable> duringSyncs = new ArrayDeque<>();
+
+  /** The next sync of a file hangs for as long as this takes. */
+  public void duringNextSync(Runnable meanwhile) {
+    duringSyncs.add(meanwhile);
+  }
 
   /** Lets this many more changes and syncs succeed. The rest fail, until the power is cut. */
   public void failAfter(long operations) {
@@ -98,6 +107,9 @@ public final class MemoryDisk implements Disk {
   public void sync(String name) throws IOException {
     File file = operateOn(name);
     file.synced = file.bytes;
+    if (duringSyncs.poll() instanceof Runnable meanwhile) {
+      meanwhile.run();
+    }
   }
 
   @Override

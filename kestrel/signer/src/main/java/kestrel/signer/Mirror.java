@@ -132,14 +132,27 @@ final class Mirror {
     if (added.isEmpty()) {
       return;
     }
+    while (!tryToRewrite(added)) {
+      // Another process is at work on the file, and a slow disk might never get ahead of it.
+      if (file.read() instanceof RecordFile.Contents now
+          && now.ending() == RecordFile.Ending.WHOLE) {
+        file.append(encode(List.copyOf(added)));
+        disk.syncFolder();
+        break;
+      }
+    }
+    hasWritten = true;
+  }
+
+  private boolean tryToRewrite(Collection<SigningHistory.Entry> added) throws IOException {
+    byte[] before = file.bytesIfReadable();
     read();
     if (isDamaged) {
       copies.replaceAll(
           (_, copy) -> new SigningHistory.Entry(copy.log().withTrust(false), copy.retired()));
     }
     added.forEach(entry -> copies.merge(entry.log().key(), entry, Mirror::followedBy));
-    file.rewriteShared(encode(List.copyOf(copies.values())));
-    hasWritten = true;
+    return file.rewriteShared(before, encode(List.copyOf(copies.values())));
   }
 
   /**

@@ -287,6 +287,9 @@ public final class SlashingProtection implements AutoCloseable {
     if (isRetired) {
       warnings.add("key " + key.brief() + " was exported, and signs nothing here");
     }
+    if (entry != null && entry.retired()) {
+      return; // Its mirror may now be another folder's, and a repeated export must not change.
+    }
     if (log.trusted() && doubtAbout(log, copy, autoResume) instanceof String doubt) {
       log = log.withTrust(false);
       warnings.add("the signing log of key " + key.brief() + " is now untrusted: " + doubt);

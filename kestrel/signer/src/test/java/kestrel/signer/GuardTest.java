@@ -169,10 +169,11 @@ class GuardTest {
     if (doubt == Doubt.THE_MIRROR_HAS_A_LATER_VOTE) {
       machine.logDisk = new MemoryDisk();
     }
-    SigningLog theirs =
-        SigningLog.empty(KEY, doubt != Doubt.IT_WAS_UNTRUSTED)
-            .after(CAST)
-            .withSlots(0, List.of(999L));
+    SigningLog theirs = SigningLog.empty(KEY, doubt != Doubt.IT_WAS_UNTRUSTED).after(CAST);
+    if (doubt == Doubt.THIS_LOG_IS_AHEAD || doubt == Doubt.THE_MIRROR_HAS_A_SEAL) {
+      // A file that added nothing would be a repeated import.
+      theirs = theirs.withSlots(0, List.of(999L));
+    }
 
     try (SlashingProtection logs = machine.openLogs()) {
       logs.importHistory(historyOf(theirs, doubt != Doubt.IT_WAS_NOT_RETIRED));

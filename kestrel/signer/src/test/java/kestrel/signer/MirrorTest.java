@@ -7,6 +7,7 @@ import static kestrel.signer.Machine.ballot;
 import static kestrel.signer.Machine.prevote;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.util.List;
 import kestrel.crypto.Hash;
@@ -195,6 +196,18 @@ class MirrorTest {
     }
 
     assertThat(working.start().logs()).isEqualTo(signer.logs());
+  }
+
+  @Test
+  void aRewriteThatHangsUndoesNothingThatAStandbyWroteMeanwhile() throws SignerException {
+    Machine old = Machine.trusted();
+    Machine standby = sharingTheMirrorOf(old);
+    Signer signer = standby.start();
+    old.mirrorDisk.duringNextSync(() -> assertDoesNotThrow(() -> signer.carryOut(admission(20))));
+
+    old.start().carryOut(List.of(new SigningRequest.Distrust(KEY, null)));
+
+    assertThat(standby.logAtStart().trusted()).isTrue();
   }
 
   @Test

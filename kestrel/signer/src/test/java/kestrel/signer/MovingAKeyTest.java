@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import kestrel.crypto.Hash;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import org.junit.jupiter.api.Test;
@@ -91,11 +92,16 @@ class MovingAKeyTest {
         .hasMessageContaining("round cannot be " + round);
   }
 
-  @Test
-  void aMoveThatIsRepeatedLeavesAWorkingLogAsItIs() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMoveThatIsRepeatedLeavesAWorkingLogAsItIs(boolean sharesMirror) throws Exception {
     Machine from = Machine.trusted();
     Machine to = new Machine();
+    to.mirrorDisk = sharesMirror ? from.mirrorDisk : to.mirrorDisk;
     to.openLogs().importHistory(exportAfter(from, prevote(4, 1)));
+    if (sharesMirror) {
+      to.start().carryOut(List.of(new SigningRequest.BeginTerm(KEY, new Claim(9, 9, 9))));
+    }
     to.start().carryOut(prevote(5, 1));
     SigningLog working = to.logAtStart();
 
