@@ -66,7 +66,7 @@ final class RemoteClaims {
   /** For each key, the Draw that is unanswered, or else the answer to the last. */
   private final Map<Key, ClaimMessage> draws = new TreeMap<>();
 
-  private final Backlog backlog;
+  private final ClaimBacklog backlog;
   private State state = State.DISCONNECTED;
   private ClaimMessage.Start start = new ClaimMessage.Start(Challenge.NONE);
   private long nextId;
@@ -75,7 +75,7 @@ final class RemoteClaims {
     this.parts = parts;
     this.session = session;
     this.keys = keys;
-    this.backlog = new Backlog(parts, keys.values(), this::ask);
+    this.backlog = new ClaimBacklog(parts, keys.values(), this::ask);
   }
 
   ClaimSource sourceFor(Key key) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Shows the signer the finalized blocks that its logs have missed, in which a standby may have
  * taken over (G13.1). It goes down the stored chain from F, a page at a time.
  */
-final class Backlog {
+final class ClaimBacklog {
   private static final int PAGE_BLOCKS = 1024;
 
   /** Half of what the signer lets a node send (G11). */
@@ -36,7 +36,7 @@ final class Backlog {
   private boolean holdsUpTheNode = true;
   private long nextReadMillis = Long.MIN_VALUE;
 
-  Backlog(
+  ClaimBacklog(
       KeyHolder.Parts parts,
       Collection<SharedValidator> keys,
       Function<List<Challenge>, Read> send) {
