@@ -7,7 +7,8 @@ import { SubstrateBatchProcessor } from "@subsquid/substrate-processor";
 const [url, lastBlock] = process.argv.slice(2);
 
 const processor = new SubstrateBatchProcessor()
-  .setRpcEndpoint(url)
+  // The events of ten full blocks are more than its own WebSocket takes.
+  .setRpcEndpoint({ url, maxBatchCallSize: 3 })
   .setBlockRange({ from: 0, to: Number(lastBlock) })
   .addEvent({ name: ["Balances.Transfer"], extrinsic: true })
   .setFields({ extrinsic: { fee: true } });

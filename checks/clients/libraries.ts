@@ -135,9 +135,9 @@ async function dedot(t: TestContext, node: Node): Promise<Library> {
       const type = eraBlocks === NO_EXPIRY ? ("Immortal" as const) : ("Mortal" as const);
       const options = eraBlocks === undefined ? {} : { mortality: { type, period: eraBlocks } };
       const { partialFee } = await transfer.paymentInfo(sender.pair.address, options);
-      const { status, events } = await transfer
-        .signAndSend(sender.pair, options)
-        .untilFinalized()
+      // A refusal rejects only the first of these.
+      const sent = transfer.signAndSend(sender.pair, options);
+      const [, { status, events }] = await Promise.all([sent, sent.untilFinalized()])
         .catch((error) => {
           throw new Error(`the transaction ended as ${error.result?.status.type}`, {
             cause: error,

@@ -98,6 +98,13 @@ class RpcMethodsTest {
   }
 
   @Test
+  void anAddressHasAsManySubscriptionsAsTheSettingsSay() {
+    for (int i = 0; i < 8_000; i++) {
+      assertThat(rpc.send("state_subscribeStorage", List.of(SOURCE)).has("result")).isTrue();
+    }
+  }
+
+  @Test
   void stateIsReadListedAndProved() {
     assertThat(rpc.call("state_getStorage", SOURCE).asString()).isEqualTo(VALUE);
     assertThat(rpc.call("state_getStorage", COPY).isNull()).isTrue();

@@ -1,5 +1,6 @@
 package kestrel.rpc;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,7 +20,7 @@ final class EncodedResults {
   private static final int CACHE_BYTES = 32 << 20;
   private static final int ENTRY_BYTES = 256;
 
-  /** With no key, the block itself. */
+  /** With no key, the block itself, or the notice whose name has that hash. */
   private record Subject(Hash block, @Nullable ByteBuffer key) {
     int bytes() {
       return ENTRY_BYTES + (key == null ? 0 : key.capacity());
@@ -56,6 +57,15 @@ final class EncodedResults {
     return 2 * value.length < Encoded.LARGE_BYTES
         ? Encoded.hex(value)
         : once(subject, () -> Encoded.hex(value));
+  }
+
+  /** Subscribers that are told of the same keys at one block share the bytes. */
+  Encoded changes(JsonShapes.Changes changes) {
+    if (changes.characters() < Encoded.LARGE_BYTES) {
+      return Encoded.of(changes);
+    }
+    String name = changes.block() + changes.changes().stream().map(pair -> pair.subList(0, 1)).toList();
+    return once(new Subject(Hash.of(name.getBytes(US_ASCII)), null), () -> Encoded.of(changes));
   }
 
   private Encoded once(Subject subject, Supplier<Encoded> encode) {

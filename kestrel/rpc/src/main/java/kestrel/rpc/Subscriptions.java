@@ -1,5 +1,8 @@
 package kestrel.rpc;
 
+import java.util.Objects;
+import kestrel.rpc.json.Encoded;
+import kestrel.crypto.Hash;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,12 +26,10 @@ import org.slf4j.LoggerFactory;
  */
 final class Subscriptions {
   private static final Logger log = LoggerFactory.getLogger(Subscriptions.class);
-  private static final int MAX_SUBSCRIBERS = 16_384;
   private static final int MAX_WATCHED_BYTES = 64 << 20;
 
   private final ChainView view;
   private final StateMethods state;
-  private final Shares places = new Shares(MAX_SUBSCRIBERS);
   private final Shares watchedBytes = new Shares(MAX_WATCHED_BYTES);
 
   private final Audience<Subscriber> audience = new Audience<>(System::nanoTime);
@@ -92,16 +93,9 @@ final class Subscriptions {
 
   private Runnable startStorage(Arguments arguments, Subscription to) {
     List<byte[]> keys = arguments.listOfBytes(0, StateMethods.MAX_KEYS);
-    takePlace(arguments.address());
-    WatchedValues watched;
-    try {
-      watched = new WatchedValues(keys, watchedBytes, arguments.address());
-    } catch (RpcError tooMuch) {
-      places.release(arguments.address(), 1);
-      throw tooMuch;
-    }
+    WatchedValues watched = new WatchedValues(keys, watchedBytes, arguments.address());
     Consumer<ChainHead> feed =
-        _ -> watched.changesIn(view.at(null, head -> state.values(head, keys))).ifPresent(to::send);
+        _ -> watched.changesIn(view.at(null, head -> state.values(head, keys))).map(state.results()::changes).ifPresent(to::send);
     Runnable stop = join(arguments.address(), Topic.STATE, new Subscriber(to, feed));
     return () -> {
       stop.run();
@@ -111,24 +105,14 @@ final class Subscriptions {
 
   private Runnable start(
       Arguments arguments, Topic topic, Subscription to, Consumer<ChainHead> feed) {
-    takePlace(arguments.address());
     return join(arguments.address(), topic, new Subscriber(to, feed));
-  }
-
-  private void takePlace(String address) {
-    if (!places.tryTake(address, 1)) {
-      throw RpcError.invalidParams("this node has too many subscribers from your address");
-    }
   }
 
   private Runnable join(String address, Topic topic, Subscriber subscriber) {
     Group group = new Group(address, topic);
     audience.add(group, subscriber);
     subscriber.advance();
-    return () -> {
-      audience.remove(group, subscriber);
-      places.release(address, 1);
-    };
+    return () -> audience.remove(group, subscriber);
   }
 
   private @Nullable String justification(Header block) {
@@ -166,7 +150,7 @@ final class Subscriptions {
     private final Subscription to;
     private final Function<Header, @Nullable Object> question;
 
-    private @Nullable Object told;
+    private @Nullable Hash told;
 
     OnChange(Subscription to, Function<Header, @Nullable Object> question) {
       this.to = to;
@@ -176,9 +160,14 @@ final class Subscriptions {
     @Override
     public void accept(ChainHead now) {
       Object answer = view.at(null, question);
-      if (answer != null && !answer.equals(told)) {
-        told = answer;
-        to.send(answer);
+      if (answer == null) {
+        return;
+      }
+      Encoded encoded = Encoded.of(answer);
+      Hash before = told;
+      told = encoded.hash();
+      if (!Objects.equals(told, before)) {
+        to.send(encoded);
       }
     }
   }

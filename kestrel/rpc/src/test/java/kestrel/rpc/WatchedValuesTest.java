@@ -1,5 +1,6 @@
 package kestrel.rpc;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,15 +25,20 @@ class WatchedValuesTest {
 
   @Test
   void anAddressesSubscribersTogetherCannotHoldMoreThanItsShare() {
-    WatchedValues other = new WatchedValues(KEYS, budget, "one");
-    watched.changesIn(values(0, 3000));
-    assertThatThrownBy(() -> other.changesIn(values(0, 3000))).hasMessage("Invalid params");
+    List<byte[]> many = Collections.nCopies(26, new byte[1]);
+    assertThatThrownBy(() -> new WatchedValues(many, budget, "one")).hasMessage("No room");
 
     watched.release();
-    watched.changesIn(values(0, 3000));
-    assertThat(other.changesIn(values(0, 3000))).isPresent();
-    other.release();
+    watched.release();
+    new WatchedValues(many, budget, "one").release();
     assertThat(budget.hasRoom("one", 14_000)).isTrue();
+    assertThat(budget.hasRoom("one", 14_001)).isFalse();
+  }
+
+  @Test
+  void aValueThatGrowsEndsNoSubscription() {
+    watched.changesIn(values(1, 1));
+    assertThat(watched.changesIn(values(1, 100_000))).isPresent();
   }
 
   private static JsonShapes.Changes values(int firstBytes, int secondBytes) {

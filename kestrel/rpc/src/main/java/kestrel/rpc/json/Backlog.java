@@ -1,5 +1,8 @@
 package kestrel.rpc.json;
 
+import static java.util.stream.Collectors.summingLong;
+import static java.util.stream.Collectors.groupingBy;
+import java.util.Comparator;
 import io.netty.channel.Channel;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,7 +18,9 @@ import org.slf4j.LoggerFactory;
 final class Backlog {
   private static final Logger log = LoggerFactory.getLogger(Backlog.class);
 
-  private final Map<Channel, Long> held = new HashMap<>();
+  private record Held(String address, long bytes) {}
+
+  private final Map<Channel, Held> held = new HashMap<>();
   private final Service service;
   private long totalBytes;
 
@@ -24,34 +29,36 @@ final class Backlog {
   }
 
   synchronized void open(Channel client) {
-    held.put(client, 0L);
+    held.put(client, new Held("", 0));
     client.closeFuture().addListener(_ -> forget(client));
   }
 
-  /** Drops the client that holds the most, if there is now too much. */
-  void add(Channel client, long bytes) {
-    if (count(client, bytes) instanceof Channel fullest) {
+  /** If there is now too much, drops the fullest client of the address that holds the most (R4). */
+  void add(Channel client, String address, long bytes) {
+    if (count(client, address, bytes) instanceof Channel fullest) {
       log.info("Dropping the RPC client {}, which holds the most memory", fullest.remoteAddress());
       service.count(Refusal.BACKLOG);
       fullest.close();
     }
   }
 
-  private synchronized @Nullable Channel count(Channel client, long bytes) {
-    if (held.computeIfPresent(client, (_, before) -> before + bytes) != null) {
+  private synchronized @Nullable Channel count(Channel client, String address, long bytes) {
+    if (held.computeIfPresent(client, (_, before) -> new Held(address, before.bytes + bytes)) != null) {
       totalBytes += bytes;
     }
     if (totalBytes <= service.limits().backlogBytes()) {
       return null;
     }
-    Channel fullest = Collections.max(held.entrySet(), Map.Entry.comparingByValue()).getKey();
+    Map<String, Long> byAddress = held.values().stream().collect(groupingBy(Held::address, summingLong(Held::bytes)));
+    Comparator<Held> fullness = Comparator.<Held>comparingLong(each -> byAddress.getOrDefault(each.address, 0L)).thenComparingLong(Held::bytes);
+    Channel fullest = Collections.max(held.entrySet(), Map.Entry.comparingByValue(fullness)).getKey();
     forget(fullest);
     return fullest;
   }
 
   private synchronized void forget(Channel client) {
-    if (held.remove(client) instanceof Long bytes) {
-      totalBytes -= bytes;
+    if (held.remove(client) instanceof Held gone) {
+      totalBytes -= gone.bytes;
     }
   }
 }

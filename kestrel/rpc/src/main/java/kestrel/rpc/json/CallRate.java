@@ -33,9 +33,10 @@ public final class CallRate {
   }
 
   RpcError refusal() {
+    // Subsquid waits and tries again only if the message has the words "rate limit".
     return new RpcError(
         -32005,
-        "Too many requests",
+        "Rate limit exceeded",
         "an address may make " + perSecond + " calls a second; this one was not carried out");
   }
 

@@ -1,5 +1,7 @@
 package kestrel.rpc.json;
 
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -52,6 +54,9 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   /** While a client has this much unread, its requests wait. */
   private static final int CONGESTED_BYTES = 256 << 10;
 
+  /** A request that takes longer to arrive no longer keeps its connection's place. */
+  private static final long ARRIVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** A reply in its frame or response, on its way to the I/O thread. */
   private record Letter(Outgoing reply, Object wrapped, boolean isAnswer, boolean isLast) {}
 
@@ -62,6 +67,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   private final Channel channel;
   private final Service service;
   private final SharedResources resources;
+  private final Places places;
   private final HttpTurns httpTurns = new HttpTurns();
   private final RequestQueue requests;
   private final Intake intake;
@@ -69,6 +75,8 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   private final Queue<Letter> letters = new ConcurrentLinkedQueue<>();
   private final AtomicLong letterBytes = new AtomicLong();
   private final AtomicBoolean isWoken = new AtomicBoolean();
+  private final AtomicInteger unwrittenAnswers = new AtomicInteger();
+  private volatile boolean isArriving;
   private volatile Caller caller;
   private volatile long activeAtNanos = System.nanoTime();
 
@@ -91,10 +99,12 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   Connection(
       Channel channel,
       SharedResources resources,
+      Places places,
       BiConsumer<String, FairWorkers.Work> readTurns,
       Executor writeTurns) {
     this.channel = channel;
     this.resources = resources;
+    this.places = places;
     this.service = resources.service();
     this.caller = callerAt(clientOf(List.of()));
     this.requests =
@@ -112,15 +122,22 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
         new Session(
             service,
             name,
-            message -> sendFrame(Outgoing.of(message), false),
+            this::sendNotice,
             channel::close,
             resources.subscriptions()));
   }
 
   /**
-   * Takes a trusted proxy's word for who makes the next request, and says if that one has a place.
+   * An HTTP request's headers have come. Takes a trusted proxy's word for who makes it, and says if
+   * that one has a place.
    */
-  boolean passTo(List<String> forwardedFor, Places places) {
+  boolean begin(List<String> forwardedFor) {
+    activeAtNanos = System.nanoTime();
+    isArriving = true;
+    return passTo(forwardedFor);
+  }
+
+  private boolean passTo(List<String> forwardedFor) {
     InetAddress address = clientOf(forwardedFor);
     if (address.equals(caller.address)) {
       return true;
@@ -143,7 +160,10 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
 
   @Override
   public boolean isIdle() {
-    return requests.size() == 0
+    // In the order that a call goes through them, so that none is missed on its way.
+    return (!isArriving || System.nanoTime() - activeAtNanos > ARRIVAL_NANOS)
+        && requests.size() == 0
+        && unwrittenAnswers.get() == 0
         && outflow.queuedBytes() == 0
         && !caller.overWebSocket.hasSubscriptions();
   }
@@ -227,6 +247,14 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
             false);
       }
     }
+    isArriving = false;
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof WebSocketServerProtocolHandler.HandshakeComplete) {
+      isArriving = false;
+    }
   }
 
   @Override
@@ -265,7 +293,13 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   }
 
   private void dispatch(Session session, byte[] message, Consumer<Outgoing> send) {
-    requests.add(new RequestQueue.Request(session, message, send, System.nanoTime()));
+    requests.add(new RequestQueue.Request(session, message, send, System.nanoTime(), false));
+  }
+
+  /** A notice cannot wait for room among the shared, so without that it counts as this client's. */
+  private void sendNotice(Outgoing notice) {
+    boolean lacksRoom = notice.shared() instanceof Encoded shared && !resources.sharedAnswers().tryHold(channel, shared);
+    sendFrame(lacksRoom ? notice.copied() : notice, false);
   }
 
   private void sendFrame(Outgoing message, boolean isAnswer) {
@@ -288,6 +322,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
 
   private void post(Letter letter) {
     if (channel.isActive()) {
+      unwrittenAnswers.addAndGet(letter.isAnswer ? 1 : 0);
       letterBytes.addAndGet(letter.reply.length());
       letters.add(letter);
       wake();
@@ -324,10 +359,13 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
     if (letter.isLast) {
       written.addListener(ChannelFutureListener.CLOSE);
     }
-    if (letter.isAnswer && letter.reply.isLarge()) {
-      countLarge(letter.reply, 1);
+    if (letter.isAnswer) {
+      written.addListener(_ -> answered(letter));
+    }
+    if (letter.reply.isLarge()) {
+      countLarge(letter, 1);
       written.addListener(_ -> {
-        countLarge(letter.reply, -1);
+        countLarge(letter, -1);
         if (letter.reply.shared() instanceof Encoded shared) {
           resources.sharedAnswers().release(channel, shared);
         }
@@ -335,8 +373,17 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
     }
   }
 
-  private void countLarge(Outgoing reply, long sign) {
-    largeBytes += sign * reply.length();
+  /** A proxy's connection is its own again, so that no client's limit closes it under another. */
+  private void answered(Letter answer) {
+    if (answer.wrapped instanceof FullHttpResponse && !passTo(List.of())) {
+      channel.close();
+    }
+    unwrittenAnswers.decrementAndGet();
+  }
+
+  private void countLarge(Letter letter, long sign) {
+    Outgoing reply = letter.reply;
+    largeBytes += letter.isAnswer ? sign * reply.length() : 0;
     sharedBytes += sign * (reply.length() - reply.own().length);
   }
 
@@ -352,7 +399,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
     long change = held - toldToBacklog;
     if (change != 0) {
       toldToBacklog = held;
-      resources.backlog().add(channel, change);
+      resources.backlog().add(channel, caller.name, change);
     }
     boolean hasRoom = requests.inTheWay() < MAX_WAITING_REQUESTS && !httpTurns.isFull();
     channel.config().setAutoRead(hasRoom && intake.isEmpty() && !isResting);

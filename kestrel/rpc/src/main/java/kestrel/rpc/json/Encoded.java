@@ -1,5 +1,6 @@
 package kestrel.rpc.json;
 
+import kestrel.crypto.Hash;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,10 @@ public final class Encoded {
     }
     json[json.length - 1] = '"';
     return new Encoded(json);
+  }
+
+  public Hash hash() {
+    return Hash.of(json);
   }
 
   public int length() {

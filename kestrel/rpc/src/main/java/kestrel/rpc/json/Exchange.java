@@ -26,6 +26,9 @@ final class Exchange {
 
   final Set<Hash> accepted;
 
+  /** The server is trying it again, and has charged the client's rate already. */
+  boolean isRepeat;
+
   private final Session session;
   private final RpcLimits limits;
   private final byte[] message;
@@ -166,7 +169,7 @@ final class Exchange {
             ? session.answer(request, this)
             : Session.failure(
                 Session.idOf(request),
-                session.refuse(Refusal.ANSWER_SIZE, "the batch's answer is too large"));
+                session.refuse(Refusal.ANSWER_SIZE, "the batch's answer is too large: the limit is " + limits.answerBytes() + " bytes"));
     add(request, answer);
     return answered < requests.size();
   }

@@ -17,7 +17,7 @@ final class Places {
     /** Whether it has no subscription, and waits for no answer. */
     boolean isIdle();
 
-    /** When it connected, or last sent a whole request, by {@link System#nanoTime}. */
+    /** When it connected, or last made a request, by {@link System#nanoTime}. */
     long activeAtNanos();
 
     void close();

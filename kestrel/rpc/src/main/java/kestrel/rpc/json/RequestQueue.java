@@ -38,7 +38,11 @@ final class RequestQueue {
   private static final long EARLY_PAUSE_MILLIS = 250;
   private static final long EARLY_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-  record Request(Session session, byte[] message, Consumer<Outgoing> send, long cameAtNanos) {
+  record Request(Session session, byte[] message, Consumer<Outgoing> send, long cameAtNanos, boolean isRepeat) {
+    Request repeated() {
+      return new Request(session, message, send, cameAtNanos, true);
+    }
+
     long heldBytes() {
       return (long) message.length + OVERHEAD_BYTES;
     }
@@ -128,6 +132,7 @@ final class RequestQueue {
     List<JsonNode> calls = new ArrayList<>();
     while (calls.size() < Exchange.MAX_GROUP && waiting.poll() instanceof Request next) {
       Exchange exchange = next.session.begin(next.message);
+      exchange.isRepeat = next.isRepeat;
       begun.add(new Begun(next, exchange));
       if (!(exchange.callToPreview() instanceof JsonNode call)) {
         break;
@@ -237,7 +242,7 @@ final class RequestQueue {
     }
     Runnable again =
         () -> {
-          waiting.add(request);
+          waiting.add(request.repeated());
           changed.run();
         };
     channel.eventLoop().schedule(again, EARLY_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
@@ -281,13 +286,13 @@ final class RequestQueue {
         && !resources.sharedAnswers().tryHold(channel, shared)) {
       // Keeping the answer would take the very memory that is short.
       awaitingRoom.incrementAndGet();
-      waiting.addFirst(request);
+      waiting.addFirst(request.repeated());
       awaitRoom(shared.length());
       return;
     }
-    unanswered.decrementAndGet();
     unansweredBytes.addAndGet(-request.heldBytes());
     request.send.accept(reply);
+    unanswered.decrementAndGet();
     changed.run();
   }
 

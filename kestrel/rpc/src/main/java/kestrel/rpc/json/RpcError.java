@@ -24,7 +24,7 @@ public final class RpcError extends RuntimeException {
     return new RpcError(-32602, "Invalid params", why);
   }
 
-  static RpcError noRoom(String why) {
+  public static RpcError noRoom(String why) {
     return new RpcError(1016, "No room", why);
   }
 

@@ -113,6 +113,7 @@ public final class RpcServer implements AutoCloseable {
           new Connection(
               channel,
               resources,
+              places,
               (address, work) -> readTurnsOf(channel.eventLoop()).add(address, work),
               task ->
                   writeTurns
@@ -145,7 +146,7 @@ public final class RpcServer implements AutoCloseable {
         .addLast(connection.intake())
         .addLast(connection.meter())
         .addLast(connection.httpTurns(), connection.httpTurns().encoder())
-        .addLast(new Gate(service, forwardedFor -> connection.passTo(forwardedFor, places)))
+        .addLast(new Gate(service, connection::begin))
         .addLast(new Aggregator())
         .addLast(new Upgrade())
         .addLast(connection);

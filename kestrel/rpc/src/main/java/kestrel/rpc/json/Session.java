@@ -37,11 +37,12 @@ final class Session {
       JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
   private static final Logger log = LoggerFactory.getLogger(Session.class);
+  private static final byte[] END = {'}'};
   private static final int ACCEPTED_REMEMBERED = 4_096;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Service service;
-  private final @Nullable Consumer<byte[]> socket;
+  private final @Nullable Consumer<Outgoing> socket;
   private final Runnable disconnect;
   private final Shares places;
   private final String address;
@@ -61,7 +62,7 @@ final class Session {
   Session(
       Service service,
       String address,
-      @Nullable Consumer<byte[]> socket,
+      @Nullable Consumer<Outgoing> socket,
       Runnable disconnect,
       Shares places) {
     this.address = address;
@@ -88,7 +89,7 @@ final class Session {
     return !stopsById.isEmpty();
   }
 
-  void push(byte[] message) {
+  void push(Outgoing message) {
     if (socket != null) {
       socket.accept(message);
     }
@@ -188,7 +189,7 @@ final class Session {
   private @Nullable Object call(String name, JsonNode params, Exchange exchange) {
     Methods.Method method = service.methods().find(name);
     // A client that could not unsubscribe would only go on costing more.
-    if (!(method instanceof Methods.Unsubscribe) && !service.rate().allows(address)) {
+    if (!(method instanceof Methods.Unsubscribe) && !exchange.isRepeat && !service.rate().allows(address)) {
       service.count(Refusal.CALL_RATE);
       throw service.rate().refusal();
     }
@@ -291,10 +292,9 @@ final class Session {
     String idText = id.isIntegralNumber() ? id.asString() : id.toString();
     byte[] start =
         ("{\"jsonrpc\":\"2.0\",\"id\":" + idText + ",\"" + field + "\":").getBytes(UTF_8);
-    if (value instanceof Encoded shared && shared.length() > Encoded.LARGE_BYTES) {
-      return new Outgoing(start, shared);
-    }
-    Encoded result = value instanceof Encoded encoded ? encoded : Encoded.of(value);
-    return Outgoing.of(new Outgoing(start, result).toBytes());
+    // Only a call that gives an Encoded may be made again, for want of room.
+    return value instanceof Encoded shared
+        ? Outgoing.around(start, shared, END)
+        : new Outgoing(start, Encoded.of(value), END).copied();
   }
 }

@@ -18,7 +18,7 @@ public final class Subscription {
   private final String notification;
 
   /** What was sent before the client had learned the id; null once it has. */
-  private @Nullable List<byte[]> early = new ArrayList<>();
+  private @Nullable List<Outgoing> early = new ArrayList<>();
 
   private LongConsumer earlyMeter = _ -> {};
 
@@ -29,10 +29,10 @@ public final class Subscription {
   }
 
   public synchronized void send(Object result) {
-    byte[] message = messageOf(result);
+    Outgoing message = messageOf(result);
     if (early != null) {
       early.add(message);
-      earlyMeter.accept(message.length);
+      earlyMeter.accept(message.length());
     } else {
       session.push(message);
     }
@@ -40,14 +40,14 @@ public final class Subscription {
 
   /** Takes this result back, if it was the last one sent and still waits for the reply. */
   public synchronized boolean takeBack(Object result) {
-    if (early == null || early.isEmpty() || !Arrays.equals(early.getLast(), messageOf(result))) {
+    if (early == null || early.isEmpty() || !Arrays.equals(early.getLast().toBytes(), messageOf(result).toBytes())) {
       return false;
     }
     early.removeLast();
     return true;
   }
 
-  private byte[] messageOf(Object result) {
+  private Outgoing messageOf(Object result) {
     // Neither the name nor the id has anything to escape.
     byte[] start =
         ("{\"jsonrpc\":\"2.0\",\"method\":\""
@@ -56,12 +56,7 @@ public final class Subscription {
                 + id
                 + "\",\"result\":")
             .getBytes(UTF_8);
-    byte[] json = (result instanceof Encoded encoded ? encoded : Encoded.of(result)).json;
-    return ByteBuffer.allocate(start.length + json.length + END.length)
-        .put(start)
-        .put(json)
-        .put(END)
-        .array();
+    return Outgoing.around(start, result instanceof Encoded encoded ? encoded : Encoded.of(result), END);
   }
 
   /** Says that the feed has stopped by itself. */
@@ -75,7 +70,7 @@ public final class Subscription {
   }
 
   synchronized long earlyBytes() {
-    return early == null ? 0 : early.stream().mapToLong(message -> message.length).sum();
+    return early == null ? 0 : early.stream().mapToLong(Outgoing::length).sum();
   }
 
   /** The meter hears the length of each notification that waits from now on. */

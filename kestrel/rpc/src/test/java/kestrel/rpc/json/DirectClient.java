@@ -26,7 +26,7 @@ public final class DirectClient {
         new Session(
             service,
             "127.0.0.1",
-            message -> notifications.add(Session.JSON.readTree(message).get("params")),
+            message -> notifications.add(Session.JSON.readTree(message.toBytes()).get("params")),
             () -> disconnected = true,
             new Shares(service.limits().subscriptions()));
   }

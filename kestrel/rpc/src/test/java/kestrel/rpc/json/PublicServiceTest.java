@@ -1,5 +1,7 @@
 package kestrel.rpc.json;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.Scanner;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -36,6 +38,15 @@ class PublicServiceTest {
           arguments.holdReply(new CompletableFuture<>());
           held.release();
           return "";
+        });
+    AtomicLong tries = new AtomicLong();
+    methods.add(
+        "early",
+        _ -> {
+          if (tries.incrementAndGet() < 7) {
+            throw new RpcError(4001, "not yet", null).worthWaitingOut();
+          }
+          return "in time";
         });
     Service service =
         new Service(
@@ -90,9 +101,28 @@ class PublicServiceTest {
     String batch = Collections.nCopies(8, call("who")).toString();
     String answers = ask(PROXY, request("1.1.1.1", batch), request("2.2.2.2", call("who")));
     assertThat(answers.split("-32005", -1)).hasSize(1 + 3);
-    assertThat(answers).contains("you are 2.2.2.2");
+    assertThat(answers).contains("you are 2.2.2.2").containsIgnoringCase("rate limit");
     millis.set(2000);
     assertThat(ask(PROXY, request("1.1.1.1", batch)).split("-32005", -1)).hasSize(1 + 6);
+  }
+
+  @Test
+  void aCallThatWaitsIsChargedOnce() throws IOException {
+    try (Socket socket = send("127.0.0.3", RpcServerTest.UPGRADE)) {
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+      socket.getOutputStream().write(RpcServerTest.frame(call("early")));
+      Scanner heard = new Scanner(socket.getInputStream(), ISO_8859_1);
+      assertThat(heard.findWithinHorizon("-32005|in time", 0)).isEqualTo("in time");
+    }
+  }
+
+  @Test
+  void aConnectionWhoseRequestIsArrivingIsNotIdle() throws IOException {
+    String head = "POST / HTTP/1.1\r\nX-Forwarded-For: 1.1.1.1\r\nExpect: 100-continue\r\nContent-Length: 9\r\n\r\n";
+    try (Socket arriving = send(PROXY, head)) {
+      assertThat(arriving.getInputStream().read()).isEqualTo('H');
+      assertThat(ask(PROXY, request("1.1.1.1", call("who")))).startsWith("HTTP/1.1 429");
+    }
   }
 
   @Test

@@ -45,7 +45,7 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 class RpcServerTest {
-  private static final String UPGRADE =
+  static final String UPGRADE =
       """
       GET / HTTP/1.1\r
       Upgrade: websocket\r
@@ -419,7 +419,7 @@ class RpcServerTest {
   }
 
   /** Short text, under a mask of zeros. */
-  private static byte[] frame(String text) {
+  static byte[] frame(String text) {
     return new ScaleWriter().u8(0x81).u8(0x80 | text.length()).u32(0).ascii(text).toBytes();
   }
 
