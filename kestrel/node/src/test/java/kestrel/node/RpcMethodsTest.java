@@ -1,18 +1,24 @@
 package kestrel.node;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.crypto.KnownBug;
 import kestrel.execution.Scribe;
+import kestrel.execution.host.ProgramCache;
 import kestrel.node.loop.NodeThread;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.vote.Justification;
 import kestrel.rpc.json.DirectClient;
+import kestrel.trie.KeyValue;
 import kestrel.trie.State;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +76,36 @@ class RpcMethodsTest {
     full.wires().pull();
     network.runSlots(5);
     assertThat(full.rpc().errorOf("chain_getBlockHash", 7)).isEqualTo(4005);
+  }
+
+  @Test
+  void aProgramThatGivesNoNonceDoesNotMakeOneLookUnused(@TempDir Path folder) throws IOException {
+    var state = List.of(new KeyValue(ProgramCache.CODE, Scribe.programWithout("Tessera_nonce")));
+    try (TestNetwork other = new TestNetwork(folder, 1, state)) {
+      TestNode bad = other.start(0);
+      other.runUntil(() -> bad.durable().number() == 2);
+      assertThat(bad.rpc().errorOf("tessera_nonceFate", Hash.ZERO.toString(), 0)).isEqualTo(-32603);
+      assertThat(bad.rpc().errorOf("system_accountNextIndex", Hash.ZERO.toString()))
+          .isEqualTo(-32603);
+    }
+  }
+
+  @Test
+  @KnownBug(value = "substitute-changes-final-answer", failsWith = "a final block's metadata")
+  void aSubstituteChangesNoAnswerAboutTheFinalBlockOnWhichItBegins() throws IOException {
+    byte[] stored = Scribe.program(TestNetwork.VALIDITY);
+    Files.writeString(
+        network.folder.resolve("fixed.wasm"),
+        new String(stored, ISO_8859_1).replace("meta1", "meta9"),
+        ISO_8859_1);
+    String block = node.durable().hash().toString();
+    String setting =
+        "[{ from = 2, replaces = '%s', code = 'fixed.wasm' }]".formatted(Hash.of(stored));
+    TestNode mended = network.start(Map.of("substitutes", setting));
+    network.runUntil(() -> mended.durable().number() == 5);
+    assertThat(mended.rpc().call("state_getMetadata", block).asString())
+        .as("a final block's metadata")
+        .isEqualTo(rpc.call("state_getMetadata", block).asString());
   }
 
   @Test

@@ -111,6 +111,7 @@ final class Acceptance {
                   transaction, claim, saved.lastBlock(), saved.priority(), saved.owners()),
               name == null ? 0 : name.tip(),
               room.forRestored(transaction));
+      kept.isOfThisProgram = false;
       pool.records.doubted().add(kept.record);
     }
     for (CopyName owner : saved.owners()) {
@@ -166,6 +167,7 @@ final class Acceptance {
 
   private KeptTransaction keep(SavedTransaction saved, long tip, AcceptedRoom.Place place) {
     KeptTransaction kept = pool.records.keep(saved, tip, place, pool.head());
+    kept.isOfThisProgram = true;
     Hash hash = kept.transaction.hash();
     if (pool.queues.get(hash) instanceof PooledTransaction pooled) {
       pool.records.pooled(pooled);

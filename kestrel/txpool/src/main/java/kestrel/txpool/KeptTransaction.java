@@ -2,6 +2,7 @@ package kestrel.txpool;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Transaction;
@@ -34,6 +35,12 @@ final class KeptTransaction {
   /** Once it is dead: how its watches end, unless a rival uses the nonce. */
   @Nullable TransactionStatus death;
 
+  /** Whether the head has had one program ever since that let this process take it. */
+  boolean isOfThisProgram;
+
+  /** F's number when the present program first refused it there. Another may allow it. */
+  OptionalLong setAsideAt = OptionalLong.empty();
+
   private final List<Consumer<TransactionStatus>> watchers = new ArrayList<>(1);
   private @Nullable TransactionStatus told;
 
@@ -57,6 +64,10 @@ final class KeptTransaction {
     return Long.compareUnsigned(number, lastBlock) >= 0;
   }
 
+  boolean mayLead() {
+    return death == null && setAsideAt.isEmpty();
+  }
+
   boolean isOwn() {
     return owners.contains(CopyName.SELF);
   }
@@ -67,7 +78,9 @@ final class KeptTransaction {
 
   /** The watcher hears at once what the others were last told, if that still stands. */
   void watch(Consumer<TransactionStatus> watcher) {
-    watchers.add(watcher);
+    if (told == null || !told.isLast()) {
+      watchers.add(watcher);
+    }
     if (told != null && !(told instanceof TransactionStatus.Retracted)) {
       watcher.accept(told);
     }
@@ -95,6 +108,15 @@ final class KeptTransaction {
       tell(new TransactionStatus.Retracted(block));
     }
     tell(new TransactionStatus.Dropped());
+  }
+
+  /** The program has changed. */
+  void reconsider() {
+    isOfThisProgram = false;
+    if (setAsideAt.isPresent()) {
+      setAsideAt = OptionalLong.empty();
+      told = told instanceof TransactionStatus.Dropped ? null : told;
+    }
   }
 
   SavedTransaction saved() {

@@ -24,7 +24,7 @@ final class NonceRecord {
     this.claim = claim;
   }
 
-  /** The one to offer. Null once all are dead, which closes the record. */
+  /** The one to offer. Null if all are dead or set aside. */
   @Nullable KeptTransaction leader() {
     return leaderAfter(leaderAfter(null, true), false);
   }
@@ -33,7 +33,7 @@ final class NonceRecord {
   private @Nullable KeptTransaction leaderAfter(@Nullable KeptTransaction first, boolean areOwn) {
     KeptTransaction leader = first;
     for (KeptTransaction rival : rivals) {
-      if (rival.death == null
+      if (rival.mayLead()
           && rival.isOwn() == areOwn
           && (leader == null || Tips.refusal(rival.tip, leader.tip) == null)) {
         leader = rival;

@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.execution.Validity;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.CopyName;
 import kestrel.txpool.SavedTransaction.Claim;
@@ -167,7 +168,13 @@ final class Records {
     }
   }
 
-  void doubtFrom(long number) {
+  void programChanged() {
+    all().forEach(KeptTransaction::reconsider);
+    doubtFrom(0);
+    List.copyOf(doubted()).forEach(this::review);
+  }
+
+  private void doubtFrom(long number) {
     doubtFrom = Math.min(doubtFrom, number);
   }
 
@@ -223,13 +230,27 @@ final class Records {
   /** Call when its leader, or the place of its leader, may have changed. */
   void review(NonceRecord record) {
     if (!(record.leader() instanceof KeptTransaction leader)) {
-      close(record, kept -> requireNonNull(kept.death));
+      retire(record);
     } else if (record.included != null || queues.get(leader.transaction.hash()) != null) {
       stopWaiting(record);
     } else {
       waiting
           .computeIfAbsent(record.claim.sender(), _ -> new TreeMap<>(Long::compareUnsigned))
           .put(record.claim.nonce(), record);
+    }
+  }
+
+  /** It has no leader. */
+  private void retire(NonceRecord record) {
+    if (record.rivals.stream().allMatch(kept -> kept.death != null)) {
+      close(record, kept -> requireNonNull(kept.death));
+    } else if (record.included == null) {
+      stopWaiting(record);
+      // Each F must still say whether its nonce is used, or its time is up.
+      doubted.add(record);
+      record.rivals.stream()
+          .filter(kept -> kept.death == null && kept.lastBlock == Validity.Valid.NO_EXPIRY)
+          .forEach(KeptTransaction::dismissWatchers);
     }
   }
 

@@ -105,7 +105,7 @@ public final class Resubmitter {
   }
 
   private void judge(NonceRecord record, Header finalized) {
-    if (leaderToJudge(record) == null) {
+    if (!pool.locked(() -> needsJudging(record))) {
       return;
     }
     OptionalLong next = pool.validator.nonce(finalized, record.claim.sender());
@@ -113,12 +113,21 @@ public final class Resubmitter {
       closeUsed(record, finalized);
       return;
     }
-    while (leaderToJudge(record) instanceof KeptTransaction leader
-        && deathOf(leader, finalized) instanceof TransactionStatus death) {
+    // "Invalid" also says that the nonce is unused (R2.1).
+    TransactionStatus never =
+        next.isPresent() ? new TransactionStatus.Invalid() : new TransactionStatus.Dropped();
+    while (true) {
+      KeptTransaction leader = pool.locked(() -> leaderAfterExpiry(record, finalized, never));
+      if (leader == null || !(refusalOf(leader, finalized) instanceof String reason)) {
+        return;
+      }
       synchronized (pool) {
-        if (records.isOpen(record) && record.included == null) {
-          // "Invalid" would also say that the nonce is unused (R2.1).
-          leader.death = next.isPresent() ? death : new TransactionStatus.Dropped();
+        if (needsJudging(record)) {
+          if (leader.isOfThisProgram && WRONG_ERA.contains(reason)) {
+            leader.death = never;
+          } else {
+            leader.setAsideAt = OptionalLong.of(finalized.number());
+          }
           pool.remove(leader.transaction);
           records.review(record);
         }
@@ -126,32 +135,43 @@ public final class Resubmitter {
     }
   }
 
-  private @Nullable KeptTransaction leaderToJudge(NonceRecord record) {
-    synchronized (pool) {
-      if (records.isOpen(record) && record.included == null) {
-        return record.leader();
-      }
-      records.doubted().remove(record);
-      record.judgedAt = NonceRecord.NEVER;
-      return null;
+  private boolean needsJudging(NonceRecord record) {
+    if (records.isOpen(record) && record.included == null) {
+      return true;
     }
+    records.doubted().remove(record);
+    record.judgedAt = NonceRecord.NEVER;
+    return false;
   }
 
-  /** Null while some fork may still run it. Its nonce is unused at F. */
-  private @Nullable TransactionStatus deathOf(KeptTransaction kept, Header finalized) {
-    if (pool.locked(() -> kept.hasExpiredAt(finalized.number()))) {
-      return new TransactionStatus.Invalid();
+  private @Nullable KeptTransaction leaderAfterExpiry(
+      NonceRecord record, Header finalized, TransactionStatus never) {
+    if (!needsJudging(record)) {
+      return null;
     }
-    if (!pool.canRunAtHead(kept)
-        && finalized.number() >= kept.takenAt
-        && pool.validator.validate(finalized, kept.transaction)
-            instanceof Validity.Refused(String reason)
-        && !TransactionPool.isLackOfFunds(reason)) {
-      return WRONG_ERA.contains(reason)
-          ? new TransactionStatus.Invalid()
-          : new TransactionStatus.Dropped();
+    long number = finalized.number();
+    for (KeptTransaction kept : record.rivals) {
+      if (kept.death == null && kept.hasExpiredAt(number)) {
+        kept.death = never;
+        pool.remove(kept.transaction);
+      } else if (kept.death == null
+          && number - kept.setAsideAt.orElse(number) >= AcceptedRoom.LIFETIME_BLOCKS) {
+        kept.death = new TransactionStatus.Dropped();
+      }
     }
-    return null;
+    records.review(record);
+    return record.leader();
+  }
+
+  /** Null while some fork may still run it under this program. Its nonce is unused at F. */
+  private @Nullable String refusalOf(KeptTransaction kept, Header finalized) {
+    return !pool.canRunAtHead(kept)
+            && finalized.number() >= kept.takenAt
+            && pool.validator.validate(finalized, kept.transaction)
+                instanceof Validity.Refused(String reason)
+            && !TransactionPool.isLackOfFunds(reason)
+        ? reason
+        : null;
   }
 
   /** Most of a journal is final by the next start, and nobody waits to hear by what. */

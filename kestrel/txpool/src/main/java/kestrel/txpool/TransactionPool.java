@@ -303,11 +303,11 @@ public final class TransactionPool {
   private Stop walk(Key account, long from) {
     for (long nonce = from; ; nonce++) {
       NonceRecord record = records.of(new Claim(account, nonce));
-      if (record == null && !queues.has(account, nonce)) {
+      KeptTransaction leader = record == null ? null : record.leader();
+      if (leader == null && !queues.has(account, nonce)) {
         return new Stop(nonce, null);
       }
-      if (record != null
-          && record.leader() instanceof KeptTransaction leader
+      if (leader != null
           && (leader.hasExpiredAt(head.number()) || records.doubted().contains(record))) {
         return new Stop(nonce, leader);
       }
@@ -369,6 +369,9 @@ public final class TransactionPool {
     }
     // What no child of the head can hold must not hold its nonce (R1.1).
     queues.expiredAt(head.number()).forEach(entry -> remove(entry.transaction));
+    if (validator.beginsProgram(head)) {
+      suspectAll();
+    }
   }
 
   void remove(Transaction transaction) {
@@ -405,7 +408,7 @@ public final class TransactionPool {
   /** Has every transaction checked again, as after an upgrade. */
   public synchronized void suspectAll() {
     suspectBefore = ++now;
-    records.doubtFrom(0);
+    records.programChanged();
   }
 
   /** Asks again about the transactions most likely to have changed. Call it after each new head. */

@@ -19,5 +19,10 @@ public interface TransactionValidator {
 
   List<@Nullable TransactionName> names(Header at, List<Transaction> transactions);
 
+  /** Whether this block is known to have another program than its parent (X2, X2.2). */
+  default boolean beginsProgram(Header block) {
+    return block.upgrades();
+  }
+
   OptionalLong nonce(Header at, Key account);
 }

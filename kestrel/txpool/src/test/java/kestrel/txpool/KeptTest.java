@@ -100,7 +100,7 @@ class KeptTest extends PoolFixture {
     chain.broke.clear();
     chain.orphaned.addAll(List.of(first, second));
     finalizeEmptyBlocks(1);
-    assertThat(pool.toSave()).isEmpty();
+    assertNoncesAreFreeAndInTheEndNothingIsKept();
   }
 
   @Test
@@ -110,7 +110,22 @@ class KeptTest extends PoolFixture {
     pool.retract(birth, chain.genesis);
     chain.orphaned.addAll(List.of(first, second));
     finalizeEmptyBlocks(1);
-    assertThat(pool.toSave()).isEmpty();
+    assertNoncesAreFreeAndInTheEndNothingIsKept();
+  }
+
+  @Test
+  void whatABadProgramRefusesIsNotCalledInvalidAndRunsUnderTheNext() {
+    chain.lastBlock = 99;
+    List<TransactionStatus> fates = watch(second);
+    chain.orphaned.add(second);
+    pool.suspectAll();
+    finalizeEmptyBlocks(3);
+    assertThat(fates).noneMatch(TransactionStatus::isLast);
+
+    chain.orphaned.clear();
+    pool.suspectAll();
+    extend(first);
+    assertThat(candidates()).containsExactly(second);
   }
 
   @Test
@@ -300,6 +315,7 @@ class KeptTest extends PoolFixture {
     chain.broke.add(1);
     chain.orphaned.add(dead);
     finalizeEmptyBlocks(80);
+    finalizeEmptyBlocks(AcceptedRoom.LIFETIME_BLOCKS);
     assertThat(pool.toSave()).extracting(SavedTransaction::transaction).containsExactly(first);
   }
 
@@ -461,6 +477,15 @@ class KeptTest extends PoolFixture {
       assertThat(pool.accept(first, "client", null)).isEqualTo(new SubmitResult.Known());
     }
     assertThat(pool.takeUnsaved()).isEmpty();
+  }
+
+  /** Who restores one cannot tell which program took it, and so only sets it aside. */
+  private void assertNoncesAreFreeAndInTheEndNothingIsKept() {
+    assertThat(nextNonce()).isZero();
+    offer(sentBy(1, 0, 0, 4));
+    assertThat(nextNonce()).isOne();
+    finalizeEmptyBlocks(AcceptedRoom.LIFETIME_BLOCKS);
+    assertThat(pool.toSave()).isEmpty();
   }
 
   private void fillThePool() {

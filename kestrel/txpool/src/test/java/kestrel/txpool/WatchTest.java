@@ -254,6 +254,7 @@ class WatchTest extends PoolFixture {
         .containsExactly(new TransactionStatus.Ready(), new TransactionStatus.Dropped());
     assertThat(ready).containsExactly(new TransactionStatus.Ready());
     assertThat(future).containsExactly(new TransactionStatus.Future());
+    finalizeEmptyBlocks(AcceptedRoom.LIFETIME_BLOCKS);
     assertThat(pool.toSave()).hasSize(2);
   }
 

@@ -75,6 +75,12 @@ class KeeperListTest {
   }
 
   @Test
+  void anExportCanTellThatItsFolderIsOld() {
+    assertThat(KeeperList.showsOld(mirror, GENESIS, first, List.of(7L))).isTrue();
+    assertThat(KeeperList.showsOld(mirror, GENESIS, first, stamps)).isFalse();
+  }
+
+  @Test
   void anEmptyFolderDoesNotTakeADamagedListForNone() throws IOException {
     mirror.write(KeeperList.fileName(GENESIS, first), new byte[100]);
     assertThat(open(first, NAME, List.of()).toAwait()).containsExactly(ListedKeeper.UNKNOWN);

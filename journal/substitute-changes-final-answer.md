@@ -1,0 +1,17 @@
+# `substitute-changes-final-answer`: a final block's metadata changes
+
+**Found by** a tester of the operator's tools, at `5d4a5efb`. **It is open.**
+
+**How it showed.** On a halted chain, operators named a substitute from the last block, n, which was final. `state_getRuntimeVersion` and `state_getMetadata` at n then gave the substitute's.
+
+**Cause.** A block's program is the one that runs its children (X2.2), and those methods describe it.
+
+**Why it is not mended.** Two demands meet at n, and no answer meets both.
+
+1. Before the operators chose, every node gave the stored program's metadata at n. To keep P24, it must go on doing so.
+2. Stock clients decode block n + 1, and its events, by the metadata at n. The substitute wrote those, so only its metadata reads them rightly.
+
+Meeting the first would have indexers misread a block with no sign of it, whenever the two programs' layouts differ. An empty block n + 1 would not help, since its inherent and events are still the substitute's. So the second is kept.
+State, bodies and proofs at n do not change. Where the chain still makes blocks, a `from` ahead of the head meets both.
+
+**Test.** `RpcMethodsTest.aSubstituteChangesNoAnswerAboutTheFinalBlockOnWhichItBegins` is expected to fail.
