@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { chmodSync, mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { chmodSync, mkdirSync, mkdtempSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
@@ -22,6 +22,22 @@ test("a setting that would defeat a protection is refused by name", () => {
   assert.ok(read('validator = { mirror = "data-mirror", keys = "keys" }\npool.mib = 1'));
 });
 
+test("a link does not hide a mirror inside the data folder, even before either is made", () => {
+  function reading(mirror: string, links: Record<string, string>, made = ".") {
+    const home = mkdtempSync(join(folder, "links-"));
+    mkdirSync(join(home, made), { recursive: true });
+    for (const [name, target] of Object.entries(links)) symlinkSync(target, join(home, name));
+    const file = join(home, "node.toml");
+    writeFileSync(file, `genesis = "genesis.bin"\ndata = "data"\nvalidator.mirror = "${mirror}"`);
+    return () => readConfig(file);
+  }
+  assert.throws(reading("volume/mirror", { data: "volume" }, "volume"), /must be outside/);
+  assert.throws(reading("volume/mirror", { data: "volume" }), /must be outside/);
+  assert.throws(reading("state/ordo/mirror", { state: "data/state" }), /must be outside/);
+  assert.throws(reading("data/out", { "data/out": "../mirror" }, "data"), /must be outside/);
+  assert.doesNotThrow(reading("mirror", { data: "volume/data", mirror: "volume/mirror" }));
+});
+
 test("a full node may name a mirror, and its keepers must be addresses", () => {
   mkdirSync(join(folder, "full"));
   const file = join(folder, "full/node.toml");
@@ -39,6 +55,18 @@ test("a signer needs its identity, and takes the place of seeds", () => {
   assert.deepEqual([read(both).pairs, read(both).signer?.port], [[], 1]);
   assert.throws(() => read(signer), /signer_identity must be/);
   assert.throws(() => read(both + 'validator.seed_file = "seeds.txt"'), /has no seed_file/);
+});
+
+test("XDG_STATE_HOME moves the default mirror, unless only the home folder has one", (context) => {
+  const before = { ...process.env };
+  context.after(() => Object.assign(process.env, { XDG_STATE_HOME: "" }, before));
+  Object.assign(process.env, { HOME: join(folder, "home"), XDG_STATE_HOME: join(folder, "xdg") });
+  const [moved, atHome] = ["xdg", "home/.local/state"].map((it) => join(folder, it, "ordo/mirror"));
+  const chosen = [folder, atHome, moved].map((made) => {
+    mkdirSync(made, { recursive: true });
+    return read("").mirror;
+  });
+  assert.deepEqual(chosen, [moved, atHome, moved]);
 });
 
 test("a line that is not TOML is not quoted", () => {

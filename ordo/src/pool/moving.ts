@@ -5,7 +5,7 @@ import { open } from "node:fs/promises";
 import { Key, Transaction, type Hash } from "../codec/block.js";
 import { fromHex, toHex, tryDecode, vec } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
-import { ensurePlainFile, replaceFile } from "../disk.js";
+import { ensurePlainFile, exportFile } from "../disk.js";
 import { HEIR_OF, heirOf, NEVER, restored, save, SAVED, Saved, type Disk } from "./kept.js";
 import { ABOVE_ALL } from "./priority.js";
 
@@ -56,8 +56,8 @@ export async function exportAccepted(disk: Disk, path: string, identity?: Key): 
     .map((key) => ({ key, order: disk.read(Saved, key)!.order }))
     .sort((a, b) => a.order - b.order)
     .map(({ key }) => key);
-  await replaceFile(path, linesOf(disk, keys));
-  await replaceFile(namesBeside(path), namesOf(disk, keys, identity));
+  await exportFile(path, linesOf(disk, keys));
+  await exportFile(namesBeside(path), namesOf(disk, keys, identity));
   return keys.length;
 }
 

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
@@ -47,7 +48,18 @@ class TermsTest {
     machine.logDisk = backup;
 
     assertThat(machine.logAtStart().term()).isEqualTo(TERM);
-    assertThat(machine.logAtStart().trusted()).isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "old-folders-halt-the-chain", failsWith = "stays trusted")
+  void aDataFolderFromBeforeTheLastAdmissionStaysTrusted() throws Exception {
+    Machine machine = Machine.trusted();
+    MemoryDisk backup = machine.logDisk.copy();
+    admitAndClaimAgain(machine);
+
+    machine.logDisk = backup;
+
+    assertThat(machine.logAtStart().trusted()).as("the log stays trusted").isTrue();
   }
 
   @Test

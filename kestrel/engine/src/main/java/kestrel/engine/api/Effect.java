@@ -1,6 +1,6 @@
 package kestrel.engine.api;
 
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -11,8 +11,10 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.pair.ClaimMessage;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.HighSlot;
@@ -82,17 +84,27 @@ public sealed interface Effect {
       Checkpoint checkpoint, List<Header> chain, Justification justification, long signedBySetId)
       implements Effect {}
 
-  /** D3. The justification's target is the rejected block or descends from it. Needs no answer. */
-  record Diverged(Header rejected, Justification justification, long signedBySetId)
+  /**
+   * D3. The justification's target is the rejected block or descends from it. Needs no answer.
+   *
+   * @param chain the headers from F's child up to that target, which peers will need (D3.2)
+   */
+  record Diverged(
+      Header rejected, List<Header> chain, Justification justification, long signedBySetId)
       implements Effect {}
 
-  /** D3, for a block whose header does not pass (B3) on this parent. Needs no answer. */
+  /** The same, for a header that does not pass (B3) on this parent. The chain leaves it out. */
   record DivergedOnHeader(
-      Header failed, Header parent, Justification justification, long signedBySetId)
+      Header failed,
+      Header parent,
+      List<Header> chain,
+      Justification justification,
+      long signedBySetId)
       implements Effect {}
 
-  /** D3, for a block whose body is malformed (D3.1). Needs no answer. */
-  record DivergedOnBody(Block malformed, Justification justification, long signedBySetId)
+  /** The same, for a block whose body is malformed (D3.1). */
+  record DivergedOnBody(
+      Block malformed, List<Header> chain, Justification justification, long signedBySetId)
       implements Effect {}
 
   /** D2, once for each rejected block: more than f members vote for it. Needs no answer. */
@@ -213,20 +225,25 @@ public sealed interface Effect {
   /** G7. Answer with the first so many transactions that the pool would offer, except these. */
   record ListPool(int count, Set<Hash> except) implements ForPair {}
 
-  /** Finds the oldest stored finalized blocks of this range that could count a claim (G13.1). */
-  record FindBacklog(long above, long upTo, int maxCandidates, ChainParams params)
-      implements ForPair {
+  /**
+   * G13.1. Goes down the finalized blocks of this range, and gives as many of their candidates as
+   * fit in one Read.
+   */
+  record FindBacklog(long id, long above, long upTo, ChainParams params) implements ForPair {
     public Event.BacklogFound answerFrom(LongFunction<@Nullable Header> finalizedAt) {
-      List<Header> blocks = new ArrayList<>();
-      int candidates = 0;
-      for (long number = above + 1; number <= upTo && candidates < maxCandidates; number++) {
-        Header block = finalizedAt.apply(number);
-        if (block != null && !Claim.candidatesIn(block, params).isEmpty()) {
-          blocks.add(block);
-          candidates += Claim.candidatesIn(block, params).size();
+      Set<Challenge> found = new LinkedHashSet<>();
+      long number = upTo;
+      for (; number > above; number--) {
+        if (!(finalizedAt.apply(number) instanceof Header block)) {
+          return new Event.BacklogFound(id, List.copyOf(found), number, true);
         }
+        List<Challenge> more = Claim.candidatesIn(block, params);
+        if (found.size() + more.size() > ClaimMessage.Read.MAX_VALUES) {
+          break;
+        }
+        found.addAll(more);
       }
-      return new Event.BacklogFound(blocks);
+      return new Event.BacklogFound(id, List.copyOf(found), number, false);
     }
   }
 

@@ -13,6 +13,7 @@ import kestrel.engine.peers.PeerContext;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.wire.Blocks;
+import kestrel.protocol.wire.Justifications;
 import kestrel.protocol.wire.PeerId;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class JustificationSync {
   private final SyncView chain;
   private final Fetcher fetcher;
   private final JustificationQueue queue;
+  private final StallPoll poll;
 
   /** For each peer that claims to be ahead, when it may first be asked. */
   private final Map<Peer, Long> askMillis = new HashMap<>();
@@ -39,6 +41,7 @@ public final class JustificationSync {
     this.chain = context.chain;
     this.fetcher = fetcher;
     this.queue = new JustificationQueue(chain, context.inputs);
+    this.poll = new StallPoll(context, fetcher);
   }
 
   /** Takes the justifications that came with a run of blocks, lowest first. */
@@ -90,6 +93,7 @@ public final class JustificationSync {
   void forget(Peer peer) {
     askMillis.remove(peer);
     queue.forget(peer.id);
+    poll.forget(peer);
   }
 
   void advance() {
@@ -101,6 +105,10 @@ public final class JustificationSync {
         marked.number() > context.finalizedNumber() && marked.announcement() != null;
     if (!hasSetEnded) {
       askIfBehind();
+    }
+    long setId = currentSetId();
+    for (Peer peer : poll.takeDue()) {
+      fetcher.pollForJustifications(peer, setId, answer -> take(peer, setId, answer));
     }
   }
 
@@ -152,10 +160,14 @@ public final class JustificationSync {
           if (answer.items().isEmpty()) {
             turns.failed(peer);
           }
-          for (int i = 0; i < answer.items().size(); i++) {
-            queue.offer(peer.id, setId + i, answer.items().get(i).justification());
-          }
+          take(peer, setId, answer);
         });
+  }
+
+  private void take(Peer peer, long firstSetId, Justifications answer) {
+    for (int i = 0; i < answer.items().size(); i++) {
+      queue.offer(peer.id, firstSetId + i, answer.items().get(i).justification());
+    }
   }
 
   private long currentSetId() {
