@@ -122,6 +122,9 @@ public final class Resubmitter {
         return;
       }
       synchronized (pool) {
+        if (finalized.number() < pool.programSince) {
+          return;
+        }
         if (needsJudging(record)) {
           if (leader.isOfThisProgram && WRONG_ERA.contains(reason)) {
             leader.death = never;

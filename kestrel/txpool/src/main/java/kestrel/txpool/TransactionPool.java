@@ -80,6 +80,10 @@ public final class TransactionPool {
   final Records records;
   final IncludedTransactions recent;
   volatile Header finalized;
+
+  /** Blocks below this number may have another program than the head. */
+  volatile long programSince;
+
   boolean areWatchersDismissed;
 
   private final PoolLimits limits;
@@ -408,6 +412,7 @@ public final class TransactionPool {
   /** Has every transaction checked again, as after an upgrade. */
   public synchronized void suspectAll() {
     suspectBefore = ++now;
+    programSince = head.number();
     records.programChanged();
   }
 
