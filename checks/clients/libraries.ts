@@ -137,12 +137,13 @@ async function dedot(t: TestContext, node: Node): Promise<Library> {
       const { partialFee } = await transfer.paymentInfo(sender.pair.address, options);
       // A refusal rejects only the first of these.
       const sent = transfer.signAndSend(sender.pair, options);
-      const [, { status, events }] = await Promise.all([sent, sent.untilFinalized()])
-        .catch((error) => {
+      const [, { status, events }] = await Promise.all([sent, sent.untilFinalized()]).catch(
+        (error) => {
           throw new Error(`the transaction ended as ${error.result?.status.type}`, {
             cause: error,
           });
-        });
+        },
+      );
       assert.ok(status.type === "Finalized");
       return {
         quoted: partialFee,

@@ -1,6 +1,7 @@
 package kestrel.rpc;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -64,7 +65,8 @@ final class EncodedResults {
     if (changes.characters() < Encoded.LARGE_BYTES) {
       return Encoded.of(changes);
     }
-    String name = changes.block() + changes.changes().stream().map(pair -> pair.subList(0, 1)).toList();
+    String name =
+        changes.block() + changes.changes().stream().map(pair -> pair.subList(0, 1)).toList();
     return once(new Subject(Hash.of(name.getBytes(US_ASCII)), null), () -> Encoded.of(changes));
   }
 

@@ -1,19 +1,18 @@
 package kestrel.rpc;
 
-import java.util.Objects;
-import kestrel.rpc.json.Encoded;
-import kestrel.crypto.Hash;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import kestrel.chain.ChainHead;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.protocol.Shares;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Justification;
 import kestrel.rpc.json.Arguments;
+import kestrel.rpc.json.Encoded;
 import kestrel.rpc.json.Methods;
-import kestrel.rpc.json.RpcError;
 import kestrel.rpc.json.Subscription;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -95,7 +94,11 @@ final class Subscriptions {
     List<byte[]> keys = arguments.listOfBytes(0, StateMethods.MAX_KEYS);
     WatchedValues watched = new WatchedValues(keys, watchedBytes, arguments.address());
     Consumer<ChainHead> feed =
-        _ -> watched.changesIn(view.at(null, head -> state.values(head, keys))).map(state.results()::changes).ifPresent(to::send);
+        _ ->
+            watched
+                .changesIn(view.at(null, head -> state.values(head, keys)))
+                .map(state.results()::changes)
+                .ifPresent(to::send);
     Runnable stop = join(arguments.address(), Topic.STATE, new Subscriber(to, feed));
     return () -> {
       stop.run();

@@ -1,16 +1,18 @@
 package kestrel.rpc;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import kestrel.crypto.Hash;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import kestrel.crypto.Hash;
 import kestrel.protocol.Shares;
 import kestrel.rpc.json.RpcError;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of one {@code state_subscribeStorage}, and a hash of each value last told. The keys are read again at each head, so they are paid for from their address's share of one budget.
+ * The keys of one {@code state_subscribeStorage}, and a hash of each value last told. The keys are
+ * read again at each head, so they are paid for from their address's share of one budget.
  */
 final class WatchedValues {
   /** What reading any key costs, counted as if it were this much longer. */
@@ -36,7 +38,10 @@ final class WatchedValues {
     if (isReleased) {
       return Optional.empty();
     }
-    List<Hash> hashes = values.changes().stream().map(pair -> Hash.of(String.valueOf(pair.getLast()).getBytes(US_ASCII))).toList();
+    List<Hash> hashes =
+        values.changes().stream()
+            .map(pair -> Hash.of(String.valueOf(pair.getLast()).getBytes(US_ASCII)))
+            .toList();
     List<List<@Nullable String>> changed = new ArrayList<>();
     for (int i = 0; i < keys.size(); i++) {
       if (told == null || !hashes.get(i).equals(told.get(i))) {

@@ -1,10 +1,10 @@
 package kestrel.rpc;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import kestrel.protocol.Shares;
 import org.junit.jupiter.api.Test;

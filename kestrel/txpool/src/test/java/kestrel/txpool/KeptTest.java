@@ -129,6 +129,17 @@ class KeptTest extends PoolFixture {
   }
 
   @Test
+  void nothingIsSetAsideUntilTheHeadsProgramIsThatOfF() {
+    List<TransactionStatus> fates = watch(first);
+    Block before = extend();
+    extend();
+    pool.suspectAll();
+    chain.malformed.add(first);
+    finalize(before);
+    assertThat(fates).noneMatch(TransactionStatus::isLast);
+  }
+
+  @Test
   void whatWasSignedAboveFIsNotJudgedThere() {
     Block before = extend();
     Block birth = extend();

@@ -1,10 +1,11 @@
 package kestrel.rpc.json;
 
-import static java.util.stream.Collectors.summingLong;
 import static java.util.stream.Collectors.groupingBy;
-import java.util.Comparator;
+import static java.util.stream.Collectors.summingLong;
+
 import io.netty.channel.Channel;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -43,15 +44,20 @@ final class Backlog {
   }
 
   private synchronized @Nullable Channel count(Channel client, String address, long bytes) {
-    if (held.computeIfPresent(client, (_, before) -> new Held(address, before.bytes + bytes)) != null) {
+    if (held.computeIfPresent(client, (_, before) -> new Held(address, before.bytes + bytes))
+        != null) {
       totalBytes += bytes;
     }
     if (totalBytes <= service.limits().backlogBytes()) {
       return null;
     }
-    Map<String, Long> byAddress = held.values().stream().collect(groupingBy(Held::address, summingLong(Held::bytes)));
-    Comparator<Held> fullness = Comparator.<Held>comparingLong(each -> byAddress.getOrDefault(each.address, 0L)).thenComparingLong(Held::bytes);
-    Channel fullest = Collections.max(held.entrySet(), Map.Entry.comparingByValue(fullness)).getKey();
+    Map<String, Long> byAddress =
+        held.values().stream().collect(groupingBy(Held::address, summingLong(Held::bytes)));
+    Comparator<Held> fullness =
+        Comparator.<Held>comparingLong(each -> byAddress.getOrDefault(each.address, 0L))
+            .thenComparingLong(Held::bytes);
+    Channel fullest =
+        Collections.max(held.entrySet(), Map.Entry.comparingByValue(fullness)).getKey();
     forget(fullest);
     return fullest;
   }

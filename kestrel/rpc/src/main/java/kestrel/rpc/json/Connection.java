@@ -1,7 +1,5 @@
 package kestrel.rpc.json;
 
-import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -25,6 +23,7 @@ import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import io.netty.util.NetUtil;
 import java.net.Inet4Address;
 import java.net.InetAddress;
@@ -38,6 +37,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -119,12 +119,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
         address,
         name,
         new Session(service, name, null, channel::close, resources.subscriptions()),
-        new Session(
-            service,
-            name,
-            this::sendNotice,
-            channel::close,
-            resources.subscriptions()));
+        new Session(service, name, this::sendNotice, channel::close, resources.subscriptions()));
   }
 
   /**
@@ -298,7 +293,9 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
 
   /** A notice cannot wait for room among the shared, so without that it counts as this client's. */
   private void sendNotice(Outgoing notice) {
-    boolean lacksRoom = notice.shared() instanceof Encoded shared && !resources.sharedAnswers().tryHold(channel, shared);
+    boolean lacksRoom =
+        notice.shared() instanceof Encoded shared
+            && !resources.sharedAnswers().tryHold(channel, shared);
     sendFrame(lacksRoom ? notice.copied() : notice, false);
   }
 

@@ -1,7 +1,7 @@
 package kestrel.rpc.json;
 
-import kestrel.crypto.Hash;
 import java.nio.charset.StandardCharsets;
+import kestrel.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -169,7 +169,11 @@ final class Exchange {
             ? session.answer(request, this)
             : Session.failure(
                 Session.idOf(request),
-                session.refuse(Refusal.ANSWER_SIZE, "the batch's answer is too large: the limit is " + limits.answerBytes() + " bytes"));
+                session.refuse(
+                    Refusal.ANSWER_SIZE,
+                    "the batch's answer is too large: the limit is "
+                        + limits.answerBytes()
+                        + " bytes"));
     add(request, answer);
     return answered < requests.size();
   }

@@ -38,7 +38,12 @@ final class RequestQueue {
   private static final long EARLY_PAUSE_MILLIS = 250;
   private static final long EARLY_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-  record Request(Session session, byte[] message, Consumer<Outgoing> send, long cameAtNanos, boolean isRepeat) {
+  record Request(
+      Session session,
+      byte[] message,
+      Consumer<Outgoing> send,
+      long cameAtNanos,
+      boolean isRepeat) {
     Request repeated() {
       return new Request(session, message, send, cameAtNanos, true);
     }

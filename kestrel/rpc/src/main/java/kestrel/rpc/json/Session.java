@@ -189,7 +189,9 @@ final class Session {
   private @Nullable Object call(String name, JsonNode params, Exchange exchange) {
     Methods.Method method = service.methods().find(name);
     // A client that could not unsubscribe would only go on costing more.
-    if (!(method instanceof Methods.Unsubscribe) && !exchange.isRepeat && !service.rate().allows(address)) {
+    if (!(method instanceof Methods.Unsubscribe)
+        && !exchange.isRepeat
+        && !service.rate().allows(address)) {
       service.count(Refusal.CALL_RATE);
       throw service.rate().refusal();
     }

@@ -2,7 +2,6 @@ package kestrel.rpc.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,7 +39,9 @@ public final class Subscription {
 
   /** Takes this result back, if it was the last one sent and still waits for the reply. */
   public synchronized boolean takeBack(Object result) {
-    if (early == null || early.isEmpty() || !Arrays.equals(early.getLast().toBytes(), messageOf(result).toBytes())) {
+    if (early == null
+        || early.isEmpty()
+        || !Arrays.equals(early.getLast().toBytes(), messageOf(result).toBytes())) {
       return false;
     }
     early.removeLast();
@@ -56,7 +57,8 @@ public final class Subscription {
                 + id
                 + "\",\"result\":")
             .getBytes(UTF_8);
-    return Outgoing.around(start, result instanceof Encoded encoded ? encoded : Encoded.of(result), END);
+    return Outgoing.around(
+        start, result instanceof Encoded encoded ? encoded : Encoded.of(result), END);
   }
 
   /** Says that the feed has stopped by itself. */

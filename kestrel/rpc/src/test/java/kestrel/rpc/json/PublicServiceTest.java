@@ -1,7 +1,6 @@
 package kestrel.rpc.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.Scanner;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -13,6 +12,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.util.Collections;
 import java.util.List;
+import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -118,7 +118,8 @@ class PublicServiceTest {
 
   @Test
   void aConnectionWhoseRequestIsArrivingIsNotIdle() throws IOException {
-    String head = "POST / HTTP/1.1\r\nX-Forwarded-For: 1.1.1.1\r\nExpect: 100-continue\r\nContent-Length: 9\r\n\r\n";
+    String head =
+        "POST / HTTP/1.1\r\nX-Forwarded-For: 1.1.1.1\r\nExpect: 100-continue\r\nContent-Length: 9\r\n\r\n";
     try (Socket arriving = send(PROXY, head)) {
       assertThat(arriving.getInputStream().read()).isEqualTo('H');
       assertThat(ask(PROXY, request("1.1.1.1", call("who")))).startsWith("HTTP/1.1 429");
