@@ -4,18 +4,20 @@ import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { hexToU8a, u8aToHex } from "@polkadot/util";
+import { LIBRARIES } from "./libraries.js";
 import { Network } from "./network.js";
 import { connect, sendUntilFinal } from "./payments.js";
 import { type Hex, program, ROOT } from "./repository.js";
 import { eventually, Shell } from "./shell.js";
 import { programWith } from "./small-program.js";
-import { account, person, soleCouncillor } from "./wallet.js";
+import { account, ecdsaPerson, person, soleCouncillor } from "./wallet.js";
 
 const NOTICE = 12;
 const TEMPLATE_VERSION = 10;
 const SUM = 10n ** 12n;
 
 const [alice, bob] = ["alice", "bob"].map(person);
+const carol = ecdsaPerson("carol");
 const skip = !existsSync("/usr/lib/rustlib/wasm32-unknown-unknown") && "the system has no Rust";
 
 function buildTemplate(): Hex {
@@ -35,7 +37,7 @@ test("the Rust template is enacted on both clients, pays, and is replaced", { sk
   const code = buildTemplate();
   const network = await Network.start(
     ["kestrel", "ordo"],
-    [account(alice.id, 10n ** 18n), soleCouncillor(alice)],
+    [...[alice, carol].map(({ id }) => account(id, 10n ** 18n)), soleCouncillor(alice)],
   );
   t.after(() => network.stop());
   await network.finalizedHashes(2);
@@ -59,6 +61,12 @@ test("the Rust template is enacted on both clients, pays, and is replaced", { sk
   assert.equal(nonce.toNumber(), 1);
   const fee = SUM - data.free.toBigInt();
   assert.ok(fee > 0n && fee < SUM / 1000n, "an overdraft costs only its fee");
+
+  // This library asks the program for the nonce, and whether the payment is valid.
+  const library = await LIBRARIES["polkadot-api"](t, network.nodes[0]);
+  const [transfer, signer]: any[] = library.draft(carol, bob, SUM);
+  await transfer.createAndSubmit(signer);
+  assert.equal(await library.balance(bob), 2n * SUM - fee);
 
   const shell = Shell.temporary();
   shell.write("alice.key", alice.seed);

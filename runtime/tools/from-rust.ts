@@ -4,6 +4,7 @@
 import { readFileSync, writeFileSync } from "node:fs";
 import binaryen from "assemblyscript/binaryen";
 import { metadata } from "./metadata.js";
+import { withStubs } from "./stubs.js";
 
 /** Rust's standard library comes compiled with these later extensions, whatever the flags say. */
 const LOWERINGS = ["signext-lowering", "llvm-memory-copy-fill-lowering"];
@@ -28,4 +29,4 @@ if (
 ) {
   module.addCustomSection("tessera_metadata", metadata(2, 14));
 }
-writeFileSync(output, module.emitBinary());
+writeFileSync(output, withStubs(module.emitBinary()));

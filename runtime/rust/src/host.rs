@@ -12,6 +12,8 @@ extern "C" {
     fn ext_hashing_blake2_256_version_1(data: u64) -> *const Hash;
     fn ext_crypto_ed25519_verify_version_1(signed: *const u8, text: u64, key: *const u8) -> i32;
     fn ext_crypto_sr25519_verify_version_2(signed: *const u8, text: u64, key: *const u8) -> i32;
+    /// The build turns this import into a stub (spec H7).
+    fn ext_tessera_ecdsa_verify_version_1(signed: *const u8, text: u64, id: *const u8) -> i32;
     fn ext_storage_get_version_1(key: u64) -> u64;
     fn ext_storage_set_version_1(key: u64, value: u64);
     fn ext_storage_clear_version_1(key: u64);
@@ -47,6 +49,10 @@ pub fn is_sr25519(signature: &[u8; 64], text: &[u8], key: &[u8; 32]) -> bool {
     unsafe {
         ext_crypto_sr25519_verify_version_2(signature.as_ptr(), span(text), key.as_ptr()) == 1
     }
+}
+
+pub fn is_ecdsa(signature: &[u8; 65], text: &[u8], id: &[u8; 32]) -> bool {
+    unsafe { ext_tessera_ecdsa_verify_version_1(signature.as_ptr(), span(text), id.as_ptr()) == 1 }
 }
 
 pub fn get(key: &[u8]) -> Option<&'static [u8]> {

@@ -4,6 +4,7 @@ mod accounts;
 mod council;
 mod host;
 mod keys;
+mod queries;
 mod scale;
 mod transaction;
 
@@ -203,7 +204,7 @@ fn nonce(input: &[u8]) -> Vec<u8> {
 }
 
 macro_rules! entries {
-    ($($name:ident: $run:ident),*) => {$(
+    ($($name:ident: $run:path),*) => {$(
         /// # Safety
         /// Only the host may call it.
         #[no_mangle]
@@ -219,5 +220,7 @@ entries! {
     Tessera_dispatch: dispatch,
     Tessera_end: end,
     Tessera_validate: validate,
-    Tessera_nonce: nonce
+    Tessera_nonce: nonce,
+    AccountNonceApi_account_nonce: queries::account_nonce,
+    TaggedTransactionQueue_validate_transaction: queries::validity
 }

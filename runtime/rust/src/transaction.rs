@@ -5,14 +5,38 @@ use crate::{accounts::AccountId, host, keys, scale::Reader, Call, Context, TRANS
 /// How many blocks' hashes are kept, and so the longest era.
 pub const MAX_PERIOD: u32 = 4096;
 
+enum Signature {
+    Ed25519([u8; 64]),
+    Sr25519([u8; 64]),
+    Ecdsa([u8; 65]),
+}
+
+impl Signature {
+    fn read(input: &mut Reader) -> Option<Self> {
+        match input.array()? {
+            [0] => input.array().map(Signature::Ed25519),
+            [1] => input.array().map(Signature::Sr25519),
+            [2] => input.array().map(Signature::Ecdsa),
+            _ => None,
+        }
+    }
+
+    fn is_of(&self, text: &[u8], sender: &AccountId) -> bool {
+        match self {
+            Signature::Ed25519(bytes) => host::is_ed25519(bytes, text, sender),
+            Signature::Sr25519(bytes) => host::is_sr25519(bytes, text, sender),
+            Signature::Ecdsa(bytes) => host::is_ecdsa(bytes, text, sender),
+        }
+    }
+}
+
 pub struct Transaction<'a> {
     pub sender: AccountId,
     pub nonce: u32,
     pub tip: u64,
     pub call: Call<'a>,
     pub length: usize,
-    scheme: u8,
-    signature: [u8; 64],
+    signature: Signature,
     /// The period and the phase.
     era: Option<(u32, u32)>,
     /// The bytes of the call, and those of the era, the nonce and the tip.
@@ -24,7 +48,7 @@ impl<'a> Transaction<'a> {
         let length = input.0.len();
         let mut body = Reader(input.bytes()?);
         body.expect(&[0x84, 0])?;
-        let (sender, [scheme], signature) = (body.array()?, body.array()?, body.array()?);
+        let (sender, signature) = (body.array()?, Signature::read(&mut body)?);
         let rest = body.0;
         let era = read_era(&mut body)?;
         let nonce = body.compact()?.try_into().ok()?;
@@ -64,11 +88,7 @@ impl<'a> Transaction<'a> {
         if text.len() > 256 {
             text = host::blake2_256(&text).to_vec();
         }
-        let is_signed = match self.scheme {
-            0 => host::is_ed25519(&self.signature, &text, &self.sender),
-            1 => host::is_sr25519(&self.signature, &text, &self.sender),
-            _ => false,
-        };
+        let is_signed = self.signature.is_of(&text, &self.sender);
         is_signed.then_some(last_block)
     }
 }
