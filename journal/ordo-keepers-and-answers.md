@@ -13,6 +13,8 @@ Testers of payments, reads and tools found these at `5d4a5efb`. Each has a file 
 | `cut-off-node-denies-final-block` | Having once caught up was enough to answer null | `losers.test.ts` |
 | `false-1010-after-upgrade` | `malformed` and `fuel` were taken to be final | `rpc.test.ts` |
 | `tiny-raise-replaces-after-restart` | The highest tip led its record | `accepted.test.ts` |
+| `invalid-payment-runs-after-substitute`, `halt-drops-accepted-payments` | Any refusal at F but for funds, even an abort, deleted the transaction from the journal | The same |
+| `sentry-error-names-validator` | The text of 4005 gave every keeper's address. A pinned one is now named by its identity | `recall.test.ts` |
 | `resting-node-stale-nonce` | The first answer came before any peer had been asked for its pool | `routes.test.ts` |
 
 Ordo did not have `nonce-fate-names-wrong-payment`, since it names a block's transactions by its parent's program.

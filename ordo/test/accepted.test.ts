@@ -9,7 +9,7 @@ import { test, type TestContext } from "node:test";
 import { hashOf } from "../src/crypto.js";
 import { heirOf } from "../src/pool/kept.js";
 import { exportAccepted, importAccepted } from "../src/pool/moving.js";
-import { NO_PLACE } from "../src/pool/rooms.js";
+import { LIFETIME_BLOCKS, NO_PLACE } from "../src/pool/rooms.js";
 import { Random } from "./random.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until, type TestNode } from "./testnet.js";
@@ -100,6 +100,38 @@ test("a watch is not told invalid if the program cannot say that its nonce is un
   await move({ number: 5, "no nonces": 1 }, [], []);
   await finalize({ number: 5, "no nonces": 1 }, []);
   assert.equal(heard.at(-1), "dropped");
+});
+
+test("what a bad program refuses is never invalid, and runs once the program is mended", async () => {
+  const records = new Map<string, unknown>();
+  const { watch, accept, move, finalize, ready, nextNonce } = newPool(100, records);
+  const heard = [watch("a 0"), watch("b 0 0 50")];
+  const bad = { "no signatures": 1 };
+  for (const _ of [1, 2, 3]) await move(bad, [], []);
+  await finalize(bad, []);
+  assert.deepEqual([heard, records.size, ready()], [[["ready", "dropped"], ["ready"]], 2, []]);
+  assert.equal(nextNonce("a"), 0);
+
+  // F still has the bad one.
+  await move({}, [], []);
+  accept("a 0");
+  await move({ "a is broke": 1 }, [], []);
+  await move({ "a is broke": 1 }, [], []);
+  assert.deepEqual([nextNonce("a"), ready()], [1, ["b 0 0 50"]]);
+});
+
+test("what is set aside is let go when it expires, or has waited a lifetime", async () => {
+  const records = new Map<string, unknown>();
+  const { watch, accept, move, finalize } = newPool(100, records);
+  const heard = watch("b 0 0 50");
+  accept("a 0");
+  const sizes = [];
+  for (const number of [1, 1, 1, 50, LIFETIME_BLOCKS, LIFETIME_BLOCKS + 1]) {
+    await move({ number, upgraded: 1 }, [], []);
+    await finalize({ number, upgraded: 1 }, []);
+    sizes.push(records.size);
+  }
+  assert.deepEqual([sizes, heard.at(-1)], [[2, 2, 2, 1, 1, 0], "invalid"]);
 });
 
 test("a restarted node offers what is behind a gap, since others may hold the rest", async () => {
@@ -360,16 +392,19 @@ test("the first next nonce after an import counts it, whatever room there is", (
   assert.equal(newPool(4, records, 4).nextNonce("a"), 9);
 });
 
-test("an import is let go if it is dead, but not if its sender cannot pay", async () => {
+test("an import is let go if it has no name, but not if this program refuses it", async () => {
   const records = imported("a 0", "b 0 0 999", "nameless");
   const { move, finalize, ready } = newPool(100, records);
   for (let number = 1; number <= 80; number++) {
     await move({ number, "a is broke": 1, "b's fork has lost": 1 }, [], []);
     await finalize({ number, "a is broke": 1, "b's fork has lost": 1 }, []);
   }
-  assert.equal(records.size, 1);
+  assert.equal(records.size, 2);
   for (const _ of [1, 2]) await move({ number: 81 }, [], []);
   assert.deepEqual(ready(), ["a 0"]);
+  const restarted = newPool(100, records);
+  await restarted.move({ number: 81 }, [], []);
+  assert.deepEqual(restarted.ready().sort(), ["a 0", "b 0 0 999"]);
 });
 
 test("one that has expired at the head, or whose fork has lost, holds its nonce until F decides", async () => {

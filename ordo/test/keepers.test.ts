@@ -1,7 +1,15 @@
 /** No address or path stands in for a node, and no list is taken to be the latest (R5.2 to R5.7). */
 
 import assert from "node:assert/strict";
-import { cpSync, existsSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import {
+  cpSync,
+  existsSync,
+  mkdirSync,
+  readFileSync,
+  renameSync,
+  rmSync,
+  writeFileSync,
+} from "node:fs";
 import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { pipeline } from "node:stream";
@@ -133,6 +141,14 @@ test("an export of a missing, unused or old folder fails, and changes nothing", 
   await entry.stop();
   assert.match(exportAll().stderr, /is older than/);
   assert.ok(readFileSync(file, "utf8").startsWith(payment(1)));
+});
+
+test("an import into a Kestrel's data folder fails", async (context) => {
+  const net = new Testnet(1);
+  context.after(() => net.close());
+  const node = net.add([]);
+  mkdirSync(join(node.folder, "data/transactions"), { recursive: true });
+  assert.match(node.command("accepted", "import", "--file", "/dev/null").stderr, /a Kestrel's/);
 });
 
 test("an identity outlives its data folder, but not the deletion of its own file", async (context) => {

@@ -75,6 +75,7 @@ function toyRecall(...names: string[]) {
   const atStart = names.map((name) => ({ ...keeper, name }));
   const node = {
     on() {},
+    config: { pinned: [] as object[] },
     accepted: { heirOf: [], table: { rooms: { capacity: 1 } } },
     keepers: { isRecalling: true, awaited: atStart, others: [], paths: [], note: async () => true },
     told: { finalized: { number: 0 } },
@@ -89,7 +90,7 @@ function toyRecall(...names: string[]) {
   const recall = new Recall(node as unknown as Node, peers as unknown as Peers, { candidates: [] });
   peers.emit("joined");
   return {
-    ...{ peer, peers },
+    ...{ node, peer, peers },
     giveLastPage: (name: string) =>
       peers.emit("keptPage", peer, { name, from: ZERO_HASH, transactions: [], next: null }),
     async obstacleAt(number: number) {
@@ -108,6 +109,12 @@ test("a recall lasts until F is as high as the keeper's was at its last page", a
   peers.connected.clear();
   assert.match(String(await obstacleAt(8)), /keeper:1 .*block 9/);
   assert.equal(await obstacleAt(9), undefined);
+});
+
+test("a client is not told the address of a keeper that is pinned", async () => {
+  const { node, obstacleAt } = toyRecall("name");
+  node.config.pinned.push({ identity: "k" });
+  assert.match(String(await obstacleAt(0)), /copies: k$/);
 });
 
 test("a page that comes twice for one name does not stand for another's", async () => {

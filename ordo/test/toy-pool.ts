@@ -46,6 +46,7 @@ export function newPool(
   const chain = {
     nonce: (at: Header, sender: string) => (nonce(at, "no nonces") ? undefined : nonce(at, sender)),
     foresee() {},
+    program: (at: Header) => ({ id: `${nonce(at, "upgraded")} ${nonce(at, "no signatures")}` }),
     identify(_: Header, bytes: Buffer) {
       const [sender, own, tip = 0] = String(bytes).split(" ");
       return own ? { sender, nonce: Number(own), tip: BigInt(tip) * 10n ** 7n } : undefined;
@@ -54,6 +55,7 @@ export function newPool(
       validated.push(String(bytes));
       const [sender, own, tip = 0, last] = String(bytes).split(" ");
       if (!own || nonce(at, "upgraded")) return { refused: "malformed" };
+      if (nonce(at, "no signatures")) return { refused: "signature" };
       const priority = BigInt(tip) + BigInt(nonce(at, "bonus"));
       const accountNonce = nonce(at, sender);
       // These two spare a transaction with no era, so that a test can send a rival.

@@ -61,13 +61,21 @@ export class Recall {
     const awaited = [...this.errands]
       .filter(([, { kind }]) => kind === "awaited")
       .map(([{ keeper, finalizedNumber }]) => {
-        const name = keeper.address || keeper.identity;
+        const name = this.nameOf(keeper);
         return finalizedNumber === undefined
           ? name
           : `${name} (until block ${finalizedNumber} is final here)`;
       });
     if (awaited.length === 0) return undefined;
     return `this node's data may be old, and it waits for its keepers' copies: ${awaited.join(", ")}`;
+  }
+
+  /** Clients are told it, and a pinned peer's address is never passed on (N5.1). */
+  private nameOf({ identity, address }: Keeper): string {
+    const pin = this.node.config.pinned.find(
+      (it) => it.identity === identity || (address && it.address === address),
+    );
+    return pin?.identity ?? (address || identity);
   }
 
   /** What clients must wait for, if anything. */

@@ -154,13 +154,21 @@ async function highestStored(config: Config): Promise<number> {
 
 /** R5.2 */
 export async function moveAccepted(config: Config, verb: "export" | "import", file: string) {
-  const journal = await (verb === "export" ? openToExport : openAccepted)(config);
+  const journal = await (verb === "export" ? openToExport : openToImport)(config);
   const count =
     verb === "export"
       ? await exportAccepted(journal, file, (await readIdentity(identityFile(config.data)))?.key)
       : await importAccepted(journal, file);
   await journal.close();
   report(`${verb}ed ${count} accepted transactions`);
+}
+
+/** No Kestrel would ever read what Ordo saved beside its `transactions`. */
+async function openToImport(config: Config): Promise<Journal> {
+  if (existsSync(join(config.data, "transactions")) && !existsSync(identityFile(config.data))) {
+    throw new Error(`${config.data} is a Kestrel's data folder. Use kestrel accepted import`);
+  }
+  return openAccepted(config);
 }
 
 /** An export says that this is all that was accepted, which a new or an old folder cannot know. */

@@ -135,6 +135,7 @@ export class Accepted extends EventEmitter<KeptEvents> {
     const place = { order: nextOrder(), origin, room, isOwn, owners: owner ? [owner] : [] };
     const kept = table.add({ transaction, facts, ...place }, name, hash);
     kept.takenAt = told.head.number;
+    kept.takenIn = this.review.reign;
     kept.waitsSince = told.finalized.number;
     kept.earnsCredit = isNew;
     kept.block = block?.hash;
@@ -159,7 +160,7 @@ export class Accepted extends EventEmitter<KeptEvents> {
       next = pool.nextMissing(sender, Math.max(next, first));
       const record = this.table.record({ sender, nonce: next });
       if (!this.review.mayRun(record)) this.review.settle(record);
-      if (record.length === 0) return next;
+      if (!this.review.leaderOf(record)) return next;
       if (!this.review.mayRun(record)) return "undecided";
       yield;
     }

@@ -38,6 +38,9 @@ export const Saved = struct({
   owners: vec(NodeName),
 });
 
+/** An unbroken time for which the head has one program. */
+export type Reign = { readonly program: string };
+
 /** Its bytes are only on disk. */
 export interface Kept extends Omit<Saved, "transaction"> {
   readonly hash: Hash;
@@ -47,6 +50,10 @@ export interface Kept extends Omit<Saved, "transaction"> {
   readonly nonce: number;
   /** The head's number when it was taken, if that was since the start. */
   takenAt?: number;
+  /** And the reign of the program that took it. */
+  takenIn?: Reign;
+  /** The reign in which F refused it, and F's number then. It is set aside while that lasts. */
+  aside?: { reign: Reign; since: number };
   /** F's number when it began to wait (R5.1). */
   waitsSince?: number;
   /** This node first had it from that address, which gains credit if it is finalized (R5.1). */

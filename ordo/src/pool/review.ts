@@ -5,7 +5,7 @@ import { hashesOf, type Hash, type Header, type Key } from "../codec/block.js";
 import type { Core } from "../node/core.js";
 import { report } from "../report.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
-import { factsOf, NEVER, type Kept } from "./kept.js";
+import { factsOf, NEVER, type Kept, type Reign } from "./kept.js";
 import type { Refusal } from "./pool.js";
 import { leastToReplace } from "./priority.js";
 import { LIFETIME_BLOCKS, NO_PLACE } from "./rooms.js";
@@ -13,8 +13,8 @@ import type { PaymentRecord, Table } from "./table.js";
 
 /** Any transfer can end these refusals (X3). */
 export const isForLackOfFunds = (reason: string) => reason === "account" || reason === "fee";
-/** No upgrade is likely to end these. */
-const LASTING_REASONS = ["era", "signature"];
+/** From the program that once took a transaction, these show that its era began on a lost fork. */
+const ERA_REASONS = ["era", "signature"];
 
 const hasExpired = ({ facts }: Kept, at: Header) => (facts?.lastBlock ?? NEVER) <= at.number;
 
@@ -36,11 +36,14 @@ export interface KeptEvents {
   owned: [Kept];
   progress: [Hash, Progress];
   closed: [Kept, Closing];
+  /** It stays kept, but will neither run under this program nor expire. */
+  stranded: [Hash];
 }
 
 export class Review {
   private isDue = false;
   private isStopped = false;
+  private last?: { head: Header; reign: Reign };
   /** Settles when none is under way. */
   pass?: Promise<void>;
 
@@ -61,11 +64,24 @@ export class Review {
     node.on("finalized", (headers) => this.finalize(headers));
   }
 
+  get reign(): Reign {
+    return this.followProgram();
+  }
+
+  private followProgram(): Reign {
+    const { chain, told } = this.node;
+    if (this.last?.head === told.head) return this.last.reign;
+    const program = chain.program(told.head).id;
+    const reign = this.last?.reign.program === program ? this.last.reign : { program };
+    this.last = { head: told.head, reign };
+    return reign;
+  }
+
   /** A record also holds peers' rivals that could replace nothing (N15.2). */
-  private leaderOf(record: PaymentRecord): Kept | undefined {
+  leaderOf(record: PaymentRecord): Kept | undefined {
     let leader: Kept | undefined;
     for (const kept of record.toSorted((a, b) => Number(b.isOwn) - Number(a.isOwn))) {
-      if (kept.death) continue;
+      if (kept.death || (kept.aside && kept.aside.reign === this.reign)) continue;
       if (!leader || this.tipOf(kept) >= leastToReplace(this.tipOf(leader))) leader = kept;
     }
     return leader;
@@ -97,21 +113,38 @@ export class Review {
     const next = chain.nonce(told.finalized, sender);
     if (next !== undefined && nonce < next) return this.close(record, () => "used");
     if (!consensus.answersClients) return;
-    for (let leader; (leader = this.leaderOf(record));) {
-      leader.death = this.deathOf(leader);
-      if (!leader.death) return;
+    for (let leader; (leader = this.leaderOf(record));) if (!this.rulesOut(leader)) return;
+    for (const kept of record) kept.death ??= this.deathOfAside(kept);
+    if (record.every(({ death }) => death)) {
+      return this.close(record, ({ death }) => (next === undefined ? "dropped" : death!));
     }
-    this.close(record, ({ death }) => (next === undefined ? "dropped" : death!));
+    for (const { hash, death, facts } of record) {
+      if (!death && (facts?.lastBlock ?? NEVER) === NEVER) this.events.emit("stranded", hash);
+    }
   }
 
-  private deathOf(kept: Kept): Kept["death"] {
+  /** Marks it as dead or set aside, if F shows that. A substitute or an upgrade can end any refusal. */
+  private rulesOut(kept: Kept): boolean {
     const { chain, told } = this.node;
-    if (hasExpired(kept, told.finalized)) return "invalid";
-    // Its era may begin above F.
-    if (kept.block || told.finalized.number < (kept.takenAt ?? 0)) return undefined;
+    const { reign } = this;
+    if (hasExpired(kept, told.finalized)) {
+      kept.death = "invalid";
+      return true;
+    }
+    // Its era, or the head's program, may begin above F.
+    if (kept.block || told.finalized.number < (kept.takenAt ?? 0)) return false;
+    if (chain.program(told.finalized).id !== reign.program) return false;
     const answer = chain.validate(told.finalized, this.table.read(kept));
-    if (!("refused" in answer) || isForLackOfFunds(answer.refused)) return undefined;
-    return LASTING_REASONS.includes(answer.refused) ? "invalid" : "dropped";
+    if (!("refused" in answer) || isForLackOfFunds(answer.refused)) return false;
+    if (kept.takenIn === reign && ERA_REASONS.includes(answer.refused)) kept.death = "invalid";
+    else kept.aside = { reign, since: told.finalized.number };
+    return true;
+  }
+
+  private deathOfAside(kept: Kept): Kept["death"] {
+    const { finalized } = this.node.told;
+    if (hasExpired(kept, finalized)) return "invalid";
+    return finalized.number >= kept.aside!.since + LIFETIME_BLOCKS ? "dropped" : undefined;
   }
 
   private close(record: PaymentRecord, closingOf: (kept: Kept) => Closing): void {
@@ -133,6 +166,7 @@ export class Review {
   }
 
   private moveHead(retracted: Header[], enacted: Header[]): void {
+    this.followProgram();
     for (const [kept, block] of this.within(retracted)) {
       kept.block = undefined;
       this.events.emit("progress", kept.hash, { retracted: block });
@@ -209,8 +243,8 @@ export class Review {
         known = { head: told.head, first: first ?? 0, next: first ?? Infinity };
       }
       const leader = this.leaderOf(record);
-      if (!leader || this.table.unnamed.has(leader)) continue;
-      if (nonce < known.first || hasExpired(leader, told.head)) {
+      if (this.table.unnamed.has(record[0])) continue;
+      if (!leader || nonce < known.first || hasExpired(leader, told.head)) {
         this.settle(record);
       } else if (isOffering) {
         if (nonce > known.next) known.next = pool.nextMissing(sender, known.next);

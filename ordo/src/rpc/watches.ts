@@ -37,6 +37,7 @@ export function watcher(node: Pick<Node, "on" | "accepted" | "consensus" | "pool
   }
 
   accepted.on("progress", tell);
+  accepted.on("stranded", (hash) => end(hash, () => "dropped"));
   accepted.on("closed", (kept, closing) => {
     if (closing !== "used") return end(kept.hash, () => closing);
     const delayMillis = Math.max(consensus.slots.U, LEAST_USURPED_MILLIS);

@@ -21,6 +21,8 @@ const programs = new Recent<Program>(4);
 const programsOfStates = new WeakMap<Trie, Program>();
 
 export class Program {
+  /** The same for the same code. */
+  readonly id: string;
   readonly module: Module;
   private readonly compiled: WebAssembly.Module;
   private machine: Machine | undefined;
@@ -42,6 +44,7 @@ export class Program {
   }
 
   private constructor(code: Buffer) {
+    this.id = digest(code);
     this.module = new Module(code);
     this.compiled = new WebAssembly.Module(new Meter(this.module).write());
   }
