@@ -61,7 +61,6 @@ impl<'a> Transaction<'a> {
             tip,
             call,
             length,
-            scheme,
             signature,
             era,
             signed,
