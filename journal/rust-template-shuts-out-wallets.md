@@ -8,6 +8,8 @@
 
 **The fix.** The template has both queries and the third scheme, and the build makes the stub. It needs no `Tessera_identify`, since its transactions have the usual layout (X7).
 
+With only that, all nine payments ran, but polkadot-api threw after each, since it found no event. A wallet might have paid again. So the template also writes each transaction's outcome.
+
 **What it cost.** A node of `25bae47e` knows no stubs, so it falls out at the first ECDSA payment, as under the shipped program.
 
-**The test.** In `checks/clients/rust.test.ts`, polkadot-api pays from an ECDSA account.
+**The test.** In `checks/clients/rust.test.ts`, polkadot-api pays from an ECDSA account, and is told that it succeeded.

@@ -56,7 +56,8 @@ test("the Rust template is enacted on both clients, pays, and is replaced", { sk
 
   await upgradeTo(code, TEMPLATE_VERSION);
   await sendUntilFinal(alice, api.tx.balances.transferKeepAlive(bob.id, SUM));
-  await sendUntilFinal(bob, api.tx.balances.transferKeepAlive(alice.id, SUM));
+  const overdraft = await sendUntilFinal(bob, api.tx.balances.transferKeepAlive(alice.id, SUM));
+  assert.ok(overdraft.dispatchError);
   const { nonce, data } = await api.query.system.account<any>(bob.id);
   assert.equal(nonce.toNumber(), 1);
   const fee = SUM - data.free.toBigInt();
@@ -65,7 +66,7 @@ test("the Rust template is enacted on both clients, pays, and is replaced", { sk
   // This library asks the program for the nonce, and whether the payment is valid.
   const library = await LIBRARIES["polkadot-api"](t, network.nodes[0]);
   const [transfer, signer]: any[] = library.draft(carol, bob, SUM);
-  await transfer.createAndSubmit(signer);
+  assert.ok((await transfer.createAndSubmit(signer)).ok);
   assert.equal(await library.balance(bob), 2n * SUM - fee);
 
   const shell = Shell.temporary();
@@ -73,6 +74,6 @@ test("the Rust template is enacted on both clients, pays, and is replaced", { sk
   shell.write("next.wasm", hexToU8a(await programWith("(i64.const 0)")));
   const approve = `kestrel council approve next.wasm --account alice.key --rpc 127.0.0.1:${network.nodes[0].port}`;
   const said = await shell.succeeds(approve);
-  assert.match(said, /does not say whether it succeeded/);
+  assert.match(said, /Done, in block/);
   await upgradeTo(program(3), 3);
 });

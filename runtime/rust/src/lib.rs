@@ -2,6 +2,7 @@
 
 mod accounts;
 mod council;
+mod events;
 mod host;
 mod keys;
 mod queries;
@@ -100,7 +101,6 @@ fn begin(input: &[u8]) -> Vec<u8> {
     if let Some(old) = number.checked_sub(MAX_PERIOD + 1) {
         host::clear(&keys::BLOCK_HASH.with(&old.to_le_bytes()));
     }
-    host::clear(&keys::EVENTS.key());
     vec![]
 }
 
@@ -177,24 +177,13 @@ fn dispatch(input: &[u8]) -> Vec<u8> {
     vec![call.run(sender, &context).is_none().into()]
 }
 
-/// Whether a byte follows the receipts (spec X2.1).
-fn has_failed_probation(mut input: Reader) -> Option<bool> {
-    input.take(8 + 32 + 8)?;
-    for _ in 0..input.compact()? {
-        let _receipt = (
-            input.bytes()?,
-            input.take(1)?,
-            input.bytes()?,
-            input.take(16)?,
-        );
-    }
-    Some(!input.0.is_empty())
-}
-
 /// It announces no new set of validators.
 fn end(input: &[u8]) -> Vec<u8> {
-    let (context, rest) = split(input);
-    council::enact_if_due(context.number, has_failed_probation(rest).unwrap());
+    let (context, mut rest) = split(input);
+    rest.take(8 + 32 + 8);
+    events::record_outcomes(&mut rest).unwrap();
+    // A byte after the receipts says that new code failed its probation (spec X2.1).
+    council::enact_if_due(context.number, !rest.0.is_empty());
     vec![0]
 }
 
