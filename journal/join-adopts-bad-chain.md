@@ -6,7 +6,7 @@
 
 **Cause.** The join looked for evidence against the state, and took it when there was none.
 
-**Fix.** It needs evidence for it (spec N11, `NamedPeers`): a Kestrel among the operator's boot nodes or pinned peers has finalized the very block. That is asked before the fetch, and again if the block has moved, over connections that discovered peers cannot crowd out.
+**Fix.** It needs evidence for it (spec N11, `NamedPeers`): a Kestrel among the operator's boot nodes or pinned peers has finalized the very block. That is asked before the fetch, and again if the block has moved. Discovered peers cannot crowd the named ones out.
 If only another client is named, the join executes every block since the checkpoint from witnesses. Peers serve those for 256 blocks, and beyond that it refuses without `--trust-quorum`.
 
 | Other option | Against it |
@@ -15,6 +15,6 @@ If only another client is named, the join executes every block since the checkpo
 | Put a recent block in the checkpoint | A long join must move on to later ones |
 | Take any Kestrel's word | A stranger can call itself one |
 
-**Cost.** The first Kestrel of an old network syncs from genesis, or uses the flag. The named peer is known by its address, and its client by its own word. One that itself joined with the flag passes that decision on.
+**Cost.** The first Kestrel of an old network syncs from genesis, or uses the flag. A boot node is known by its address, and its client by its own word. One that itself joined with the flag passes that decision on.
 
 **Tests.** `StateSyncTest.aStateThatNobodyVouchesForAndThatCannotBeReplayedIsNotTaken`; `PeerComparisonTest.onlyANamedKestrelVouchesForAStateUnlessTheOperatorSaysSo`; and on real nodes `TroubleTest.aJoinStopsAtAFinalizedBlockOnWhichAKestrelHasDiverged`, whose last joiner knows only the faulty Ordo.

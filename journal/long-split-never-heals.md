@@ -12,3 +12,13 @@ Each author has one such block, so a faulty one can now keep two forks where it 
 **Test.** `losers.test.ts`, "a better fork is executed, though its headers do not fit in their budget".
 
 **Still a limit.** A fork is fetched from its top, and all headers that wait for a parent may have 32 MiB. That is over 100,000 ordinary headers, or about seven hours of the fast preset. By reading, a longer split does not heal by itself.
+
+## In Kestrel
+
+**Cause.** F10 let a node drop a fork's upper headers, and then its valid blocks, since they led to nothing better than the head.
+
+**Fix.** When Kestrel drops valid blocks it spares one more chain: the best losing one that has grown since it last looked. Sparing simply the longest would have let a dead fork keep that place for good.
+
+**Cost.** One more chain may be held, of at most one block a slot. A faulty author that feeds a longer losing fork can take the place for as long as it goes on.
+
+**Test.** `LongStallTest.aForkWhoseTopIsTooFarToBeLiveIsKeptWhileItGrows`. No split of that length was run on real Kestrels.

@@ -11,6 +11,7 @@ import kestrel.node.config.Config;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.OperatorCheckpoint;
+import kestrel.statesync.FirstPeers;
 import kestrel.statesync.NamedPeers;
 import kestrel.statesync.NetworkSyncPeers;
 import kestrel.statesync.Pacing;
@@ -87,7 +88,9 @@ public final class JoinCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Config config = options.read();
-    if (config.network().firstPeers().isEmpty()) {
+    Config.Network network = config.network();
+    FirstPeers first = new FirstPeers(network.firstPeers(), network.pinned(), network.discovery());
+    if (first.addresses().isEmpty()) {
       throw new OperatorError("joining needs network.boot_nodes, or addresses in network.pinned");
     }
     StoreOptions storage =
@@ -97,14 +100,7 @@ public final class JoinCommand implements Callable<Integer> {
             .withPurpose(discardHistory ? Purpose.DISCARD_HISTORY : Purpose.RUN);
     try (Store store = Store.openToJoin(config.chainFolder(), config.genesis(), storage);
         NetworkSyncPeers peers =
-            new NetworkSyncPeers(
-                store.genesis(),
-                config.network().listen(),
-                config.network().firstPeers(),
-                config.network().discovery());
-        NetworkSyncPeers named =
-            new NetworkSyncPeers(
-                store.genesis(), config.network().listen(), config.network().firstPeers(), false)) {
+            new NetworkSyncPeers(store.genesis(), config.identity(), network.listen(), first)) {
       if (store.divergence() != null) {
         throw new OperatorError(
             "this node has diverged, and joining would hide that. See docs/operating.md.");
@@ -131,7 +127,7 @@ public final class JoinCommand implements Callable<Integer> {
         System.out.println("The snapshot gives the root of " + SnapshotFile.load(snapshot, store));
       }
       new HighestFinalized(config.data(), store).follow();
-      NamedPeers voucher = new NamedPeers(named, trustQuorum, Duration.ofMinutes(1));
+      NamedPeers voucher = new NamedPeers(peers::named, trustQuorum, Duration.ofMinutes(1));
       new StateSync(store, peers, setProof, Pacing.USUAL, config.substitutes().load(), voucher)
           .run();
       store

@@ -17,6 +17,7 @@ import kestrel.engine.copies.CopyProtocol;
 import kestrel.engine.gossip.AdmissionQueue;
 import kestrel.engine.gossip.ChallengeFolding;
 import kestrel.engine.gossip.ClaimGossip;
+import kestrel.engine.gossip.GatheredRound;
 import kestrel.engine.gossip.HeartbeatGossip;
 import kestrel.engine.gossip.IdleKeys;
 import kestrel.engine.gossip.RecentTransactions;
@@ -40,6 +41,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
@@ -75,6 +77,7 @@ public final class MessageRouter {
   private final StatusBeacon beacon;
   private final Routes routes;
   private final VoteSources voteSources;
+  private final GatheredRound gathered;
   private final VoteGossip votes;
   private final VoteFetch voteFetch;
   private final HeartbeatGossip heartbeats;
@@ -95,8 +98,9 @@ public final class MessageRouter {
     this.beacon = new StatusBeacon(context);
     this.routes = new Routes(context);
     this.voteSources = new VoteSources(context);
-    this.votes = new VoteGossip(context);
-    this.voteFetch = new VoteFetch(context, voteSources);
+    this.gathered = new GatheredRound(context);
+    this.votes = new VoteGossip(context, gathered);
+    this.voteFetch = new VoteFetch(context, voteSources, gathered);
     this.heartbeats = new HeartbeatGossip(context);
     this.folding = new ChallengeFolding(context);
     this.claims = new ClaimGossip(context);
@@ -384,7 +388,10 @@ public final class MessageRouter {
           sync.lookAgain();
         }
       }
-      case News.HeartbeatHeld _ -> heartbeats.sendSoon();
+      case News.HeartbeatHeld(Heartbeat heartbeat) -> {
+        gathered.held(heartbeat);
+        heartbeats.sendSoon();
+      }
       case News.BlockWhole(Header header) -> sync.announcer.announce(header);
       case News.Finalized(Checkpoint checkpoint, _) -> {
         context.load.finalized(checkpoint.header());

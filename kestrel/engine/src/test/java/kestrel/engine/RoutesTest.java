@@ -11,6 +11,8 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.GetBlocks;
@@ -50,7 +52,7 @@ class RoutesTest {
   @Test
   void aValidatorBehindItGetsTheVotesOfTheOthersAndTheyGetItsOwnAtOnce() {
     PeerId central = dialled(0);
-    passSlots(6);
+    passSlotsWithNoVotes(6);
     PeerId hidden = peer("test +4", null, story.members.get(3));
     tell(hidden, new Route(2, true));
     assertThat(routeTo(central).asks()).isTrue();
@@ -167,6 +169,32 @@ class RoutesTest {
     assertThat(story.sentTo(older, Route.class)).isEmpty();
   }
 
+  @Test
+  void onceAskedInVainItGivesNoWayAndAsksEveryPeerUntilItsRoundMoves() {
+    PeerId near = dialled(0);
+    dialled(4);
+    PeerId asker = dialled(3);
+    passSlotsWithNoVotes(10);
+    tell(asker, new Route(3, true));
+    passSlotsWithNoVotes(3);
+    assertThat(routeTo(asker)).isEqualTo(new Route(1, false));
+
+    passSlotsWithNoVotes(3);
+    tell(asker, new Route(3, false));
+    passSlotsWithNoVotes(3);
+    assertThat(peers).extracting(this::routeTo).containsOnly(new Route(Route.LOST, true));
+
+    passSlots(2);
+    assertThat(routeTo(near)).isEqualTo(new Route(1, false));
+  }
+
+  @Test
+  void aNodeThatHasDivergedDrawsNoRoute() {
+    story.engine.restoreDivergence();
+
+    assertThat(routeTo(dialled(0))).isEqualTo(new Route(Route.LOST, false));
+  }
+
   private PeerId dialled(int distance) {
     PeerId peer = peer("test +4", new Address("peer" + peers.size(), 1));
     tell(peer, new Route(distance, false));
@@ -183,7 +211,18 @@ class RoutesTest {
     story.pass(250);
   }
 
+  /** The validators end a round in each. */
   private void passSlots(int slots) {
+    for (int slot = 0; slot < slots; slot++) {
+      Position round = story.engine.consensus().position();
+      story.hear(peers.getFirst(), story.prevotesAt(round, 0, 1, 2));
+      story.hear(peers.getFirst(), story.votes(VoteKind.PRECOMMIT, round, 0, 1, 2));
+      story.verify();
+      passSlotsWithNoVotes(1);
+    }
+  }
+
+  private void passSlotsWithNoVotes(int slots) {
     for (int slot = 0; slot < slots; slot++) {
       peers.forEach(peer -> story.hear(peer, story.atGenesis));
       story.pass(PeerStory.SLOT_MILLIS);

@@ -28,6 +28,7 @@ import kestrel.signer.FileDisk;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.statesync.Backfill;
+import kestrel.statesync.FirstPeers;
 import kestrel.transport.Identity;
 import kestrel.transport.SignerLink;
 import kestrel.transport.Transport;
@@ -160,8 +161,7 @@ public final class KestrelNode {
       new Backfill(chain.store())
           .run(
               network.listen(),
-              network.firstPeers(),
-              network.discovery(),
+              new FirstPeers(network.firstPeers(), network.pinned(), network.discovery()),
               new ConnectedPeers(node::post));
     } catch (IOException e) {
       log.warn("Older blocks will not be fetched until a restart: {}", e.getMessage());

@@ -8,6 +8,7 @@ import kestrel.node.service.ConnectedPeers;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.Address;
 import kestrel.statesync.Backfill;
+import kestrel.statesync.FirstPeers;
 import kestrel.store.StateLoader;
 import kestrel.store.Store;
 import kestrel.store.api.FinalHeader;
@@ -36,7 +37,8 @@ class ConnectedPeersTest {
               network.runSlots(1);
             });
 
-        new Backfill(archive).run(new Address("127.0.0.1", 0), List.of(), false, peers);
+        new Backfill(archive)
+            .run(new Address("127.0.0.1", 0), new FirstPeers(List.of(), List.of(), false), peers);
 
         assertThat(archive.blocks().oldest()).isZero();
       }

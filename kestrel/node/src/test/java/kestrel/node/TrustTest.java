@@ -8,18 +8,25 @@ import java.util.List;
 import java.util.Map;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Signature;
+import kestrel.crypto.SigningKey;
 import kestrel.engine.api.Effect;
+import kestrel.execution.Scribe;
+import kestrel.execution.host.ProgramCache;
 import kestrel.node.monitor.Condition;
 import kestrel.node.service.Divergence;
 import kestrel.node.service.DivergenceService;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.Justification;
+import kestrel.store.Store;
+import kestrel.trie.Changes;
 import kestrel.trie.KeyValue;
+import kestrel.trie.State;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,6 +153,32 @@ class TrustTest {
       var divergence = node.rpc().call("tessera_status").get("divergence");
       assertThat(divergence.get("rule").asString()).isEqualTo(rule);
       assertThat(Path.of(divergence.get("report").asString())).content().contains("FORM");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aValidUpgradeBecomesTheHeadOnItsAuthorsWordOnlyIfItIsMarked(boolean isMarked)
+      throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 1)) {
+      TestNode node = network.start();
+      Store store = node.chain().store();
+      Hash genesis = network.genesis.hash();
+      KeyValue code = new KeyValue(ProgramCache.CODE, Scribe.program());
+      State state = store.state(genesis).apply(Changes.setting(List.of(code)));
+      UnsealedHeader fields =
+          new UnsealedHeader(genesis, 1, state.root(), Body.EMPTY.root(), 1, 0, null)
+              .upgrading(isMarked);
+      Header block =
+          fields.seal(SigningKey.fromSeed(TestNetwork.seed(0)).sign(fields.sealMessage()));
+      store.blocks().put(new Block(block, Body.EMPTY));
+      store.putState(block, state);
+      node.kill();
+      node.start();
+      network.runSlots(4);
+
+      long head = node.rpc().call("tessera_status").at("/progress/head/number").asLong();
+      assertThat(head).isEqualTo(isMarked ? 1 : 0);
     }
   }
 

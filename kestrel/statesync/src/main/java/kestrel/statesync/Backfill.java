@@ -11,6 +11,7 @@ import kestrel.protocol.wire.Blocks;
 import kestrel.protocol.wire.GetBlocks;
 import kestrel.store.Store;
 import kestrel.store.blocks.BlockStore;
+import kestrel.transport.Identity;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,13 +35,13 @@ public record Backfill(Store store) {
    *
    * @param connected the node's own peers. They come second, as their links carry the new blocks
    */
-  public void run(Address listen, List<Address> firstPeers, boolean discovery, SyncPeers connected)
+  public void run(Address listen, FirstPeers first, SyncPeers connected)
       throws IOException, InterruptedException {
     BlockStore blocks = store.blocks();
     Duration rest = FIRST_REST;
     while (blocks.nextToFill() != null || !new JustificationFill(store).isDone()) {
       try (NetworkSyncPeers peers =
-          new NetworkSyncPeers(store.genesis(), listen, firstPeers, discovery)) {
+          new NetworkSyncPeers(store.genesis(), Identity.random(), listen, first)) {
         if ((!peers.peers().isEmpty() && fetch(peers)) || fetch(connected)) {
           log.info("The archive now has every block");
           return;

@@ -13,8 +13,12 @@ import kestrel.protocol.wire.GetBlocks;
  *
  * @param trustsAnyClient whether the operator takes another client's execution for Kestrel's
  */
-public record NamedPeers(SyncPeers source, boolean trustsAnyClient, Duration patience)
+public record NamedPeers(Source source, boolean trustsAnyClient, Duration patience)
     implements StateSync.Voucher {
+  public interface Source {
+    List<SyncPeers.Peer> peers() throws InterruptedException;
+  }
+
   private static final Duration PAUSE = Duration.ofMillis(200);
 
   /** One that is a little behind gets time to catch up. */

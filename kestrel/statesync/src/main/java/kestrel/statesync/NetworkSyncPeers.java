@@ -20,12 +20,11 @@ public final class NetworkSyncPeers implements SyncPeers, AutoCloseable {
   private final SyncLinks links;
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
-  public NetworkSyncPeers(
-      Header genesis, Address listen, List<Address> bootNodes, boolean discovery)
+  public NetworkSyncPeers(Header genesis, Identity identity, Address listen, FirstPeers first)
       throws IOException {
     Address anyPort = new Address(listen.host(), 0);
-    transport = new Transport(Identity.random(), anyPort, this::handle);
-    links = new SyncLinks(genesis, transport, bootNodes, discovery);
+    transport = new Transport(identity, anyPort, this::handle);
+    links = new SyncLinks(genesis, transport, first);
     timer.scheduleWithFixedDelay(links::tick, 0, 1, SECONDS);
   }
 
@@ -41,6 +40,11 @@ public final class NetworkSyncPeers implements SyncPeers, AutoCloseable {
   @Override
   public List<Peer> peers() throws InterruptedException {
     return links.peers();
+  }
+
+  /** Those of the peers that the operator has named. */
+  public List<SyncPeers.Peer> named() throws InterruptedException {
+    return links.named();
   }
 
   @Override

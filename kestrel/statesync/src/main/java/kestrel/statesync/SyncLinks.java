@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongFunction;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
 import kestrel.protocol.Version;
 import kestrel.protocol.block.Header;
@@ -99,7 +100,7 @@ final class SyncLinks implements SyncPeers {
   private record Failure(Hash block, long untilSecond) {}
 
   private final Header genesis;
-  private final boolean discovery;
+  private final FirstPeers first;
   private final PeerNetwork network;
   private final Map<PeerId, Link> links = new HashMap<>();
   private final List<Address> bootNodes;
@@ -113,11 +114,11 @@ final class SyncLinks implements SyncPeers {
   /** When a peer was last ready to be asked. */
   private long readySecond;
 
-  SyncLinks(Header genesis, PeerNetwork network, List<Address> bootNodes, boolean discovery) {
+  SyncLinks(Header genesis, PeerNetwork network, FirstPeers first) {
+    this.first = first;
     this.genesis = genesis;
     this.network = network;
-    this.discovery = discovery;
-    this.bootNodes = bootNodes;
+    this.bootNodes = first.addresses();
     this.addresses = new HashSet<>(bootNodes);
   }
 
@@ -146,6 +147,22 @@ final class SyncLinks implements SyncPeers {
       wait();
     }
     return greeted();
+  }
+
+  /** Those that the operator has named. They are dialled even if others have every place. */
+  synchronized List<Peer> named() throws InterruptedException {
+    List<String> names = bootNodes.stream().map(Address::toString).distinct().toList();
+    for (Address address : bootNodes) {
+      if (!blamed.contains(address) && inUse.add(address)) {
+        network.dial(address, true);
+      }
+    }
+    for (long endSecond = second + GATHERING_SECONDS; ; wait()) {
+      List<Peer> named = greeted().stream().filter(peer -> names.contains(peer.address())).toList();
+      if (named.size() >= names.size() || second >= endSecond) {
+        return named;
+      }
+    }
   }
 
   private List<Peer> greeted() {
@@ -268,7 +285,8 @@ final class SyncLinks implements SyncPeers {
     if (!choices.isEmpty()) {
       dropOneIfNoneServes();
     }
-    for (Address address : choices.subList(0, Math.min(choices.size(), MAX_PEERS - inUse.size()))) {
+    for (Address address :
+        choices.subList(0, Math.clamp(MAX_PEERS - inUse.size(), 0, choices.size()))) {
       inUse.add(address);
       network.dial(address, true);
     }
@@ -281,7 +299,7 @@ final class SyncLinks implements SyncPeers {
   private void dropOneIfNoneServes() {
     List<Link> placed =
         links.values().stream().filter(link -> inUse.contains(link.address)).toList();
-    if (placed.size() == MAX_PEERS && placed.stream().allMatch(this::servesNothing)) {
+    if (placed.size() >= MAX_PEERS && placed.stream().allMatch(this::servesNothing)) {
       placed.stream()
           .min(Comparator.comparingLong(link -> link.sinceSecond))
           .ifPresent(link -> network.disconnect(link.id, "it serves nothing"));
@@ -296,7 +314,8 @@ final class SyncLinks implements SyncPeers {
 
   synchronized void handle(Event event) {
     switch (event) {
-      case Event.Connected(PeerId peer, _, _, Address dialled, _) -> greet(peer, dialled);
+      case Event.Connected(PeerId peer, Key identity, _, Address dialled, _) ->
+          greet(peer, identity, dialled);
       case Event.DialFailed(Address address, _) -> inUse.remove(address);
       case Event.Disconnected(PeerId peer, _, _) -> forget(peer);
       case Event.Received received -> {
@@ -316,9 +335,15 @@ final class SyncLinks implements SyncPeers {
     }
   }
 
-  private void greet(PeerId peer, @Nullable Address dialled) {
+  private void greet(PeerId peer, Key identity, @Nullable Address dialled) {
     if (dialled == null) {
       network.disconnect(peer, "this node is still joining");
+      return;
+    }
+    if (!first.mayBeAt(dialled, identity)) {
+      log.warn("The node at {} is not the pinned one", dialled);
+      inUse.remove(dialled);
+      network.disconnect(peer, "it is not the pinned one");
       return;
     }
     links.put(peer, new Link(peer, dialled, second));
@@ -344,7 +369,7 @@ final class SyncLinks implements SyncPeers {
         link.status = status;
         link.ready = !blamed.contains(link.address);
       }
-      case Peers(List<Peers.Entry> entries) when discovery -> entries.forEach(this::learn);
+      case Peers(List<Peers.Entry> entries) when first.discovery() -> entries.forEach(this::learn);
       case Request request -> network.send(link.id, request.emptyAnswer());
       case Answer answer -> {
         Asked asked = link.asked.get(answer.id());

@@ -139,7 +139,12 @@ class NetworkSyncPeersTest {
     try (Peer boot = new Peer(TRUTH);
         Peer named = new Peer(TRUTH);
         Peer unaddressed = new Peer(TRUTH);
-        var _ = new NetworkSyncPeers(GENESIS, ANY_PORT, List.of(boot.address()), discovery)) {
+        var _ =
+            new NetworkSyncPeers(
+                GENESIS,
+                Identity.random(),
+                ANY_PORT,
+                new FirstPeers(List.of(boot.address()), List.of(), discovery))) {
       boot.next(GetPeers.class);
       Stream<String> addresses =
           Stream.of("junk", "0.0.0.0:" + unaddressed.address().port(), named.address().toString());
@@ -280,7 +285,8 @@ class NetworkSyncPeersTest {
 
   private static NetworkSyncPeers sourceOf(Peer... peers) throws IOException {
     List<Address> addresses = List.of(peers).stream().map(Peer::address).toList();
-    return new NetworkSyncPeers(GENESIS, ANY_PORT, addresses, false);
+    return new NetworkSyncPeers(
+        GENESIS, Identity.random(), ANY_PORT, new FirstPeers(addresses, List.of(), false));
   }
 
   /** Gives the same answer to every GetState, after one of the wrong kind and one unasked. */

@@ -274,7 +274,8 @@ class PeerComparisonTest {
 
   private boolean vouch(boolean trustsAnyClient, SyncPeers.Peer... named)
       throws InterruptedException {
-    return new NamedPeers(all(named), trustsAnyClient, Duration.ZERO).vouchesFor(ours.get(PIVOT));
+    return new NamedPeers(() -> List.of(named), trustsAnyClient, Duration.ZERO)
+        .vouchesFor(ours.get(PIVOT));
   }
 
   private void compareWith(SyncPeers.Peer... peers) throws InterruptedException {

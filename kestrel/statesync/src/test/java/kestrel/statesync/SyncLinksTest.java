@@ -27,6 +27,7 @@ import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Peers;
+import kestrel.protocol.wire.PinnedPeer;
 import kestrel.protocol.wire.StateNodes;
 import kestrel.protocol.wire.Status;
 import kestrel.transport.PeerNetwork;
@@ -261,10 +262,25 @@ class SyncLinksTest {
         .withCauseInstanceOf(NoPeers.class);
   }
 
+  @Test
+  void onlyThePinnedIdentityIsTakenAtAPinnedAddress() {
+    Key other = Key.fromBytes(GENESIS.hash().toBytes());
+    var pins = List.of(new PinnedPeer(KEY, address(1)), new PinnedPeer(other, address(2)));
+    SyncLinks pinned =
+        new SyncLinks(
+            GENESIS, new Network(), new FirstPeers(List.of(address(1), address(2)), pins, false));
+    for (int port = 1; port <= 2; port++) {
+      pinned.handle(
+          new Event.Connected(peer(port), KEY, Origin.named("host"), address(port), address(0)));
+    }
+
+    assertThat(dropped).containsExactly(peer(2));
+  }
+
   private SyncLinks linksTo(int bootNodes) {
     List<Address> addresses =
         IntStream.rangeClosed(1, bootNodes).mapToObj(SyncLinksTest::address).toList();
-    return new SyncLinks(GENESIS, new Network(), addresses, true);
+    return new SyncLinks(GENESIS, new Network(), new FirstPeers(addresses, List.of(), true));
   }
 
   private void pass(int seconds) {

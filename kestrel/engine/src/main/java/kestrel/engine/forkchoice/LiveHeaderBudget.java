@@ -1,6 +1,7 @@
 package kestrel.engine.forkchoice;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Drop;
@@ -48,6 +50,9 @@ public final class LiveHeaderBudget {
   /** The least that the tree has held since it was last trimmed. */
   private long lowBytes;
 
+  /** The tops of the valid forks that were left then. */
+  private Set<BlockId> oldTops = Set.of();
+
   public LiveHeaderBudget(
       Header genesis,
       EngineLimits limits,
@@ -73,7 +78,13 @@ public final class LiveHeaderBudget {
     dropIfOverBudget(
         spareBlocks(block -> block.status == BlockStatus.HEADER || block.rejected != null));
     Set<LiveBlock> leading = leadingBlocks();
+    // After a long split the top of a better fork is never live, so one that grows may yet lead.
+    validTops()
+        .filter(top -> !leading.contains(top) && !oldTops.contains(top.header.id()))
+        .min(LiveBlock.BEST_FIRST)
+        .ifPresent(top -> addChain(top, leading));
     dropIfOverBudget(spareBlocks(block -> block.isValid() && !leading.contains(block)));
+    oldTops = validTops().map(top -> top.header.id()).collect(toSet());
     lowBytes = treeBytes();
   }
 
@@ -91,13 +102,20 @@ public final class LiveHeaderBudget {
     List<LiveBlock> tops = new ArrayList<>(authorsBestsAbove(head));
     tops.add(head);
     Set<LiveBlock> leading = new HashSet<>();
-    for (LiveBlock top : tops) {
-      LiveBlock block = top;
-      while (leading.add(block)) {
-        block = block.parent();
-      }
-    }
+    tops.forEach(top -> addChain(top, leading));
     return leading;
+  }
+
+  private static void addChain(LiveBlock top, Set<LiveBlock> blocks) {
+    LiveBlock block = top;
+    while (blocks.add(block)) {
+      block = block.parent();
+    }
+  }
+
+  private Stream<LiveBlock> validTops() {
+    return tree.blocks().stream()
+        .filter(block -> block.isValid() && block.children.stream().noneMatch(LiveBlock::isValid));
   }
 
   /** No others count, since headers cost a faulty author nothing, and could make any fork lead. */

@@ -57,12 +57,14 @@ public final class VoteFetch {
   private final PeerContext context;
   private final Consensus consensus;
   private final VoteSources sources;
+  private final GatheredRound gathered;
   private final VerificationQueue<Vote> unchecked;
   private final Timer timer;
   private final Timer forgetTimer;
   private final Map<Stage, Search> searches = new LinkedHashMap<>();
 
-  public VoteFetch(PeerContext context, VoteSources sources) {
+  public VoteFetch(PeerContext context, VoteSources sources, GatheredRound gathered) {
+    this.gathered = gathered;
     this.context = context;
     this.consensus = context.consensus;
     this.sources = sources;
@@ -230,6 +232,7 @@ public final class VoteFetch {
 
   private boolean keeps(long round) {
     return isNear(round, consensus.position())
+        || (gathered.position() instanceof Position far && far.round() == round)
         || context.connections.values().stream()
             .filter(peer -> !peer.isLeaving())
             .map(Peer::status)

@@ -44,6 +44,7 @@ public final class VoteGossip {
 
   private final PeerContext context;
   private final Consensus consensus;
+  private final GatheredRound gathered;
   private final Timer pushTimer;
   private final Timer summaryTimer;
   private final Timer repeatTimer;
@@ -57,7 +58,8 @@ public final class VoteGossip {
   private long movedMillis;
   private long repeatMillis;
 
-  public VoteGossip(PeerContext context) {
+  public VoteGossip(PeerContext context, GatheredRound gathered) {
+    this.gathered = gathered;
     this.context = context;
     this.consensus = context.consensus;
     this.pushTimer = context.newTimer();
@@ -132,6 +134,10 @@ public final class VoteGossip {
       repeatMillis = context.now() + context.units(PeerContext.RETRY_UNITS);
       sendSoon();
     }
+    if (gathered.advance()) {
+      known.values().forEach(ballots -> ballots.keySet().removeIf(ballot -> !isRelayed(ballot)));
+      sendSoon();
+    }
     if (repeatTimer.fires()) {
       if (context.now() >= repeatMillis) {
         repeatMillis = context.now() + context.units(PeerContext.RETRY_UNITS);
@@ -151,6 +157,9 @@ public final class VoteGossip {
     List<TargetVotes> held = new ArrayList<>();
     for (long round = Math.max(1, position.round() - 1); round <= position.round() + 1; round++) {
       held.addAll(consensus.heldVotes(round));
+    }
+    if (gathered.position() instanceof Position far) {
+      held.addAll(consensus.heldVotes(far.round()));
     }
     for (Peer peer : held.isEmpty() ? List.<Peer>of() : Followers.of(context)) {
       Position theirs = peer.status().position();
@@ -213,7 +222,7 @@ public final class VoteGossip {
   private void send(Peer peer, TargetVotes held, BitSet included) {
     BitSet have = held.members();
     // A far round's votes are sent only when asked for, and a member can make them without end.
-    if (held.ballot().position().round() <= consensus.position().round() + 1) {
+    if (isRelayed(held.ballot())) {
       Known theirs = knownTo(peer, held.ballot());
       theirs.has.or(included);
       theirs.shown.or(have);
@@ -222,6 +231,11 @@ public final class VoteGossip {
         included.stream().mapToObj(each -> held.vote(each).signature()).toList();
     int members = context.currentSet().size();
     context.send(peer, Votes.of(held.ballot(), members, have, included, signatures));
+  }
+
+  private boolean isRelayed(Ballot ballot) {
+    return ballot.position().round() <= consensus.position().round() + 1
+        || ballot.position().equals(gathered.position());
   }
 
   private Known knownTo(Peer peer, Ballot ballot) {

@@ -48,6 +48,9 @@ public final class AddressBook {
     /** Why the last dial did not give a peer that is still there. */
     @Nullable String trouble;
 
+    /** When a dial last got through. */
+    long reachedMillis;
+
     int failures;
     long nextDialMillis = Long.MIN_VALUE;
 
@@ -109,7 +112,13 @@ public final class AddressBook {
   }
 
   Entry reached(Address address, Key identity) {
+    // A boot node that turns up elsewhere may have left its old address to another.
+    for (Address boot : context.settings.bootNodes()) {
+      Entry old = entryOf(boot);
+      old.isProved &= !(old.isMissed && identity.equals(old.identity));
+    }
     Entry entry = entryOf(address);
+    entry.reachedMillis = context.now();
     entry.isProved = true;
     entry.isMissed = false;
     entry.identity = identity;

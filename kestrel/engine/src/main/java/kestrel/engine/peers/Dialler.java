@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -22,6 +21,7 @@ final class Dialler {
   /** Longer than a node with no room keeps a connection open. */
   private static final long LASTING_MILLIS = 4000;
 
+  private static final long OWN_ADDRESS_MILLIS = 25_000;
   private static final long PACE_MILLIS = 20;
 
   /** A book full of dead addresses would otherwise be gone through, and dialled, without end. */
@@ -194,15 +194,23 @@ final class Dialler {
     for (AddressBook.Entry entry : book.entries()) {
       if ((entry.isBoot || entry.wants > 0 || context.settings.discovery())
           && !(entry.isProved && connected.contains(entry.identity))
-          // A keeper's address may lead here today, and to the keeper tomorrow (R5.5).
-          && (entry.wants > 0
-              || !(entry.isProved && Objects.equals(context.settings.identity(), entry.identity)))
+          && !leadsHere(entry)
           && book.pins.mayDial(entry)
           && !dialling.containsKey(entry.address)) {
         entries.add(entry);
       }
     }
     return entries;
+  }
+
+  /**
+   * A keeper's or a boot node's address may lead here today, and to that node tomorrow (R5.5, N5).
+   */
+  private boolean leadsHere(AddressBook.Entry entry) {
+    return entry.isProved
+        && context.settings.identity().equals(entry.identity)
+        && entry.wants == 0
+        && (!entry.isBoot || context.now() - entry.reachedMillis < OWN_ADDRESS_MILLIS);
   }
 
   private void dial(AddressBook.Entry entry) {

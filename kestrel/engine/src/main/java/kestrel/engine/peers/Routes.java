@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.Feature;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Route;
@@ -27,6 +28,11 @@ public final class Routes {
   private final Timer timer;
   private final Map<Peer, Route> sent = new HashMap<>();
   private final Set<PeerId> owners = new HashSet<>();
+
+  private Position position = Position.ZERO;
+
+  /** Since when it has had a use for votes, at this position. */
+  private long waitingSinceMillis;
 
   public Routes(PeerContext context) {
     this.context = context;
@@ -66,10 +72,12 @@ public final class Routes {
       return;
     }
     timer.after(context.units(1));
-    int distance = isCentral() ? 0 : distanceByPeers();
     boolean isAsked =
         context.peers().stream()
             .anyMatch(peer -> peer.route.asks() || !peer.understands(Feature.ROUTES));
+    boolean isOut = context.consensus.isDiverged() || context.consensus.expiry().hasExpired();
+    boolean isStuck = isStuck(isAsked || context.hasNeed());
+    int distance = isOut || isStuck ? Route.LOST : distance();
     if (isAsked || distance == Route.LOST) {
       context.relaysUntilMillis = Long.MAX_VALUE;
     } else {
@@ -80,11 +88,29 @@ public final class Routes {
     }
     List<Peer> asked = whomToAsk(distance, isAsked);
     for (Peer peer : context.peers()) {
-      Route route = new Route(distance, asked.contains(peer));
+      Route route = new Route(distance, !isOut && (isStuck || asked.contains(peer)));
       if (peer.understands(Feature.ROUTES) && !route.equals(sent.put(peer, route))) {
         context.send(peer, route);
       }
     }
+  }
+
+  /** It lasts though nobody asks any more, or the node would draw the same route again. */
+  private boolean isStuck(boolean hasUseForVotes) {
+    if (!position.equals(context.consensus.position()) || context.slot() < 1) {
+      position = context.consensus.position();
+      waitingSinceMillis = context.now();
+    }
+    if (waitingSinceMillis <= context.now() - context.units(PeerContext.RETRY_UNITS)) {
+      return true;
+    }
+    waitingSinceMillis =
+        hasUseForVotes ? Math.min(waitingSinceMillis, context.now()) : Long.MAX_VALUE;
+    return false;
+  }
+
+  private int distance() {
+    return isCentral() ? 0 : distanceByPeers();
   }
 
   private boolean isCentral() {

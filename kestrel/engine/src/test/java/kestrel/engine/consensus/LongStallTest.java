@@ -163,6 +163,20 @@ class LongStallTest {
   }
 
   @Test
+  void aForkWhoseTopIsTooFarToBeLiveIsKeptWhileItGrows() {
+    Story story = new Story(4);
+    story.atSlot(2000);
+    story.chainOn(story.genesis, 300);
+
+    Header top = story.genesis;
+    for (long slot = 400; slot <= 700; slot++) {
+      top = story.valid(story.block(top, slot));
+    }
+
+    assertThat(story.node.head()).isEqualTo(top);
+  }
+
+  @Test
   void aLongForkThatWillOvertakeTheHeadIsKeptWhileItIsExecuted() {
     Story story = new Story(4);
     story.atSlot(2000);

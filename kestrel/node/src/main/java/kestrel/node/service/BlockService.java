@@ -1,5 +1,6 @@
 package kestrel.node.service;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -23,6 +24,7 @@ import kestrel.execution.BlockBuilder;
 import kestrel.execution.BuildResult;
 import kestrel.execution.Rule;
 import kestrel.execution.Verdict;
+import kestrel.execution.host.ProgramCache;
 import kestrel.execution.speculation.Candidates;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
@@ -162,10 +164,30 @@ public final class BlockService {
     }
   }
 
+  private void accept(Header header, long fuel) {
+    try {
+      events.accept(
+          upgradesUnmarked(header)
+              ? new Event.ValidOnceBacked(header.hash())
+              : new Event.Executed(header.hash(), true, fuel));
+    } catch (StateGone _) {
+      reasons.dropped(Drop.BLOCK_ORPHANED, header);
+    }
+  }
+
+  /** X2: only a block with no inherent can. */
+  private boolean upgradesUnmarked(Header valid) {
+    return valid.inherent() == null
+        && !valid.upgrades()
+        && !Arrays.equals(
+            store.state(valid.hash()).get(ProgramCache.CODE),
+            store.state(valid.parentHash()).get(ProgramCache.CODE));
+  }
+
   private void judge(Block block, List<Block> waiting) {
     Header header = block.header();
     if (store.hasState(header.hash())) {
-      events.accept(new Event.Executed(header.hash(), true));
+      accept(header, 0);
       return;
     }
     if (adoptIfOwn(header) instanceof Verdict.Valid own) {
@@ -176,7 +198,7 @@ public final class BlockService {
     switch (importer.importQuickly(block, waiting)) {
       case ImportResult.Executed(Verdict.Valid valid, _) -> {
         announce("Imported", block, clock.timerMillis() - startedMillis);
-        events.accept(new Event.Executed(header.hash(), true, valid.transactionsFuel()));
+        accept(header, valid.transactionsFuel());
       }
       case ImportResult.Executed(Verdict.Rejected suspicion, Key author) -> {
         events.accept(new Event.Suspected(header.hash(), suspicion.explanation()));
