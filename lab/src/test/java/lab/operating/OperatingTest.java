@@ -84,6 +84,8 @@ class OperatingTest {
     assertThat(site.run("keys", "list")).contains(generated + "  encrypted", MOVED_KEY);
     Path history = root.resolve("history.json");
     site.run("history", "export", "--file", history.toString());
+    assertThat(history)
+        .hasBinaryContent(site.pipedOutputOf("history", "export", "--file", "/dev/stdout"));
     assertThat(SigningHistory.fromJson(Files.readString(history)).logs())
         .hasSize(2)
         .allMatch(entry -> entry.log().trusted() == entry.log().key().toString().equals(generated));

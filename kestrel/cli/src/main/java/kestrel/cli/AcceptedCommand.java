@@ -37,7 +37,8 @@ final class AcceptedCommand {
       @Mixin ConfigOptions config,
       @Option(names = "--file", required = true, paramLabel = "FILE") Path file)
       throws IOException {
-    System.out.printf("Wrote %d transactions to %s.%n", exportTo(file, config.read()), file);
+    var count = exportTo(file, config.read());
+    Exports.reportOn(file).printf("Wrote %d transactions to %s.%n", count, file);
   }
 
   @Command(name = "import", description = "Takes over those that another node exported.")

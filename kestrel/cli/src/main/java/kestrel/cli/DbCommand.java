@@ -105,9 +105,7 @@ public final class DbCommand {
       Stream<BlockFile.Item> items =
           LongStream.rangeClosed(from, until).mapToObj(number -> item(store, number, progress));
       BlockFile.write(file, store.genesis().hash(), items.iterator());
-      // A pipe may be the standard output, where this line would spoil the export.
-      (Files.isRegularFile(file) ? System.out : System.err)
-          .printf("Wrote blocks %d to %d to %s.%n", from, until, file);
+      Exports.reportOn(file).printf("Wrote blocks %d to %d to %s.%n", from, until, file);
       sayWhatItLacks(store, from, until);
     }
   }

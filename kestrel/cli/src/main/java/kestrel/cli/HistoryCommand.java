@@ -48,8 +48,10 @@ final class HistoryCommand {
         throw new OperatorError("this node has no keys, so " + file + " was left as it is");
       }
       DurableFiles.write(file, history.toJson());
-      System.out.printf(
-          "Wrote %s. This node no longer signs with those %d keys.%n", file, history.logs().size());
+      Exports.reportOn(file)
+          .printf(
+              "Wrote %s. This node no longer signs with those %d keys.%n",
+              file, history.logs().size());
     }
   }
 
@@ -168,7 +170,7 @@ final class HistoryCommand {
                   "this signer does not know how high the chain is, so the trust would not last."
                       + " Run it with its nodes for five slots, stop it, and try again"));
     }
-    if (!Files.isDirectory(config.chainFolder())) {
+    if (!Store.exists(config.chainFolder())) {
       return 0;
     }
     try (Store store = DbCommand.openExisting(config)) {
