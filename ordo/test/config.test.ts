@@ -29,6 +29,7 @@ test("a link does not hide a mirror inside the data folder, even before either i
     for (const [name, target] of Object.entries(links)) symlinkSync(target, join(home, name));
     const file = join(home, "node.toml");
     writeFileSync(file, `genesis = "genesis.bin"\ndata = "data"\nvalidator.mirror = "${mirror}"`);
+    writeFileSync(join(home, "seeds.txt"), "", { mode: 0o600 });
     return () => readConfig(file);
   }
   assert.throws(reading("volume/mirror", { data: "volume" }, "volume"), /must be outside/);
@@ -36,6 +37,15 @@ test("a link does not hide a mirror inside the data folder, even before either i
   assert.throws(reading("state/ordo/mirror", { state: "data/state" }), /must be outside/);
   assert.throws(reading("data/out", { "data/out": "../mirror" }, "data"), /must be outside/);
   assert.doesNotThrow(reading("mirror", { data: "volume/data", mirror: "volume/mirror" }));
+});
+
+test("a node with no keys starts wherever its home is", (context) => {
+  const before = { ...process.env };
+  context.after(() => Object.assign(process.env, before));
+  for (const HOME of [join(folder, "data"), "/dev/null"]) {
+    Object.assign(process.env, { HOME, XDG_STATE_HOME: "" });
+    assert.doesNotThrow(() => read(""));
+  }
 });
 
 test("a full node may name a mirror, and its keepers must be addresses", () => {

@@ -389,6 +389,18 @@ test("an import may be repeated after the key has gone to work", async (context)
   assert.deepEqual((await heir.run((logs) => logs.importFrom(old.file))).toJSON(), working);
 });
 
+test("so may the export before it, though both folders have one mirror", async (context) => {
+  const { run, folder, file } = await machine(context);
+  const heir = { folder: `${folder}-heir` };
+  async function move(): Promise<SigningLog> {
+    await run((logs) => logs.exportTo(file));
+    return run((logs) => logs.importFrom(file), heir);
+  }
+  await move();
+  const working = (await run(takeOver, heir)).toJSON();
+  assert.deepEqual((await move()).toJSON(), working);
+});
+
 test("starting an exported log again does not retire its heir on the same machine", async (context) => {
   const { run, folder, file } = await machine(context);
   const heir = { folder: `${folder}-heir` };

@@ -195,8 +195,18 @@ test("each start reads the backlog, whose claim overtakes a key but does not mak
     assert.ok(node.isReading());
     answer(0);
     assert.deepEqual(all("overtaken"), [{ type: "overtaken", key, claim: foreign }]);
-    assert.ok(signer.claimant!.isFenced(node.tree.finalized) && !signer.claimant!["isReplaced"]);
+    assert.ok(signer.claimant!.isFenced(node.tree.finalized));
+    assert.deepEqual([signer.admitted, signer.claimant!["isReplaced"]], [false, false]);
   }
+});
+
+test("a claim in a move of F does make it replaced", () => {
+  const { signer, add, finalize, answer, admit } = paired();
+  admit();
+  add(secret.claim(1, OTHER_RUN));
+  answer(-1);
+  finalize();
+  assert.deepEqual([signer.admitted, signer.claimant!["isReplaced"]], [false, true]);
 });
 
 test("a backlog ends at the term's base, or 64 below the last vote", () => {

@@ -163,3 +163,12 @@ test("with auto_resume off, a start untrusts a log, and a command does not", asy
   );
   assert.equal((await node.start().reaches("it answers", () => true)).keys[0].trusted, false);
 });
+
+test("history trust fails if every key was exported, and names the way back", (context) => {
+  const net = new Testnet(1);
+  context.after(() => net.close());
+  const node = net.addTrusted([0]);
+  node.command("history", "export", "--file", join(node.folder, "history.json"));
+  const { status, stderr } = node.command("history", "trust");
+  assert.deepEqual([status, stderr.includes("history import")], [1, true]);
+});

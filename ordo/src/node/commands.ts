@@ -139,6 +139,12 @@ export async function withLogs(config: Config, action: (logs: SigningFolder) => 
 
 /** S10 */
 export async function trustLogs(config: Config, logs: SigningFolder): Promise<void> {
+  if (logs.own.every(({ retired }) => retired)) {
+    throw new Error(
+      "every key here was exported, and signs nothing. If no other node has them, " +
+        "run history export, and then history import of that file",
+    );
+  }
   const number = existsSync(join(config.data, "chain")) ? await highestStored(config) : 0;
   for (const log of number > 0 ? logs.own : []) log.raiseTerm(termAbove(number));
   await logs.setTrust(true);

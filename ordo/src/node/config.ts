@@ -109,7 +109,7 @@ export function readConfig(file: string) {
   const hasKeys = !isFull && !hasSigner;
   const data = path("data");
   const mirror = path("validator.mirror", defaultMirror());
-  if (isInside(mirror, data)) {
+  if (hasKeys && isInside(mirror, data)) {
     throw new Error(`${file}: validator.mirror must be outside data, or it is restored with it`);
   }
   const [pinned, bootNodes] = [pins(), setting<string[]>("network.boot_nodes", [])];

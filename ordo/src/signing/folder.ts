@@ -105,6 +105,7 @@ export class SigningFolder {
     for (const key of keys) {
       const log = this.log(key);
       await migrateMirror(this.mirrors, log);
+      if (log.retired) continue;
       const mirror = this.mirrors.read(key);
       const doubt = doubtOf(log, mirror);
       if (doubt && log.trusted) {
