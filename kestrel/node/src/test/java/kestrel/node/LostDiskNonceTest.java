@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.execution.host.ProgramCache;
@@ -265,6 +266,18 @@ class LostDiskNonceTest {
     network.settle();
     assertThat(node.pool().size()).isZero();
     assertThat(node.rpc().call(NEXT_NONCE, Hex.encode(SENDER)).asLong()).isOne();
+  }
+
+  @Test
+  void anHeirStillWaitsForTheOldNodeIfThatHasSinceBeenItsKeeper() throws IOException {
+    accept(1);
+    keeper.kill();
+    node.kill();
+    node.loseData();
+    new JournalFile(node.transactions)
+        .takeOver(Stream.of(), "export", ExportedNames.of(List.of(keeper.identity()), List.of()));
+    restart(node);
+    assertThat(node.rpc().errorOf(NEXT_NONCE, Hex.encode(SENDER))).isEqualTo(BEHIND);
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 public record IdentityCopy(Config config) {
   private static final Logger log = LoggerFactory.getLogger(IdentityCopy.class);
+  private static final String ENDING = ".identity";
   private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
 
   /** Call at each start, once the node has its identity, and the list its folder. */
@@ -26,8 +27,16 @@ public record IdentityCopy(Config config) {
     try {
       String text = Hex.encode(Files.readAllBytes(config.identityFile())) + "\n";
       Path copy = file();
-      if (!Files.exists(copy) || !text.equals(new String(Files.readAllBytes(copy), UTF_8))) {
+      if (!holds(copy, text)) {
         DurableFiles.writePrivate(copy, text);
+      }
+      // After a move, a new node at the old path would otherwise become this one's twin.
+      try (var all = Files.newDirectoryStream(config.keepersFolder(), "*" + ENDING)) {
+        for (Path other : all) {
+          if (!other.equals(copy) && holds(other, text)) {
+            DurableFiles.delete(other);
+          }
+        }
       }
     } catch (IOException e) {
       log.warn(
@@ -56,10 +65,14 @@ public record IdentityCopy(Config config) {
     }
   }
 
+  private static boolean holds(Path copy, String text) throws IOException {
+    return Files.isReadable(copy) && text.equals(new String(Files.readAllBytes(copy), UTF_8));
+  }
+
   /** Machines may share a mirror and a path, and must not take each other's identities. */
   private Path file() throws IOException {
     Hash owner =
         Hash.of((Files.readAllLines(HOST_NAME) + config.data().toString()).getBytes(UTF_8));
-    return config.keepersFolder().resolve(owner.toString().substring(2, 34) + ".identity");
+    return config.keepersFolder().resolve(owner.toString().substring(2, 34) + ENDING);
   }
 }

@@ -64,10 +64,7 @@ public final class CopyService implements Copies {
     this.transactions = transactions;
     this.threads = threads;
     this.events = events;
-    List<ListedKeeper> toAsk =
-        list.toAwait().stream()
-            .filter(each -> each.identity() == null || !heirOf.contains(each.identity()))
-            .toList();
+    List<ListedKeeper> toAsk = list.toAwait();
     this.awaited = toAsk;
     this.unfinished = new ArrayList<>(toAsk);
     // Twice what all of the node's rooms hold (R5.1).

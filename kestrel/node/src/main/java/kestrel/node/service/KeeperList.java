@@ -7,9 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -60,6 +62,7 @@ public final class KeeperList {
   private final Set<ListedKeeper> listed = new LinkedHashSet<>();
   private final Set<ListedKeeper> awaited = new LinkedHashSet<>();
   private final List<RecordFile> awaitedBy = new ArrayList<>();
+  private final Queue<String> superseded = new ArrayDeque<>();
   private boolean isUpToDate;
 
   /** Of the last version: its listed keepers, and then its past ones. */
@@ -92,7 +95,7 @@ public final class KeeperList {
       readOwn(stampsInData);
     }
     if (!isUpToDate) {
-      files.forEach(each -> readIfFormer(new RecordFile(outside, each), stampsInData));
+      files.forEach(each -> readIfFormer(each, stampsInData));
     }
     listed.addAll(awaited);
   }
@@ -168,6 +171,7 @@ public final class KeeperList {
       stamp = next.stamp();
       isFileWhole = true;
       hasFailed = false;
+      deleteSuperseded();
     } catch (IOException e) {
       if (!hasFailed) {
         log.atLevel(next.listed().isEmpty() ? Level.WARN : Level.ERROR)
@@ -211,20 +215,38 @@ public final class KeeperList {
   }
 
   /** Takes in a list that this node may have had under another path. */
-  private void readIfFormer(RecordFile file, List<Long> stampsInData) {
+  private void readIfFormer(String fileName, List<Long> stampsInData) {
+    RecordFile file = new RecordFile(outside, fileName);
     try {
       ListVersion other = ListVersion.lastIn(file);
-      if (other.genesis().equals(genesis)
-          && (other.name().equals(name) || !isOfAnotherNode(Path.of(other.data())))) {
+      if (!other.genesis().equals(genesis)) {
+        return;
+      }
+      Path folder = Path.of(other.data());
+      boolean isGone = !JournalFile.isIn(Config.transactionsFolderIn(folder));
+      boolean isHere = !isGone && Files.isSameFile(folder, data);
+      boolean hasName = other.name().equals(name);
+      if (isGone || isHere || hasName) {
         take(file, other, stampsInData);
+      }
+      if (isHere || (isGone && hasName)) {
+        superseded.add(fileName);
       }
     } catch (IOException | InvalidPathException e) {
       log.debug("Cannot read {}, which may be another client's", file, e);
     }
   }
 
-  private boolean isOfAnotherNode(Path folder) throws IOException {
-    return JournalFile.isIn(Config.transactionsFolderIn(folder)) && !Files.isSameFile(folder, data);
+  /** Later nodes would otherwise await keepers on which nothing relies any more. */
+  private void deleteSuperseded() {
+    try {
+      while (superseded.poll() instanceof String file) {
+        outside.delete(file);
+        outside.syncFolder();
+      }
+    } catch (IOException e) {
+      log.warn("Cannot delete a former list of keepers in {}: {}", outside, e.toString());
+    }
   }
 
   private void take(RecordFile file, ListVersion version, List<Long> stampsInData) {

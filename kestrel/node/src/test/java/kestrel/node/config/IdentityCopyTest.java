@@ -35,4 +35,13 @@ class IdentityCopyTest {
     Files.delete(config.identityFile());
     assertThat(config.identity().key()).isNotEqualTo(first);
   }
+
+  @Test
+  void aNewFolderAtTheOldPathOfAMovedOneIsNotItsTwin() throws IOException {
+    Files.move(config.data(), config.data().resolveSibling("moved"));
+    new IdentityCopy(
+            Config.read(config.data().resolveSibling("node.toml"), Map.of("data", "'moved'")))
+        .save();
+    assertThat(config.identity().key()).isNotEqualTo(first);
+  }
 }

@@ -81,6 +81,16 @@ class KeeperListTest {
   }
 
   @Test
+  void aMovedFolderLeavesNoListBehindButAStrangerDeletesNone() {
+    assertThat(open(second, OTHER_NAME, List.of()).draft(List.of()).write().getAsBoolean())
+        .isTrue();
+    assertThat(open(first, NAME, List.of()).toAwait()).containsExactly(KEEPER);
+
+    assertThat(open(second, NAME, stamps).draft(List.of()).write().getAsBoolean()).isTrue();
+    assertThat(open(second.resolveSibling("third"), OTHER_NAME, List.of()).toAwait()).isEmpty();
+  }
+
+  @Test
   void anEmptyFolderDoesNotTakeADamagedListForNone() throws IOException {
     mirror.write(KeeperList.fileName(GENESIS, first), new byte[100]);
     assertThat(open(first, NAME, List.of()).toAwait()).containsExactly(ListedKeeper.UNKNOWN);
