@@ -224,7 +224,7 @@ public final class KeeperList {
       }
       Path folder = Path.of(other.data());
       boolean isGone = !JournalFile.isIn(Config.transactionsFolderIn(folder));
-      boolean isHere = !isGone && Files.isSameFile(folder, data);
+      boolean isHere = !isGone && Files.exists(data) && Files.isSameFile(folder, data);
       boolean hasName = other.name().equals(name);
       if (isGone || isHere || hasName) {
         take(file, other, stampsInData);
