@@ -9,6 +9,7 @@ Testers of payments, reads and tools found these at `5d4a5efb`. Each has a file 
 | `moved-keeper-gives-nothing-back` | An import gave its transactions no names | The same, and `accepted.test.ts` |
 | `keeper-list-rolled-back` | A start asked nobody if its list and its data agreed | `keepers.test.ts` |
 | `emptied-pair-node-stays-out` | The identity was only in the data folder | The same |
+| `heir-skips-living-keeper`, `moved-folder-twins-identity`, `stale-list-hangs-new-node` | The first form of these fixes. An heir took itself for the keeper, and a moved node left its identity and list behind | The same |
 | `export-of-no-folder-succeeds`, `command-on-other-clients-folder`, `switch-skips-recall` | Opening the journal made one in any folder, and no command read the list | The same |
 | `cut-off-node-denies-final-block` | Having once caught up was enough to answer null | `losers.test.ts` |
 | `false-1010-after-upgrade` | `malformed` and `fuel` were taken to be final | `rpc.test.ts` |

@@ -151,6 +151,35 @@ test("an import into a Kestrel's data folder fails", async (context) => {
   assert.match(node.command("accepted", "import", "--file", "/dev/null").stderr, /a Kestrel's/);
 });
 
+test("a node whose data has moved leaves neither its identity nor its list at the old path", async (context) => {
+  const { entry, data, list, pay } = await start(context);
+  await pay(1);
+  await entry.stop();
+  const identity = entry.command("identity").stdout;
+  renameSync(data, `${data}-moved`);
+  reconfigure(entry, '"data"', '"data-moved"');
+  await caughtUp(entry.start());
+  await entry.stop("SIGTERM");
+  reconfigure(entry, '"data-moved"', '"data"');
+  assert.deepEqual(
+    [existsSync(list), entry.command("identity").stdout === identity],
+    [false, false],
+  );
+});
+
+test("a node that has imported its keeper's export still awaits that keeper", async (context) => {
+  const scene = await start(context);
+  const { entry, keeper } = scene;
+  const file = join(keeper.folder, "accepted.txt");
+  writeFileSync(file, "");
+  writeFileSync(`${file}.names`, `keeper ${keeper.command("identity").stdout}`);
+  await scene.pay(1);
+  await scene.stopAll();
+  rmSync(scene.data, { recursive: true });
+  assert.equal(entry.command("accepted", "import", "--file", file).status, 0);
+  await assertWaitsThenKnows(scene, 1);
+});
+
 test("an identity outlives its data folder, but not the deletion of its own file", async (context) => {
   const net = new Testnet(1);
   context.after(() => net.close());

@@ -28,13 +28,13 @@ export class Errand {
 
   /** With no contact, the keeper can only be waited for. */
   constructor(
-    private readonly node: Pick<Node, "accepted" | "consensus" | "told">,
+    private readonly node: Pick<Node, "consensus" | "told">,
     private readonly peers: Pick<Peers, "connected" | "isSelf">,
     readonly keeper: Keeper,
     readonly contact?: Contact,
   ) {
     this.isNamed = keeper.identity === UNKNOWN;
-    this.hasNothing = peers.isSelf(keeper) || node.accepted.heirOf.includes(keeper.identity);
+    this.hasNothing = peers.isSelf(keeper);
   }
 
   get timeoutMillis(): number {

@@ -2,14 +2,21 @@
 
 import { createPrivateKey, createPublicKey, generateKeyPairSync, sign } from "node:crypto";
 import type { KeyObject } from "node:crypto";
-import { existsSync } from "node:fs";
+import { existsSync, readdirSync } from "node:fs";
+import { readFile } from "node:fs/promises";
 import { hostname } from "node:os";
 import { dirname, join } from "node:path";
 import type { TLSSocket } from "node:tls";
 import type { Key } from "../codec/block.js";
 import { toHex } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
-import { createUnlessPresent, makeFolder, readIfPresent, replaceFile } from "../disk.js";
+import {
+  createUnlessPresent,
+  makeFolder,
+  readIfPresent,
+  removeFile,
+  replaceFile,
+} from "../disk.js";
 import { report } from "../report.js";
 
 export type Identity = ReturnType<typeof identityOf>;
@@ -44,6 +51,12 @@ export async function copyIdentity(folders: Folders, { tls }: Identity): Promise
   try {
     await makeFolder(dirname(file));
     await replaceFile(file, tls.key);
+    // A new node at a path that this one has left must not become its twin.
+    for (const name of readdirSync(dirname(file)).filter((it) => it.endsWith(".pem"))) {
+      const other = join(dirname(file), name);
+      const pem = await readFile(other, "utf8").catch(() => "");
+      if (other !== file && pem === tls.key) await removeFile(other);
+    }
   } catch (error) {
     report(`WARNING: the identity would be lost with the data folder: ${(error as Error).message}`);
   }

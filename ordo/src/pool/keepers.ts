@@ -9,13 +9,13 @@ import { dirname } from "node:path";
 import type { Hash } from "../codec/block.js";
 import { toHex } from "../codec/scale.js";
 import { blake2b } from "../crypto.js";
-import { makeFolder } from "../disk.js";
+import { makeFolder, removeFile } from "../disk.js";
 import type { Config } from "../node/config.js";
 import { report } from "../report.js";
 import { STAMPS } from "./journal.js";
 import type { Disk } from "./kept.js";
 import { formerLists, isCurrent, listPath, readList, Stamps, writeList } from "./lists.js";
-import type { Keeper, List } from "./lists.js";
+import type { FormerList, Keeper } from "./lists.js";
 
 const REPORT_EVERY_MILLIS = 60_000;
 const PAST_KEEPERS = 4;
@@ -67,12 +67,13 @@ export class KeeperList {
     private readonly disk: Disk,
     private readonly owner: Owner,
     settings: Settings,
-    former: List[],
+    private readonly former: FormerList[],
   ) {
-    const { name, genesis } = owner;
+    const { name } = owner;
     const own = readList(path);
     const isUpToDate = !!own && isCurrent(own, disk);
-    const lists = [...(isUpToDate ? [] : former), ...(own ? [own] : [])];
+    if (isUpToDate) former.length = 0;
+    const lists = [...former, ...(own ? [{ ...own, path }] : [])];
     const newer = lists.filter((list) => list.keepers.length > 0 && !isCurrent(list, disk));
     const named = (address: string) => ({ identity: UNKNOWN, address, mayBePrivate: true, name });
     this.name = name;
@@ -82,8 +83,7 @@ export class KeeperList {
     this.awaited = distinct([...settings.keepers.map(named), ...newer.flatMap((it) => it.keepers)]);
     this.others = distinct([...this.past, ...this.listed], this.awaited);
     this.atStart = [...this.awaited, ...distinct(this.listed, this.awaited)];
-    const pathOf = ({ data = owner.data }: List) => listPath({ ...settings, data }, genesis);
-    this.paths = [...new Set([path, ...newer.map(pathOf)])];
+    this.paths = [...new Set([path, ...newer.map((list) => list.path)])];
     this.isOutdated = !isUpToDate || own.name !== name || own.data !== owner.data;
 
     const isDamaged = !own && existsSync(path);
@@ -139,6 +139,8 @@ export class KeeperList {
       if (!this.hasFolder) await makeFolder(dirname(this.path));
       await writeList(this.path, { ...this.owner, stamp, keepers, past });
       [this.stamp, this.listed, this.past, this.hasFolder] = [stamp, keepers, past, true];
+      for (const { path, isSurelyOwn } of this.former.splice(0))
+        if (isSurelyOwn) await removeFile(path);
       return true;
     } catch (error) {
       this.hasFolder = false;

@@ -47,16 +47,22 @@ export function isCurrent({ stamp }: List, disk: Disk): boolean {
   return !!disk.read(Stamps, STAMPS)?.includes(stamp);
 }
 
-/** Those beside its own that a node may have had under another path. */
+/** A list that a node may have had under another path. */
+export type FormerList = List & { path: string; isSurelyOwn: boolean };
+
 export async function formerLists(
-  path: string,
+  ownPath: string,
   node: Pick<Required<List>, "name" | "genesis" | "data">,
-): Promise<List[]> {
-  const folder = dirname(path);
-  const mayBeOwn = (data: string) =>
-    !hasJournal(join(data, "accepted")) || realpathSync(data) === realpathSync(node.data);
-  return (await readdir(folder).catch(() => []))
-    .filter((file) => /^0x[0-9a-f]{64}$/.test(file) && join(folder, file) !== path)
-    .flatMap((file) => readList(join(folder, file)) ?? [])
-    .filter((it) => it.genesis === node.genesis && (it.name === node.name || mayBeOwn(it.data!)));
+): Promise<FormerList[]> {
+  const folder = dirname(ownPath);
+  return (await readdir(folder).catch(() => [])).flatMap((file) => {
+    const path = join(folder, file);
+    const list = /^0x[0-9a-f]{64}$/.test(file) && path !== ownPath && readList(path);
+    if (!list || list.genesis !== node.genesis) return [];
+    const hasName = list.name === node.name;
+    const isGone = !hasJournal(join(list.data!, "accepted"));
+    const isHere = !isGone && realpathSync(list.data!) === realpathSync(node.data);
+    const isSurelyOwn = isHere || (hasName && isGone);
+    return hasName || isGone || isHere ? { ...list, path, isSurelyOwn } : [];
+  });
 }
