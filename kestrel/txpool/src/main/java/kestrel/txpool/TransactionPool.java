@@ -80,6 +80,10 @@ public final class TransactionPool {
   final Records records;
   final IncludedTransactions recent;
   volatile Header finalized;
+
+  /** Blocks below this number may have another program than the head. */
+  volatile long programSince;
+
   boolean areWatchersDismissed;
 
   private final PoolLimits limits;
@@ -303,11 +307,11 @@ public final class TransactionPool {
   private Stop walk(Key account, long from) {
     for (long nonce = from; ; nonce++) {
       NonceRecord record = records.of(new Claim(account, nonce));
-      if (record == null && !queues.has(account, nonce)) {
+      KeptTransaction leader = record == null ? null : record.leader();
+      if (leader == null && !queues.has(account, nonce)) {
         return new Stop(nonce, null);
       }
-      if (record != null
-          && record.leader() instanceof KeptTransaction leader
+      if (leader != null
           && (leader.hasExpiredAt(head.number()) || records.doubted().contains(record))) {
         return new Stop(nonce, leader);
       }
@@ -369,6 +373,9 @@ public final class TransactionPool {
     }
     // What no child of the head can hold must not hold its nonce (R1.1).
     queues.expiredAt(head.number()).forEach(entry -> remove(entry.transaction));
+    if (validator.beginsProgram(head)) {
+      suspectAll();
+    }
   }
 
   void remove(Transaction transaction) {
@@ -405,7 +412,8 @@ public final class TransactionPool {
   /** Has every transaction checked again, as after an upgrade. */
   public synchronized void suspectAll() {
     suspectBefore = ++now;
-    records.doubtFrom(0);
+    programSince = head.number();
+    records.programChanged();
   }
 
   /** Asks again about the transactions most likely to have changed. Call it after each new head. */
