@@ -1,11 +1,12 @@
 /** A full node rests, unless a wallet or a peer needs it (N13.1). */
 
+import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { fromHex } from "../src/codec/scale.js";
 import { withFeatures } from "../src/network/features.js";
-import type { Message } from "../src/network/messages.js";
+import { NO_WAY, type Message } from "../src/network/messages.js";
 import { dialler } from "./stranger.js";
-import { Testnet, until } from "./testnet.js";
+import { member, Testnet, until } from "./testnet.js";
 
 /** A member, a full node that has come to rest, and a peer of that. */
 async function start(context: TestContext) {
@@ -71,4 +72,31 @@ test("it relays for a kept payment that could run, though its owner asks nothing
   await comesTo(true);
   const fate = () => full.call("tessera_nonceFate", alice.key, 0);
   await until("it is final", async () => (await fate()).status === "used");
+});
+
+test("one that is asked, and gets no votes from its nearest peer, asks them all", async (context) => {
+  const net = new Testnet(1);
+  context.after(() => net.close());
+  const full = net.add([]).start();
+  await full.reaches("it answers", () => true);
+  const hello = { client: withFeatures("test", ["routes"]) };
+  const [behind, asker] = await Promise.all(
+    [member(0), undefined].map((key) => dialler(net.genesis, key)(full, hello)),
+  );
+  behind.peer.send({ type: "route", distance: 1, asks: false });
+  await until("it has a way", () => asker.all("route").some(({ distance }) => distance === 2));
+  asker.peer.send({ type: "route", distance: NO_WAY, asks: true });
+  await until("it asks", () => asker.all("route").some((it) => it.asks && it.distance === NO_WAY));
+});
+
+test("the votes of a skipped-to round cross a full node that did not skip", async (context) => {
+  const net = new Testnet(4);
+  context.after(() => net.close());
+  net.add([], { discovery: false }).start();
+  const sides = [0, 2].map((first) => net.add([first, first + 1], { discovery: false }));
+  for (const side of sides) {
+    side.command("history", "trust");
+    assert.equal(side.command("history", "skip", "--round", "1000000").status, 0);
+  }
+  await Promise.all(sides.map((side) => side.start().finalizesMore()));
 });

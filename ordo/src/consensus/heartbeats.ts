@@ -116,6 +116,16 @@ export class Heartbeats {
     return [...this.byMember.values()].filter((held) => held.some(accepts)).length;
   }
 
+  /** N7: the highest round of the current set that more than f members give as theirs, or 0. */
+  get gatheredRound(): number {
+    const counts = new Map<number, number>();
+    for (const held of this.byMember.values()) {
+      const rounds = held.filter(({ setId }) => setId === this.set.id).map(({ round }) => round);
+      for (const round of new Set(rounds)) counts.set(round, (counts.get(round) ?? 0) + 1);
+    }
+    return Math.max(0, ...[...counts.keys()].filter((round) => counts.get(round)! > this.set.f));
+  }
+
   agrees(beat: Heartbeat): boolean {
     return this.isCloseTo(this.clock.slot, beat);
   }

@@ -21,6 +21,10 @@ export class Routes {
   /** When a peer that asks, or does not relay, last sent transactions. */
   private handedAtUnit = -Infinity;
   private moved;
+  /** When it last had no need and was not asked, or its position moved. */
+  private contentAtTimer = 0;
+  /** It has waited for votes in vain, so its way to the members is none. */
+  private isStuck = false;
 
   constructor(
     private readonly node: Node,
@@ -56,7 +60,7 @@ export class Routes {
 
   review(): void {
     const { node, peers } = this;
-    const { clock, signers } = node.consensus;
+    const { clock, diverged, expiry, signers } = node.consensus;
     for (const peer of this.owners) if (peer.closedBy && this.owners.delete(peer)) this.noteNeed();
     const all = [...peers.connected];
     const wasAsked = (peer: Peer) => Number(!!this.told.get(peer)?.asks);
@@ -64,18 +68,20 @@ export class Routes {
       .filter(({ isVetted }) => isVetted)
       .sort((a, b) => a.route.distance - b.route.distance || wasAsked(b) - wasAsked(a))
       .slice(0, ASKED_PEERS);
-    const distance = this.isCentral(all)
-      ? 0
-      : Math.min((nearest.at(0)?.route.distance ?? NO_WAY) + 1, NO_WAY);
     const hasKey = signers.length > 0 || !!node.pairing;
     const hasNeed = hasKey || clock.timerUnit <= this.neededAtUnit + NEED_UNITS;
     const isAsked = all.some((peer) => peer.route.asks || !peer.knows("routes"));
+    this.noteProgress(hasNeed || isAsked);
+    const isOut = diverged || expiry.hasExpired;
+    const byPeers = Math.min((nearest.at(0)?.route.distance ?? NO_WAY) + 1, NO_WAY);
+    const distance = isOut || this.isStuck ? NO_WAY : this.isCentral(all) ? 0 : byPeers;
     const isLost = distance === NO_WAY || peers.isIgnored;
     const chosen = hasKey || isLost ? all : nearest;
     node.relays = hasNeed || isAsked || distance === NO_WAY;
     for (const peer of all.filter((it) => it.knows("routes"))) {
       const isOnTheWay = hasNeed || (isAsked && peer.route.distance < distance);
-      const asks = distance > 0 && isOnTheWay && chosen.includes(peer);
+      const isChosen = distance > 0 && isOnTheWay && chosen.includes(peer);
+      const asks = !isOut && (this.isStuck || isChosen);
       const told = this.told.get(peer);
       if (told?.distance === distance && told.asks === asks) continue;
       this.told.set(peer, { distance, asks });
@@ -83,10 +89,17 @@ export class Routes {
     }
   }
 
+  private noteProgress(wantsVotes: boolean): void {
+    const { clock, position } = this.node.consensus;
+    const hasMoved = comparePositions(position, this.moved) !== 0;
+    if (hasMoved) this.moved = { ...position, unit: clock.timerUnit };
+    if (hasMoved || !wantsVotes) this.contentAtTimer = clock.timer;
+    const hasWaited = clock.timer >= this.contentAtTimer + STALE_UNITS * clock.slots.U;
+    this.isStuck = !hasMoved && (this.isStuck || hasWaited);
+  }
+
   private isCentral(peers: Peer[]): boolean {
-    const { clock, position, set, signers } = this.node.consensus;
-    if (comparePositions(position, this.moved) !== 0)
-      this.moved = { ...position, unit: clock.timerUnit };
+    const { clock, set, signers } = this.node.consensus;
     const isMoving = clock.timerUnit < this.moved.unit + STALE_UNITS;
     if (!isMoving || !signers.some(({ key }) => set.has(key))) return false;
     const members = peers.filter(({ isMember }) => isMember);

@@ -58,6 +58,8 @@ export class VoteGossip {
   private since = { setId: 0, round: 0, unit: 0, timer: 0 };
   /** The members whose keys are here, or at a peer that asks this node to relay (N7). */
   private own = 0n;
+  /** After a skip (S12), this round's votes must cross the nodes that did not skip. */
+  private gathered = { setId: 0, round: 0 };
   private readonly unchecked = new UncheckedVotes<Peer>(
     (peer, vote) => this.takeSigned(peer, vote),
     (peer) => peer.close(`it broke the protocol: ${FORGED}`),
@@ -76,6 +78,18 @@ export class VoteGossip {
     peers.on("wantVotes", this.takeWantVotes.bind(this));
     peers.on("heartbeats", this.takeHeartbeats.bind(this));
     peers.on("unit", () => this.onUnit());
+    peers.on("lap", () => {
+      const { heartbeats, set } = node.consensus;
+      this.gathered = { setId: set.id, round: heartbeats.gatheredRound };
+    });
+  }
+
+  /** Those whose votes it sends. */
+  private get roundsInHand(): number[] {
+    const { setId, round } = this.node.consensus.position;
+    const { gathered } = this;
+    const isGathered = gathered.setId === setId && gathered.round > round + 1;
+    return [round - 1, round, round + 1, ...(isGathered ? [gathered.round] : [])];
   }
 
   onStatus(peer: Peer, earlier?: Message<"status">): void {
@@ -107,7 +121,10 @@ export class VoteGossip {
     const isNear = ({ status }: Peer) => {
       return status.setId === setId && Math.abs(status.round - round) <= 1;
     };
-    return round >= own - 1 && (round <= own + 1 || [...this.peers.connected].some(isNear));
+    return (
+      round >= own - 1 &&
+      (this.roundsInHand.includes(round) || [...this.peers.connected].some(isNear))
+    );
   }
 
   private held({ round, kind, targetHash, targetNumber }: Ballot): Target | undefined {
@@ -269,7 +286,7 @@ export class VoteGossip {
   flush(toShow: Peer[]): void {
     const { heartbeats, rounds, position } = this.node.consensus;
     if (position.round !== this.since.round || position.setId !== this.since.setId) this.move();
-    for (const round of [position.round - 1, position.round, position.round + 1]) {
+    for (const round of this.roundsInHand) {
       for (const [kind, poll] of (rounds.polls.get(round) ?? []).entries()) {
         for (const target of poll.targets.values()) this.sendTarget(toShow, round, kind, target);
       }
