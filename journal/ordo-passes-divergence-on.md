@@ -9,3 +9,8 @@
 **Tests.** In `trust.test.ts`, every kind of divergence must now also reach a second node behind the first, after the first has restarted. Two more tests there cover the unmarked upgrade and the report of D3.3.
 
 **Cost.** In a stall, one small request in each U. An unmarked upgrade is executed twice.
+
+## Two more sources that brought nothing
+
+Ordo also follows the cures for `skip-stops-at-sentries` (N7's gathered round) and `stuck-node-swallows-route` (N13.1). It finds the gathered round anew in each lap of its peers, and does not remember it.
+The last two tests of `routes.test.ts` show them.

@@ -99,6 +99,18 @@ test("so is one whose first address is the node's own", async (context) => {
   assert.match(node.output, /it is this node/);
 });
 
+test("a node finds its peers again with no boot node", async (context) => {
+  const net = testnet(context);
+  net.add([0], { discovery: false }).command("history", "trust");
+  net.nodes[0].start();
+  const node = net.add([]).start();
+  await node.reaches("it is caught up", ({ caughtUp }) => caughtUp);
+  await node.finalizesMore(3);
+  await node.stop("SIGTERM");
+  writeFileSync(node.config, readFileSync(node.config, "utf8").replace(/^boot_nodes.*/m, ""));
+  await node.start().reaches("it has a peer", ({ peers }) => peers === 1);
+});
+
 test("pins that cannot work are refused", (context) => {
   const net = testnet(context);
   for (const network of [

@@ -21,6 +21,7 @@ import { featuresIn, withFeatures } from "./features.js";
 import { remoteIdentity, type Identity } from "./identity.js";
 import { MAX_ADDRESSES, REQUESTS, VERSION, type Message, type MessageType } from "./messages.js";
 import { Ledger, Peer } from "./peer.js";
+import { RememberedPeers } from "./remembered.js";
 
 const HANDSHAKE_MILLIS = 5000;
 /** The cheapest. Others can cost a hundred times as much, and the caller chooses (N1). */
@@ -130,12 +131,21 @@ export class Peers extends EventEmitter<Events> {
     for (const { identity: pinned, address } of config.pinned) {
       if (address) Object.assign(this.insistOn(address, true)!, { pinned, isHidden: true });
     }
+    if (config.discovery) this.rememberPeers();
     this.on("slot", () => this.ledgers.forEach((ledger) => ledger.renew()));
     this.on("unit", () => this.onUnit());
     this.on("lap", () => this.maintain());
     this.on("getPeers", (peer) => this.sendPeers(peer));
     node.on("finalized", (headers) => this.noteChanges(headers));
     node.on("head", ({ enacted }) => this.noteChanges(enacted));
+  }
+
+  private rememberPeers(): void {
+    const remembered = new RememberedPeers(this.node.store, this.book);
+    this.on("unit", () => {
+      const peers = [...this.connected].filter(({ isPinned }) => !isPinned);
+      remembered.note(peers.map(({ dialled, greeting }) => dialled ?? greeting!.address));
+    });
   }
 
   async listen(): Promise<void> {
