@@ -167,7 +167,7 @@ export class Peers extends EventEmitter<Events> {
     return contact;
   }
 
-  isSelf(contact?: Contact): boolean {
+  isSelf(contact?: { identity?: Key }): boolean {
     return contact?.identity === this.identity.key;
   }
 
@@ -336,13 +336,13 @@ export class Peers extends EventEmitter<Events> {
   private unconnected(): Contact[] {
     const identities = new Set([...this.all].map((peer) => peer.identity));
     return [...this.book.contacts.values()].filter(
-      ({ identity, isDialling, isBoot, insistence, pinned, notBeforeMillis }) => {
+      ({ identity, isDialling, isBoot, insistence, pinned, notBeforeMillis, mayLeadElsewhere }) => {
         const hasLapsed = isBoot && performance.now() >= notBeforeMillis + SELF_MILLIS;
         const isOther = identity !== this.identity.key || hasLapsed;
         const isOfUse = (isBoot || this.node.config.discovery) && isOther;
         // A keeper's address that led back here may lead to the keeper next time.
         const mayDial = this.node.config.pinnedOnly ? !!pinned : isOfUse || insistence > 0;
-        return mayDial && !isDialling && !identities.has(pinned ?? identity!);
+        return mayDial && !isDialling && (mayLeadElsewhere || !identities.has(pinned ?? identity!));
       },
     );
   }
@@ -350,6 +350,7 @@ export class Peers extends EventEmitter<Events> {
   private dial(contact: Contact): void {
     if (contact.isDialling) return;
     contact.isDialling = true;
+    contact.mayLeadElsewhere = false;
     const socket = call(contact, this.node.config.listen.host);
     const startMillis = performance.now();
     socket.on("close", () => {

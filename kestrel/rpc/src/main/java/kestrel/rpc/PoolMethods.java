@@ -32,9 +32,11 @@ record PoolMethods(
     TransactionPool pool,
     Journal journal,
     Copies copies,
+    Supplier<CompletableFuture<?>> whenRelaying,
     LongSupplier wallSlot,
     Executor afterWinner,
     FinalityWaits waits,
+    HeldCalls held,
     EarlySubmissions early) {
   /**
    * @param slot the one in which it came
@@ -45,7 +47,8 @@ record PoolMethods(
   private static final int UNITS_BEHIND = 8;
 
   /** The program's reasons that no block could cure, short of an upgrade (R3.1). */
-  private static final Set<String> LASTING_REASONS = Set.of("malformed", "fuel");
+  private static final Set<String> LASTING_REASONS =
+      Set.of("malformed", "fuel", TransactionPool.TOO_LONG);
 
   private static final String STALE = "stale";
 
@@ -58,7 +61,8 @@ record PoolMethods(
         this::submitAndWatch);
     methods.addPreview(this::expect, "author_submitExtrinsic", "author_submitAndWatchExtrinsic");
     methods.add(
-        "system_accountNextIndex", arguments -> nextNonce(arguments.parsed(0, Ss58::account)));
+        "system_accountNextIndex",
+        arguments -> nextNonce(arguments.parsed(0, Ss58::account), arguments.address()));
   }
 
   private void expect(List<Arguments> calls) {
@@ -114,14 +118,25 @@ record PoolMethods(
                   caughtUp ->
                       copied(submission, CompletableFuture.allOf(journal.whenSafe(), caughtUp))));
     }
+    if (view.standing().diverged()) {
+      throw Errors.diverged();
+    }
+    CompletableFuture<?> restored = whenRestored();
+    if (!restored.isDone()) {
+      int bytes = submission.transaction.encodedLength();
+      return held.after(
+              restored, submission.arguments.address(), bytes, () -> attemptAgain(submission))
+          .thenCompose(outcome -> outcome);
+    }
     return keep(submission, standing)
-        .map(unsure -> attemptAtFinality(submission, unsure))
+        .map(reason -> attemptAtFinality(submission, reason))
         .orElseGet(() -> answer(submission, () -> confirmed(submission, standing)));
   }
 
   private boolean keepEarly(Submission submission) {
     return early.areTakenIn(submission.slot)
         && copies.awaitedKeepers().isEmpty()
+        && copies.whenRestored().isDone()
         && pool.accept(submission.transaction, submission.arguments.address(), submission.watcher)
             .isTaken();
   }
@@ -138,17 +153,25 @@ record PoolMethods(
   }
 
   private CompletableFuture<Optional<RpcError>> attemptAtFinality(
-      Submission submission, RpcError unsure) {
+      Submission submission, String reason) {
     return waits
         .await(
-            submission.slot, submission.arguments.address(), submission.transaction.encodedLength())
-        .thenCompose(isReached -> {
-          try {
-            return isReached ? attempt(submission) : completedFuture(Optional.of(unsure));
-          } catch (RpcError error) {
-            return completedFuture(Optional.of(error));
-          }
-        });
+            submission.slot,
+            LASTING_REASONS.contains(reason),
+            submission.arguments.address(),
+            submission.transaction.encodedLength())
+        .thenCompose(isReached ->
+            isReached
+                ? attemptAgain(submission)
+                : completedFuture(Optional.of(Errors.behind(reason))));
+  }
+
+  private CompletableFuture<Optional<RpcError>> attemptAgain(Submission submission) {
+    try {
+      return attempt(submission);
+    } catch (RpcError error) {
+      return completedFuture(Optional.of(error));
+    }
   }
 
   private CompletableFuture<Optional<RpcError>> answer(
@@ -171,16 +194,15 @@ record PoolMethods(
         });
   }
 
-  /** Throws each error but the one of rule 1 in R3.1, which a later F may lift. */
-  private Optional<RpcError> keep(Submission submission, Copies.Standing standing) {
+  /**
+   * Throws each error but the one of rule 1 in R3.1, which a later F may lift: of that it gives the
+   * reason.
+   */
+  private Optional<String> keep(Submission submission, Copies.Standing standing) {
     Transaction transaction = submission.transaction;
     String address = submission.arguments.address();
     Watcher watcher = submission.watcher;
-    if (view.standing().diverged()) {
-      throw Errors.diverged();
-    }
     Header finalized = view.caughtUp().finalized();
-    checkRecalled();
     pool.reach(finalized);
     SubmitResult result =
         standing == Copies.Standing.ALONE
@@ -196,10 +218,10 @@ record PoolMethods(
           if (search.last() < finalized.number() || isBehind(submission, reason, finalized)) {
             throw Errors.behind(reason);
           }
-          if (finalized.slot() >= submission.slot || isLasting(reason)) {
+          if (finalized.slot() >= submission.slot || reason.equals(STALE)) {
             throw Errors.refused(reason);
           }
-          return Optional.of(Errors.behind(reason));
+          return Optional.of(reason);
         }
       }
       case SubmitResult.Outbid(var needed) -> throw Errors.outbid(needed);
@@ -234,22 +256,25 @@ record PoolMethods(
     return false;
   }
 
-  private static boolean isLasting(String reason) {
-    return reason.equals(STALE)
-        || LASTING_REASONS.contains(reason)
-        || reason.equals(TransactionPool.TOO_LONG);
-  }
-
-  private void checkRecalled() {
+  /** Throws for a wait that may be long. */
+  private CompletableFuture<?> whenRestored() {
+    view.caughtUp();
     if (copies.awaitedKeepers().orElse(null) instanceof String keepers) {
       throw Errors.recalling(keepers);
     }
+    return copies.whenRestored();
   }
 
-  long nextNonce(Key account) {
+  CompletableFuture<Long> nextNonce(Key account, String address) {
+    CompletableFuture<?> ready = CompletableFuture.allOf(whenRestored(), whenRelaying.get());
+    return ready.isDone()
+        ? completedFuture(nextNonce(account))
+        : held.after(ready, address, 0, () -> nextNonce(account));
+  }
+
+  private long nextNonce(Key account) {
     // The pool follows the head from behind, and the client may have heard of a later block.
-    long atHead = view.at(null, head -> importer.nonce(head, account).orElse(0));
-    checkRecalled();
+    long atHead = view.at(null, head -> importer.nonce(head, account).orElseThrow(Errors::noNonce));
     pool.reach(view.standing().finalized());
     return pool.nextNonce(account, atHead).orElseThrow(Errors::nonceContested);
   }
