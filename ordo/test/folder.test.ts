@@ -168,6 +168,19 @@ test("a mirror that is put back under a running node has that node's next vote",
   assert.deepEqual((await run()).toJSON(), latest.toJSON());
 });
 
+test("so does one whose bundle another process has removed", async (context) => {
+  const { run, restore, mirror } = await machine(context);
+  const latest = await run(async (logs) => {
+    logs.close = () => logs["lock"].close();
+    await logs.save();
+    for (const file of bundleIn(mirror)) rmSync(file);
+    logs.log(key).record(ballot(PREVOTE, 8));
+    await logs.save();
+  });
+  restore();
+  assert.deepEqual((await run()).toJSON(), latest.toJSON());
+});
+
 /** As eb5758e0 wrote them after a prevote of round 7, and after one more signature. */
 const FORMAT_1_MIRRORS = {
   prevote: ["fababd9bfb7cea31", "05000000000000000700000000000000010000000000000000"],

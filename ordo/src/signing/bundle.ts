@@ -4,7 +4,7 @@
  * and a crash can tear only the one being written.
  */
 
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import type { Key } from "../codec/block.js";
 import { bytes, EMPTY, encode, Reader } from "../codec/scale.js";
 import { ifIntact, overwriteFile, removeFile, replaceFile, withChecksum } from "../disk.js";
@@ -46,6 +46,10 @@ export class Bundle {
         return new Map();
       }
     });
+  }
+
+  get exists(): boolean {
+    return this.files.every(existsSync);
   }
 
   async create(contents: Buffer): Promise<void> {

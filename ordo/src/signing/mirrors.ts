@@ -92,16 +92,18 @@ export class Mirrors {
   }
 
   /**
-   * Writes the bundle. Returns false if that may not be enough, since another process has replaced
-   * a file that named it.
+   * Writes the bundle. Returns false if that may not be enough, since another process has removed
+   * it, or replaced a file that named it.
    */
   async update(contents: Buffer): Promise<boolean> {
-    const isUnchanged = () => [...this.marks.keys()].every((key) => this.isBundled(key));
     if (this.marks.size === 0) return true;
-    await this.bundle.update(contents).catch((error) => {
-      if (isUnchanged()) throw error;
-    });
-    return isUnchanged();
+    try {
+      await this.bundle.update(contents);
+    } catch (error) {
+      if (this.bundle.exists) throw error;
+      return false;
+    }
+    return [...this.marks.keys()].every((key) => this.isBundled(key));
   }
 
   /** From now on, `update` serves those of these logs that are trusted. `contents` are the bundle's. */
