@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import kestrel.crypto.Hash;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
@@ -141,6 +142,19 @@ class MirrorTest {
     copy.start().carryOut(prevote(5, 1));
 
     assertThat(old.logAtStart().trusted()).isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "restored-folder-stays-retired", failsWith = "logs that may sign")
+  void aFolderFromWhileItsKeyWasAwayGetsItBackFromTheMirror() throws SignerException {
+    Machine machine = Machine.trusted();
+    SigningHistory history = machine.openLogs().export();
+    MemoryDisk backup = machine.logDisk.copy();
+    machine.openLogs().importHistory(history);
+
+    machine.logDisk = backup;
+
+    assertThat(machine.start().logs()).as("logs that may sign").isNotEmpty();
   }
 
   enum Bystander {

@@ -93,6 +93,7 @@ final class Scheduler {
   /** Comes before the inputs of a step. */
   void tick(long timerMillis) {
     long millis = Math.clamp(timerMillis - lastTimerMillis, 0, params.gossipMillis() / 2);
+    attendance.noteSilence(timerMillis - lastTimerMillis);
     lastTimerMillis = timerMillis;
     nowMillis += millis;
     attendance.pass(millis, nowMillis, dispute.isOn(nowMillis));
@@ -120,7 +121,7 @@ final class Scheduler {
   }
 
   void receive(Seat seat, SignerMessage message) {
-    seat.heardMillis = nowMillis;
+    attendance.heard(seat, nowMillis);
     // Each value that is read costs two hashes for every key.
     int count = message instanceof ClaimMessage.Read read ? Math.max(read.values().size(), 1) : 1;
     seat.isFlooding = IntStream.range(0, count).anyMatch(_ -> !seat.messages.take(nowMillis));
@@ -259,12 +260,18 @@ final class Scheduler {
 
   private Seat.Open passOn(Seat seat, Wish wish) {
     Seat.Open open = new Seat.Open(wish, nowMillis);
-    seat.open.put(wish.kind(), open);
+    Seat.Open last = seat.open.put(wish.kind(), open);
+    if (last == null || !last.id.equals(open.id)) {
+      attendance.partnerOf(seat).freshWishes.add(open.id);
+    }
     send(attendance.partnerOf(seat), wish);
     return open;
   }
 
   private void answered(Seat seat, Answer answer) {
+    if (seat.freshWishes.contains(answer.id())) {
+      seat.graceMillis = 0;
+    }
     // What the node wished before this is taken first, so that its last word stands.
     takeArrivals(seat);
     if (answer.reply() == Reply.Wait.BETTER) {
