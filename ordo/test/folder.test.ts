@@ -24,7 +24,7 @@ import { RoundsStore } from "../src/signing/rounds.js";
 import { SigningFolder } from "../src/signing/folder.js";
 import type { SigningLog } from "../src/signing/log.js";
 import { member } from "./testnet.js";
-import type { FolderOptions } from "../src/signing/mirrors.js";
+import { Mirrors, type FolderOptions } from "../src/signing/mirrors.js";
 
 const { key } = member(0);
 const ballot = (kind: number, round: number, targetNumber = 1) => {
@@ -341,7 +341,17 @@ test("a replaced folder gets no trust from a shared mirror, and takes none from 
   assert.deepEqual([replaced.trusted, trusted, retired], [false, true, false]);
 });
 
-test("nor does a copy that has claimed and voted leave the original trusted", async (context) => {
+test("a machine that gives way leaves the bundle of a standby with the same settings", async (context) => {
+  const { run, mirror } = await machine(context);
+  const replaced = { ...(await run()).toJSON(), trusted: false };
+  await run(async (logs) => {
+    await takeOver(logs);
+    await new Mirrors(logs["options"]).write([replaced], { isBundling: true });
+    assert.equal(bundleIn(mirror).length, 2);
+  });
+});
+
+test("a copy that has claimed and voted does not leave the original trusted", async (context) => {
   for (const hasVoted of [false, true]) {
     const { run, change, restore } = await machine(context);
     await change((log) => {

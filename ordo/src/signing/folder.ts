@@ -118,7 +118,7 @@ export class SigningFolder {
       if (!log.retired && !standsBack(log, mirror)) due.push(log.toJSON());
     }
     await this.saveLogs();
-    await Promise.all([this.bundle.remove(), this.mirrors.write(due)]);
+    await Promise.all([this.bundle.remove(), this.mirrors.write(due, { isOpening: true })]);
   }
 
   private async readLogs(): Promise<SigningLog[]> {

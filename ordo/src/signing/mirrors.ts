@@ -29,6 +29,13 @@ export interface FolderOptions {
   autoResume: boolean;
 }
 
+interface Writing {
+  /** The file is to name this process's bundle, if the log is trusted. */
+  isBundling?: boolean;
+  /** Only now are other bundles of this path and these keys an earlier process's, and no standby's. */
+  isOpening?: boolean;
+}
+
 export class Mirrors {
   /** How the names of this data folder's bundles begin. Another machine may use the same path. */
   private readonly bundlePrefix: string;
@@ -131,11 +138,11 @@ export class Mirrors {
   }
 
   /** S10's writing. An earlier process's bundle goes once no key's file names it. */
-  async write(logs: LogJson[], { isBundling = false } = {}): Promise<void> {
+  async write(logs: LogJson[], writing: Writing = {}): Promise<void> {
     const named = () => new Set(this.options.keys.flatMap((it) => this.stored(it)?.bundles ?? []));
     const before = named();
     this.readBundles.clear();
-    await Promise.all(logs.map((log) => this.writeFile(log, isBundling && log.trusted)));
+    await Promise.all(logs.map((log) => this.writeFile(log, writing)));
     const after = named().add(this.bundleName);
     for (const name of before) {
       if (name.startsWith(this.bundlePrefix) && !after.has(name)) {
@@ -144,29 +151,31 @@ export class Mirrors {
     }
   }
 
-  private async writeFile(log: LogJson, namesBundle: boolean): Promise<void> {
+  private async writeFile(log: LogJson, { isBundling, isOpening }: Writing): Promise<void> {
     const { key } = log;
+    isBundling &&= log.trusted;
     const draft = `${this.file(key)}.new-${this.processId}`;
     // Another process may replace the file during the sync. A lock would let a frozen one stop this one.
     for (let seen: Buffer | undefined; !seen?.equals(this.bytes(key));) {
       seen = this.bytes(key);
-      const text = JSON.stringify(this.withAdded(log, namesBundle));
+      const text = JSON.stringify(this.withAdded(log, { isBundling, isOpening }));
       await writeDraft(draft, withChecksum(this.genesis + key, Buffer.from(text)));
     }
     const synced = renameFile(draft, this.file(key));
-    if (namesBundle) this.marks.set(key, this.markOf(key));
+    if (isBundling) this.marks.set(key, this.markOf(key));
     else this.marks.delete(key);
     await synced;
   }
 
   /** A running process whose bundle is left out here names it again at its next change. */
-  private withAdded(log: LogJson, namesBundle: boolean): Stored {
+  private withAdded(log: LogJson, { isBundling, isOpening }: Writing): Stored {
     const copy = SigningLog.fromJSON(log);
     const earlier = this.read(log.key);
     const { trusted, retired } = earlier?.log.isFurtherThan(copy) ? earlier.log : log;
     if (earlier) copy.absorb(earlier.log);
-    const bundles = earlier?.bundles.filter((name) => !name.startsWith(this.bundlePrefix)) ?? [];
-    if (namesBundle) bundles.push(this.bundleName);
+    const own = isOpening ? this.bundlePrefix : this.bundleName;
+    const bundles = earlier?.bundles.filter((name) => !name.startsWith(own)) ?? [];
+    if (isBundling) bundles.push(this.bundleName);
     return { ...copy.toJSON(), trusted, retired, bundles };
   }
 }
