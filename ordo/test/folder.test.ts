@@ -24,7 +24,7 @@ import { RoundsStore } from "../src/signing/rounds.js";
 import { SigningFolder } from "../src/signing/folder.js";
 import type { SigningLog } from "../src/signing/log.js";
 import { member } from "./testnet.js";
-import type { FolderOptions } from "../src/signing/mirrors.js";
+import { Mirrors, type FolderOptions } from "../src/signing/mirrors.js";
 
 const { key } = member(0);
 const ballot = (kind: number, round: number, targetNumber = 1) => {
@@ -161,6 +161,19 @@ test("a mirror that is put back under a running node has that node's next vote",
     await logs.save();
     renameSync(mirror, `${file}-replaced`);
     renameSync(file, mirror);
+    logs.log(key).record(ballot(PREVOTE, 8));
+    await logs.save();
+  });
+  restore();
+  assert.deepEqual((await run()).toJSON(), latest.toJSON());
+});
+
+test("so does one whose bundle another process has removed", async (context) => {
+  const { run, restore, mirror } = await machine(context);
+  const latest = await run(async (logs) => {
+    logs.close = () => logs["lock"].close();
+    await logs.save();
+    for (const file of bundleIn(mirror)) rmSync(file);
     logs.log(key).record(ballot(PREVOTE, 8));
     await logs.save();
   });
@@ -328,7 +341,17 @@ test("a replaced folder gets no trust from a shared mirror, and takes none from 
   assert.deepEqual([replaced.trusted, trusted, retired], [false, true, false]);
 });
 
-test("nor does a copy that has claimed and voted leave the original trusted", async (context) => {
+test("a machine that gives way leaves the bundle of a standby with the same settings", async (context) => {
+  const { run, mirror } = await machine(context);
+  const replaced = { ...(await run()).toJSON(), trusted: false };
+  await run(async (logs) => {
+    await takeOver(logs);
+    await new Mirrors(logs["options"]).write([replaced], { isBundling: true });
+    assert.equal(bundleIn(mirror).length, 2);
+  });
+});
+
+test("a copy that has claimed and voted does not leave the original trusted", async (context) => {
   for (const hasVoted of [false, true]) {
     const { run, change, restore } = await machine(context);
     await change((log) => {
