@@ -75,11 +75,13 @@ const MALFORMED: [string, ...number[]][] = [
   [request("author_submitExtrinsic", `0x02001400${"00".repeat(327_680)}`), 1010],
 ];
 
+const FAR_BLOCK = request("chain_getBlockHash", 2 ** 32);
+
 /** Each text, and what its answer must match. */
 const AWKWARD: [string, RegExp][] = [
-  [request("chain_getBlockHash", 2 ** 32), /"result":null|-32602/],
+  [FAR_BLOCK, /"result":null|-32602/],
   [request("chain_getBlockHash", 0), /"result":"0x/],
-  [request("chain_getHeader", HASH), /"result":null|4002/],
+  [request("chain_getHeader", HASH), /"code":4002/],
   [request("tessera_blockTimes", HASH), /"result":/],
   [request("state_getStorage", "0x"), /"result":null/],
   [request("state_getStorage", `0x${"00".repeat(5_000)}`), /"result":null/],
@@ -110,7 +112,8 @@ async function overWebSocket(url: string, text: string): Promise<string> {
 }
 
 /** Error 4005 says only that finality is late just now, and to ask again (spec R3.1, R3.3). */
-async function decided(ask: () => Promise<string>): Promise<string> {
+async function decided(text: string, ask: () => Promise<string>): Promise<string> {
+  if (!text.includes("author_submitExtrinsic") && text !== FAR_BLOCK) return ask();
   for (let tries = 1; ; tries++) {
     const answer = await ask();
     if (!answer.includes('"code":4005') || tries === 10) return answer;
@@ -127,14 +130,14 @@ export const PROBES: Record<string, (node: Subject) => Promise<void>> = {
   async "refuses malformed requests"({ url }) {
     for (const [text, ...codes] of MALFORMED) {
       const wanted = new RegExp(`"code":(${codes.join("|")})`);
-      expect(text, await decided(() => post(url, text)), wanted);
-      expect(text, await decided(() => overWebSocket(url, text)), wanted);
+      expect(text, await decided(text, () => post(url, text)), wanted);
+      expect(text, await decided(text, () => overWebSocket(url, text)), wanted);
     }
   },
 
   async "answers awkward ones"({ url }) {
     for (const [text, wanted] of AWKWARD) {
-      expect(text, await decided(() => post(url, text)), wanted);
+      expect(text, await decided(text, () => post(url, text)), wanted);
     }
   },
 

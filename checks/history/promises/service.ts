@@ -48,13 +48,17 @@ function failures(history: History): LineTypes["error"][] {
   return history.honest([...failed("state_getStorage", read), ...failed(WATCH, watch), ...error]);
 }
 
-/** A node that is behind answers 4005, in place of null, for a number above its head (spec R3.3). */
-function mayLackBlock(history: History, { node, sent, method, code, params }: LineTypes["error"]) {
-  return (
-    method === "chain_getBlockHash" &&
-    code === Code.Behind &&
-    Number(params?.[0]) > history.finalizedBefore(node, sent).highest
-  );
+/** A node whose F is 4U old answers 4005, in place of null, for a later number (spec R3.3). */
+function mayLackBlock(history: History, line: LineTypes["error"]): boolean {
+  const { node, sent, t, method, code, params } = line;
+  if (method !== "chain_getBlockHash" || code !== Code.Behind) return false;
+  const { chain, timeline, manifest } = history;
+  const { highest } = history.finalizedBefore(node, sent);
+  const oldFrom = chain.slotStart((history.finalChain[highest]?.slot ?? 0) + chain.blocksIn(4));
+  const mayBeOld =
+    t + (manifest.clock_error_millis ?? 0) >= oldFrom ||
+    timeline.hadWrongClock(node, sent - chain.genesis.unitMillis, t);
+  return Number(params?.[0]) > highest && mayBeOld;
 }
 
 export const catchingUp: Check = {

@@ -89,15 +89,23 @@ export class NextNonces {
   /** The highest slot that the node's wall clock can have shown when it started. */
   private slotOfStart(line: Line): number {
     const { runs, finality } = this.evidence;
+    return this.highestSlot(line, Math.min(finality.caughtUpAt(runs.of(line)), line.time));
+  }
+
+  /** Whether the node's F may have been 4U old by its wall clock. U is at least a slot (spec R3.3). */
+  mayBeBehind(line: Line): boolean {
+    return this.highestSlot(line, line.time) >= (this.finalizedAt(line)?.slot ?? 0) + 4;
+  }
+
+  /** The highest slot that the node's wall clock can have shown in this run, by that time. */
+  private highestSlot(line: Line, by: number): number {
+    const { runs } = this.evidence;
     const run = runs.of(line);
-    const startedBy = Math.min(finality.caughtUpAt(run), line.time);
-    const steps = runs
-      .linesOf("clock")
-      .filter(({ node, time }) => node === line.node && time < startedBy);
+    const steps = runs.linesOf("clock").filter(({ node, time }) => node === line.node && time < by);
     const inForce = steps.filter((_, at) => (steps[at + 1]?.time ?? Infinity) > run.time);
     const ahead = Math.max(0, ...inForce.map(({ offsetMillis }) => offsetMillis));
     const { genesisAt, options } = runs.setup;
-    return Math.floor((startedBy + ahead - genesisAt) / chainSlotMillis(options));
+    return Math.floor((by + ahead - genesisAt) / chainSlotMillis(options));
   }
 
   /** The highest slot of a block that its head may have left. A feed may skip heads, so any orphan counts. */

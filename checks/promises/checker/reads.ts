@@ -149,7 +149,11 @@ export class Reads {
     const { line, block, number, wasFinal, joinedAt } = read;
     const { code } = line.error;
     const isAboutABlock = code === Code.Pruned || code === Code.UnknownBlock;
-    const mayBeYetToCome = SAYS_NOT_YET.includes(line.method) && namesABlock(read) && !wasFinal;
+    const mayBeYetToCome =
+      SAYS_NOT_YET.includes(line.method) &&
+      namesABlock(read) &&
+      !wasFinal &&
+      this.nonces.mayBeBehind(line);
     const isAllowed =
       code === Code.CatchingUp ||
       (isAboutABlock && namesABlock(read)) ||

@@ -75,6 +75,17 @@ class LostDiskNonceTest {
   }
 
   @Test
+  void soItDoesWhenItsIdentityIsLostTooAndOnlyTheListIsLeft() {
+    accept(1);
+    node.kill();
+    MemoryDisk keepers = node.keepers;
+    node.loseMachine();
+    node.keepers = keepers;
+    restart(node);
+    assertThat(nextNonce()).isEqualTo(2);
+  }
+
+  @Test
   void soItDoesWhenTheDataIsOld() {
     accept(1);
     MemoryDisk backup = node.transactions.copy();
@@ -253,8 +264,9 @@ class LostDiskNonceTest {
     network.runSlots(5);
     accept(1);
     assertThat(keeper.pool().toSave()).isEmpty();
-    node.keepers = new MemoryDisk();
-    loseData(node);
+    node.kill();
+    node.loseMachine();
+    restart(node);
     assertThat(nextNonce()).isEqualTo(2);
   }
 
