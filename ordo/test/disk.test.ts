@@ -105,6 +105,17 @@ test("a hole in the database's log is noticed at every start", async (context) =
   for (const _ of [1, 2]) assert.match(node.command("init").stderr, /part of its log is lost/);
 });
 
+test("so is a flipped bit in the last finalized block's write", async (context) => {
+  const { node, chain } = await killedNode(context);
+  const name = readdirSync(chain).find((it) => it.endsWith(".log"))!;
+  const log = readFileSync(join(chain, name));
+  const [, number] = [...node.output.matchAll(/ finalized #(\d+)/g)].at(-1)!;
+  // The log ends with the damaged block, so that no later write shows the hole.
+  const at = log.lastIndexOf(`number/${number}`);
+  writeFileSync(join(chain, name), flipped(log, at).subarray(0, (at | 0x7fff) + 1));
+  assert.match(node.command("init").stderr, /part of its log is lost/);
+});
+
 test("a changed digit in the signing log is not believed", async (context) => {
   const { node } = await killedNode(context);
   const file = join(node.folder, "data/signing/logs");
@@ -130,14 +141,17 @@ test("a damaged identity is named, and stays as it is", async (context) => {
   context.after(() => rmSync(data, { recursive: true }));
   const file = join(data, "identity.pem");
   writeFileSync(file, "junk");
-  await assert.rejects(loadIdentity(data), /identity.pem holds no/);
+  await assert.rejects(loadIdentity({ data, mirror: data }), /identity.pem holds no/);
   assert.equal(readFileSync(file, "utf8"), "junk");
 });
 
 test("two that make an identity at once get the same, and it is the one on disk", async (context) => {
   const data = mkdtempSync(join(tmpdir(), "ordo-identity-"));
   context.after(() => rmSync(data, { recursive: true }));
-  const made = await Promise.all([loadIdentity(data), loadIdentity(data)]);
-  const { key } = await loadIdentity(data);
+  const made = await Promise.all([
+    loadIdentity({ data, mirror: data }),
+    loadIdentity({ data, mirror: data }),
+  ]);
+  const { key } = await loadIdentity({ data, mirror: data });
   assert.deepEqual([made[0].key, made[1].key, readdirSync(data)], [key, key, ["identity.pem"]]);
 });

@@ -57,6 +57,8 @@ export class TreeBlock {
   isLeading = false;
   /** It is in the saved rounds, and so is never dropped (S3.2). */
   isSaved = false;
+  /** X2: it is valid, but upgrades with no mark. */
+  isUnmarkedUpgrade = false;
 
   constructor(readonly header: Header) {}
 
@@ -84,8 +86,19 @@ export class TreeBlock {
     return block;
   }
 
+  /** X2: earlier releases reject it, so it gets no verdict until an honest member has voted for it. */
+  get isWithheld(): boolean {
+    return this.isUnmarkedUpgrade && !this.isBacked;
+  }
+
+  get haltsExecution(): boolean {
+    return this.status === "rejected" || this.isWithheld;
+  }
+
   get isReady(): boolean {
-    for (const block of this.chain()) if (block.status !== "whole") return block.status === "valid";
+    for (const block of this.chain()) {
+      if (block.status !== "whole" || block.isWithheld) return block.status === "valid";
+    }
     return false;
   }
 }
@@ -110,6 +123,8 @@ export class BlockTree {
   provenNumber = 0;
   /** F10: the bodies that are off the head's chain have used up their budget. */
   hasManyLosers = false;
+  /** F10: what is left of each author's best chain, where its top was dropped for want of room. */
+  readonly stumps = new Map<string, TreeBlock>();
   /** A running node may discard a header that passes, and fetch it again if it matters (N4). */
   admits = (_block: TreeBlock, _parent: TreeBlock) => true;
   /** What came from the node's own disks. It is not fresh (S2), and is never dropped (S3.2). */
@@ -435,6 +450,9 @@ export class BlockTree {
         this.marks.delete(block);
         this.unexecuted.delete(block);
       }
+    }
+    for (const [holder, { header }] of this.stumps) {
+      if (!this.live.has(header.hash)) this.stumps.delete(holder);
     }
     for (const header of dead.sort((a, b) => a.number - b.number)) this.discardOrBury(header);
     this.clock.follow(target.header);

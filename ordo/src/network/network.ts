@@ -59,8 +59,8 @@ export class Network {
     this.sync = new Sync(node, peers.connected);
     this.votes = new VoteGossip(node, peers, () => this.relaySoon());
     this.answerer = new Answerer(node, peers);
-    node.seeking = new Seeking(node, peers);
-    node.recall = new Recall(node, peers);
+    const seeking = (node.seeking = new Seeking(node, peers));
+    node.recall = new Recall(node, peers, seeking);
     new Keeping(node, peers);
     this.routes = new Routes(node, peers, () => this.offers.overdue().length > 0);
     new Wants(node, peers);
@@ -73,6 +73,7 @@ export class Network {
     });
     const stuck = new StuckWarning(node);
     peers.on("unit", () => void stuck.onUnit([...peers.connected]));
+    peers.on("unit", () => this.sync.askNextPeer());
     peers.on("status", () => this.onChange());
     // Anything else can wait for the next tick.
     node.on("changed", () => (this.sync.isBusy || this.isNews(this.status())) && this.onChange());

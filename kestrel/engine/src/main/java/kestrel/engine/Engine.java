@@ -127,6 +127,7 @@ public final class Engine {
       case Event.Received received -> protocol.received(received);
       case Event.Checked result -> protocol.checked(result);
       case Event.Doubted doubt -> protocol.doubted(doubt);
+      case Event.Inquiry inquiry -> protocol.inquire(inquiry);
       case Event.Served served -> protocol.served(served);
       case Event.Admitted admitted -> protocol.admitted(admitted.count());
 
@@ -186,6 +187,16 @@ public final class Engine {
   /** Whether it has a peer that it may ask for a copy (R5.3). */
   public boolean hasCandidate() {
     return protocol.copies.hasCandidate();
+  }
+
+  /** Whether it takes no gossip of transactions (N13.1). */
+  public boolean isResting() {
+    return protocol.isResting();
+  }
+
+  /** Whether a peer may be about to give back what the node had accepted (R5.7). */
+  public boolean holdsClients() {
+    return protocol.copies.holdsClients();
   }
 
   /** The addresses that are most worth keeping for the next run (N5). */

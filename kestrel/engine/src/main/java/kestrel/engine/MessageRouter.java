@@ -227,6 +227,10 @@ public final class MessageRouter {
     withPeer(doubt.peer(), peer -> sync.askForRivalFinality(peer, doubt.setId()));
   }
 
+  public void inquire(Event.Inquiry inquiry) {
+    sync.inquire(inquiry);
+  }
+
   /** This node has sealed the block, which consensus is about to hear. */
   public void authored(Block block) {
     sync.intake.store(block);
@@ -249,6 +253,10 @@ public final class MessageRouter {
     withPeer(event.peer(), peer -> peer.isCongested = event.isCongested());
     votes.sendSoon();
     heartbeats.sendSoon();
+  }
+
+  boolean isResting() {
+    return !context.followsVotes();
   }
 
   /** A client has a use for the pool, so the node relays (N13.1). */

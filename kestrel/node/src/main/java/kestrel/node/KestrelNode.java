@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import kestrel.chain.Blockchain;
 import kestrel.node.config.Config;
+import kestrel.node.config.IdentityCopy;
 import kestrel.node.keys.ValidatorKeys;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.SystemThreads;
@@ -15,6 +16,7 @@ import kestrel.node.monitor.DiskSpeed;
 import kestrel.node.monitor.MonitorServer;
 import kestrel.node.monitor.StakeReport;
 import kestrel.node.monitor.StatusCollector;
+import kestrel.node.service.ConnectedPeers;
 import kestrel.node.service.JournalFile;
 import kestrel.node.service.SnapshotService;
 import kestrel.protocol.Version;
@@ -119,10 +121,12 @@ public final class KestrelNode {
             journal.disk(),
             new FileDisk(config.keepersFolder()),
             identity.key(),
+            identity.secretHash(),
             surroundings.challenge(),
             new SplittableRandom());
     NodeWiring node = new NodeWiring(config, world, launch);
     files.push(node::stopped);
+    new IdentityCopy(config).save();
 
     libraries.join();
     Transport transport = new Transport(identity, config.network().listen(), node::post);
@@ -149,14 +153,19 @@ public final class KestrelNode {
     node.run(transport);
     logStart(finalized, signer);
     if (config.storage().archive()) {
-      threads.executor(NodeThread.BACKFILL).execute(() -> backfill(chain));
+      threads.executor(NodeThread.BACKFILL).execute(() -> backfill(chain, node));
     }
   }
 
-  private void backfill(Blockchain chain) {
+  private void backfill(Blockchain chain, NodeWiring node) {
     Config.Network network = config.network();
     try {
-      new Backfill(chain.store()).run(network.listen(), network.firstPeers(), network.discovery());
+      new Backfill(chain.store())
+          .run(
+              network.listen(),
+              network.firstPeers(),
+              network.discovery(),
+              new ConnectedPeers(node::post));
     } catch (IOException e) {
       log.warn("Older blocks will not be fetched until a restart: {}", e.getMessage());
     } catch (InterruptedException _) {

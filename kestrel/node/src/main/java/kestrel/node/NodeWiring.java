@@ -29,10 +29,12 @@ import kestrel.node.service.DiskService;
 import kestrel.node.service.DiskWait;
 import kestrel.node.service.DivergenceService;
 import kestrel.node.service.HeadPublisher;
+import kestrel.node.service.JournalFile;
 import kestrel.node.service.KeeperList;
 import kestrel.node.service.PairService;
 import kestrel.node.service.PeerService;
 import kestrel.node.service.PoolService;
+import kestrel.node.service.PoolWaking;
 import kestrel.node.service.SavedAddresses;
 import kestrel.node.service.ShadowRecord;
 import kestrel.node.stake.Reporter;
@@ -42,6 +44,7 @@ import kestrel.protocol.Version;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.stake.StatementSigner;
+import kestrel.protocol.wire.CopyName;
 import kestrel.rpc.ChainApi;
 import kestrel.rpc.ChainView;
 import kestrel.rpc.RecentBlocks;
@@ -83,6 +86,7 @@ final class NodeWiring {
   private final SavedAddresses addresses;
   private final PoolService transactions;
   private final CopyService copies;
+  private final PoolWaking waking;
   private final DiskService disk;
   private final ChainView view;
   private final StatusCollector collector;
@@ -122,6 +126,7 @@ final class NodeWiring {
     transactions =
         new PoolService(
             chain,
+            config.substitutes().load(),
             config.pool(),
             world.transactions(),
             recent,
@@ -133,10 +138,18 @@ final class NodeWiring {
     KeeperList keepers =
         new KeeperList(
             world.keepers(),
-            KeeperList.fileName(genesis.hash(), config.data()),
-            config.name(),
-            config.rpc().keepers());
-    copies = new CopyService(copyNeeds, keepers, transactions, config.pool(), threads, loop::post);
+            genesis.hash(),
+            config.data(),
+            config.rpc().keepers().isEmpty()
+                ? CopyName.of(world.identitySecret())
+                : CopyName.of(config.name()),
+            config.rpc().keepers(),
+            transactions.journal().stamps());
+    List<Key> heirOf = new JournalFile(world.transactions()).heirOf();
+    copies =
+        new CopyService(
+            copyNeeds, keepers, heirOf, transactions, config.pool(), threads, loop::post);
+    waking = new PoolWaking(genesis.params(), threads, loop::post);
     launch.follow(chain.store().finalized());
     disk =
         new DiskService(
@@ -192,6 +205,7 @@ final class NodeWiring {
             transactions.nonces(),
             transactions.journal(),
             copies,
+            waking::whenRelaying,
             transactions::wallSlot,
             transactions.afterWinner(),
             transactions.afterSlot(),
@@ -212,7 +226,7 @@ final class NodeWiring {
             chain.blocks()::header);
     EffectRouter effects =
         new EffectRouter(
-            new PeerService(network, chain.blocks(), threads, activity, loop::post),
+            new PeerService(network, divergences.served(), threads, activity, loop::post),
             new BlockService(
                 chain, transactions.pool(), signer, clock, threads, activity, loop::post),
             disk,
@@ -237,6 +251,7 @@ final class NodeWiring {
           Consensus consensus = engine.consensus();
           effects.handled(event);
           copies.handled(event, engine);
+          waking.follow(engine);
           publisher.publish(consensus);
           collector.count(event, consensus);
           collector.warn(event, engine);
