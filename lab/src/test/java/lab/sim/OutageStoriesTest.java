@@ -3,6 +3,8 @@ package lab.sim;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,7 +12,12 @@ import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.signing.SavedRounds;
+import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.FinalityProof;
+import kestrel.protocol.vote.Position;
 import kestrel.signer.MemoryDisk;
+import kestrel.signer.RoundsLog;
 import kestrel.signer.Signer;
 import lab.Dice;
 import org.junit.jupiter.api.Test;
@@ -25,7 +32,11 @@ class OutageStoriesTest {
     @Override
     public Long apply(String name, Long number) {
       Story story =
-          new Story(number, name.equals("waiting sets") ? 1 : 0, name.endsWith("failover"));
+          new Story(
+              number,
+              name.equals("waiting sets") ? 1 : 0,
+              name.endsWith("failover"),
+              name.equals("skip behind sentries"));
       switch (name) {
         case "restored machine" -> story.restoreAMachineThatVotedUnheard();
         case "failover" -> story.failOver(60);
@@ -36,6 +47,7 @@ class OutageStoriesTest {
         case "stalled failover" -> story.flap(true);
         case "mistaken failover" -> story.startABackupInAStall();
         case "shared failover" -> story.restartAReplacedMachineOnASharedMirror();
+        case "skip behind sentries" -> story.skipTheRound();
         case "old folders" -> story.restoreOldFoldersOnOverAThird();
         case "rolling outage" -> story.bringBackTheFirstToFail();
         default -> story.restartOverAThirdAfterALongStall();
@@ -50,10 +62,11 @@ class OutageStoriesTest {
     private final List<Machine> members;
     private final int tolerated;
 
-    Story(long number, int changeEvery, boolean hasStandby) {
+    Story(long number, int changeEvery, boolean hasStandby, boolean hasSentries) {
       Dice dice = new Dice(1, number);
       int size = dice.oneOf(4, 7);
-      List<Scenario.Role> roles = new ArrayList<>(Collections.nCopies(size, Scenario.Role.SOUND));
+      List<Scenario.Role> roles =
+          new ArrayList<>(Collections.nCopies(hasSentries ? 2 * size : size, Scenario.Role.SOUND));
       if (hasStandby) {
         roles.set(size - 1, Scenario.Role.TWIN);
       }
@@ -68,12 +81,12 @@ class OutageStoriesTest {
               hasStandby ? List.of(Fault.TWINS) : List.of(),
               25,
               10,
-              true,
+              !hasSentries,
               false);
       world = new World(dice, scenario, null);
       world.isHealed = true;
       run = new Run(world, number);
-      members = dice.shuffled(world.machines);
+      members = dice.shuffled(hasSentries ? hideBehindSentries(size) : world.machines);
       tolerated = (size - 1) / 3;
       world.machines.getLast().isRetired = hasStandby;
       run.boot();
@@ -245,6 +258,39 @@ class OutageStoriesTest {
       members.forEach(world::start);
     }
 
+    /** Each member's only peer is a full node of its own. Gives the members. */
+    private List<Machine> hideBehindSentries(int size) {
+      List<Machine> sentries = world.machines.subList(size, 2 * size);
+      for (Machine machine : world.machines) {
+        machine.bootNodes.clear();
+        (machine.index < size ? List.of(sentries.get(machine.index)) : sentries)
+            .forEach(peer -> machine.bootNodes.add(peer.address));
+      }
+      return world.machines.subList(0, size);
+    }
+
+    /** Just before a slot, when all have finalized the same block. */
+    void skipTheRound() {
+      long slot = world.params.slotAt(world.agenda.now());
+      world.agenda.runUntil(world.params.slotStartMillis(slot + 2) - 1);
+      stop(members);
+      for (Machine member : members) {
+        Checkpoint last = member.chain.checkpoint();
+        SavedRounds skipped =
+            new SavedRounds(
+                last.header().number(),
+                new Position(last.setId(), 1000),
+                List.of(),
+                FinalityProof.GENESIS);
+        try {
+          RoundsLog.open(member.log, _ -> {}).save(skipped, List.of(), List.of(), _ -> null);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+      members.forEach(world::start);
+    }
+
     void bringBackTheFirstToFail() {
       stop(members.subList(0, tolerated));
       pass(10);
@@ -368,5 +414,10 @@ class OutageStoriesTest {
   @Test
   void aReplacedMachineThatSharesItsStandbysMirrorStaysSilent() {
     assertThat(tell("shared failover")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void aSkipEndsAStallThoughMembersHearEachOtherOnlyThroughSentries() {
+    assertThat(tell("skip behind sentries", 4)).allMatch(slots -> slots <= 20);
   }
 }

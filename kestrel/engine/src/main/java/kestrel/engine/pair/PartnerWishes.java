@@ -15,6 +15,7 @@ import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.grandpa.VotePool;
 import kestrel.engine.validator.KeyHolder;
+import kestrel.engine.validator.SealRules;
 import kestrel.engine.validator.Voter;
 import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.BlockFault;
@@ -59,6 +60,7 @@ final class PartnerWishes {
   private final Asks asks;
   private final Drafting drafting;
   private final RemoteClaims claims;
+  private final SealRules seals;
   private final Map<Wish.Kind, Asked> wishes = new EnumMap<>(Wish.Kind.class);
 
   /** The rule that each of some blocks breaks. A header that does not pass is kept nowhere else. */
@@ -80,6 +82,14 @@ final class PartnerWishes {
       RemoteClaims claims) {
     this.claims = claims;
     this.parts = parts;
+    this.seals =
+        new SealRules(
+            parts.clock(),
+            parts.tree(),
+            parts.progress(),
+            parts.votes(),
+            parts.heartbeats(),
+            parts.keys());
     this.tree = parts.tree();
     this.votes = parts.votes();
     this.session = session;
@@ -170,6 +180,8 @@ final class PartnerWishes {
   private Reply.@Nullable Wait objectionOfClaims(Wish wish, LiveBlock base) {
     return switch (wish) {
       case Wish.ToVote vote -> claims.objectionTo(vote.keys(), claims.estimate());
+      case Wish.ToSeal seal when !seals.mayPartnerSeal(seal.key(), seal.slot()) ->
+          Reply.Wait.BETTER;
       case Wish.ToSeal seal -> claims.objectionTo(List.of(seal.key()), base);
     };
   }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
@@ -200,10 +201,10 @@ public final class HeartbeatPool {
   }
 
   /** S4: how many members have not gone on without a key of this node. */
-  long countBackers(boolean isKeyMember, Position least) {
+  long countBackers(boolean isKeyMember, Predicate<Beat> isUpToDate) {
     Position here = votes.position();
     Position furthest = isKeyMember ? here : new Position(here.setId(), Long.MAX_VALUE);
-    return countMembers(beat -> isLevel(beat, furthest) && !least.isAfter(beat.position()));
+    return countMembers(beat -> isLevel(beat, furthest) && isUpToDate.test(beat));
   }
 
   /** G3: whether more than f members are level, so that the network has not left this node. */

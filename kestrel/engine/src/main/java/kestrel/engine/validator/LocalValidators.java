@@ -236,6 +236,7 @@ public final class LocalValidators {
     return !own.isTrusted()
         || own.isAheadOf(votes.position())
         || isYielding(own)
+        || own.isFenced(tree.head())
         || own.isFenced(estimate());
   }
 
@@ -315,7 +316,8 @@ public final class LocalValidators {
     if (own.isOvertaken) {
       return Tenure.OVERTAKEN;
     }
-    return own.log.trusted() && own.isFenced(estimate()) ? Tenure.FENCED : Tenure.UNADMITTED;
+    boolean isFenced = own.isFenced(estimate()) || (!own.voting && own.isFenced(tree.head()));
+    return own.log.trusted() && isFenced ? Tenure.FENCED : Tenure.UNADMITTED;
   }
 
   /** N12.1. */

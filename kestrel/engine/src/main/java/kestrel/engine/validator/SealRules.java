@@ -1,11 +1,13 @@
 package kestrel.engine.validator;
 
+import java.util.function.Predicate;
 import kestrel.crypto.Key;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.VotePool;
-import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Beat;
+import org.jspecify.annotations.Nullable;
 
 /** When a key may seal: only where no other process with that key still can (S4, S5). */
 public record SealRules(
@@ -22,7 +24,7 @@ public record SealRules(
       return false;
     }
     LiveBlock estimate = keys.estimate();
-    LiveBlock ghost = votes.view(votes.position().round()).ghost();
+    LiveBlock ghost = ghost();
     if (own.isFenced(parent) || (ghost != null && own.isFenced(ghost))) {
       return false;
     }
@@ -33,19 +35,36 @@ public record SealRules(
     if (!keys.isBorneOut(slot)) {
       return false;
     }
-    if (own.voting && slot <= own.claimant.lease.lastSlot(clock.finalizedSlot())) {
+    return isWithinLeaseOrBacked(own, own.voting, slot);
+  }
+
+  /** G13.1: the partner may be voting where this node is not, but its lease ends as soon. */
+  public boolean mayPartnerSeal(Key key, long slot) {
+    return !(keys.find(key) instanceof LocalValidator own)
+        || isWithinLeaseOrBacked(own, true, slot);
+  }
+
+  private boolean isWithinLeaseOrBacked(LocalValidator own, boolean isVoting, long slot) {
+    if (isVoting && slot <= own.claimant.lease.lastSlot(clock.finalizedSlot())) {
       return true;
     }
+    LiveBlock estimate = keys.estimate();
+    LiveBlock ghost = ghost();
     // More than f keep this set from going on with a standby, but not the next set.
     boolean needsQuorum =
-        !own.voting
+        !isVoting
             || clock.isLed()
             || tree.finalized().number() == 0
             || LocalValidators.endsSet(estimate)
             || LocalValidators.endsSet(ghost);
     // One that is behind may be a process that has itself been replaced.
+    Predicate<Beat> isLevel =
+        beat ->
+            !votes.position().isAfter(beat.position())
+                && hasRead(beat, estimate)
+                && (ghost == null || hasRead(beat, ghost));
     return isBackedByQuorum(own)
-        || (!needsQuorum && backers(own, votes.position()) > votes.set().tolerated());
+        || (!needsQuorum && backers(own, isLevel) > votes.set().tolerated());
   }
 
   /** S5. */
@@ -72,10 +91,19 @@ public record SealRules(
   /** It is asked of every silent key after every input, and there are seldom so many heartbeats. */
   private boolean isBackedByQuorum(LocalValidator own) {
     return heartbeats.hasQuorum(_ -> true)
-        && backers(own, Position.ZERO) >= votes.set().threshold();
+        && backers(own, beat -> hasRead(beat, tree.finalized())) >= votes.set().threshold();
   }
 
-  private long backers(LocalValidator own, Position least) {
-    return heartbeats.countBackers(keys.isMember(own) && !progress.isLeftOut(), least);
+  /** Its sender would then say {@code untrusted}, had a claim up to this block replaced it (S7). */
+  private boolean hasRead(Beat beat, LiveBlock block) {
+    return tree.find(beat.head()) instanceof LiveBlock head && head.isAtOrAbove(block);
+  }
+
+  private @Nullable LiveBlock ghost() {
+    return votes.view(votes.position().round()).ghost();
+  }
+
+  private long backers(LocalValidator own, Predicate<Beat> isUpToDate) {
+    return heartbeats.countBackers(keys.isMember(own) && !progress.isLeftOut(), isUpToDate);
   }
 }

@@ -38,6 +38,27 @@ class FailoverTest {
     assertThat(story.sealed.getLast().slot()).isGreaterThan(story.finalized().slot() + 50);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void butNotOnTheWordOfMembersThatHaveYetToReadItsChain(int members) {
+    story.idle(40);
+    story.sealed.clear();
+
+    hearFor(16, members, story.node.position(), Beat.Standing.VOTING);
+
+    assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  void aKeyWhoseHeadHasItsStandbysClaimBacksNobody() {
+    story.claimElsewhere();
+    story.nextBlock();
+
+    story.idle(8);
+
+    assertThat(story.beats.getLast().beat().standing()).isEqualTo(Beat.Standing.UNTRUSTED);
+  }
+
   @Test
   void aKeyBeatsWhileTheFinalizedSlotIsOldThoughFinalityMoves() {
     long slot = story.slotWhere(1, 0, story.finalized().slot());

@@ -1,14 +1,18 @@
 package kestrel.engine.consensus;
 
+import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static kestrel.protocol.vote.VoteKind.PROPOSAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import kestrel.crypto.Key;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.validator.Tenure;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.pair.ClaimMessage.Admitted;
@@ -18,6 +22,7 @@ import kestrel.protocol.pair.SignerMessage.Answer;
 import kestrel.protocol.pair.SignerMessage.Keys;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Partner;
+import kestrel.protocol.pair.SignerMessage.Voted;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.ClaimSecret;
@@ -258,6 +263,41 @@ class PairClaimsTest {
     }
 
     assertThat(story.effects(Effect.Build.class).isEmpty()).isNotEqualTo(isCovered);
+  }
+
+  @Test
+  void aNodeConsentsToADraftPastTheLeaseOnlyOnceMembersBackTheKey() {
+    beAdmitted();
+    long slot = story.slotWhere(0, 0, story.finalized().slot() + Story.LEASE_SLOTS);
+    story.atSlot(slot);
+    Header header = Wish.ToSeal.draftOf(story.block(story.finalized(), slot).unsealed());
+    Wish.ToSeal draft = new Wish.ToSeal(key, new Block(header, Body.EMPTY));
+    story.node.arrived(story.node.showHolder(new Event.DraftTried(draft.id(), Reply.CONSENT)));
+
+    story.fromSigner(draft);
+    assertThat(story.toSigner(Answer.class).getLast().reply()).isEqualTo(Reply.Wait.BETTER);
+
+    story.beat(1, 2);
+    assertThat(story.toSigner(Answer.class).getLast().reply()).isEqualTo(Reply.CONSENT);
+  }
+
+  @Test
+  @KnownBug(value = "returning-node-bans-prevoted-block", failsWith = "to end the round")
+  void aKeyEndsARoundWhoseGhostItsPartnerHasSinceRefused() {
+    beAdmitted();
+    Header block = story.nextBlock();
+    story.fromSigner(
+        new Voted(story.vote(key, new Ballot(story.node.position(), PREVOTE, block.id()))));
+    story.fromSigner(new Pair(Partner.PRESENT, false, List.of(block.hash()), "a dispute"));
+    story.prevote(block, 1, 2);
+
+    story.idle(20, 1, 2);
+
+    assertThat(story.toSigner(Wish.ToVote.class))
+        .map(Wish.ToVote::ballot)
+        .as("a wish to end the round")
+        .anyMatch(vote ->
+            vote.position().equals(story.node.position()) && vote.kind().stage() == PRECOMMIT);
   }
 
   /** Member 3 prevotes a standby's claim, and precommits below it. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.engine.consensus.Original.Disk;
 import kestrel.engine.validator.Tenure;
@@ -128,9 +129,7 @@ class TakeoverTest {
   }
 
   /** Member 3 prevotes the claim, precommits below it, and falls silent. */
-  @Test
-  void aStandbyGivesTheKeyBackIfFinalityStopsBetweenTheTwo() {
-    Story standby = original.startAnother(Disk.EMPTY);
+  private Header stallBeforeAdmitting(Story standby) {
     old.slowDown(Effect.Build.class::isInstance);
     while (standby.keyState().claim() == null) {
       Header block = standby.finalizeNextSlot();
@@ -146,6 +145,25 @@ class TakeoverTest {
       process.prevote(claiming, 1, 2, 3);
       process.precommit(claiming, 1, 2);
     }
+    return claiming;
+  }
+
+  @Test
+  @KnownBug(value = "restarted-standby-keeps-claim", failsWith = "its withdrawals")
+  void aStandbyThatRestartsInSuchAStallGivesTheKeyBack() {
+    Story standby = original.startAnother(Disk.EMPTY);
+    stallBeforeAdmitting(standby);
+
+    standby.restart();
+    standby.idle(17, 1, 2);
+
+    assertThat(standby.node.unechoedClaims()).as("its withdrawals").isNotEmpty();
+  }
+
+  @Test
+  void aStandbyGivesTheKeyBackIfFinalityStopsBetweenTheTwo() {
+    Story standby = original.startAnother(Disk.EMPTY);
+    Header claiming = stallBeforeAdmitting(standby);
     old.idle(15, 1, 2);
     standby.idle(17, 1, 2);
     assertThat(old.isVoting()).isFalse();

@@ -20,10 +20,10 @@ public enum Condition {
       "Another process signs with one of this node's keys. Stop the one that you do not want. If this node is left, it takes the key by itself."),
   TAKEN_OVER(
       false,
-      "Another process has claimed one of this node's keys, so this one has stopped signing with it. Stop the one that you do not want. If this node is left, it takes the key back by itself while finality goes on. If finality has stopped for want of the key, start the other process again, or see kestrel history trust in docs/operating.md."),
+      "Another process has claimed one of this node's keys, so this one has stopped signing with it. Stop the one that you do not want. If this node is left, it takes the key back by itself while finality goes on. If finality has stopped for want of the key, bring the other process back. If that has restarted without ever signing, stop it for good, and see kestrel history trust in docs/operating.md."),
   HANDOVER_STALLED(
       false,
-      "Finality stopped while another process was claiming one of this node's keys. Keep both running and connected, and it gives the key back within 16 slots. If it is gone for good and never signed, stop this node and run kestrel history trust. See docs/operating.md."),
+      "Finality stopped while another process was claiming one of this node's keys. Keep both running and connected, and it gives the key back within 16 slots. If it has restarted or is gone, and never signed, keep it stopped, stop this node and run kestrel history trust. See docs/operating.md."),
   DISPUTE(
       true,
       "This node and its partner disagree, so one client has a bug. If finality has stopped, choose one with kestrel signer --choose."),
