@@ -323,7 +323,7 @@ const LOCAL: Stories = {
     s.heartbeats(s.beats([y, z], 8))
       .tick(11)
       .finalize(a, 1)
-      .heartbeats(s.beats([y], 11));
+      .heartbeats(s.beats([y], 11, { head: a }));
     const head = s.child(a, 12);
     return s.tick(12, 0, { signed: [{ header: head.bytes }, ...s.beats([own], 12, { head })] });
   },
@@ -342,7 +342,7 @@ const LOCAL: Stories = {
     s.heartbeats([...s.beats([y], slot + 2), ...s.beats([z], slot - 3)]);
     s.heartbeats(s.beats([z], slot - 2), authored(head)).finalize(a, 1);
     s.tick(later, 3 * T, { signed: s.beats([own], later, { head }) });
-    return s.heartbeats(s.beats([y], later), authored(s.child(head, later)));
+    return s.heartbeats(s.beats([y], later, { head }), authored(s.child(head, later)));
   },
 
   "B1.3: heartbeats that are near only by the wall clock do not agree": (s, _, a) => {

@@ -186,6 +186,13 @@ const GIVING_WAY: Stories = {
     return s.tick(5, -1, NONE).tick(5, 0, { claims: [s.claim(4, 2)] });
   },
 
+  "S7: a key whose head is fenced says untrusted, though it is voting": (s) => {
+    const head = claimed(s, 0);
+    s.start({ own: [0], log: { term: NO_TERM, floor: 1, lastSlot: 9 } });
+    s.tick(1).valid(head);
+    const signed = s.asks([0], 5, { ...LOST, head, challenge: Buffer.alloc(16) });
+    return s.tick(5, 3 * T, { voting: [0], signed });
+  },
   "S8: a key whose estimate is fenced does not resume": (s) => {
     const head = s.fresh(fenced(s), 2);
     s.tick(2).give(head, "valid", { signed: s.asks([0], 2, { ...LOST, head, round: 2 }) });
@@ -404,7 +411,7 @@ const SEALING: Stories = {
       voting: [],
       signed: s.asks([own], 1, { ...view, round: 1 }),
     });
-    s.tick(7, 3 * T, { signed: s.asks([own], 7, view) }).heartbeats(s.beats(others, 7));
+    s.tick(7, 3 * T, { signed: s.asks([own], 7, view) }).heartbeats(s.beats(others, 7, { head }));
     s.tick(7, 5 * T, { head });
     const block = s.child(head, 8, { echo: [view.challenge] });
     const signed = [{ header: block.bytes }, ...s.asks([own], 8, { ...view, head: block })];

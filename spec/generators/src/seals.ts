@@ -145,7 +145,7 @@ export const SEALS: Stories = {
   "S4: a node that is not caught up seals only once the last estimate is valid": (s, _, a) => {
     const others = restarted(s);
     s.give(a, "header").votes(s.both(others, 1, a), { round: 2, caught_up: false });
-    s.heartbeats(s.beats(others, 2, { round: 2 })).tick(2, 5 * T);
+    s.heartbeats(s.beats(others, 2, { head: a, round: 2 })).tick(2, 5 * T);
     return s.give(a, "valid", { finalized: a, ...authored(s.fresh(a, 2)) });
   },
   "S4: and not while more than f members are past it": amid([{ round: 2 }], [{ round: 9 }], false),
@@ -174,14 +174,14 @@ export const SEALS: Stories = {
   "S4: a key seals alone up to 6 slots past F": (s, _, a) => cutOff(s, a, 7, true),
   "S4: and then only with more than f members' heartbeats": (s, _, a) => {
     const [other] = othersThan(s.author(8));
-    cutOff(s, a, 8, false).heartbeats(s.beats([other], 5));
-    return s.heartbeats(s.beats([other], 6), authored(s.child(a, 8)));
+    cutOff(s, a, 8, false).heartbeats(s.beats([other], 5, { head: a }));
+    return s.heartbeats(s.beats([other], 6, { head: a }), authored(s.child(a, 8)));
   },
 
   "S4: those are enough much later too, while the node is not led": (s, _, a) => {
     const [other] = othersThan(s.author(17));
-    cutOff(s, a, 17, false).heartbeats(s.beats([other], 14));
-    return s.heartbeats(s.beats([other], 15), authored(s.child(a, 17)));
+    cutOff(s, a, 17, false).heartbeats(s.beats([other], 14, { head: a }));
+    return s.heartbeats(s.beats([other], 15, { head: a }), authored(s.child(a, 17)));
   },
   "S4: but not with one that is a round behind": (s, _, a) => {
     const own = s.author(8);
@@ -189,8 +189,21 @@ export const SEALS: Stories = {
     s.start({ own: [own], log: { floor: 2, lastSlot: 7 } }).tick(1);
     s.valid(a).votes(s.both(others, 1, a), { finalized: a, round: 2 });
     s.tick(8, 0, { signed: s.beats([own], 8, { head: a, round: 2 }) });
-    s.heartbeats(s.beats([others[0]], 8), { signed: [] });
-    return s.heartbeats(s.beats([others[1]], 8, { round: 2 }), authored(s.child(a, 8)));
+    s.heartbeats(s.beats([others[0]], 8, { head: a }), { signed: [] });
+    return s.heartbeats(s.beats([others[1]], 8, { head: a, round: 2 }), authored(s.child(a, 8)));
+  },
+  "S4: nor with any whose head is below F, or unknown": (s, _, a) => {
+    const [x, y, z] = othersThan(s.author(8));
+    cutOff(s, a, 8, false).heartbeats(s.beats([x, y], 8), { signed: [] });
+    s.heartbeats(s.beats([x, y], 8, { head: s.child(a, 3) }), { signed: [] });
+    return s.heartbeats(s.beats([z], 8, { head: a }), authored(s.child(a, 8)));
+  },
+  "S4: nor with one whose head is below the ghost": (s, _, a) => {
+    const others = othersThan(s.author(8));
+    const head = s.child(a, 2);
+    cutOff(s, a, 8, false).valid(head).votes(s.prevotes(others, 1, head));
+    s.heartbeats(s.beats([others[0]], 8, { head: a }), { signed: [] });
+    return s.heartbeats(s.beats([others[1]], 8, { head }), authored(s.child(head, 8)));
   },
   "S4: and while F itself is a change block": (s, genesis) => {
     const head = s.child(genesis, 1, { announce: genesis.set });
@@ -202,7 +215,7 @@ export const SEALS: Stories = {
     s.tick(8, 0, { signed: s.beats([own], 8, { head, set: 1 }) });
     const block = s.child(head, 8);
     const signed = [{ header: block.bytes }, ...s.prevotes([own], 1, block, 1)];
-    return s.heartbeats(s.beats([other], 8, { set: 1 }), { signed });
+    return s.heartbeats(s.beats([other], 8, { head, set: 1 }), { signed });
   },
 
   "S4: a silent key that has listened seals only once t members agree": (s, genesis) => {

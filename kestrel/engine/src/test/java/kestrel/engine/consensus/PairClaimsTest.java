@@ -1,5 +1,6 @@
 package kestrel.engine.consensus;
 
+import kestrel.crypto.Hash;
 import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static kestrel.protocol.vote.VoteKind.PROPOSAL;
@@ -15,6 +16,7 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.pair.ClaimMessage.Admitted;
 import kestrel.protocol.pair.ClaimMessage.Overtaken;
 import kestrel.protocol.pair.Reply;
@@ -267,10 +269,20 @@ class PairClaimsTest {
 
   @Test
   void aNodeConsentsToADraftPastTheLeaseOnlyOnceMembersBackTheKey() {
+    story.slowDown(Effect.Build.class::isInstance);
     beAdmitted();
     long slot = story.slotWhere(0, 0, story.finalized().slot() + Story.LEASE_SLOTS);
     story.atSlot(slot);
-    Header header = Wish.ToSeal.draftOf(story.block(story.finalized(), slot).unsealed());
+    Header header =
+        Wish.ToSeal.draftOf(
+            new UnsealedHeader(
+                story.finalized().hash(),
+                story.finalized().number() + 1,
+                Hash.ZERO,
+                Body.EMPTY.root(),
+                slot,
+                0,
+                null));
     Wish.ToSeal draft = new Wish.ToSeal(key, new Block(header, Body.EMPTY));
     story.node.arrived(story.node.showHolder(new Event.DraftTried(draft.id(), Reply.CONSENT)));
 
@@ -284,6 +296,7 @@ class PairClaimsTest {
   @Test
   @KnownBug(value = "returning-node-bans-prevoted-block", failsWith = "to end the round")
   void aKeyEndsARoundWhoseGhostItsPartnerHasSinceRefused() {
+    story.slowDown(Effect.Build.class::isInstance);
     beAdmitted();
     Header block = story.nextBlock();
     story.fromSigner(
