@@ -1,5 +1,6 @@
 /** Whether a key may seal (S4). A process that has been replaced stops before the next one starts. */
 
+import type { Key } from "../codec/block.js";
 import { UNTRUSTED } from "../codec/votes.js";
 import type { Consensus, Duty } from "./consensus.js";
 import { comparePositions } from "./set.js";
@@ -7,7 +8,7 @@ import { LEASE_UNITS } from "./slots.js";
 import { countBackers } from "./view.js";
 
 export function maySeal(node: Consensus, { signer, parent, slot }: Duty): boolean {
-  const { clock, rounds, set, slots, tree } = node;
+  const { clock, rounds } = node;
   const claimant = signer.claimant!;
   if (slot !== clock.slot || !clock.isNew(slot) || !signer.log.allowsSlot(slot)) return false;
   if (signer.standingAt(node) === UNTRUSTED) return false;
@@ -18,10 +19,20 @@ export function maySeal(node: Consensus, { signer, parent, slot }: Duty): boolea
   // Headers are enough to follow the rounds, so the position alone does not show that it is behind.
   if (!node.caughtUp && !node.isLeftOut && estimate.status !== "valid") return false;
   if (clock.isAheadOfConfirmed) return false;
+  return signer.voting ? hasLeaseOrBackers(node, signer, slot) : hasQuorum(node, signer);
+}
+
+const hasQuorum = (node: Consensus, signer: { key: Key }) =>
+  countBackers(node, signer) >= node.set.t;
+
+/** S4's last lines, for a key that is voting. A pair's node also holds its partner to them (G13.1). */
+export function hasLeaseOrBackers(node: Consensus, signer: { key: Key }, slot: number): boolean {
+  const { clock, rounds, set, slots, tree } = node;
   const finalized = tree.finalized.header;
-  if (signer.voting && slot <= finalized.slot + slots.inSlots(LEASE_UNITS)) return true;
-  if (countBackers(node, signer) >= set.t) return true;
-  if (!signer.voting || clock.isLed || finalized.number === 0) return false;
+  if (slot <= finalized.slot + slots.inSlots(LEASE_UNITS) || hasQuorum(node, signer)) return true;
+  if (clock.isLed || finalized.number === 0) return false;
+  const estimate = rounds.estimate(rounds.current - 1);
+  const ghost = rounds.ghost(rounds.current);
   // A change block may be final elsewhere, and the next set may not need those who are here.
   const isChangeInSight = [estimate, ghost].some(
     (it) => it !== tree.finalized && it?.header.announcement,

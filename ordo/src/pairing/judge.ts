@@ -4,6 +4,7 @@ import { fitsOn, authors } from "../chain/schedule.js";
 import { isBodyOf, type Hash, type Header, type Key } from "../codec/block.js";
 import { isPass, PRECOMMIT, PROPOSAL, stageOf, UNTRUSTED, voteMessage } from "../codec/votes.js";
 import type { Ballot, Heartbeat } from "../codec/votes.js";
+import { hasLeaseOrBackers } from "../consensus/seals.js";
 import { comparePositions } from "../consensus/set.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { hashOf } from "../crypto.js";
@@ -205,6 +206,7 @@ export class Judge {
     if (ownFirst) return wait(ownFirst);
     const verdict = this.drafts.verdictOn(draft);
     if (!verdict) return wait("work");
-    return verdict.verdict === "valid" ? CONSENT : refuse(header.hash, verdict.rule);
+    if (verdict.verdict !== "valid") return refuse(header.hash, verdict.rule);
+    return hasLeaseOrBackers(this.node.consensus, draft, header.slot) ? CONSENT : wait("better");
   }
 }

@@ -1,0 +1,46 @@
+/** Who lets a key seal once its lease has ended (S4, G13.1). */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { authors } from "../src/chain/schedule.js";
+import { sealHeader, ZERO_CHALLENGE, ZERO_HASH, type Header } from "../src/codec/block.js";
+import { VOTING } from "../src/codec/votes.js";
+import { Consensus, emptyChain } from "../src/consensus/consensus.js";
+import { Judge } from "../src/pairing/judge.js";
+import { FULL_PRESET, genesisHeader } from "./program.js";
+import { member } from "./testnet.js";
+
+const members = [0, 1, 2, 3].map(member);
+const keys = members.map(({ key }) => key);
+const genesis = genesisHeader(FULL_PRESET, ZERO_HASH, keys);
+
+function childOf(parent: Header, slot: number) {
+  const [key] = authors(genesis, keys, parent, slot);
+  const place = { parentHash: parent.hash, number: parent.number + 1, slot, announcement: null };
+  return { key, header: sealHeader({ ...genesis, ...place }, members[keys.indexOf(key)]) };
+}
+
+const finalized = childOf(genesis, 1).header;
+
+/** To its partner's valid draft of that slot, while it holds members' heartbeats with those heads. */
+function consents(slot: number, ...heads: Header[]): boolean {
+  const wallMillis = FULL_PRESET.genesisMillis + slot * FULL_PRESET.slotMillis;
+  const start = { wallMillis, challenge: ZERO_CHALLENGE, isLaunch: false };
+  const consensus = new Consensus(genesis, { ...emptyChain(genesis), finalized }, [], start);
+  for (const [index, { hash: head }] of heads.entries()) {
+    const beat = { ...consensus.position, slot, head, challenge: ZERO_CHALLENGE, standing: VOTING };
+    consensus.takeHeartbeat({ ...beat, key: keys[index], signature: Buffer.alloc(64) }, true);
+  }
+  const drafts = { ownGoesFirst() {}, verdictOn: () => ({ verdict: "valid" }) };
+  const unused = undefined as never;
+  const judge = new Judge({ consensus } as never, unused, drafts as never, unused, unused);
+  const draft = { ...childOf(finalized, slot), isMatched: true };
+  return judge["judgeDraft"](draft as never, consensus.tree.finalized).type === "consent";
+}
+
+test("a pair's node consents to a draft past the lease only with more than f backers", () => {
+  assert.deepEqual(
+    [consents(7), consents(8), consents(8, finalized), consents(8, finalized, finalized)],
+    [true, false, false, true],
+  );
+});
