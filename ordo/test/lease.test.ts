@@ -44,3 +44,7 @@ test("a pair's node consents to a draft past the lease only with more than f bac
     [true, false, false, true],
   );
 });
+
+test("a member whose head is below F backs nobody", () => {
+  assert.equal(consents(8, genesis, genesis, genesis, finalized), false);
+});

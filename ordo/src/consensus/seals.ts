@@ -37,7 +37,10 @@ export function hasLeaseOrBackers(node: Consensus, signer: { key: Key }, slot: n
   const isChangeInSight = [estimate, ghost].some(
     (it) => it !== tree.finalized && it?.header.announcement,
   );
-  // A member that is behind may have been replaced itself.
-  const backers = countBackers(node, signer, (beat) => comparePositions(beat, node.position) >= 0);
+  // A member that is behind, or whose head lacks a block that may be final, may have been replaced.
+  const backers = countBackers(node, signer, (beat) => {
+    const hasSeenAll = [estimate, ghost].every((it) => !it || tree.get(beat.head)!.reaches(it));
+    return hasSeenAll && comparePositions(beat, node.position) >= 0;
+  });
   return !isChangeInSight && backers > set.f;
 }

@@ -65,10 +65,11 @@ export class Signer {
   }
 
   /** S7: `untrusted` tells the others not to count on this key's position, or on its log. */
-  standingAt({ clock, position, rounds }: View): number {
+  standingAt({ clock, position, rounds, tree }: View): number {
     const claimant = this.claimant!;
     if (!claimant.trustsLog || this.log.isAheadOf(position) || this.yields(clock)) return UNTRUSTED;
-    if (claimant.isFenced(rounds.estimate(position.round - 1))) return UNTRUSTED;
+    const estimate = rounds.estimate(position.round - 1);
+    if (claimant.isFenced(tree.head) || claimant.isFenced(estimate)) return UNTRUSTED;
     return this.voting ? VOTING : TRUSTED;
   }
 
