@@ -319,7 +319,9 @@ const LOCAL: Stories = {
     const own = s.author(12);
     const [y, z] = ALL.filter((member) => member !== own);
     s.start({ own: [own], log: { floor: 1, lastSlot: 11 } });
-    s.tick(10, 0, { signed: s.beats([own], 10) }).valid(a);
+    s.tick(1)
+      .valid(a)
+      .tick(10, 0, { signed: s.beats([own], 10, { head: a }) });
     s.heartbeats(s.beats([y, z], 8))
       .tick(11)
       .finalize(a, 1)

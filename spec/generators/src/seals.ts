@@ -199,11 +199,16 @@ export const SEALS: Stories = {
     return s.heartbeats(s.beats([z], 8, { head: a }), authored(s.child(a, 8)));
   },
   "S4: nor with one whose head is below the ghost": (s, _, a) => {
-    const others = othersThan(s.author(8));
+    const own = s.author(8);
+    const others = othersThan(own);
     const head = s.child(a, 2);
-    cutOff(s, a, 8, false).valid(head).votes(s.prevotes(others, 1, head));
+    s.start({ own: [own], log: { floor: 1, lastSlot: 7 } }).tick(2);
+    s.valid(a, head)
+      .finalize(a, 1)
+      .votes(s.prevotes(others, 1, head));
+    s.tick(8, 0, { signed: s.beats([own], 8, { head }) });
     s.heartbeats(s.beats([others[0]], 8, { head: a }), { signed: [] });
-    return s.heartbeats(s.beats([others[1]], 8, { head }), authored(s.child(head, 8)));
+    return s.heartbeats(s.beats([others[0]], 8, { head }), authored(s.child(head, 8)));
   },
   "S4: and while F itself is a change block": (s, genesis) => {
     const head = s.child(genesis, 1, { announce: genesis.set });

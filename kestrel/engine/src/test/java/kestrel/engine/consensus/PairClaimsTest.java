@@ -1,12 +1,12 @@
 package kestrel.engine.consensus;
 
-import kestrel.crypto.Hash;
 import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static kestrel.protocol.vote.VoteKind.PROPOSAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
