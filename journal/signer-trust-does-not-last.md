@@ -16,4 +16,4 @@
 
 **Cost.** A new file, `data/signing/height`, written at most once in each U and only at those times. A signer must have run with a node before it can be trusted. The height of a node that is alone is taken on its word.
 
-**Test.** `ClaimDeskTest.inAStallItSavesTheLowerOfItsNodesHeights`.
+**Test.** `ClaimDeskTest.onlyInAStallItKeepsTheLowerOfItsNodesHeights`.

@@ -10,10 +10,14 @@ import kestrel.protocol.scale.ScaleWriter;
  * Keeps the height of a signer's nodes beside its logs, for an operator who trusts those (G13.3).
  */
 public final class HeightFile {
+  private static final String NAME = "height";
+
+  private final Disk disk;
   private final RecordFile file;
 
   public HeightFile(Disk disk) {
-    this.file = new RecordFile(disk, "height");
+    this.disk = disk;
+    this.file = new RecordFile(disk, NAME);
   }
 
   /** Empty if none was saved, or the file is damaged. */
@@ -23,10 +27,14 @@ public final class HeightFile {
         : OptionalLong.empty();
   }
 
-  /** Signing does not rest on it, so a failure is only told. */
+  /** A negative number deletes it. Signing does not rest on it, so a failure is only told. */
   public void save(long number, Consumer<String> warn) {
     try {
-      file.rewrite(new ScaleWriter().u64(number).toBytes());
+      if (number < 0) {
+        disk.delete(NAME);
+      } else {
+        file.rewrite(new ScaleWriter().u64(number).toBytes());
+      }
     } catch (IOException e) {
       warn.accept("Cannot write " + file + ", so check that disk: " + e);
     }

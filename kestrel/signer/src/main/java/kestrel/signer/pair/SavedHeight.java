@@ -7,6 +7,7 @@ import java.util.function.LongConsumer;
 import kestrel.protocol.pair.SignerMessage.AskBlock;
 import kestrel.protocol.pair.SignerMessage.AskVotes;
 import kestrel.protocol.pair.SignerMessage.Progress;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Learns and saves how high the nodes' chains are (G13.3). That costs two syncs, so it is done only
@@ -20,7 +21,7 @@ final class SavedHeight {
   private final LongConsumer save;
   private final Allowance looks;
   private final long stallMillis;
-  private long saved = Seat.NO_HEIGHT;
+  private @Nullable Long saved;
 
   SavedHeight(
       Attendance attendance, long unitMillis, BooleanSupplier isAnyUntrusted, LongConsumer save) {
@@ -39,18 +40,14 @@ final class SavedHeight {
     List<Seat> present = attendance.seats().stream().filter(Seat::isPresent).toList();
     if (present.stream().anyMatch(seat -> nowMillis - seat.finalizedMillis < stallMillis)
         && !isAnyUntrusted.getAsBoolean()) {
+      keep(Seat.NO_HEIGHT); // The chain is growing past any that was saved.
       return List.of();
     }
-    long lowest =
-        present.stream()
-            .mapToLong(seat -> seat.height)
-            .filter(height -> height != Seat.NO_HEIGHT)
-            .min()
-            .orElse(saved);
-    if (lowest != saved) {
-      saved = lowest;
-      save.accept(lowest);
-    }
+    present.stream()
+        .mapToLong(seat -> seat.height)
+        .filter(height -> height != Seat.NO_HEIGHT)
+        .min()
+        .ifPresent(this::keep);
     List<Delivery> asks = new ArrayList<>();
     for (Seat seat : present) {
       if (seat.progress instanceof Progress told
@@ -62,5 +59,12 @@ final class SavedHeight {
       }
     }
     return asks;
+  }
+
+  private void keep(long height) {
+    if (saved == null || saved != height) {
+      saved = height;
+      save.accept(height);
+    }
   }
 }

@@ -252,13 +252,17 @@ class ClaimDeskTest {
   }
 
   @Test
-  void inAStallItSavesTheLowerOfItsNodesHeights() throws SignerException {
+  void onlyInAStallItKeepsTheLowerOfItsNodesHeights() throws SignerException {
     tellHead(A, 4_000_000_000L);
     tellHead(B, 60);
 
     pass(3 * PARAMS.slotMillis());
 
-    assertThat(savedHeights).containsExactly(60L);
+    assertThat(savedHeights).containsExactly(Seat.NO_HEIGHT, 60L);
+
+    finalizedSlots[A]++;
+    pass(PARAMS.slotMillis());
+    assertThat(savedHeights).endsWith(Seat.NO_HEIGHT);
   }
 
   enum Partner {
