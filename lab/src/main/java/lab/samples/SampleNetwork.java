@@ -81,7 +81,8 @@ final class SampleNetwork implements AutoCloseable {
     ObjectNode all = Json.object();
     for (LiveNode node : sampled()) {
       node.start(List.of());
-      JsonNode status = await(node, "name its keys", each -> !each.path("keys").isEmpty());
+      // In a pair a key is named a moment before it is trusted, once the backlog is read (G13.1).
+      JsonNode status = await(node, "trust its keys", each -> areAllKeys("trusted", each));
       JsonNode finalized = finalizedBlockIn(status);
       ObjectNode own = all.putObject(node.name()).set("finalized", finalized);
       own.put("state", digestOfState(node, finalized.get("hash").asString()).toString());
@@ -123,12 +124,12 @@ final class SampleNetwork implements AutoCloseable {
 
   static void awaitVoting(LiveNode node) throws InterruptedException {
     await(
-        node,
-        "vote",
-        status ->
-            status.get("caughtUp").asBoolean()
-                && !status.get("keys").isEmpty()
-                && status.get("keys").valueStream().allMatch(key -> key.get("voting").asBoolean()));
+        node, "vote", status -> status.get("caughtUp").asBoolean() && areAllKeys("voting", status));
+  }
+
+  private static boolean areAllKeys(String what, JsonNode status) {
+    JsonNode keys = status.path("keys");
+    return !keys.isEmpty() && keys.valueStream().allMatch(key -> key.get(what).asBoolean());
   }
 
   static long finalizedIn(JsonNode status) {
