@@ -139,6 +139,12 @@ export async function withLogs(config: Config, action: (logs: SigningFolder) => 
 
 /** S10 */
 export async function trustLogs(config: Config, logs: SigningFolder): Promise<void> {
+  if (logs.own.every(({ retired }) => retired)) {
+    throw new Error(
+      "every key here was exported, and signs nothing. If no other node has them, " +
+        "run history export, and then history import of that file",
+    );
+  }
   const number = existsSync(join(config.data, "chain")) ? await highestStored(config) : 0;
   for (const log of number > 0 ? logs.own : []) log.raiseTerm(termAbove(number));
   await logs.setTrust(true);
@@ -154,13 +160,21 @@ async function highestStored(config: Config): Promise<number> {
 
 /** R5.2 */
 export async function moveAccepted(config: Config, verb: "export" | "import", file: string) {
-  const journal = await (verb === "export" ? openToExport : openAccepted)(config);
+  const journal = await (verb === "export" ? openToExport : openToImport)(config);
   const count =
     verb === "export"
       ? await exportAccepted(journal, file, (await readIdentity(identityFile(config.data)))?.key)
       : await importAccepted(journal, file);
   await journal.close();
   report(`${verb}ed ${count} accepted transactions`);
+}
+
+/** No Kestrel would ever read what Ordo saved beside its `transactions`. */
+async function openToImport(config: Config): Promise<Journal> {
+  if (existsSync(join(config.data, "transactions")) && !existsSync(identityFile(config.data))) {
+    throw new Error(`${config.data} is a Kestrel's data folder. Use kestrel accepted import`);
+  }
+  return openAccepted(config);
 }
 
 /** An export says that this is all that was accepted, which a new or an old folder cannot know. */

@@ -105,6 +105,7 @@ export class SigningFolder {
     for (const key of keys) {
       const log = this.log(key);
       await migrateMirror(this.mirrors, log);
+      if (log.retired) continue;
       const mirror = this.mirrors.read(key);
       const doubt = doubtOf(log, mirror);
       if (doubt && log.trusted) {
@@ -117,7 +118,7 @@ export class SigningFolder {
       if (!log.retired && !standsBack(log, mirror)) due.push(log.toJSON());
     }
     await this.saveLogs();
-    await Promise.all([this.bundle.remove(), this.mirrors.write(due)]);
+    await Promise.all([this.bundle.remove(), this.mirrors.write(due, { isOpening: true })]);
   }
 
   private async readLogs(): Promise<SigningLog[]> {
