@@ -115,7 +115,7 @@ public final class AddressBook {
     // A boot node that turns up elsewhere may have left its old address to another.
     for (Address boot : context.settings.bootNodes()) {
       Entry old = entryOf(boot);
-      old.isProved &= !(old.isMissed && identity.equals(old.identity));
+      old.isProved &= !(old.isMissed && Objects.equals(identity, old.identity));
     }
     Entry entry = entryOf(address);
     entry.reachedMillis = context.now();

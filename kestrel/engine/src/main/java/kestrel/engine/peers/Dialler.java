@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -215,7 +216,7 @@ final class Dialler {
    */
   private boolean leadsHere(AddressBook.Entry entry) {
     return entry.isProved
-        && context.settings.identity().equals(entry.identity)
+        && Objects.equals(context.settings.identity(), entry.identity)
         && entry.wants == 0
         && (!entry.isBoot || context.now() - entry.reachedMillis < OWN_ADDRESS_MILLIS);
   }
