@@ -161,6 +161,7 @@ test("with auto_resume off, a start untrusts a log, and a command does not", asy
     node.command("history", "export", "--file", file).stdout,
     / is trusted, and retired/,
   );
+  assert.match(node.command("history", "import", "--file", file).stdout, / is trusted\n/);
   assert.equal((await node.start().reaches("it answers", () => true)).keys[0].trusted, false);
 });
 
