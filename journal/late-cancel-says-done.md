@@ -6,7 +6,7 @@
 
 **The cause.** `upgrade.cancel` never looked whether anything was scheduled. It succeeded, and emitted `Cancelled`. So it did when it overtook the `schedule` that it was meant to stop.
 
-**The fix.** It fails with the new error `NotScheduled` if `Upgrade.At` is absent. A running chain gets that with [version 4](outbid-newcomer-locked-for-ever.md). Until then the command itself fails unless the block's parent had `Upgrade.At`. A cancel that was signed offline, and sent by `validator submit`, gets no such check.
+**The fix.** It fails with the new error `NotScheduled` if `Upgrade.At` is absent. A running chain gets that with [version 4](outbid-newcomer-locked-for-ever.md). Until then any command whose transaction emits `Cancelled` fails unless an upgrade was scheduled before it. At first only `council cancel` did, and a tester of that fix got "Done" from `validator submit` (`submitted-late-cancel-says-done`).
 
 **What it cost.** A batch that holds a `cancel` only as a precaution now fails.
 

@@ -81,17 +81,7 @@ public final class CouncilCommand {
 
   @Command(name = "cancel", description = "Cancels the scheduled upgrade. One member is enough.")
   void cancel(@Mixin SendOptions sender) throws InterruptedException {
-    sender.send(new Call.CancelUpgrade(), CouncilCommand::requireScheduled);
-  }
-
-  /** A program of an earlier release lets a cancel succeed though it comes too late. */
-  private static void requireScheduled(RemoteBlock block) throws InterruptedException {
-    if (block.parent().read(StorageItem.UPGRADE_AT.key()).isEmpty()) {
-      throw new OperatorError(
-          ("it ran in block %d, but no upgrade was scheduled before that: one may have come into"
-                  + " force. See kestrel council status, and the program's version")
-              .formatted(block.number()));
-    }
+    sender.send(new Call.CancelUpgrade());
   }
 
   @Command(

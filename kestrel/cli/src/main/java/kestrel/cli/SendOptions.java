@@ -53,10 +53,6 @@ final class SendOptions {
   }
 
   void send(Call call) throws InterruptedException {
-    send(call, _ -> {});
-  }
-
-  void send(Call call, Submission.Check beforeDone) throws InterruptedException {
     if (tip.bitLength() > 62) {
       throw new OperatorError("no tip may be that large");
     }
@@ -78,7 +74,7 @@ final class SendOptions {
     if (offline != null) {
       System.out.println(Hex.encode(transaction.encode()));
     } else {
-      new Submission(node, transaction).sendNew(beforeDone);
+      new Submission(node, transaction).sendNew();
     }
   }
 

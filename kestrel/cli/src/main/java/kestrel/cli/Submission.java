@@ -14,6 +14,7 @@ import kestrel.protocol.scale.DecodeException;
 import kestrel.store.disk.DurableFiles;
 import kestrel.wallet.CallError;
 import kestrel.wallet.ProgramEvent;
+import kestrel.wallet.StorageItem;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -27,11 +28,6 @@ import tools.jackson.databind.JsonNode;
  * some node has called final: by number, a node that lags could give a block that has lost.
  */
 final class Submission {
-  /** Looks at the block in which it ran without failing, and may throw an {@link OperatorError}. */
-  interface Check {
-    void of(RemoteBlock block) throws InterruptedException;
-  }
-
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Duration POLL = Duration.ofMillis(500);
 
@@ -96,7 +92,7 @@ final class Submission {
   }
 
   /** For one that has just been signed. It is kept in a file for as long as its fate is unknown. */
-  void sendNew(Check check) throws InterruptedException {
+  void sendNew() throws InterruptedException {
     searched = RemoteBlock.lastFinalized(node).number();
     Path file = saveCopy();
     System.out.println("Signed. If this is cut short, finish it with: " + commandFor(file));
@@ -104,7 +100,7 @@ final class Submission {
     if (!(outcome instanceof Unknown)) {
       file.toFile().deleteOnExit();
     }
-    report(outcome, file, check);
+    report(outcome, file);
   }
 
   /** For one that may have been sent before, and even finalized. */
@@ -126,7 +122,7 @@ final class Submission {
       searched = Math.max(0, RemoteBlock.lastFinalized(node).number() - BLOCKS_SEARCHED_BACK);
       older = searched;
     }
-    report(await(), file, _ -> {});
+    report(await(), file);
   }
 
   private Outcome await() throws InterruptedException {
@@ -252,9 +248,9 @@ final class Submission {
     }
   }
 
-  private static void report(Outcome outcome, Path file, Check check) throws InterruptedException {
+  private static void report(Outcome outcome, Path file) throws InterruptedException {
     switch (outcome) {
-      case Included included -> report(included, check);
+      case Included included -> report(included);
       case Unread(long number, String why) ->
           throw new OperatorError(
               ("it was finalized in block %d, and may well have succeeded, so do not sign it again"
@@ -276,7 +272,7 @@ final class Submission {
     }
   }
 
-  private static void report(Included included, Check check) throws InterruptedException {
+  private static void report(Included included) throws InterruptedException {
     String result = "Final, in block %d. This program does not say whether it succeeded.";
     for (ProgramEvent event : included.events) {
       if (event.transaction() != included.index) {
@@ -287,12 +283,23 @@ final class Submission {
             "it failed in block %d: %s"
                 .formatted(included.block.number(), CallError.of(event).explanation()));
       }
+      if (event.kind() == ProgramEvent.Kind.CANCELLED && !wasScheduled(included)) {
+        throw new OperatorError(
+            "it did nothing in block %d: %s"
+                .formatted(included.block.number(), CallError.NOT_SCHEDULED.explanation()));
+      }
       if (event.kind() == ProgramEvent.Kind.EXTRINSIC_SUCCESS) {
         result = "Done, in block %d.";
       }
     }
-    check.of(included.block);
     System.out.println(result.formatted(included.block.number()));
+  }
+
+  /** A program of an earlier release lets a cancel succeed though it comes too late. */
+  private static boolean wasScheduled(Included cancel) throws InterruptedException {
+    return cancel.block.parent().read(StorageItem.UPGRADE_AT.key()).isPresent()
+        || cancel.events.stream()
+            .anyMatch(event -> event.kind() == ProgramEvent.Kind.SCHEDULED && event.transaction() <= cancel.index);
   }
 
   /** Only these bytes can finish the payment safely, so they must outlast a power cut. */

@@ -181,13 +181,16 @@ class SubmissionTest {
 
   @Test
   void aCancelIsDoneOnlyIfAnUpgradeWasScheduled() {
+    store(StorageItem.EVENTS.key(), new ScaleWriter().compact(1).u8(0).u32(0).u8(7).u8(2).u8(0));
+    assertThatThrownBy(() -> run("submit", folder.resolve("signed").toString()))
+        .hasMessageContaining("no upgrade was scheduled");
     String[] cancel = {"cancel", "--account", folder.resolve("key").toString()};
     assertThatThrownBy(() -> run(new CouncilCommand(), cancel))
         .hasMessageContaining("no upgrade was scheduled");
 
     store(StorageItem.UPGRADE_AT.key(), new ScaleWriter().u32(9));
     run(new CouncilCommand(), cancel);
-    assertThat(blocks).hasSize(2);
+    assertThat(blocks).hasSize(3);
   }
 
   private void bond() {
