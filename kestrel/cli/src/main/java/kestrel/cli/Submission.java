@@ -299,7 +299,8 @@ final class Submission {
   private static boolean wasScheduled(Included cancel) throws InterruptedException {
     return cancel.block.parent().read(StorageItem.UPGRADE_AT.key()).isPresent()
         || cancel.events.stream()
-            .anyMatch(event -> event.kind() == ProgramEvent.Kind.SCHEDULED && event.transaction() <= cancel.index);
+            .anyMatch(event ->
+                event.kind() == ProgramEvent.Kind.SCHEDULED && event.transaction() <= cancel.index);
   }
 
   /** Only these bytes can finish the payment safely, so they must outlast a power cut. */
