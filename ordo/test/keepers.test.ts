@@ -30,6 +30,11 @@ async function assertKnows({ net, entry, payment }: Awaited<ReturnType<typeof st
     return ![4001, 4005].includes(answer.error?.code) && answer;
   })) as { error?: { code: number } };
   assert.equal(error?.code, 1014);
+  // Gossip alone could have put it into the pool.
+  await entry.stop("SIGTERM");
+  const file = join(entry.folder, "accepted.txt");
+  entry.command("accepted", "export", "--file", file);
+  assert.ok(readFileSync(file, "utf8").includes(payment(1)));
 }
 
 test("another node at a keeper's address does not end a recall", async (context) => {
@@ -49,6 +54,7 @@ test("another node at a keeper's address does not end a recall", async (context)
   context.after(() => balancer.close());
   entry.start();
   await assertKnows(scene);
+  assert.ok(dials > 2);
 });
 
 test("a node whose data has a new path waits by its former list", async (context) => {
@@ -96,10 +102,6 @@ test("a keeper that has moved by export and import gives the copies back", async
   keeper.start();
   entry.start();
   await assertKnows(scene);
-  // Gossip alone could have put it into the pool.
-  await entry.stop("SIGTERM");
-  entry.command("accepted", "export", "--file", file);
-  assert.ok(readFileSync(file, "utf8").startsWith(scene.payment(1)));
 });
 
 for (const isNamed of [false, true]) {
@@ -119,10 +121,6 @@ for (const isNamed of [false, true]) {
     keeper.start();
     entry.start();
     await assertKnows(scene);
-    await entry.stop("SIGTERM");
-    const file = join(entry.folder, "accepted.txt");
-    entry.command("accepted", "export", "--file", file);
-    assert.ok(readFileSync(file, "utf8").includes(scene.payment(1)));
   });
 }
 
