@@ -11,6 +11,10 @@ Each author has one such block, so a faulty one can now keep two forks where it 
 
 **Test.** `losers.test.ts`, "a better fork is executed, though its headers do not fit in their budget".
 
+**The tester's case still fails.** It allows 150 s after the heal, and finality had not returned by then, on three cores that other tests shared.
+In a second run, two Ordos with no keys started on prepared forks of 14,600 and 14,700 blocks. One imported 1,298 blocks of the other's fork in its first minute, at a steady 24 a second. At that rate it needs ten minutes, and no run has gone that far.
+A block took only milliseconds to execute. By reading, the rest goes to passes over all 25,000 live blocks, several for each import. That was not profiled.
+
 **Still a limit.** A fork is fetched from its top, and all headers that wait for a parent may have 32 MiB. That is over 100,000 ordinary headers, or about seven hours of the fast preset. By reading, a longer split does not heal by itself.
 
 ## In Kestrel

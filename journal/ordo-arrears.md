@@ -6,6 +6,8 @@
 
 **Result.** Both causes were found, and mends were written. They were too late for the day's full tests, so **they were not merged that day.** None has run beside Kestrel.
 
+Both mends have since been written again, and merged. See [the end](#as-merged).
+
 ## Falling behind
 
 An import got one slice of 8 ms in each turn of the event loop, and all else took as long as it needed. The less CPU the process has, the more messages wait in each turn, so the import's share falls too.
@@ -47,3 +49,18 @@ The chain's 8 MB a minute was not examined. Ordo prunes nothing final, states in
 
 At 1,000 a second with 600 voters, on two cores shared with the feed, the thread was 61% busy. Signatures had 12 points of that, writing to sockets 3, and no function of our own had 1.
 We saw no simple gain. Not checking precommits past a quorum would save a sixth of the checks of votes, and was not built.
+
+## As merged
+
+**Slices.** A backed block's slice is as long as the wait before it, up to 64 ms, and four times that once the block is 2U old. Resting was left out. `steps.test.ts` checks the lengths.
+**No gain was measured,** since the fault did not show again. Fed as a full node with no key, `5d4a5efb` kept up as well as the new build:
+
+| Transfers a second | Busy loops on its core | Blocks played | Final at `5d4a5efb` | Final with the slices |
+|---|---|---|---|---|
+| 500 | 2 | 48 | 48, 48 | 48, 48 |
+| 500 | 3 | 48 | 48 | 48 |
+| 1,000 | 2 | 64 | 64, 64 | 63, 61 |
+
+The builds took turns on a busy machine, and each run ended half a second after its last block. The last row may be noise, or a small loss. So `starved-node-falls-behind` is open until a large scenario passes.
+
+**Memory.** Headers kept as evidence go when F reaches their slot, which `reports.test.ts` checks. The counts of rivals keep their fixed bound. The long run was not repeated.

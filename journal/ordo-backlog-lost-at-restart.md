@@ -18,3 +18,5 @@ So the node waits only for the highest 1,024 blocks. After that, only the key wh
 **Tests.** In `pair-terms.test.ts`, "the signer is told of a final claim after…", on real nodes. `reading.test.ts` has the backlog's ends, its pace and a long one.
 
 **Cost.** A start takes one more exchange with the signer if the backlog has candidates. A new key on a long chain cannot resume until the chain is read, though it can be admitted.
+
+A second reader checked the tests that changed with these rules. Two assertions on an overtaken key had been lost in moving a test, and are back. The others were as strict as the amended spec allows.
