@@ -13,3 +13,5 @@
 **Cost.** A client that took null for "unknown hash" now gets an error, as it already did from any node that had pruned.
 
 **Test.** `RpcMethodsTest.aNodeThatIsCutOffDoesNotSayThatALaterBlockIsYetToBeMade`.
+
+**A second reader** found that the two checkers and the probes now excused 4005 more widely than R3.3 does. The checkers now need an F that may be 4U old. They still do not know the node's head.

@@ -14,3 +14,5 @@ Its name comes from its identity's secret, since a backup from before the first 
 **Cost.** With named keepers, no restart gives a nonce while one is down. Each new candidate is sent one GetKept. A dialled peer that lies can have the node keep up to 2 MiB of its choosing, and all of them 32 MiB, at each start.
 
 **Test.** `LostDiskNonceTest.aMachineThatIsRestoredWholeAsksItsPeersAndHoldsItsClientsMeanwhile` and `itWaitsForItsNamedKeeperHoweverLongThatIsAway`, and `KeepersTest.aPastKeeperIsDialledAndHoldsClientsOnlyForAWhile`.
+
+**A second reader** found the replaced test of the recall stricter, and one test of a lost machine weaker, since it kept its identity. That is mended. The wait for named keepers is [`restart-waits-for-named-keeper`](restart-waits-for-named-keeper.md).

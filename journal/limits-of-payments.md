@@ -29,7 +29,3 @@ dedot replaces a nonce of 0 by the account's next before it signs. The node gets
 ## polkadot-api's early `Stale`
 
 The library decides that from its own reads of a finalized block, whose answers may not be changed or told apart by who asks. It opens no watch that a node could delay. `Stale` is true: the nonce is used.
-
-## `dedot-dies-at-refusal`
-
-A tester's wallet awaited only `untilFinalized()`, and a refusal ended its process. The library rejects the other of its two promises. The node's answer is right, so the guide now says to await both.

@@ -1,5 +1,6 @@
 package kestrel.rpc.json;
 
+import kestrel.crypto.KnownBug;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -93,15 +94,29 @@ class HttpTurnsTest {
     }
   }
 
+  @Test
+  @KnownBug(value = "half-closed-request-unanswered", failsWith = "the half-closed client")
+  void aClientThatShutsItsSendingSideIsAnswered() throws Exception {
+    try (Socket client = sending(post("held", "Connection: close|"))) {
+      assertThat(begun.await(60, TimeUnit.SECONDS)).isTrue();
+      client.shutdownOutput();
+      assertThat(heardOnceReleased(client)).as("the half-closed client").containsExactly("200", "held");
+    }
+  }
+
   private List<String> afterAHeldReply(String requests) throws Exception {
     try (Socket client = sending(post("held", "") + requests)) {
       assertThat(begun.await(60, TimeUnit.SECONDS)).isTrue();
-      try (Socket other = sending(LAST)) {
-        heardOn(other);
-      }
-      release.complete(true);
-      return heardOn(client);
+      return heardOnceReleased(client);
     }
+  }
+
+  private List<String> heardOnceReleased(Socket client) throws IOException {
+    try (Socket other = sending(LAST)) {
+      heardOn(other);
+    }
+    release.complete(true);
+    return heardOn(client);
   }
 
   /** A bar stands for the end of a line. */
