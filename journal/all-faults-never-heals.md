@@ -11,3 +11,16 @@ So the scenario counts on both sides making blocks, which its own earlier faults
 **Not traced.** Finality had stood at #51 since 87 s, before the cut, while those keys were untrusted and other faults went on.
 
 The runs behind `overload-never-drained` and `overloaded-short-slots-starve-accepted`, and seed 3 of `fast/mixed-rows.toml`, were not staged again. For the second, [a restart had shown](fast-preset.md#were-transactions-lost) that nothing was lost.
+
+## The run, at `b9e9e002`
+
+| Time, s | What happened |
+|---|---|
+| 19 | The signers' logs are backed up |
+| 67 | `old-signer`. That signer logs "is now untrusted: its mirror shows that a later process has had the key", and "serves 3 keys (3 untrusted)" |
+| 80 to 91 | `cut-signer` and `fast-clock` |
+| 87 | #51 is finalized, in round 12, and Kestrels log `no_margin` |
+| 90 to 108 | `empty-disk` and `slow-clock` |
+| 126 | The cut |
+| 170 | That signer restarts, still with 3 untrusted keys |
+| 588 | The Ordos of both sides are in round 16 |
