@@ -12,6 +12,10 @@ test(
       if (++calls > 3) return { status: "used" };
       throw Object.assign(new Error("4002: pruned"), { code: 4002 });
     };
-    await assert.rejects(recipe.payOnce(rpc, "account", 0, async () => null, new Set()), Error, "it went on asking");
+    await assert.rejects(
+      recipe.payOnce(rpc, "account", 0, async () => null, new Set()),
+      Error,
+      "it went on asking",
+    );
   },
 );

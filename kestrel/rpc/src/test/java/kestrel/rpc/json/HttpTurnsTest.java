@@ -1,6 +1,5 @@
 package kestrel.rpc.json;
 
-import kestrel.crypto.KnownBug;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.wire.Address;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -100,7 +100,9 @@ class HttpTurnsTest {
     try (Socket client = sending(post("held", "Connection: close|"))) {
       assertThat(begun.await(60, TimeUnit.SECONDS)).isTrue();
       client.shutdownOutput();
-      assertThat(heardOnceReleased(client)).as("the half-closed client").containsExactly("200", "held");
+      assertThat(heardOnceReleased(client))
+          .as("the half-closed client")
+          .containsExactly("200", "held");
     }
   }
 
