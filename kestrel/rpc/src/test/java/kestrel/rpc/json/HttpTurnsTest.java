@@ -13,6 +13,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.wire.Address;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -93,15 +94,31 @@ class HttpTurnsTest {
     }
   }
 
+  @Test
+  @KnownBug(value = "half-closed-request-unanswered", failsWith = "the half-closed client")
+  void aClientThatShutsItsSendingSideIsAnswered() throws Exception {
+    try (Socket client = sending(post("held", "Connection: close|"))) {
+      assertThat(begun.await(60, TimeUnit.SECONDS)).isTrue();
+      client.shutdownOutput();
+      assertThat(heardOnceReleased(client))
+          .as("the half-closed client")
+          .containsExactly("200", "held");
+    }
+  }
+
   private List<String> afterAHeldReply(String requests) throws Exception {
     try (Socket client = sending(post("held", "") + requests)) {
       assertThat(begun.await(60, TimeUnit.SECONDS)).isTrue();
-      try (Socket other = sending(LAST)) {
-        heardOn(other);
-      }
-      release.complete(true);
-      return heardOn(client);
+      return heardOnceReleased(client);
     }
+  }
+
+  private List<String> heardOnceReleased(Socket client) throws IOException {
+    try (Socket other = sending(LAST)) {
+      heardOn(other);
+    }
+    release.complete(true);
+    return heardOn(client);
   }
 
   /** A bar stands for the end of a line. */
