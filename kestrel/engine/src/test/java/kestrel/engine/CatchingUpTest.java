@@ -301,7 +301,7 @@ class CatchingUpTest {
     for (int slot = 1; slot <= 8; slot++) {
       peers.forEach(Server::show);
       run(SLOT);
-      if (slot == 3) {
+      if (slot == 4) {
         assertThat(peers).allMatch(peer -> peer.justificationRequests() == 0);
       }
     }

@@ -109,6 +109,17 @@ class OpeningTest {
   }
 
   @Test
+  void aFileOfRowsThatACrashLeftGoesAtTheNextStart() throws IOException {
+    try (TestChain chain = closedAt(3, USUAL)) {
+      Path stray = Files.write(chain.folder.resolve("rows/99-0.rows"), new byte[10]);
+
+      chain.reopen();
+
+      assertThat(stray).doesNotExist();
+    }
+  }
+
+  @Test
   void aNewFileSystemCountsAsEmpty() throws IOException {
     Files.createDirectories(temp.resolve("store/lost+found"));
 
