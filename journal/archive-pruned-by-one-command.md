@@ -19,3 +19,5 @@ We did not let the note override the settings silently: a disk would then fill f
 **Cost.** Keeping less takes one command. One new record, which earlier versions ignore.
 
 **Tests.** `OpeningTest`: `aForgottenSettingIsNamedAndCostsNoState`, `anArchiveOfAnEarlierVersionIsKnownByItsIndex` and `aStartWithoutOneDatabaseDeletesNothingOfTheRest`.
+
+**A second reader** found the changed tests of the store as strict as before, but for one gap: none showed that a start still deletes stray rows. `OpeningTest` now does.

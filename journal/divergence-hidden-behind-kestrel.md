@@ -16,3 +16,5 @@
 **Cost.** In a stall, two requests in each U. The headers up to the target are stored. No new message. Behind a diverged node of an earlier version the proof still stops.
 
 **Tests.** `HiddenDivergenceTest.theProofGoesFromOneDivergedNodeToTheNextAcrossRestarts`, for each kind of divergence, and `CatchingUpTest.peersThatClaimNothingAreAskedInTurnOnceFHasStoodStill`.
+
+**A second reader** noted that `CatchingUpTest` had lost its check that nobody is asked without a claim. The new test checks that for the first 4U.

@@ -18,3 +18,5 @@ If only another client is named, the join executes every block since the checkpo
 **Cost.** The first Kestrel of an old network syncs from genesis, or uses the flag. A boot node is known by its address, and its client by its own word. One that itself joined with the flag passes that decision on.
 
 **Tests.** `StateSyncTest.aStateThatNobodyVouchesForAndThatCannotBeReplayedIsNotTaken`; `PeerComparisonTest.onlyANamedKestrelVouchesForAStateUnlessTheOperatorSaysSo`; and on real nodes `TroubleTest.aJoinStopsAtAFinalizedBlockOnWhichAKestrelHasDiverged`, whose last joiner knows only the faulty Ordo.
+
+**A second reader** saw three real joins through an Ordo alone succeed, and called the new assertion of `TroubleTest` loose. It allows either refusal, since on a slow machine the chain may pass 256 blocks. `PeerComparisonTest` checks the replay itself.

@@ -31,3 +31,9 @@ The saved rounds' fallback moved into the same class, `Migrations`, and now rewr
 - **The chains begin on 1 January 2025,** by a clock offset in the maker. So the test needs no hook, and no machine's date makes the blocks early.
 
 With the mirror's migration switched off, the test failed on Kestrel's trust. Nothing else in either client failed to open. A case takes 20 to 26 s on three cores.
+
+## Format 3
+
+`5d4a5efb` has a sample too. `rolling-upgrade-5d4a5efb.toml` passed with seed 1: 2,811 transactions, none lost, and a longest pause of 1.3 slots.
+
+The test of the samples failed once, since a pair's Kestrel names a key a moment before it has read its backlog and trusts it. The test now waits for that, with each node still alone.

@@ -329,6 +329,7 @@ class TroubleTest {
 
   private Site validator(String name, Map<String, Object> settings) throws IOException {
     Site site = new Site(root, name, Client.KESTREL, ALL_KEYS, List.of(), settings);
+    Files.createDirectories(site.folder.resolve("data/chain"));
     site.run("history", "trust");
     return site;
   }
