@@ -1,4 +1,4 @@
-# `replaced-machines-back-each-other`: replaced machines that met could seal beside their standbys
+# `replaced-machines-back-each-other`: replaced machines that meet can seal beside their standbys (open in part)
 
 **Found by** a tester of [terms](terms.md#replaced-machines-that-back-each-other), on real processes. What its first cure left was found by reading.
 
@@ -6,10 +6,12 @@
 
 **Cause.** The spec's. A heartbeat backed a key whether or not its sender had read the blocks in which that sender was replaced (S4).
 
-**Fix.** A backer's head must be F or a live block. Short of a quorum, it must also have the estimate and the ghost. And a key whose head is fenced says `untrusted` (S7). So a machine backs nobody who has finalized or precommitted its standby's claim.
+**Fix.** Short of a quorum, a backer's head must have the estimate and the ghost. And a key whose head is fenced says `untrusted` (S7).
 
-**What is left,** by reading. A machine that left in the very round which finalized another's replacement, and heard none of that round, can still be backed by it until either gets the block.
+**What failed.** `4bf0222b` also had a quorum's heads be F or live blocks. One of 900 simulated runs then halted for good (`bin/lab sim --pairs --seed 550905 --replay 878`). All had restarted, on two rival heads, and no key had enough backers to make the block that would settle it.
 
-**Cost.** A member backs nobody until it has caught up with their F. A key with a standby's claim in its head resumes only once that is withdrawn. Nine vectors named genesis as their backers' head, and now name F.
+**What is left.** Until it gets the block with its standby's claim, a replaced machine still counts in a quorum of backers. It also counts for one that left in the round which finalized that claim, and heard none of that round.
 
-**Test.** `FailoverTest.butNotOnTheWordOfMembersThatHaveYetToReadItsChain` and the test after it, and three vectors of S4 and S7.
+**Cost.** A key with a standby's claim in its head resumes only once that is withdrawn. Six vectors named genesis as their backers' head, and now name F.
+
+**Test.** `FailoverTest.butNotOnTheWordOfMembersThatHaveYetToReadItsChain`, `aKeyWhoseHeadHasItsStandbysClaimBacksNobody`, and three vectors. `norIfTheyAreAQuorum` is expected to fail.

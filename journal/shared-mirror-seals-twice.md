@@ -20,3 +20,5 @@ The starting process reads the same bytes in both. In the second it must not res
 **Cost.** [`old-folders-halt-the-chain`](old-folders-halt-the-chain.md) is back for folders from before their key's last admission. A claim or an admission waits for two syncs in a row. Votes and seals do not.
 
 **Test.** `MirrorTest.aReplacedMachineGetsNoTrustFromAMirrorThatItsStandbyShares` and the test after it, and `OutageStoriesTest.aReplacedMachineThatSharesItsStandbysMirrorStaysSilent`.
+
+**A later tester** found two stalls that this fix had brought, both mended: [a repeated move](repeated-move-untrusts-on-shared-mirror.md) and [a slow rewrite](slow-rewrite-lowers-shared-mirror.md). Reading the changed tests, it found two weaker than the new rules demand, which were then tightened.

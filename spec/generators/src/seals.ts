@@ -145,7 +145,7 @@ export const SEALS: Stories = {
   "S4: a node that is not caught up seals only once the last estimate is valid": (s, _, a) => {
     const others = restarted(s);
     s.give(a, "header").votes(s.both(others, 1, a), { round: 2, caught_up: false });
-    s.heartbeats(s.beats(others, 2, { head: a, round: 2 })).tick(2, 5 * T);
+    s.heartbeats(s.beats(others, 2, { round: 2 })).tick(2, 5 * T);
     return s.give(a, "valid", { finalized: a, ...authored(s.fresh(a, 2)) });
   },
   "S4: and not while more than f members are past it": amid([{ round: 2 }], [{ round: 9 }], false),
@@ -192,10 +192,10 @@ export const SEALS: Stories = {
     s.heartbeats(s.beats([others[0]], 8, { head: a }), { signed: [] });
     return s.heartbeats(s.beats([others[1]], 8, { head: a, round: 2 }), authored(s.child(a, 8)));
   },
-  "S4: nor with any whose head is below F, or unknown": (s, _, a) => {
-    const [x, y, z] = othersThan(s.author(8));
-    cutOff(s, a, 8, false).heartbeats(s.beats([x, y], 8), { signed: [] });
-    s.heartbeats(s.beats([x, y], 8, { head: s.child(a, 3) }), { signed: [] });
+  "S4: nor with one whose head is below F, or unknown": (s, _, a) => {
+    const [x, z] = othersThan(s.author(8));
+    cutOff(s, a, 8, false).heartbeats(s.beats([x], 8), { signed: [] });
+    s.heartbeats(s.beats([x], 8, { head: s.child(a, 3) }), { signed: [] });
     return s.heartbeats(s.beats([z], 8, { head: a }), authored(s.child(a, 8)));
   },
   "S4: nor with one whose head is below the ghost": (s, _, a) => {

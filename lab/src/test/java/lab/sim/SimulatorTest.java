@@ -73,7 +73,7 @@ class SimulatorTest {
   @Test
   @KnownBug(value = "pair-misses", failsWith = "payments go on despite one client's bug")
   void paymentsAreOnTimeWhileOneClientOfThePairsHasABug() {
-    assertThat(replay(PairSimulator.class, 31008, 288).broken()).isNull();
+    assertThat(replay(PairSimulator.class, 550905, 726).broken()).isNull();
   }
 
   private static Outcome replay(Class<? extends LongFunction<Outcome>> kind, long seed, long run) {

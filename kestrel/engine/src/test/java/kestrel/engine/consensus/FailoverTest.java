@@ -38,15 +38,23 @@ class FailoverTest {
     assertThat(story.sealed.getLast().slot()).isGreaterThan(story.finalized().slot() + 50);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void butNotOnTheWordOfMembersThatHaveYetToReadItsChain(int members) {
+  @Test
+  void butNotOnTheWordOfMembersThatHaveYetToReadItsChain() {
+    assertThat(sealsBackedFromGenesisBy(1)).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "replaced-machines-back-each-other", failsWith = "seals past the lease")
+  void norIfTheyAreAQuorum() {
+    assertThat(sealsBackedFromGenesisBy(3)).as("seals past the lease").isEmpty();
+  }
+
+  private List<Header> sealsBackedFromGenesisBy(int members) {
     story.idle(40);
     story.sealed.clear();
 
     hearFor(16, members, story.node.position(), Beat.Standing.VOTING);
-
-    assertThat(story.sealed).isEmpty();
+    return story.sealed;
   }
 
   @Test
