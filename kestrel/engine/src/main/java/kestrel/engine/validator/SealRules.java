@@ -90,8 +90,7 @@ public record SealRules(
 
   /** It is asked of every silent key after every input, and there are seldom so many heartbeats. */
   private boolean isBackedByQuorum(LocalValidator own) {
-    return heartbeats.hasQuorum(_ -> true)
-        && backers(own, _ -> true) >= votes.set().threshold();
+    return heartbeats.hasQuorum(_ -> true) && backers(own, _ -> true) >= votes.set().threshold();
   }
 
   /** Its sender would then say {@code untrusted}, had a claim up to this block replaced it (S7). */
