@@ -45,6 +45,9 @@ test("a pair's node consents to a draft past the lease only with more than f bac
   );
 });
 
-test("a member whose head is below F backs nobody", () => {
-  assert.equal(consents(8, genesis, genesis, genesis, finalized), false);
+test("a member whose head is unknown counts towards t backers, and not towards more than f", () => {
+  assert.deepEqual(
+    [consents(8, genesis, finalized), consents(8, genesis, genesis, finalized)],
+    [false, true],
+  );
 });

@@ -39,7 +39,7 @@ export function hasLeaseOrBackers(node: Consensus, signer: { key: Key }, slot: n
   );
   // A member that is behind, or whose head lacks a block that may be final, may have been replaced.
   const backers = countBackers(node, signer, (beat) => {
-    const hasSeenAll = [estimate, ghost].every((it) => !it || tree.get(beat.head)!.reaches(it));
+    const hasSeenAll = [estimate, ghost].every((it) => !it || tree.get(beat.head)?.reaches(it));
     return hasSeenAll && comparePositions(beat, node.position) >= 0;
   });
   return !isChangeInSight && backers > set.f;

@@ -28,7 +28,7 @@ export interface View {
 
 /** S4 */
 export function countBackers(
-  { heartbeats, position, set, tree, isLeftOut }: View,
+  { heartbeats, position, set, isLeftOut }: View,
   { key }: { key: Key },
   isWanted = (_: Heartbeat) => true,
 ) {
@@ -36,10 +36,6 @@ export function countBackers(
     set.has(key) && !isLeftOut ? comparePositions(beat, position) <= 0 : beat.setId <= set.id;
   return heartbeats.members(
     (beat) =>
-      heartbeats.agrees(beat) &&
-      beat.standing !== UNTRUSTED &&
-      !!tree.get(beat.head) &&
-      isLevel(beat) &&
-      isWanted(beat),
+      heartbeats.agrees(beat) && beat.standing !== UNTRUSTED && isLevel(beat) && isWanted(beat),
   );
 }
