@@ -28,7 +28,7 @@ Begin with the current page of each large design.
 | Speed | [The fast preset](fast-preset.md), [routes](routes.md), [short queues](short-queues.md), [the cost of an event](cost-of-an-event.md), [signatures in lanes](signatures-in-lanes.md), [submissions in groups](submissions-in-groups.md), [each call once](each-call-once.md), [rows as patches](rows-as-patches.md), [updating rows in place](updating-rows-in-place.md), [the syncs of a vote](syncs-of-a-vote.md), [votes from few peers](few-suppliers.md), [overlapping blocks](overlapping-blocks.md), [a quicker start](a-quicker-start.md), [early submissions](early-submissions.md), [late rivals](late-rivals.md), [a backlog on short slots](backlog-on-short-slots.md), [the whole network](whole-network.md) |
 | Operators, exchanges and wallets | [Pinned peers](pinned-peers.md), [public RPC](public-rpc.md), [archives and snapshots](archives-and-snapshots.md), [the light client](light-client.md), [substitutes](substitutes.md), [programs in Rust](rust-programs.md) |
 | Records | [Past changes](past-changes.md), [past results](past-results.md), [of importing](earlier-import-results.md), [of outages](first-outages.md), [of 800 nodes](eight-hundred-nodes.md), [the known faults in detail](known-faults.md) |
-| Testing, and what it found | [Differential runs](differential-runs.md), [disagreements](disagreements.md), [the simulator](simulator.md), [its liars and excuses](liars-in-the-simulator.md), [a bug in the JIT](jit-bug.md), [scenarios](fault-testing.md), [the history checker](history-checker.md), [the model of stake](modelling-stake.md), [the audit](audit.md), [a cold reading](cold-reading.md), [attacks](attacks.md), [the same, four hops deep](four-hops.md), [real syncs](real-syncs.md), [past checks of the promises](past-checks-of-the-promises.md), [mutation testing](mutation-testing.md), [one pool of cores](test-runner.md), [rolling upgrades](rolling-upgrades.md), [benchmarks that run](benchmarks-that-run.md), [restated tests](restated-tests.md) |
+| Testing, and what it found | [Differential runs](differential-runs.md), [disagreements](disagreements.md), [the simulator](simulator.md), [its liars and excuses](liars-in-the-simulator.md), [a bug in the JIT](jit-bug.md), [scenarios](fault-testing.md), [the history checker](history-checker.md), [the model of stake](modelling-stake.md), [the audit](audit.md), [a cold reading](cold-reading.md), [attacks](attacks.md), [the same, four hops deep](four-hops.md), [real syncs](real-syncs.md), [past checks of the promises](past-checks-of-the-promises.md), [mutation testing](mutation-testing.md), [one pool of cores](test-runner.md), [rolling upgrades](rolling-upgrades.md), [benchmarks that run](benchmarks-that-run.md), [restated tests](restated-tests.md), [expected failures](expected-failures.md), [testing `5d4a5efb`](testing-at-5d4a5efb.md) |
 | Ordo | [Its language](ordo-language.md), [its node](ordo-node.md), [its database](ordo-leveldb.md), [its pages](ordo-pages.md), [its speed](ordo-speed.md), [among 600 voters](ordo-flat-profile.md), [its structure](ordo-structure.md), [the cost of its votes](ordo-voting.md), [its units of time](ordo-units.md), [its pinned peers](ordo-pins.md), [on a slow link](ordo-slow-link.md), [its review](ordo-review.md), [its clocks](ordo-clocks.md), [its prices](ordo-prices.md), [under overload](ordo-overload.md), [its costliest blocks](ordo-costs.md), [checking programs](ordo-validity.md), [behind a signer](ordo-pairs.md), [generated bugs](ordo-mutants.md), [unproven claims](ordo-claims.md), [accepted transactions](ordo-accepted.md), [a hostile reading](ordo-hostile-reading.md), [its records](ordo-records.md), [its claims](ordo-terms.md) |
 
 An entry is written when the decision is made, and describes that moment. `spec/` says what holds now.
@@ -51,3 +51,4 @@ Each says how the bug showed, what caused it, the fix and its cost, and the test
 | Lost data and wrong answers | [late-usurped](late-usurped.md), [long-range-on-restart](long-range-on-restart.md), [import-trusts-old-keys](import-trusts-old-keys.md), [subscription-ids-reused](subscription-ids-reused.md), [stale-but-not-found](stale-but-not-found.md), [invalid-but-finalized](invalid-but-finalized.md), [ask-another-pays-twice](ask-another-pays-twice.md), [sufficient-pair-one-copy](sufficient-pair-one-copy.md), [switch-gives-out-nonce](switch-gives-out-nonce.md), [stock-nonce-replaces](stock-nonce-replaces.md), [untipped-rival-replaces](untipped-rival-replaces.md), [reboot-loses-unfinished-payment](reboot-loses-unfinished-payment.md), [same-nonce-pays-twice](same-nonce-pays-twice.md), [old-import-forgets-nonce](old-import-forgets-nonce.md), [submit-misses-old-payment](submit-misses-old-payment.md), [export-empties-history](export-empties-history.md), [ordo-export-replaces-link](ordo-export-replaces-link.md), [old-jars-run](old-jars-run.md), [hung-signer-says-healthy](hung-signer-says-healthy.md), [choose-kills-signer](choose-kills-signer.md), [refused-for-funds-pays-twice](refused-for-funds-pays-twice.md), [rehearse-skips-validate](rehearse-skips-validate.md), [switch-misses-default-seed-file](switch-misses-default-seed-file.md), [signer-healthy-without-keys](signer-healthy-without-keys.md), [node-healthy-without-keys](node-healthy-without-keys.md), [hung-node-says-do-nothing](hung-node-says-do-nothing.md), [join-takes-wrong-set](join-takes-wrong-set.md), [join-waits-for-ever](join-waits-for-ever.md), [join-asks-the-wrong-peer](join-asks-the-wrong-peer.md), [search-lags-behind-stale](search-lags-behind-stale.md), [joined-node-finds-nothing](joined-node-finds-nothing.md), [small-client-answers](small-client-answers.md), [join-resumes-other-chain](join-resumes-other-chain.md), [disagreement-goes-unreported](disagreement-goes-unreported.md), [manifest-hole](manifest-hole.md), [lost-chain-signs-and-accepts](lost-chain-signs-and-accepts.md), [next-nonce-loses-a-payment](next-nonce-loses-a-payment.md), [restart-revives-let-go](restart-revives-let-go.md), [journal-damage](journal-damage.md), [old-journal-wins](old-journal-wins.md), [kept-not-offered-in-stall](kept-not-offered-in-stall.md), [expired-holds-nonce](expired-holds-nonce.md), [invalid-after-replacing-pays-twice](invalid-after-replacing-pays-twice.md), [expired-at-head-gives-nonce](expired-at-head-gives-nonce.md), [transfer-command-pays-twice](transfer-command-pays-twice.md), [http-answers-swapped](http-answers-swapped.md), [resend-is-an-error](resend-is-an-error.md), [key-files-replaced](key-files-replaced.md), [archive-join](archive-join.md), [sweep-races-new-file](sweep-races-new-file.md), [one-copy](one-copy.md), [lost-disk-gives-out-nonce](lost-disk-gives-out-nonce.md), [long-stall-drops-payments](long-stall-drops-payments.md), [outage-drops-accepted-payments](outage-drops-accepted-payments.md), [payments-expire-after-pause](payments-expire-after-pause.md), [one-unit-tip-flood](one-unit-tip-flood.md), [upgrade-breaks-fee-bound](upgrade-breaks-fee-bound.md), [false-status](false-status.md), [status-goes-back](status-goes-back.md), [expired-told-dropped](expired-told-dropped.md), [justification-becomes-null](justification-becomes-null.md), [dedot-dies-in-reorg](dedot-dies-in-reorg.md), [late-watch-names-deleted-block](late-watch-names-deleted-block.md), [subsquid-dates-1970](subsquid-dates-1970.md), [status-times-out](status-times-out.md), [two-payments-one-paid](two-payments-one-paid.md), [block-written-late](block-written-late.md), [next-nonce-skips-dead-payments](next-nonce-skips-dead-payments.md), [refused-nonce-given-out](refused-nonce-given-out.md), [switch-forgets-sender](switch-forgets-sender.md), [dead-behind-live-holds-nonce](dead-behind-live-holds-nonce.md), [forgotten-divergence](forgotten-divergence.md), [old-upgrade-block-diverges](old-upgrade-block-diverges.md), [ecdsa-is-offered](ecdsa-is-offered.md), [small false answers](false-answers.md), [the first faults of the records](first-faults-of-the-records.md) |
 | Signing, and pairs | [failover](failover.md), [hidden-answer](hidden-answer.md), [false-alarm-after-heal](false-alarm-after-heal.md), [restart-forgets-to-yield](restart-forgets-to-yield.md), [restarted-twins-seal](restarted-twins-seal.md), [skip-shows-round-one](skip-shows-round-one.md), [flapping-failover-seals-twice](flapping-failover-seals-twice.md), [failback-stops-a-pair](failback-stops-a-pair.md), [restarted-pair-seals-twice](restarted-pair-seals-twice.md), [pair-back-through-a-full-node](pair-back-through-a-full-node.md), [fail-over-signer-never-waits](fail-over-signer-never-waits.md), [lagging-node-consents](lagging-node-consents.md), [unjudged-drafts-halt](unjudged-drafts-halt.md), [held-wish-passes-partner](held-wish-passes-partner.md), [lone-node-held-back](lone-node-held-back.md), [failover-heals-in-a-stall](failover-heals-in-a-stall.md), [failback-seals-twice](failback-seals-twice.md), [failback-votes-twice](failback-votes-twice.md), [cut-at-handover-seals-twice](cut-at-handover-seals-twice.md), [lease-kept-by-a-full-node](lease-kept-by-a-full-node.md), [suspended-failback-seals-twice](suspended-failback-seals-twice.md), [signer-twin](signer-twin.md), [signer-by-gossip](signer-by-gossip.md), [mirror-ignored](mirror-ignored.md), [lone-skip](lone-skip.md), [signer-launch-never-ends](signer-launch-never-ends.md), [restored-machine](restored-machine.md), [old-folders-halt-the-chain](old-folders-halt-the-chain.md), [lagging-partner](lagging-partner.md), [other-ways-to-sign-twice](other-ways-to-sign-twice.md), [liar-locks-the-key](liar-locks-the-key.md), [lagging-partner-untrusted](lagging-partner-untrusted.md), [untrusted-pair-stalls](untrusted-pair-stalls.md), [silent-connection](silent-connection.md), [pair-node-cannot-catch-up](pair-node-cannot-catch-up.md), [excused-failures](excused-failures.md), [unseen-rollback](unseen-rollback.md), [pair-misses](pair-misses.md), [nested-certificate](nested-certificate.md), [early-split](early-split.md), [false-alarm-deaf-node-and-restart](false-alarm-deaf-node-and-restart.md), [deaf-node-vetoes-its-pair](deaf-node-vetoes-its-pair.md) |
 | Crashes, hangs and halts | [slow-link-never-catches-up](slow-link-never-catches-up.md), [overdue-requests-keep-drafts](overdue-requests-keep-drafts.md), [a-dropped-block-that-never-ends](a-dropped-block-that-never-ends.md), [tiny-frames](tiny-frames.md), [clock-step-past-lock](clock-step-past-lock.md), [switch-to-unread-folder](switch-to-unread-folder.md), [upgrade-old-rounds-crash](upgrade-old-rounds-crash.md), [key-updates](key-updates.md), [costly-hellos](costly-hellos.md), [buffer-squat](buffer-squat.md), [made-up-set-fills-heap](made-up-set-fills-heap.md), [bare-headers-freeze-sync](bare-headers-freeze-sync.md), [aborting-reports](aborting-reports.md), [ordo-batch-id](ordo-batch-id.md), [ordo-chunks](ordo-chunks.md), [json-heap](json-heap.md), [upgrade-hang](upgrade-hang.md), [expect-log-flood](expect-log-flood.md), [first-start-cut](first-start-cut.md), [memory-spike](memory-spike.md), [damaged-log-hangs](damaged-log-hangs.md), [pruned-peers](pruned-peers.md), [must-join-is-not-said](must-join-is-not-said.md), [join-through-a-joined-node](join-through-a-joined-node.md), [stall-fills-disk](stall-fills-disk.md), [bare-headers-keep-forks](bare-headers-keep-forks.md), [dropped-own-block-contests](dropped-own-block-contests.md), [surrounded](surrounded.md), [cheap-offenders](cheap-offenders.md), [split-incidents](split-incidents.md), [eviction-lowers-safety](eviction-lowers-safety.md), [evicted-handover-late](evicted-handover-late.md), [bad-ghost-outlasts-the-patch](bad-ghost-outlasts-the-patch.md), [offence-without-evidence](offence-without-evidence.md), [bad-upgrade](bad-upgrade.md), [probation-has-no-draw](probation-has-no-draw.md), [unpayable-account](unpayable-account.md), [table-squat](table-squat.md), [small-holes](small-holes.md), [untested-guards](untested-guards.md), [ping-flood](ping-flood.md), [submissions-hang-after-a-pause](submissions-hang-after-a-pause.md), [packed-key-updates](packed-key-updates.md), [log-gap](log-gap.md), [cheap-heads](cheap-heads.md), [transfer-flood](transfer-flood.md), [pause-drops-handshakes](pause-drops-handshakes.md), [flood-starves-copies](flood-starves-copies.md), [unkept-pins-shares](unkept-pins-shares.md) |
+| Found at `5d4a5efb`, or in its mends | [all-faults-never-heals](all-faults-never-heals.md), [archive-denies-payment-from-block-one](archive-denies-payment-from-block-one.md), [archive-fills-only-from-boot-nodes](archive-fills-only-from-boot-nodes.md), [archive-pruned-by-one-command](archive-pruned-by-one-command.md), [backup-distrusts-shared-mirror](backup-distrusts-shared-mirror.md), [bad-disk-on-crowded-cores](bad-disk-on-crowded-cores.md), [bad-program-makes-nonce-unused](bad-program-makes-nonce-unused.md), [boot-name-led-to-self](boot-name-led-to-self.md), [busy-connection-closed-as-idle](busy-connection-closed-as-idle.md), [clock-set-back-finalizes-forgery](clock-set-back-finalizes-forgery.md), [command-on-other-clients-folder](command-on-other-clients-folder.md), [command-pays-twice-behind-balancer](command-pays-twice-behind-balancer.md), [cut-off-node-denies-final-block](cut-off-node-denies-final-block.md), [cut-signer-finalizes-refused-block](cut-signer-finalizes-refused-block.md), [damaged-table-aborts-ordo](damaged-table-aborts-ordo.md), [dedot-dies-at-refusal](dedot-dies-at-refusal.md), [distant-indexer-stands-still](distant-indexer-stands-still.md), [divergence-hidden-behind-kestrel](divergence-hidden-behind-kestrel.md), [emptied-pair-node-stays-out](emptied-pair-node-stays-out.md), [expired-still-told-dropped](expired-still-told-dropped.md), [export-deletes-neighbour](export-deletes-neighbour.md), [export-of-no-folder-succeeds](export-of-no-folder-succeeds.md), [false-1010-after-upgrade](false-1010-after-upgrade.md), [flapping-signer-link-fences-own-key](flapping-signer-link-fences-own-key.md), [flipped-bit-drops-synced-writes](flipped-bit-drops-synced-writes.md), [full-block-closes-event-subscribers](full-block-closes-event-subscribers.md), [full-disk-ruins-database](full-disk-ruins-database.md), [garbled-final-block-unreported](garbled-final-block-unreported.md), [half-closed-request-unanswered](half-closed-request-unanswered.md), [halt-drops-accepted-payments](halt-drops-accepted-payments.md), [heir-skips-living-keeper](heir-skips-living-keeper.md), [hot-program-gives-wrong-root](hot-program-gives-wrong-root.md), [indexer-exits-at-rate-limit](indexer-exits-at-rate-limit.md), [indexer-misses-second-event-page](indexer-misses-second-event-page.md), [indexer-stuck-at-full-blocks](indexer-stuck-at-full-blocks.md), [inspect-drops-read-snapshot](inspect-drops-read-snapshot.md), [invalid-payment-runs-after-substitute](invalid-payment-runs-after-substitute.md), [invalid-runs-after-late-fault](invalid-runs-after-late-fault.md), [join-adopts-bad-chain](join-adopts-bad-chain.md), [join-ignores-pins](join-ignores-pins.md), [join-takes-forged-history](join-takes-forged-history.md), [join-waits-without-end](join-waits-without-end.md), [keeper-list-rolled-back](keeper-list-rolled-back.md), [keyless-ordo-refuses-unused-mirror](keyless-ordo-refuses-unused-mirror.md), [keyless-signer-misses-standby](keyless-signer-misses-standby.md), [large-function-stays-interpreted](large-function-stays-interpreted.md), [late-cancel-says-done](late-cancel-says-done.md), [liar-ends-light-command](liar-ends-light-command.md), [liar-kills-light-wallet](liar-kills-light-wallet.md), [liar-makes-payment-look-failed](liar-makes-payment-look-failed.md), [light-client-stale-or-misreads](light-client-stale-or-misreads.md), [limits-of-payments](limits-of-payments.md), [linked-mirror-goes-back-with-data](linked-mirror-goes-back-with-data.md), [long-split-never-heals](long-split-never-heals.md), [lying-node-skips-lease](lying-node-skips-lease.md), [manifest-cut-deletes-tables](manifest-cut-deletes-tables.md), [moved-folder-twins-identity](moved-folder-twins-identity.md), [moved-keeper-gives-nothing-back](moved-keeper-gives-nothing-back.md), [new-data-path-gives-out-nonce](new-data-path-gives-out-nonce.md), [noexec-tmp-without-home](noexec-tmp-without-home.md), [nonce-fate-names-wrong-payment](nonce-fate-names-wrong-payment.md), [old-machine-deletes-standbys-mirror](old-machine-deletes-standbys-mirror.md), [one-address-closes-large-readers](one-address-closes-large-readers.md), [ordo-backlog-lost-at-restart](ordo-backlog-lost-at-restart.md), [ordo-boot-name-led-to-self](ordo-boot-name-led-to-self.md), [ordo-bundle-forgets-vote](ordo-bundle-forgets-vote.md), [ordo-disk-grows-for-ever](ordo-disk-grows-for-ever.md), [ordo-forgets-its-peers](ordo-forgets-its-peers.md), [ordo-ignores-state-home](ordo-ignores-state-home.md), [ordo-keepers-and-answers](ordo-keepers-and-answers.md), [ordo-leveldb-folder-unsynced](ordo-leveldb-folder-unsynced.md), [ordo-passes-divergence-on](ordo-passes-divergence-on.md), [outbid-newcomer-locked-for-ever](outbid-newcomer-locked-for-ever.md), [piped-export-is-spoiled](piped-export-is-spoiled.md), [piped-import-fails-with-checkpoint](piped-import-fails-with-checkpoint.md), [read-error-deletes-finalized-blocks](read-error-deletes-finalized-blocks.md), [recall-asks-wrong-keeper](recall-asks-wrong-keeper.md), [recipe-never-ends-after-join](recipe-never-ends-after-join.md), [refilled-archive-restores-nobody](refilled-archive-restores-nobody.md), [rehearse-skips-wallet-payments](rehearse-skips-wallet-payments.md), [repeated-export-retires-working-key](repeated-export-retires-working-key.md), [repeated-import-counts-again](repeated-import-counts-again.md), [repeated-move-untrusts-on-shared-mirror](repeated-move-untrusts-on-shared-mirror.md), [repeated-switch-stops-finality](repeated-switch-stops-finality.md), [replaced-candidate-never-returns](replaced-candidate-never-returns.md), [replaced-machines-back-each-other](replaced-machines-back-each-other.md), [restart-denies-named-block](restart-denies-named-block.md), [restart-forgets-offence](restart-forgets-offence.md), [restart-waits-for-named-keeper](restart-waits-for-named-keeper.md), [restarted-standby-keeps-claim](restarted-standby-keeps-claim.md), [resting-node-stale-nonce](resting-node-stale-nonce.md), [restored-folder-stays-retired](restored-folder-stays-retired.md), [returning-node-bans-prevoted-block](returning-node-bans-prevoted-block.md), [rust-template-shuts-out-wallets](rust-template-shuts-out-wallets.md), [second-hot-program-differs](second-hot-program-differs.md), [shared-mirror-seals-twice](shared-mirror-seals-twice.md), [signer-gives-way-to-old-claim](signer-gives-way-to-old-claim.md), [signer-trust-does-not-last](signer-trust-does-not-last.md), [signer-trusts-at-stale-height](signer-trusts-at-stale-height.md), [skip-gives-up-finalized](skip-gives-up-finalized.md), [skip-into-voted-rounds](skip-into-voted-rounds.md), [skip-stops-at-sentries](skip-stops-at-sentries.md), [slow-liar-ages-light-answer](slow-liar-ages-light-answer.md), [slow-rewrite-lowers-shared-mirror](slow-rewrite-lowers-shared-mirror.md), [slow-signer-clock-weakens-floors](slow-signer-clock-weakens-floors.md), [stale-list-hangs-new-node](stale-list-hangs-new-node.md), [stuck-node-swallows-route](stuck-node-swallows-route.md), [submit-never-says-beaten](submit-never-says-beaten.md), [subscription-limit-is-not-the-stated](subscription-limit-is-not-the-stated.md), [substitute-changes-final-answer](substitute-changes-final-answer.md), [switch-distrusts-without-auto-resume](switch-distrusts-without-auto-resume.md), [switch-skips-recall](switch-skips-recall.md), [tiny-raise-replaces-after-restart](tiny-raise-replaces-after-restart.md), [trust-refused-on-empty-chain-folder](trust-refused-on-empty-chain-folder.md), [twins-out-of-earshot](twins-out-of-earshot.md), [unmarked-upgrade-parts-versions](unmarked-upgrade-parts-versions.md), [verify-passes-damaged-folder](verify-passes-damaged-folder.md), [waiting-calls-use-up-rate](waiting-calls-use-up-rate.md), [woken-signer-signs-refused-block](woken-signer-signs-refused-block.md) |
