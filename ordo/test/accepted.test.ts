@@ -120,6 +120,23 @@ test("what a bad program refuses is never invalid, and runs once the program is 
   assert.deepEqual([nextNonce("a"), ready()], [1, ["b 0 0 50"]]);
 });
 
+test(
+  "a payment is kept if the program that took it fails later, with no block lost",
+  { todo: "known bug invalid-runs-after-late-fault: it was let go" },
+  async () => {
+    const records = new Map<string, unknown>();
+    const { node, watch, move, finalize } = newPool(100, records);
+    const heard = watch("a 0");
+    node.chain.validate = () => ({ refused: "era" });
+    for (const _ of [1, 2, 3]) await move({}, [], []);
+    await finalize({}, []);
+    assert.ok(
+      records.size === 1 && !heard.includes("invalid"),
+      `it was let go, as ${heard.at(-1)}`,
+    );
+  },
+);
+
 test("what is set aside is let go when it expires, or has waited a lifetime", async () => {
   const records = new Map<string, unknown>();
   const { watch, accept, move, finalize } = newPool(100, records);
