@@ -2,14 +2,14 @@
 
 import { sameBytes, span } from "./bytes";
 import { Span } from "./host";
+import { Metadata } from "./metadata";
 import { Reader } from "./reader";
+import { ABSENT } from "./storage";
 import { Writer } from "./writer";
 
 const WASM_HEADER_SIZE: u32 = 8;
 const CUSTOM_SECTION: u32 = 0;
 const API_SIZE: u32 = 12;
-/** "meta", as a u32. */
-const METADATA_MAGIC: u32 = 0x6174656d;
 
 /** Its `spec_version`, or 0 if it states none. The host must have validated the code. */
 export function specVersionOf(code: Span): u32 {
@@ -27,12 +27,12 @@ export function specVersionOf(code: Span): u32 {
 }
 
 export function hasMetadata(code: Span): bool {
-  const name = new Writer(16).ascii("tessera_metadata");
-  const section = new Reader(customSection(code, name.written()));
-  return section.u32() == METADATA_MAGIC && section.remaining() > 0;
+  const first = customSection(code, new Writer(16).ascii("tessera_metadata").written());
+  const later = customSection(code, new Writer(20).ascii("tessera_metadata_v15").written());
+  return new Metadata(first).decodes() && (later == ABSENT || new Metadata(later).decodes());
 }
 
-/** The contents of the first one of this name, or no bytes. */
+/** The contents of the first one of this name, or `ABSENT`, which has no bytes. */
 function customSection(code: Span, name: Span): Span {
   const module = new Reader(code);
   module.take(WASM_HEADER_SIZE);
@@ -48,7 +48,7 @@ function customSection(code: Span, name: Span): Span {
     }
     module.at = next;
   }
-  return module.rest();
+  return ABSENT;
 }
 
 function leb128(input: Reader): u32 {

@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Metadata, TypeRegistry } from "@polkadot/types";
 import { stringToHex, u8aConcat, u8aToHex } from "@polkadot/util";
 import { blake2AsU8a, secp256k1PairFromSeed, secp256k1Sign } from "@polkadot/util-crypto";
 import { alice, author, bob, carol, Chain, CODE, MIN, RICH, u32 } from "./chain.js";
+import { Dice } from "./fuzz/dice.js";
 import { program } from "./host.js";
 
 /** Alice alone is the council, which only a genesis can arrange. */
@@ -244,4 +246,32 @@ test("a cancel fails before an upgrade is scheduled, and once it is in force", (
   chain.block();
   assert.deepEqual(chain.send(alice, chain.tx.upgrade.cancel()), ["NotScheduled"]);
   assert.deepEqual(chain.state.get(CODE), program(4));
+});
+
+test("an upgrade is scheduled only if clients can decode its metadata", () => {
+  const { chain } = story();
+  const dice = new Dice(1);
+  const sound = Buffer.from(program(2));
+  const outcomes = new Set<string>();
+  for (const name of ["tessera_metadata", "tessera_metadata_v15"]) {
+    const section = Buffer.from(WebAssembly.Module.customSections(new WebAssembly.Module(sound), name)[0]);
+    const start = sound.indexOf(section);
+    const scheduleWith = (at: number, byte: number) => {
+      const code = Buffer.from(sound).fill(byte, start + at, start + at + 1);
+      return chain.send(alice, chain.tx.upgrade.schedule(u8aToHex(code), 9999))[0];
+    };
+    // Another format, too few types, and an end that is missing.
+    for (const [at, byte] of [[4, 13], [5, 4], [section.length - 1, 0xfd]]) {
+      assert.equal(scheduleWith(at, byte), "NoMetadata");
+    }
+    for (let round = 0; round < 40; round++) {
+      const [at, byte] = [dice.from(0, section.length - 1), dice.from(0, 127)];
+      const outcome = scheduleWith(at, byte);
+      outcomes.add(outcome);
+      if (outcome !== "Scheduled") continue;
+      const changed = new Uint8Array(section).fill(byte, at, at + 1);
+      assert.equal(new Metadata(new TypeRegistry(), changed).toHex(), u8aToHex(changed));
+    }
+  }
+  assert.deepEqual([...outcomes].sort(), ["NoMetadata", "Scheduled"]);
 });

@@ -1,6 +1,7 @@
 // What a program says of itself (spec P12).
 
 import { Cursor } from "../scale.js";
+import { isMetadata } from "./metadata.js";
 
 const versions = new WeakMap<Buffer, number>();
 
@@ -8,18 +9,20 @@ const versions = new WeakMap<Buffer, number>();
 export function versionOf(code: Buffer): number {
   if (!versions.has(code)) {
     const section = sectionOf(code, "runtime_version");
-    versions.set(code, section.length > 0 ? readVersion(new Cursor(section)) : 0);
+    versions.set(code, section?.length ? readVersion(new Cursor(section)) : 0);
   }
   return versions.get(code)!;
 }
 
 export function hasMetadata(code: Buffer): boolean {
-  return /^meta./s.test(sectionOf(code, "tessera_metadata").toString("latin1"));
+  const [first, later] = ["", "_v15"].map((ending) => sectionOf(code, `tessera_metadata${ending}`));
+  return !!first && isMetadata(first) && (!later || isMetadata(later));
 }
 
-function sectionOf(code: Buffer, name: string): Buffer {
+function sectionOf(code: Buffer, name: string): Buffer | undefined {
   const module = new WebAssembly.Module(new Uint8Array(code));
-  return Buffer.from(WebAssembly.Module.customSections(module, name)[0] ?? new ArrayBuffer(0));
+  const [section] = WebAssembly.Module.customSections(module, name);
+  return section && Buffer.from(section);
 }
 
 function readVersion(cursor: Cursor): number {

@@ -346,7 +346,7 @@ async function depositsAndCouncil(ask: Ask): Promise<Vector[]> {
   const broken = join(
     program({ functions: [{ code: "unreachable" }] }),
     section(0, sized("runtime_version"), version),
-    section(0, sized("tessera_metadata"), "meta", 14),
+    section(0, sized("tessera_metadata"), "meta", hex("0e040000000400000000040000")),
   );
   await ledger.builds("an upgrade to code that always aborts", [
     ledger.call(council[1], [7, 1, H(broken)]),
