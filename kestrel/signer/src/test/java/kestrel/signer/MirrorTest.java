@@ -7,9 +7,11 @@ import static kestrel.signer.Machine.ballot;
 import static kestrel.signer.Machine.prevote;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.util.List;
 import kestrel.crypto.Hash;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
@@ -143,6 +145,19 @@ class MirrorTest {
     assertThat(old.logAtStart().trusted()).isFalse();
   }
 
+  @Test
+  @KnownBug(value = "restored-folder-stays-retired", failsWith = "logs that may sign")
+  void aFolderFromWhileItsKeyWasAwayGetsItBackFromTheMirror() throws SignerException {
+    Machine machine = Machine.trusted();
+    SigningHistory history = machine.openLogs().export();
+    MemoryDisk backup = machine.logDisk.copy();
+    machine.openLogs().importHistory(history);
+
+    machine.logDisk = backup;
+
+    assertThat(machine.start().logs()).as("logs that may sign").isNotEmpty();
+  }
+
   enum Bystander {
     EMPTY_BACKUP,
     COPIED_BACKUP,
@@ -181,6 +196,18 @@ class MirrorTest {
     }
 
     assertThat(working.start().logs()).isEqualTo(signer.logs());
+  }
+
+  @Test
+  void aRewriteThatHangsUndoesNothingThatAStandbyWroteMeanwhile() throws SignerException {
+    Machine old = Machine.trusted();
+    Machine standby = sharingTheMirrorOf(old);
+    Signer signer = standby.start();
+    old.mirrorDisk.duringNextSync(() -> assertDoesNotThrow(() -> signer.carryOut(admission(20))));
+
+    old.start().carryOut(List.of(new SigningRequest.Distrust(KEY, null)));
+
+    assertThat(standby.logAtStart().trusted()).isTrue();
   }
 
   @Test

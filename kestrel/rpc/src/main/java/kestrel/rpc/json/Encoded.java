@@ -1,6 +1,7 @@
 package kestrel.rpc.json;
 
 import java.nio.charset.StandardCharsets;
+import kestrel.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,10 @@ public final class Encoded {
     }
     json[json.length - 1] = '"';
     return new Encoded(json);
+  }
+
+  public Hash hash() {
+    return Hash.of(json);
   }
 
   public int length() {
