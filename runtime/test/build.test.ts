@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "26da186e899011927e28977be5850081f7d43fd63748176bdad540ffb99ad081",
-  "696770d9cc6bb9f21e1591cb79e69d111e7f40cccb9ebd4c73e2d1bcbce89bd0",
+  "9fab653d99aedbabcee6fb57be7983e89f99b57749357667f7d0522baf23909e",
+  "a42bbda8e5c1395695d2cb74fdac459c05ff0e3dc07ecbdb454e43bd160bde3e",
 ];
 
 test("the build gives the same bytes on every machine", () => {

@@ -254,14 +254,20 @@ test("an upgrade is scheduled only if clients can decode its metadata", () => {
   const sound = Buffer.from(program(2));
   const outcomes = new Set<string>();
   for (const name of ["tessera_metadata", "tessera_metadata_v15"]) {
-    const section = Buffer.from(WebAssembly.Module.customSections(new WebAssembly.Module(sound), name)[0]);
+    const section = Buffer.from(
+      WebAssembly.Module.customSections(new WebAssembly.Module(sound), name)[0],
+    );
     const start = sound.indexOf(section);
     const scheduleWith = (at: number, byte: number) => {
       const code = Buffer.from(sound).fill(byte, start + at, start + at + 1);
       return chain.send(alice, chain.tx.upgrade.schedule(u8aToHex(code), 9999))[0];
     };
     // Another format, too few types, and an end that is missing.
-    for (const [at, byte] of [[4, 13], [5, 4], [section.length - 1, 0xfd]]) {
+    for (const [at, byte] of [
+      [4, 13],
+      [5, 4],
+      [section.length - 1, 0xfd],
+    ]) {
       assert.equal(scheduleWith(at, byte), "NoMetadata");
     }
     for (let round = 0; round < 40; round++) {

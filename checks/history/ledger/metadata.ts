@@ -9,14 +9,23 @@ export function isMetadata(section: Buffer): boolean {
 }
 
 function readMetadata(cursor: Cursor): true {
-  const all = (...parts: Read[]) => () => parts.forEach((read) => read());
-  const vec = (...parts: Read[]) => () => cursor.vec(all(...parts));
+  const all =
+    (...parts: Read[]) =>
+    () =>
+      parts.forEach((read) => read());
+  const vec =
+    (...parts: Read[]) =>
+    () =>
+      cursor.vec(all(...parts));
   const tag = (below: number) => () => {
     const value = cursor.number(1);
     cursor.require(value < below);
     return value;
   };
-  const oneOf = (...kinds: Read[]) => () => kinds[tag(kinds.length)()]();
+  const oneOf =
+    (...kinds: Read[]) =>
+    () =>
+      kinds[tag(kinds.length)()]();
   const option = (...parts: Read[]) => oneOf(all(), all(...parts));
   const [byte, text] = [tag(256), () => cursor.bytes()];
 
@@ -35,11 +44,19 @@ function readMetadata(cursor: Cursor): true {
     all(vec(text), vec(text, option(type)), shape, docs)();
   }
 
-  const storage = option(text, vec(text, tag(2), oneOf(type, all(vec(tag(7)), type, type)), text, docs));
+  const storage = option(
+    text,
+    vec(text, tag(2), oneOf(type, all(vec(tag(7)), type, type)), text, docs),
+  );
   const [calls, events, errors] = Array(3).fill(option(type));
   const constants = vec(text, type, text, docs);
   const pallets = vec(text, storage, calls, events, constants, errors, byte, only(15, docs));
-  const extrinsic = all(only(14, type), byte, only(15, type, type, type, type), vec(text, type, type));
+  const extrinsic = all(
+    only(14, type),
+    byte,
+    only(15, type, type, type, type),
+    vec(text, type, type),
+  );
   const apis = vec(text, vec(text, vec(text, type), type, docs), docs);
   all(pallets, extrinsic, type, only(15, apis, type, type, type, vec(text, type, text)))();
   return true;
