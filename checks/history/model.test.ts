@@ -217,7 +217,7 @@ test("it leaves an outbid newcomer's records alone, and releases a key that is s
 
 test("it splits events into the same pages, and clears those that are not needed", async () => {
   const alice = person("alice");
-  const limits = { maxBodyBytes: 2 ** 24, blockFuel: 1e11 };
+  const limits = { maxTransactions: 4000, maxBodyBytes: 2 ** 24, blockFuel: 1e11 };
   const clock = { genesisMillis: 0, slotMillis: 6000 };
   const genesis = await makeGenesis([KEYS[0]], [account(alice.id, RICH)], { ...clock, ...limits });
   await builder.init(genesis);
@@ -226,7 +226,7 @@ test("it splits events into the same pages, and clears those that are not needed
   const crowded = await builder.build(
     genesis.hash,
     1,
-    Array.from({ length: 1500 }, () => wallet.sign(alice, batch)),
+    Array.from({ length: 3000 }, () => wallet.sign(alice, batch)),
   );
   assert.equal(crowded.line.more_events!.length, 1);
   replay(genesis, [crowded, await builder.build(crowded.hash, 2, [])]);

@@ -6,10 +6,13 @@ import { Writer } from "./writer";
 /** In place of a transaction's index, for the block's own events. */
 export const FINALIZATION: u32 = u32.MAX_VALUE;
 
-/** A page ends with the transaction that takes it to this size. No block of 2,000 comes near. */
-const PAGE_SIZE: u32 = 2 << 20;
 /** More than the records of any one transaction, or of the block itself. */
 const PAGE_SLACK: u32 = 16_384;
+/**
+ * A page ends with the transaction that takes it to this size. Stock clients read only the first, so
+ * it is as large as a value may be (spec H2).
+ */
+const PAGE_SIZE: u32 = (4 << 20) - PAGE_SLACK;
 
 const MAX_COUNT_SIZE: u32 = 4;
 const PHASE_APPLY: u32 = 0;

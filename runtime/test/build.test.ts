@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "9fab653d99aedbabcee6fb57be7983e89f99b57749357667f7d0522baf23909e",
-  "a42bbda8e5c1395695d2cb74fdac459c05ff0e3dc07ecbdb454e43bd160bde3e",
+  "9f91f937dc45f7535973f5b83f335842bb663b7a25dbcd459c15b4d443bc8c0e",
+  "924ef4ccdf8754939ad4ea0023dadfca5802bef2596a88606a5347149338cdb0",
 ];
 
 test("the build gives the same bytes on every machine", () => {

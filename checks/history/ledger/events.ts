@@ -33,8 +33,8 @@ export const EVENTS = {
 
 export type EventName = keyof typeof EVENTS;
 
-/** 2 MiB, less the count of records that comes before them. */
-const PAGE_BYTES = 2 ** 21 - 4;
+/** 4 MiB, less 16 KiB and the count of records that comes before them. */
+const PAGE_BYTES = 2 ** 22 - 2 ** 14 - 4;
 const NAMES = new Map(Object.entries(EVENTS).map(([name, [id]]) => [id as Hex, name as EventName]));
 
 /** The encoded `error` of `ExtrinsicFailed`. */
