@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "26da186e899011927e28977be5850081f7d43fd63748176bdad540ffb99ad081",
-  "696770d9cc6bb9f21e1591cb79e69d111e7f40cccb9ebd4c73e2d1bcbce89bd0",
+  "9f91f937dc45f7535973f5b83f335842bb663b7a25dbcd459c15b4d443bc8c0e",
+  "924ef4ccdf8754939ad4ea0023dadfca5802bef2596a88606a5347149338cdb0",
 ];
 
 test("the build gives the same bytes on every machine", () => {

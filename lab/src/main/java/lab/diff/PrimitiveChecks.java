@@ -64,7 +64,7 @@ record PrimitiveChecks(Stage stage) {
     Receipt receipt = new Receipt(note, Receipt.Outcome.SUCCEEDED, events.toBytes(), 1, 1);
     ScaleWriter input = new ScaleWriter().hash(Hash.ZERO).hash(Hash.ZERO).u32(1);
     input.u64(1).key(stage.traffic.user().key()).u64(1);
-    input.list(Collections.nCopies(stage.dice.nextInt(520, 600), receipt), ScaleWriter::put);
+    input.list(Collections.nCopies(stage.dice.nextInt(1000, 1080), receipt), ScaleWriter::put);
     // An earlier block left more pages than this one needs.
     KeyValue pages =
         new KeyValue(StorageItem.EVENT_PAGES.key(), new ScaleWriter().u32(3).toBytes());
