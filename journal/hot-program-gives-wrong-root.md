@@ -45,4 +45,15 @@ The whole run took 73 s (69 to 108) and 77 s (73 to 122). The fast preset allows
 
 Unsigned comparisons were then written out in `Arithmetic`. On shared cores, 2 billion fuel of one tight loop went from about 720 ms to 490, against 125 under C2 and 175 in Ordo. Keeping the fuel in a local variable is the next thing to try.
 
+With every mend up to `a8e286f9`, the same command with `--accounts 100000 --blocks 150 --paced 24 --costly 1 --deep-keys 2` gave:
+
+| | `5d4a5efb` | `a8e286f9` |
+|---|---|---|
+| Catching up from a cold start, blocks a second | 11.2 (10.4 to 11.5) | 9.1 (8.6 to 10.8) |
+| A pooled block, median, ms | 40 (28 to 44) | 40 (38 to 42) |
+| One never seen | 69 (60 to 76) | 79 (79 to 81) |
+| One of endless loops | 416 (376 to 447) | 1,623 (1,534 to 2,040) |
+
+**After the fix** over 96,000 hot programs agreed, half of them with the start-up cache: 59,620 at `556217db` (seeds 9101 and 9102), 24,333 at `64e4fd74` (9103 and 9104), and 12,423 at `a8e286f9` (9201 to 9216).
+
 **Test.** `HotProgramsTest` runs all five programs on the shipped settings, and reads the JVM's log to see that C2 compiled no method of a program. All six cases fail on `5d4a5efb`. `MainTest` has the refusals.

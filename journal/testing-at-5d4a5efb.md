@@ -28,5 +28,7 @@ Seeds 9101 to 9104 each had 4 Kestrels and 3 Ordos, two on each preset. Peers' l
 | Storage | `d13c0ac9` | 22 full disks, 90 kills, 65 power cuts, 72 errors of reading or writing, and 9 joins. No node came back lower | `trust-refused-on-empty-chain-folder` |
 | Payments | `e9b129ed` | 288 nonces through restarts, wipes and upgrades. Version 4 on a chain of `5d4a5efb` | `heir-skips-living-keeper`, `stale-list-hangs-new-node`, `moved-folder-twins-identity`, `submitted-late-cancel-says-done` |
 | The JIT, light clients, rehearsals | `94237711` | Both launchers, and the programs of `5d4a5efb` across an upgrade. A planted crash, and two planted assertions in expected failures, each failed the run | `large-function-stays-interpreted` |
+| Leases, grace and routes | `0c0c1de4` | 38 faults of a signer, and 38 on a network of both versions, with no second signature | `deaf-nodes-halt-pairs-for-good` |
+| Setting aside, and the RPC server | `0c0c1de4` | 700 subscribers through full blocks, and 748 bystanders' calls behind a proxy | `invalid-runs-after-late-fault`, `set-aside-nonce-given-out`, `set-aside-blocks-its-nonce`, `indexer-exits-behind-balancer` |
 
-The last of them also read the test that `accde18c` put in place. It asserts at least as much as the old one, but no longer covers a real process, real time or the budget of CPU.
+The tester of the JIT also read the test that `accde18c` put in place. It asserts at least as much as the old one, but no longer covers a real process, real time or the budget of CPU.
