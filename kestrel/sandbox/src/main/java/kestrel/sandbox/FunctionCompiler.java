@@ -40,6 +40,9 @@ final class FunctionCompiler {
   private static final int ENTRY_FUEL = 10;
   private static final int BASE_FRAME = 32;
 
+  /** Even straight code has a label after so many instructions, at which it can be split. */
+  private static final int LABEL_SPACING = 100;
+
   private final ModuleCompiler linker;
   private final WasmModule module;
   private final Body body;
@@ -70,6 +73,7 @@ final class FunctionCompiler {
    * @param extension what runs in place of the body, if the function is a stub (H7)
    */
   void compile(@Nullable HostFunction extension) {
+    code.newBoundLabel();
     int frame = BASE_FRAME + localSlots.length + body.sizeBytes() / 8;
     account("enter", frame);
     unchargedFuel = ENTRY_FUEL + localSlots.length;
@@ -82,7 +86,13 @@ final class FunctionCompiler {
     }
     ValueType result = body.type().result();
     flow.block(result);
+    int sinceLabel = 0;
     for (Instruction instruction : body.instructions()) {
+      if (flow.reachable() && ++sinceLabel > LABEL_SPACING) {
+        operands.spill();
+        code.newBoundLabel();
+        sinceLabel = 0;
+      }
       if (!flow.skips(instruction.op())) {
         unchargedFuel += instruction.op().fuel();
         emit(instruction);

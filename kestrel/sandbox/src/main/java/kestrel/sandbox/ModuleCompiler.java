@@ -8,10 +8,12 @@ import static java.lang.constant.ConstantDescs.CD_Throwable;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
+import static kestrel.sandbox.MethodSplitter.PIECE;
 
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.SwitchCase;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import kestrel.sandbox.WasmModule.Body;
 
 /**
@@ -101,13 +104,46 @@ final class ModuleCompiler {
 
   private void buildPart(ClassBuilder builder, ClassDesc part) {
     for (int function = owners.indexOf(part); function <= owners.lastIndexOf(part); function++) {
-      Body body = module.bodies().get(function - module.imports().size());
-      HostFunction extension = module.extensionOf(function);
-      define(
-          builder,
-          function,
-          code -> new FunctionCompiler(this, module, body, code).compile(extension));
+      buildFunction(builder, part, function);
     }
+  }
+
+  private void buildFunction(ClassBuilder builder, ClassDesc part, int function) {
+    List<CodeElement> whole = draft(function);
+    if (JitBudget.fits(whole)) {
+      define(builder, function, code -> compile(function, code));
+      return;
+    }
+    MethodSplitter split = new MethodSplitter(whole);
+    String prefix = "f" + function + "p";
+    FunctionType type = module.functions().get(function);
+    define(
+        builder,
+        function,
+        code ->
+            split.emitMethod(code, type, piece -> code.invokestatic(part, prefix + piece, PIECE)));
+    IntStream.range(0, split.pieceCount())
+        .forEach(piece ->
+            builder.withMethodBody(
+                prefix + piece, PIECE, ACC_STATIC, code -> split.emitPiece(code, piece)));
+  }
+
+  /** The code that the function has as one method. The class is thrown away. */
+  private List<CodeElement> draft(int function) {
+    List<CodeElement> elements = new ArrayList<>();
+    Consumer<CodeBuilder> body =
+        code ->
+            code.transforming(
+                    (_, element) -> elements.add(element), draft -> compile(function, draft))
+                .aconst_null()
+                .athrow();
+    FORMAT.build(GATE, builder -> define(builder, function, body));
+    return elements;
+  }
+
+  private void compile(int function, CodeBuilder code) {
+    Body body = module.bodies().get(function - module.imports().size());
+    new FunctionCompiler(this, module, body, code).compile(module.extensionOf(function));
   }
 
   private void buildGate(ClassBuilder builder) {
