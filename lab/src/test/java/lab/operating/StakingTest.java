@@ -60,7 +60,10 @@ class StakingTest {
       node.run(words("council approve " + code + member(1)));
       node.run(words(schedule));
       assertThat(node.run("council", "status")).contains("after block 100000");
+      assertThat(node.refusalOf("rehearse", "--against", ORDO, "--blocks", "200"))
+          .contains("no payment went through");
 
+      node.run(words("validator transfer " + Accounts.council(1).key(0) + " 1" + member(1)));
       assertThat(node.run("rehearse", "--against", ORDO, "--blocks", "200")).contains("Passed");
       assertThat(node.refusalOf("rehearse", "--against", ORDO + " --plant wrong-root@1"))
           .contains("Tessera_", "FAILED");

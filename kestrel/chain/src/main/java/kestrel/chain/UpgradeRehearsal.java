@@ -1,5 +1,6 @@
 package kestrel.chain;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ public final class UpgradeRehearsal {
   private final List<String> faults = new ArrayList<>();
   private final Map<String, Integer> changes = new TreeMap<>();
   private int payments;
+  private int spoiled;
 
   /** The code must be a valid program. */
   public UpgradeRehearsal(Blockchain chain, Block block, byte[] code) {
@@ -76,10 +78,11 @@ public final class UpgradeRehearsal {
             new Authorship(header.slot(), header.rank(), author, header.draw()),
             block.body().transactions());
     if (first != null) {
-      compare(block, real, first);
+      Map<Transaction, Receipt.Outcome> before = outcomes(block, real);
+      compare(before, first);
       List<Validity> answers = executor.validate(context, first.body().transactions());
       askAsAPoolWould(context, answers);
-      countPayments(answers, first.verdict().receipts());
+      countPayments(code, before, first, answers);
       build(
           new BlockContext(genesis, first.header().seal(NO_SEAL), first.state()),
           new Authorship(header.slot() + 1, 0, author, null),
@@ -97,9 +100,17 @@ public final class UpgradeRehearsal {
     return replaces;
   }
 
-  /** The transactions, reports aside, that a pool would take and that succeed. */
+  /**
+   * The transactions that a pool would take and that succeed, but for reports and this upgrade's
+   * own.
+   */
   public int payments() {
     return payments;
+  }
+
+  /** Those that would be {@link #payments}, but that fail only under the new program. */
+  public int spoiled() {
+    return spoiled;
   }
 
   /** What could stop the chain, or aborts where the running program did not. */
@@ -129,13 +140,17 @@ public final class UpgradeRehearsal {
     };
   }
 
-  private void compare(Block block, Verdict real, BuildResult.Draft draft) {
+  private static Map<Transaction, Receipt.Outcome> outcomes(Block block, Verdict real) {
     Map<Transaction, Receipt.Outcome> before = new HashMap<>();
     if (real instanceof Verdict.Valid valid) {
       for (int i = 0; i < block.body().size(); i++) {
         before.put(block.body().transactions().get(i), valid.receipts().get(i).outcome());
       }
     }
+    return before;
+  }
+
+  private void compare(Map<Transaction, Receipt.Outcome> before, BuildResult.Draft draft) {
     for (int i = 0; i < draft.body().size(); i++) {
       Transaction transaction = draft.body().transactions().get(i);
       Receipt.Outcome now = draft.verdict().receipts().get(i).outcome();
@@ -177,13 +192,29 @@ public final class UpgradeRehearsal {
     }
   }
 
-  private void countPayments(List<Validity> answers, List<Receipt> receipts) {
+  private void countPayments(
+      byte[] code,
+      Map<Transaction, Receipt.Outcome> before,
+      BuildResult.Draft draft,
+      List<Validity> answers) {
+    // The council's calls for this very upgrade hold its code or its hash, and are often recent.
+    List<String> ofUpgrade = List.of(searchable(code), searchable(Hash.of(code).toBytes()));
     for (int i = 0; i < answers.size(); i++) {
-      if (answers.get(i) instanceof Validity.Valid valid
-          && !Wants.isReport(valid.priority())
-          && receipts.get(i).outcome() == Receipt.Outcome.SUCCEEDED) {
+      Transaction transaction = draft.body().transactions().get(i);
+      if (!(answers.get(i) instanceof Validity.Valid valid)
+          || Wants.isReport(valid.priority())
+          || ofUpgrade.stream().anyMatch(searchable(transaction.encode())::contains)) {
+        continue;
+      }
+      if (draft.verdict().receipts().get(i).outcome() == Receipt.Outcome.SUCCEEDED) {
         payments++;
+      } else if (before.get(transaction) == Receipt.Outcome.SUCCEEDED) {
+        spoiled++;
       }
     }
+  }
+
+  private static String searchable(byte[] bytes) {
+    return new String(bytes, ISO_8859_1);
   }
 }

@@ -40,6 +40,9 @@ class UpgradeRehearsalTest {
       Block block = new Block(header, draft.body());
 
       assertThat(new UpgradeRehearsal(chain, block, Scribe.program()).faults()).isEmpty();
+      assertThat(new UpgradeRehearsal(chain, block, Scribe.programWithout("Tessera_dispatch")))
+          .returns(0, UpgradeRehearsal::payments)
+          .returns(1, UpgradeRehearsal::spoiled);
       byte[] broken = Scribe.programWithout("Tessera_" + entry);
       assertThat(new UpgradeRehearsal(chain, block, broken).faults())
           .singleElement()

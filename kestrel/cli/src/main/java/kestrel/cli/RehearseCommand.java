@@ -28,7 +28,7 @@ import tools.jackson.databind.JsonNode;
     description = {
       "Runs the scheduled program on recent blocks, in a running Kestrel on this machine and in"
           + " another client. It changes nothing.",
-      "Exits with 1 if the program aborts, is not of a higher version, or runs no payment, or"
+      "Exits with 1 if the program aborts, is not of a higher version, or runs no payment or fails half, or"
           + " if the clients differ."
     })
 public final class RehearseCommand implements Callable<Integer> {
@@ -48,6 +48,7 @@ public final class RehearseCommand implements Callable<Integer> {
   private int blocks = 20;
 
   private long payments;
+  private long spoiled;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -83,6 +84,11 @@ public final class RehearseCommand implements Callable<Integer> {
           first, last.number());
       return ExitCode.SOFTWARE;
     }
+    if (failed == 0 && spoiled >= payments) {
+      System.out.printf(
+          "FAILED: %d payments now fail, and only %d go through.%n", spoiled, payments);
+      return ExitCode.SOFTWARE;
+    }
     System.out.println(
         failed == 0
             ? "Passed: nothing aborted, and the clients agree."
@@ -105,6 +111,7 @@ public final class RehearseCommand implements Callable<Integer> {
     List<String> faults = new ArrayList<>();
     rehearsal.required("faults").forEach(fault -> faults.add(fault.asString()));
     payments += rehearsal.required("payments").asLong();
+    spoiled += rehearsal.required("spoiled").asLong();
     Substitutes substitutes =
         Substitutes.everywhere(Hash.fromHex(rehearsal.required("replaces").asString()), code);
     for (JsonNode witness : rehearsal.required("witnesses")) {

@@ -88,7 +88,8 @@ public record OperatorMethods(
       List<String> faults,
       List<String> changes,
       String replaces,
-      int payments) {}
+      int payments,
+      int spoiled) {}
 
   public void addTo(Methods methods) {
     methods.add("tessera_status", _ -> status());
@@ -154,7 +155,8 @@ public record OperatorMethods(
         rehearsal.faults(),
         rehearsal.changes(),
         rehearsal.replaces().toString(),
-        rehearsal.payments());
+        rehearsal.payments(),
+        rehearsal.spoiled());
   }
 
   /** Starts again if finality has leapt so far meanwhile that the moment's state is gone. */
