@@ -111,7 +111,8 @@ exec_java() {
   [[ -r $builds/current ]] || fail "$1 has not been built. Run again without TESSERA_NO_BUILD."
   shift
   need jdk
-  exec "$JAVA_HOME/bin/java" "@$ROOT/kestrel/jvm.options" \
+  # Java reads the names of files by the locale, and under C only those in ASCII.
+  LC_ALL=C.UTF-8 exec "$JAVA_HOME/bin/java" "@$ROOT/kestrel/jvm.options" \
     -cp "${FIRST_CLASSES:+$FIRST_CLASSES:}$builds/$(<"$builds/current")/*${MORE_CLASSES:+:$MORE_CLASSES}" "$@"
 }
 

@@ -49,14 +49,16 @@ final class AccountFile {
 
   AccountKey open() {
     String text = SecretInput.read(file, "account's key");
-    if (KeyFile.looksLikeOne(text)) {
-      return decrypt(text, SecretInput.password(passwordFile, false, ADVICE));
-    }
-    List<byte[]> seeds = SecretInput.seeds(text, file);
-    if (seeds.size() != 1) {
+    return KeyFile.looksLikeOne(text)
+        ? decrypt(only(KeyFile.split(text)), SecretInput.password(passwordFile, false, ADVICE))
+        : new AccountKey(only(SecretInput.seeds(text, file)));
+  }
+
+  private <T> T only(List<T> keys) {
+    if (keys.size() != 1) {
       throw new OperatorError(file + " must hold exactly one key");
     }
-    return new AccountKey(seeds.getFirst());
+    return keys.getFirst();
   }
 
   private AccountKey decrypt(String text, char[] password) {

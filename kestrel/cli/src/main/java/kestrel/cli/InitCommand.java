@@ -34,6 +34,9 @@ final class InitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (launch && discardHistory) {
+      throw new OperatorError("a new network has no history to discard. Give one of the two flags");
+    }
     Config settings = config.read();
     Purpose purpose = discardHistory ? Purpose.DISCARD_HISTORY : Purpose.RUN;
     try (Blockchain chain = settings.openChain(settings.storeOptions().withPurpose(purpose))) {

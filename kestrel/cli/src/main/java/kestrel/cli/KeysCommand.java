@@ -46,7 +46,7 @@ public final class KeysCommand {
               names = "--file",
               required = true,
               paramLabel = "FILE",
-              description = "0x seeds, one a line, or an encrypted PEM key; - for standard input.")
+              description = "0x seeds, one a line, or encrypted PEM keys; - for standard input.")
           String file)
       throws IOException {
     Config config = options.read();

@@ -6,7 +6,9 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import javax.crypto.EncryptedPrivateKeyInfo;
 import javax.crypto.SecretKey;
@@ -24,6 +26,9 @@ import kestrel.protocol.scale.ScaleWriter;
  * what OpenSSL reads and writes, so a key never depends on Kestrel to be recovered.
  */
 public final class KeyFile {
+  /** Some editors begin a file with it. */
+  public static final String BYTE_ORDER_MARK = "\uFEFF";
+
   private static final String SCHEME = "PBEWithHmacSHA256AndAES_256";
 
   /** OWASP's figure for PBKDF2 with SHA-256. */
@@ -31,6 +36,7 @@ public final class KeyFile {
 
   private static final byte[] ED25519 = HexFormat.of().parseHex("302e020100300506032b657004220420");
   private static final String BEGIN = "-----BEGIN ENCRYPTED PRIVATE KEY-----";
+  private static final String ANY_BEGIN = "-----BEGIN ";
   private static final String END = "-----END ENCRYPTED PRIVATE KEY-----";
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -42,6 +48,13 @@ public final class KeyFile {
 
   public static boolean looksLikeOne(String text) {
     return text.contains(BEGIN) && text.indexOf(END) > text.indexOf(BEGIN);
+  }
+
+  /** Each PEM block of a text that may have several. */
+  public static List<String> split(String text) {
+    return Stream.of(text.split("(?=" + ANY_BEGIN + ")"))
+        .filter(block -> block.startsWith(ANY_BEGIN))
+        .toList();
   }
 
   public static String encrypt(byte[] seed, char[] password) {
@@ -64,6 +77,12 @@ public final class KeyFile {
 
   /** Empty if the password is wrong, or the text is no such key: the scheme cannot tell which. */
   public static Optional<byte[]> decrypt(String text, char[] password) {
+    // A stored key may be sealed under its password file's byte order mark too.
+    return open(text, password)
+        .or(() -> open(text, (BYTE_ORDER_MARK + new String(password)).toCharArray()));
+  }
+
+  private static Optional<byte[]> open(String text, char[] password) {
     if (!looksLikeOne(text)) {
       return Optional.empty();
     }

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -79,7 +79,15 @@ public final class Keystore {
   public void add(List<byte[]> seeds) throws IOException {
     prepareToAdd();
     if (config.keys() == null) {
-      changePlain(held -> Stream.concat(held, seeds.stream()));
+      changePlain(lines -> {
+        Set<String> held =
+            lines.stream()
+                .flatMap(SecretInput::seedOn)
+                .map(Hex::encode)
+                .collect(Collectors.toSet());
+        Stream<String> added = seeds.stream().map(Hex::encode).distinct();
+        return Stream.concat(lines.stream(), added.filter(seed -> !held.contains(seed)));
+      });
       return;
     }
     for (byte[] seed : seeds) {
@@ -96,16 +104,29 @@ public final class Keystore {
       }
     }
     if (config.seedFile() != null) {
-      changePlain(held -> held.filter(seed -> !keys.contains(Signer.keyOf(seed))));
+      changePlain(lines ->
+          lines.stream()
+              .filter(
+                  line -> SecretInput.seedOn(line).map(Signer::keyOf).noneMatch(keys::contains)));
     }
   }
 
-  /** Seeds, one a line, or one encrypted key under this node's password. */
+  /** Seeds, one a line, and encrypted keys under this node's password. */
   public List<byte[]> parse(String text, String source) {
-    if (!KeyFile.looksLikeOne(text)) {
-      return SecretInput.seeds(text, source);
+    List<byte[]> seeds =
+        KeyFile.looksLikeOne(text)
+            ? Stream.concat(
+                    KeyFile.split(text).stream()
+                        .map(key ->
+                            KeyFile.decrypt(key, password(false))
+                                .orElseThrow(() -> undecryptable(source))),
+                    text.lines().flatMap(SecretInput::seedOn))
+                .toList()
+            : SecretInput.seeds(text, source);
+    if (seeds.isEmpty()) {
+      throw new OperatorError(source + " holds no key");
     }
-    return List.of(KeyFile.decrypt(text, password(false)).orElseThrow(() -> undecryptable(source)));
+    return seeds;
   }
 
   private List<byte[]> plainSeeds() {
@@ -114,7 +135,7 @@ public final class Keystore {
   }
 
   /** Under a lock, or of two commands at once the later would write the file without a new key. */
-  private void changePlain(UnaryOperator<Stream<byte[]>> change) throws IOException {
+  private void changePlain(Function<List<String>, Stream<String>> change) throws IOException {
     Path file = requireNonNull(config.seedFile());
     var ownerOnly =
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
@@ -123,13 +144,12 @@ public final class Keystore {
       if (lock.tryLock() == null) {
         throw new OperatorError("another command is changing " + file + ". Try again.");
       }
-      String text =
-          change
-              .apply(plainSeeds().stream())
-              .map(seed -> Hex.encode(seed) + "\n")
-              .distinct()
-              .collect(Collectors.joining());
-      DurableFiles.writePrivate(file, text);
+      String text = SecretInput.read(file, "seed file");
+      // A key on a malformed line could otherwise stay behind.
+      SecretInput.seeds(text, file);
+      Stream<String> changed = change.apply(text.lines().toList());
+      DurableFiles.writePrivate(
+          file, changed.map(line -> line + "\n").collect(Collectors.joining()));
     }
   }
 

@@ -7,14 +7,20 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import kestrel.crypto.Hex;
 import kestrel.protocol.OperatorError;
+import kestrel.signer.KeyFile;
 import org.jspecify.annotations.Nullable;
 
 /** Takes secrets from an operator: out of files that only they can read, or at a terminal. */
 public final class SecretInput {
-  private static final Pattern SEED = Pattern.compile("0x\\p{XDigit}{64}");
+  private static final Pattern SEED_LINE =
+      Pattern.compile(
+          KeyFile.BYTE_ORDER_MARK
+              + "?\\p{javaWhitespace}*+(0x\\p{XDigit}{64})?\\p{javaWhitespace}*+(#.*)?");
 
   private SecretInput() {}
 
@@ -37,12 +43,22 @@ public final class SecretInput {
 
   /** One a line. */
   public static List<byte[]> seeds(String text, Object source) {
-    List<String> lines = text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
-    if (!lines.stream().allMatch(SEED.asMatchPredicate())) {
-      // The line may be most of a secret, so it is not quoted.
-      throw new OperatorError(source + ": each line must be 0x and 64 hex digits");
+    List<String> lines = text.lines().toList();
+    for (int i = 0; i < lines.size(); i++) {
+      if (!SEED_LINE.matcher(lines.get(i)).matches()) {
+        // The line may be most of a secret, so it is not quoted.
+        throw new OperatorError(
+            "%s, line %d: each line must be 0x and 64 hex digits, or a comment after #"
+                .formatted(source, i + 1));
+      }
     }
-    return lines.stream().map(Hex::decode).toList();
+    return lines.stream().flatMap(SecretInput::seedOn).toList();
+  }
+
+  /** Empty unless the line holds a seed, and at most a comment besides. */
+  static Stream<byte[]> seedOn(String line) {
+    Matcher match = SEED_LINE.matcher(line);
+    return Stream.ofNullable(match.matches() ? match.group(1) : null).map(Hex::decode);
   }
 
   /** With no file it asks, and twice for a new one. The advice is for when there is no terminal. */
@@ -50,7 +66,12 @@ public final class SecretInput {
     char[] password =
         file == null
             ? ask(isNew, advice)
-            : read(file, "password file").lines().findFirst().orElse("").toCharArray();
+            : read(file, "password file")
+                .replaceFirst("^" + KeyFile.BYTE_ORDER_MARK, "")
+                .lines()
+                .findFirst()
+                .orElse("")
+                .toCharArray();
     if (password.length == 0) {
       throw new OperatorError("the keys' password is empty");
     }

@@ -18,6 +18,7 @@ import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.node.config.Config;
 import kestrel.protocol.OperatorError;
+import kestrel.signer.KeyFile;
 import kestrel.signer.Signer;
 import kestrel.store.disk.DurableFiles;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,37 @@ class KeystoreTest {
         .hasMessageContaining("the password is wrong");
     locked.remove(List.of(key));
     assertThat(locked.keys()).isEmpty();
+  }
+
+  @Test
+  void aSeedFileKeepsItsComments() throws IOException {
+    String typed = "\uFEFF# ours\n\n  " + Hex.encode(FIRST) + " # the first\n";
+    DurableFiles.writePrivate(folder.resolve("seeds"), typed.replace("\n", "\r\n"));
+    keystore(PLAIN).add(List.of(FIRST, SECOND));
+    assertThat(keystore(PLAIN).seeds()).containsExactly(FIRST, SECOND);
+    keystore(PLAIN).remove(List.of(Signer.keyOf(SECOND)));
+    assertThat(Files.readString(folder.resolve("seeds"))).isEqualTo(typed);
+  }
+
+  @Test
+  void anImportTakesEveryKeyOfAFileOrFails() throws IOException {
+    DurableFiles.writePrivate(folder.resolve("password"), "right");
+    char[] password = "right".toCharArray();
+    String both = KeyFile.encrypt(FIRST, password) + KeyFile.encrypt(SECOND, password);
+    Keystore keystore = keystore(ENCRYPTED);
+    assertThat(keystore.parse(both, "input")).containsExactly(FIRST, SECOND);
+    assertThatThrownBy(() -> keystore.parse(both.substring(0, both.length() - 60), "input"))
+        .hasMessageContaining("damaged");
+    assertThatThrownBy(() -> keystore.parse("", "input")).hasMessageContaining("no key");
+  }
+
+  @Test
+  void aByteOrderMarkIsNoPartOfAPasswordButWhatItSealedStillOpens() throws IOException {
+    DurableFiles.writePrivate(folder.resolve("password"), "\uFEFFright\r\n");
+    for (String password : List.of("right", "\uFEFFright")) {
+      String key = KeyFile.encrypt(FIRST, password.toCharArray());
+      assertThat(keystore(ENCRYPTED).parse(key, "input")).containsExactly(FIRST);
+    }
   }
 
   @Test
