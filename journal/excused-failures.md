@@ -38,3 +38,14 @@ These are left, and [the guide](../docs/simulation.md#what-is-excused) lists the
 | A lost log's seal, after a quorum's time went back by over 12 slots | Nothing anywhere remembers the first seal |
 
 The excuse for a payment that is dropped after 64 blocks behind a gap, which a later tester named, is gone. Its doctored record is now among those that must be caught.
+
+## Added between `25bae47e` and `5d4a5efb`
+
+A review of the history found these, and a tester of the operator's tools read them again at `a0af39e1`.
+
+| Excuse | Now |
+|---|---|
+| Both checkers excused a forgotten nonce if any other node had lost its data, at any time | Only if that was before this node had recalled its own copies. A record does not say who was the keeper, so it can be no narrower |
+| Both excused error 4005 for any block above the finalized one | Only above the heads that the node named around that time, and while its finalized block may be 4U old (R3.3) |
+| The act `rest-then-pay` paid eight slots after a restart, and never checked that the node rested | It waits, and checks |
+| `checks/bugs` skipped a mended case whose node crashed, and any failure counted as an expected one | Both fail the run |

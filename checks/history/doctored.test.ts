@@ -588,6 +588,13 @@ const LIES: Record<string, Record<string, Doctor>> = {
       acceptAndLose(story, "accepted");
       giveNextNonce(story, 1);
     },
+    "and has got it back before another node loses its own": (story) => {
+      acceptAndLose(story, "accepted");
+      const t = time(LAST, 700);
+      story.lines.nonce.push({ node: "kestrel-0", sent: t, t, account: validators[3].id, next: 0 });
+      story.lines.start.push({ node: "ordo-3", t: time(LAST, 890), lost: ["accepted"] });
+      giveNextNonce(story, 1);
+    },
   },
   feeds: {
     "a finalized header is skipped": ({ lines }) => lines.finalized.splice(20, 1),
@@ -627,6 +634,17 @@ const LIES: Record<string, Record<string, Doctor>> = {
         lines.error.push({ ...read, method: "state_getStorage", code: 0 }),
       );
       drop(lines.read, ({ node }) => node.startsWith("kestrel"));
+    },
+    "a node in a stall says that a block below its head is yet to come": ({ lines }) => {
+      const [t, params] = [time(50, 900), [45]];
+      lines.error.push({
+        node: "kestrel-1",
+        sent: t,
+        t,
+        method: "chain_getBlockHash",
+        code: Code.Behind,
+        params,
+      });
     },
     "the head is pruned": (story) => deny(story, "state_queryStorageAt", 4002),
     "a question that names no block is told that it is unknown": (story) =>
@@ -837,6 +855,17 @@ const ALIBIS: Record<string, Doctor> = {
   },
   "an accepted transaction waits behind a gap": (story) => accept(story, { transaction: spare[1] }),
   "one expires during a partition, and its watch says so": (story) => expire(story),
+  "a node in a stall says that a block above its head is yet to come": ({ lines }) => {
+    const [t, params] = [time(50, 900), [55]];
+    lines.error.push({
+      node: "kestrel-1",
+      sent: t,
+      t,
+      method: "chain_getBlockHash",
+      code: Code.Behind,
+      params,
+    });
+  },
   "a node that lost its data waits for a keeper that is paused": (story) => {
     acceptAndLose(story, "accepted");
     pause(story, { nodes: ["ordo-3"], t: time(LAST - 1), until: time(LAST + 1) });

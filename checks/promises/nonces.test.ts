@@ -31,7 +31,11 @@ class Story {
   private readonly lines: Line[] = [];
 
   constructor() {
-    const setup = { options: { slot: SLOT_MILLIS }, genesisAt: 0, nodes: [{ name: NODE.node }] };
+    const setup = {
+      options: { slot: SLOT_MILLIS },
+      genesisAt: 0,
+      nodes: [{ name: NODE.node }, { name: "o0" }],
+    };
     this.add("setup", -2, { ...setup, header: this.chain[0].encoded, values: [] });
     this.add("start", -1, { lost: [] });
     for (let number = 1; number <= 20; number++) {
@@ -133,6 +137,23 @@ describe("the nonce of an accepted payment with an era", () => {
     assert.ok(!new Story().pay(alive).mayAnswer(0));
     assert.ok(new Story().pay(alive).mayAnswer(1));
     assert.ok(!new Story().pay({ birth: 1, lastBlock: 4 }).pay(alive).mayAnswer(0));
+  });
+
+  test("unless another node lost its copies before this one had recalled its own", () => {
+    const withKeeperLostAt = (time: number) => {
+      const story = new Story().pay(alive);
+      story.add("start", 6600, { run: 2, lost: ["empty-journal"] });
+      story.add("ask", 6800, {
+        run: 2,
+        method: "system_accountNextIndex",
+        params: [SENDER],
+        result: 1,
+      });
+      story.add("start", time, { node: "o0", lost: ["empty-journal"] });
+      return story.mayAnswer(0);
+    };
+    assert.ok(withKeeperLostAt(6700));
+    assert.ok(!withKeeperLostAt(6900));
   });
 
   test("though it has expired at the head", () =>

@@ -42,6 +42,9 @@ export const substitute: Case = {
     const last = (await first.finalized()) + NOTICE + 1;
     await schedule(await programWith(abortingAfter(last)), last - 1);
     await staged("the chain reaches its end", async () => (await late.finalized()) === last);
+    const saysWhy = async () =>
+      /No valid block/.test(await first.command("status").catch(({ stdout }) => stdout));
+    assert.ok(await within(SECONDS_TO_RECOVER, saysWhy), "the status did not name the cause");
     const block = (await late.status()).progress.finalized.hash;
     const replaces = await late.ask("state_getStorageHash", CODE, block);
 

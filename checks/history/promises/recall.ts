@@ -26,13 +26,21 @@ export function mayBeRecalling({ timeline, lines, manifest }: History, line: Ans
  * times. Only that lets it forget a nonce (spec/interfaces/copies.md, "What this promises").
  */
 export function mayHaveForgotten(history: History, node: string, from: number, to: number) {
-  const { timeline, manifest } = history;
-  const hasLost = (name: string, part: string) => timeline.lastLoss(name, part, to) > from;
-  return (
-    hasLost(node, "accepted") &&
-    (hasLost(node, "mirror") ||
-      manifest.nodes.some(({ name }) => name !== node && hasLost(name, "accepted")))
-  );
+  const { timeline, manifest, lines } = history;
+  const hasLost = (name: string, part: string, by: number) =>
+    timeline.lastLoss(name, part, by) > from;
+  return timeline
+    .incarnationsOf(node)
+    .filter(({ start, lost }) => start > from && start <= to && lost.includes("accepted"))
+    .some(({ start }) => {
+      // Once it gives a nonce its recall has ended, and it has its own copy again.
+      const first = lines.nonce.find((it) => it.node === node && it.sent > start);
+      const by = Math.min(to, first?.t ?? to);
+      return (
+        hasLost(node, "mirror", by) ||
+        manifest.nodes.some(({ name }) => name !== node && hasLost(name, "accepted", by))
+      );
+    });
 }
 
 /** A power cut can tear what it had saved, and another client has stamps of its own. */

@@ -48,7 +48,7 @@ function failures(history: History): LineTypes["error"][] {
   return history.honest([...failed("state_getStorage", read), ...failed(WATCH, watch), ...error]);
 }
 
-/** A node whose F is 4U old answers 4005, in place of null, for a later number (spec R3.3). */
+/** A node whose F is 4U old answers 4005, in place of null, above its head (spec R3.3). */
 function mayLackBlock(history: History, line: LineTypes["error"]): boolean {
   const { node, sent, t, method, code, params } = line;
   if (method !== "chain_getBlockHash" || code !== Code.Behind) return false;
@@ -58,7 +58,17 @@ function mayLackBlock(history: History, line: LineTypes["error"]): boolean {
   const mayBeOld =
     t + (manifest.clock_error_millis ?? 0) >= oldFrom ||
     timeline.hadWrongClock(node, sent - chain.genesis.unitMillis, t);
-  return Number(params?.[0]) > highest && mayBeOld;
+  return Number(params?.[0]) > Math.max(highest, lowestHead(history, line)) && mayBeOld;
+}
+
+/** Of the heads that it named just before the question, during it and just after it. */
+function lowestHead({ heads, timeline }: History, { node, sent, t }: Answer): number {
+  const run = timeline.at(node, t);
+  const own = heads.filter((head) => head.node === node && timeline.at(node, head.t) === run);
+  const before = own.findLastIndex((head) => head.t < sent);
+  const after = own.findIndex((head) => head.t > t);
+  if (before < 0 || after < 0) return -1;
+  return Math.min(...own.slice(before, after + 1).map(({ number }) => number));
 }
 
 export const catchingUp: Check = {

@@ -30,6 +30,17 @@ export class Evidence {
     return this.statuses.filter((status) => status.node === run.node && status.run === run.run);
   }
 
+  /** Of the heads that the node announced just before this question, during it and just after it. */
+  lowestHead({ node, run, sent, time }: Line): number {
+    const heads = this.runs
+      .linesOf("notice")
+      .filter((it) => it.method === "chain_newHead" && it.node === node && it.run === run);
+    const before = heads.findLastIndex((it) => it.time < sent);
+    const after = heads.findIndex((it) => it.time > time);
+    if (before < 0 || after < 0) return -1;
+    return Math.min(...heads.slice(before, after + 1).map(({ result }) => Number(result.number)));
+  }
+
   /** Whether the node was certainly still catching up when it gave this answer. */
   isEarly(line: Line): boolean {
     return line.time < (this.lastBehind.get(this.runs.of(line)) ?? 0);

@@ -153,6 +153,7 @@ export class Reads {
       SAYS_NOT_YET.includes(line.method) &&
       namesABlock(read) &&
       !wasFinal &&
+      !(line.method === "chain_getBlockHash" && number! <= this.evidence.lowestHead(line)) &&
       this.nonces.mayBeBehind(line);
     const isAllowed =
       code === Code.CatchingUp ||
