@@ -29,8 +29,16 @@ record ProposedProgram(byte[] code, long specVersion) {
       throw new OperatorError("that is not a valid program: " + e.getMessage(), e);
     }
     checkMetadata(module, "tessera_metadata", 14);
-    if (module.customSection("tessera_metadata_v15") != null) {
-      checkMetadata(module, "tessera_metadata_v15", 15);
+    for (String name : module.customSectionNames()) {
+      if (name.equals("tessera_metadata_v15")) {
+        checkMetadata(module, name, 15);
+      } else if (name.startsWith("tessera_metadata_v")) {
+        // Libraries take the highest format that a node offers.
+        throw new OperatorError(
+            "the program's section "
+                + PlainErrors.printable(name)
+                + " cannot be checked. Only formats 14 and 15 can: leave it out");
+      }
     }
     try {
       ScaleReader version = new ScaleReader(section(module, "runtime_version"));

@@ -85,6 +85,10 @@ public final class WasmModule {
     return customSections.get(name) instanceof byte[] content ? content.clone() : null;
   }
 
+  public List<String> customSectionNames() {
+    return List.copyOf(customSections.keySet());
+  }
+
   List<FunctionType> types() {
     return declared.types;
   }
