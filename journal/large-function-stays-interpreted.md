@@ -26,6 +26,8 @@
 | 63 nested loops with 600 branches | 547 | 52 |
 | 230 loops in a row, which compiled whole and are now split | 24 | 82 |
 
+**A new bug, `split-function-pays-for-whole-frame`.** At first each call made its own array, of up to 32 KB, for about 20 fuel. A tester of the fix, at `6b1ebd7d`, called a function that returns before its deep stack: 3,100 ms for 20 million fuel, against 9 ms at `5d4a5efb`, and a real node made no block. Each thread now keeps the arrays, and a call zeroes only the locals that it pays for.
+
 **Cost.** That last row, and each function's code is generated twice. The weights are fitted to Temurin 25.0.3, and are no proof.
 
 **Checked** with a build that split every function, at every label and then in pieces of weight 150. `lab diff --rounds 1 --programs 2000 --hot-programs 150` found no mismatch with Ordo in either.

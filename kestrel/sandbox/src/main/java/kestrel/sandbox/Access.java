@@ -29,6 +29,14 @@ public final class Access {
     in.stackLeft += frame;
   }
 
+  public static long[] borrowLocals(int length, Instance in) {
+    return ((SandboxThread) Thread.currentThread()).sharedLocals.at(in.splitDepth++, length);
+  }
+
+  public static void returnLocals(Instance in) {
+    in.splitDepth--;
+  }
+
   public static Throwable trap() {
     return Abort.INSTANCE;
   }

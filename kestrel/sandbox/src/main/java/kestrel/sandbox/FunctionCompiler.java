@@ -62,7 +62,8 @@ final class FunctionCompiler {
     instanceSlot = code.parameterSlot(parameters);
     localSlots = new int[body.locals().size()];
     for (int i = 0; i < localSlots.length; i++) {
-      localSlots[i] = i < parameters ? code.parameterSlot(i) : zeroedLocal(body.locals().get(i));
+      localSlots[i] =
+          i < parameters ? code.parameterSlot(i) : code.allocateLocal(body.locals().get(i).kind);
     }
     int carrySlot = code.allocateLocal(TypeKind.LONG);
     operands = new Operands(code, carrySlot + 2, body.maxOperands());
@@ -74,6 +75,7 @@ final class FunctionCompiler {
    */
   void compile(@Nullable HostFunction extension) {
     code.newBoundLabel();
+    zeroLocals();
     int frame = BASE_FRAME + localSlots.length + body.sizeBytes() / 8;
     account("enter", frame);
     unchargedFuel = ENTRY_FUEL + localSlots.length;
@@ -257,10 +259,11 @@ final class FunctionCompiler {
     operands.push(type);
   }
 
-  private int zeroedLocal(ValueType type) {
-    int slot = code.allocateLocal(type.kind);
-    (type == I64 ? code.lconst_0() : code.iconst_0()).storeLocal(type.kind, slot);
-    return slot;
+  private void zeroLocals() {
+    for (int i = body.type().parameters().size(); i < localSlots.length; i++) {
+      ValueType type = body.locals().get(i);
+      (type == I64 ? code.lconst_0() : code.iconst_0()).storeLocal(type.kind, localSlots[i]);
+    }
   }
 
   private void pushResult(FunctionType type) {

@@ -25,6 +25,9 @@ public final class Instance {
 
   int stackLeft = STACK_LIMIT;
 
+  /** How many split functions are running. */
+  int splitDepth;
+
   private final long fuelLimit;
   private final int maxPages;
   private long fuelLeft;

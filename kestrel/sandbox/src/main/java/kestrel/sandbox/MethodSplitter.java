@@ -2,7 +2,9 @@ package kestrel.sandbox;
 
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
+import static java.lang.constant.ConstantDescs.CD_void;
 import static java.util.Objects.requireNonNull;
+import static kestrel.sandbox.ModuleCompiler.ACCESS;
 import static kestrel.sandbox.ModuleCompiler.INSTANCE_TYPE;
 
 import java.lang.classfile.CodeBuilder;
@@ -41,6 +43,9 @@ final class MethodSplitter {
   static final MethodTypeDesc PIECE =
       MethodTypeDesc.of(CD_int, CD_int, CD_long.arrayType(), INSTANCE_TYPE);
 
+  private static final MethodTypeDesc BORROW =
+      MethodTypeDesc.of(CD_long.arrayType(), CD_int, INSTANCE_TYPE);
+
   private static final int ENTRY_SLOT = 0;
   private static final int LOCALS_SLOT = 1;
   private static final int INSTANCE_SLOT = 2;
@@ -57,8 +62,8 @@ final class MethodSplitter {
   private int localSlots = RESULT + 1;
 
   /**
-   * @param whole has no local but numbers and the instance. Before its first label it only zeroes
-   *     them, which the array does not need.
+   * @param whole has no local but numbers and the instance. What comes before its first label is
+   *     only for the JVM's verifier, and is left out.
    */
   MethodSplitter(List<CodeElement> whole) {
     int cost = JitBudget.PIECE;
@@ -94,7 +99,9 @@ final class MethodSplitter {
   void emitMethod(CodeBuilder code, FunctionType type, IntConsumer callPiece) {
     int locals = code.allocateLocal(TypeKind.REFERENCE);
     int entry = code.allocateLocal(TypeKind.INT);
-    code.loadConstant(localSlots).newarray(TypeKind.LONG).astore(locals);
+    int instance = code.parameterSlot(type.parameters().size());
+    code.loadConstant(localSlots).aload(instance).invokestatic(ACCESS, "borrowLocals", BORROW);
+    code.astore(locals);
     for (int i = 0; i < type.parameters().size(); i++) {
       TypeKind kind = type.parameters().get(i).kind;
       int slot = code.parameterSlot(i);
@@ -105,10 +112,12 @@ final class MethodSplitter {
     for (int piece = 0; piece < pieces.size(); piece++) {
       Label later = code.newLabel();
       code.iload(entry).loadConstant(firstEntry(piece + 1)).if_icmpge(later);
-      code.iload(entry).aload(locals).aload(code.parameterSlot(type.parameters().size()));
+      code.iload(entry).aload(locals).aload(instance);
       callPiece.accept(piece);
       code.istore(entry).goto_(top).labelBinding(later);
     }
+    code.aload(instance)
+        .invokestatic(ACCESS, "returnLocals", MethodTypeDesc.of(CD_void, INSTANCE_TYPE));
     if (type.result() instanceof ValueType result) {
       code.aload(locals).loadConstant(RESULT).laload().conversion(TypeKind.LONG, result.kind);
     }

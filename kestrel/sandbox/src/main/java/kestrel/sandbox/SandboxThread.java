@@ -27,6 +27,8 @@ public final class SandboxThread extends Thread {
   /** Soft, because one greedy call would otherwise pin 16 MiB to this thread for good. */
   private SoftReference<byte[]> memory = new SoftReference<>(null);
 
+  final SharedLocals sharedLocals = new SharedLocals();
+
   private SandboxThread(Runnable task, String name) {
     super(null, task, name, STACK_BYTES);
     setDaemon(true);

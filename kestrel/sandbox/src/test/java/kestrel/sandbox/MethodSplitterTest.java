@@ -5,7 +5,9 @@ import static kestrel.sandbox.Code.VOID;
 import static kestrel.sandbox.Code.code;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import java.lang.classfile.ClassFile;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,28 @@ class MethodSplitterTest {
     byte[] part = new ModuleCompiler(WasmModule.parse(module)).classFiles().getFirst();
     assertThat(ClassFile.of().parse(part).methods())
         .anyMatch(method -> method.methodName().equalsString("f" + large + "p3"));
+  }
+
+  /** It traps unless its local is zero, sets that, and returns before its deep stack. */
+  @Test
+  void eachCallBeginsWithZerosAndAllocatesNothing() {
+    Code body = code().op(Op.LOCAL_GET, 127).op(Op.I32_WRAP_I64).op(Op.IF, VOID).trap().end();
+    body.i64(1).op(Op.LOCAL_SET, 127).times(100, code().i32(1).op(Op.BR_IF, 0));
+    ModuleSource source = new ModuleSource();
+    int large = source.function("()V", 128, body.times(1500, code().i32(0)).trap());
+    Program program =
+        Program.compile(
+            source.entry("go", code().times(1000, code().call(large)).i64(0)).toBytes());
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+    long allocatedBytes =
+        SandboxThread.call(() -> {
+          long before = threads.getCurrentThreadAllocatedBytes();
+          CallResult result = program.call("go", new byte[0], 1 << 20, new NoHost());
+          return result.aborted() ? -1 : threads.getCurrentThreadAllocatedBytes() - before;
+        });
+
+    assertThat(allocatedBytes).isBetween(0L, 1L << 20);
   }
 
   private static long expected(int rounds, long sum) {
