@@ -63,7 +63,7 @@ public final class KeysCommand {
 
   @Command(name = "list", description = "Lists the public keys. It needs no password.")
   void list(@Mixin ConfigOptions options) {
-    Keystore secrets = new Keystore(options.read());
+    Keystore secrets = new Keystore(options.readAsAnyUser());
     for (Key key : secrets.keys()) {
       System.out.println(key + (secrets.isEncrypted(key) ? "  encrypted" : "  NOT encrypted"));
     }

@@ -38,7 +38,7 @@ public final class SignerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SignerException, InterruptedException {
-    Config config = options.read();
+    Config config = choice == null ? options.read() : options.readAsAnyUser();
     if (!config.isSigner()) {
       throw new OperatorError("signer.nodes must list the identities of one or two nodes");
     }

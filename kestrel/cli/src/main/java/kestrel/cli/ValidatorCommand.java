@@ -66,7 +66,7 @@ public final class ValidatorCommand {
       @Option(names = "--key", paramLabel = "KEY", description = "Which, if the node has several.")
           @Nullable Key key,
       @Mixin ConfigOptions options) {
-    Config config = options.read();
+    Config config = options.readAsAnyUser();
     Hash genesis = GenesisFile.header(config.genesis()).hash();
     List<Call.Register> consents =
         new Keystore(config)
