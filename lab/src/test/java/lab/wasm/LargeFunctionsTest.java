@@ -52,6 +52,11 @@ class LargeFunctionsTest {
     assertCompiled(new Code().repeat(2030, Op.LOCAL_GET, 0));
   }
 
+  @Test
+  void soIsALoopThatOnlyATableRepeats() throws IOException {
+    assertCompiled(Code.of(Op.LOCAL_GET, 0, Op.BR_TABLE, 1, 0, 0));
+  }
+
   private static Code increment(Code code, int local) {
     return code.op(Op.LOCAL_GET, local).i32(1).op(Op.I32_ADD, Op.LOCAL_SET, local);
   }

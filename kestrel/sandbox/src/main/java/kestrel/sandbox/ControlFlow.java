@@ -5,6 +5,9 @@ import java.lang.classfile.Label;
 import java.lang.classfile.instruction.SwitchCase;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,8 @@ final class ControlFlow {
       this.label = label;
     }
   }
+
+  private static final int TABLE_CASES = 16;
 
   private final CodeBuilder code;
   private final Operands operands;
@@ -108,16 +113,43 @@ final class ControlFlow {
     code.ifne(target(depth));
   }
 
+  /**
+   * A case that repeats a loop does so by a {@code goto}, since the JIT does not count a table's
+   * jumps.
+   */
   void branchTable(List<Integer> depths) {
     carry(depths.getLast(), 1);
-    operands.takeAlone();
-    List<SwitchCase> cases = new ArrayList<>();
-    for (int i = 0; i < depths.size(); i++) {
-      cases.add(SwitchCase.of(i, target(depths.get(i))));
+    operands.spill();
+    SortedMap<Integer, Label> repeats = new TreeMap<>();
+    List<Label> labels = new ArrayList<>();
+    for (int depth : depths) {
+      labels.add(
+          scope(depth).isLoop
+              ? repeats.computeIfAbsent(depth, _ -> code.newLabel())
+              : target(depth));
+    }
+    choose(labels, 0, labels.size());
+    repeats.forEach((depth, label) -> code.labelBinding(label).goto_(target(depth)));
+    operands.truncate(operands.height() - 1);
+    reachable = false;
+  }
+
+  /** The JIT tries a table's cases one by one, so a long one is first halved. */
+  private void choose(List<Label> labels, int from, int until) {
+    operands.loadSpilled(0);
+    if (until - from > TABLE_CASES) {
+      int middle = (from + until) / 2;
+      Label upper = code.newLabel();
+      code.loadConstant(middle).if_icmpge(upper);
+      choose(labels, from, middle);
+      code.labelBinding(upper);
+      choose(labels, middle, until);
+      return;
     }
     // The default is listed as a case too, because the JVM allows no empty table.
-    code.tableswitch(cases.getLast().target(), cases);
-    reachable = false;
+    code.tableswitch(
+        labels.getLast(),
+        IntStream.range(from, until).mapToObj(i -> SwitchCase.of(i, labels.get(i))).toList());
   }
 
   void leaveFunction() {

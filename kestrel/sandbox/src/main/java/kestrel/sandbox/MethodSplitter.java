@@ -145,11 +145,12 @@ final class MethodSplitter {
     }
   }
 
-  /** The default of a table is among its cases ({@link ControlFlow#branchTable}). */
   private static Stream<Label> targets(CodeElement element) {
     return switch (element) {
       case BranchInstruction branch -> Stream.of(branch.target());
-      case TableSwitchInstruction table -> table.cases().stream().map(SwitchCase::target);
+      case TableSwitchInstruction table ->
+          Stream.concat(
+              Stream.of(table.defaultTarget()), table.cases().stream().map(SwitchCase::target));
       default -> Stream.empty();
     };
   }

@@ -48,11 +48,16 @@ final class Operands {
     if (first < spilled) {
       spill();
       for (int i = first; i < height(); i++) {
-        code.lload(slot(i));
-        narrow(types.get(i));
+        loadSpilled(height() - 1 - i);
       }
     }
     truncate(first);
+  }
+
+  /** Puts a copy of the operand this far below the top, which is spilled, on the JVM's stack. */
+  void loadSpilled(int depth) {
+    code.lload(slot(height() - 1 - depth));
+    narrow(peek(depth));
   }
 
   /** Like taking one operand, but leaves nothing under it on the JVM's stack. */

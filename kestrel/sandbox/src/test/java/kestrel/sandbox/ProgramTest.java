@@ -63,6 +63,19 @@ class ProgramTest {
   }
 
   @Test
+  void aLongTableTakesEachCaseAndItsDefault() {
+    for (int index = -2; index < 72; index++) {
+      Code body = code().times(3, code().op(Op.BLOCK, I64)).i64(0).i32(index).op(Op.BR_TABLE, 70);
+      for (int label = 0; label < 70; label++) {
+        body.raw(Integer.bitCount(label) % 2);
+      }
+      body.raw(2).end().times(2, code().i64(1).op(Op.I64_ADD).end());
+      assertThat(evaluate(body))
+          .isEqualTo(index < 0 || index >= 70 ? 0 : 2 - Integer.bitCount(index) % 2);
+    }
+  }
+
+  @Test
   void framesMayFillTheStackExactly() {
     // The entry's frame is 35, that of each of the 453 levels 36, and that of the leaf 32 + locals.
     assertThat(recursionAborts(453, 9)).isFalse();

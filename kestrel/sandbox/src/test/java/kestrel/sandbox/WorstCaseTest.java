@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,12 +71,23 @@ class WorstCaseTest {
   }
 
   @Test
-  void aBranchTableAsLongAsABodyFits() {
+  void aBranchTableAsLongAsABodyFitsAsShortOnes() {
     Code body = code().times(64, code().op(Op.BLOCK, I64)).i64(1).i32(0).op(Op.BR_TABLE, 3880);
     IntStream.rangeClosed(0, 3880).forEach(label -> body.raw(label % 65));
     ModuleSource source = new ModuleSource();
     source.function("()J", body.times(64, code().end()));
-    assertThat(longestMethodBytes(compile(source))).isBetween(4 * 3880, 5 * 4096);
+    List<byte[]> files = compile(source);
+    int[] tables =
+        parse(files.getFirst()).methods().stream()
+            .flatMap(method -> method.code().orElseThrow().elementStream())
+            .mapToInt(element ->
+                element instanceof TableSwitchInstruction table
+                    ? table.highValue() - table.lowValue() + 1
+                    : 0)
+            .toArray();
+    assertThat(longestMethodBytes(files)).isLessThan(5 * 4096);
+    assertThat(IntStream.of(tables).sum()).isGreaterThan(3880);
+    assertThat(IntStream.of(tables).max().orElseThrow()).isLessThan(100);
   }
 
   @Test
