@@ -4,7 +4,9 @@
 
 **Cause.** [The earlier mend](rehearse-skips-wallet-payments.md) asked for one transaction that succeeds. In the guide's order, the council's approval of that very program is always one. The guide's own example passed only so, as did `StakingTest`.
 
-**Fix.** A transaction that holds the new program, or its hash, counts for nothing. More of the others must go through than now fail. The guide makes a payment first.
+**Fix.** What the council's members send counts for nothing. More of the rest must go through than now fail. The guide makes a payment first.
+
+**A failed attempt.** `6b1ebd7d` left out only transactions that hold the new program or its hash. A tester of that got a false pass, and a false failure, from the calls for an earlier proposal (`rehearse-counts-earlier-proposal`).
 
 **Not chosen.** Counting only `Transfer` events would fail every rehearsal of the Rust template, which has none. Failing at any changed outcome would leave no way to pass an upgrade that means to end one call.
 

@@ -65,7 +65,7 @@ async function restThenPay(): Promise<void> {
   await stop(fullNodes);
   start(fullNodes);
   await caughtUp(fullNodes);
-  await slots(SLOTS_UNTIL_REST);
+  await slots(8);
   await Promise.all(fullNodes.map(mustRest));
   for (const node of fullNodes) node.isAway = node.hasNoWallets = false;
   await Promise.all(fullNodes.map((it) => next(it, "onAccepted").then(() => stop([it]))));

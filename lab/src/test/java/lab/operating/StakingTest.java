@@ -63,7 +63,8 @@ class StakingTest {
       assertThat(node.refusalOf("rehearse", "--against", ORDO, "--blocks", "200"))
           .contains("no payment went through");
 
-      node.run(words("validator transfer " + Accounts.council(1).key(0) + " 1" + member(1)));
+      Path payer = secret("payer", Hex.encode(Accounts.users(1, 10).secret(0)));
+      node.run(words("validator transfer " + Accounts.council(1).key(0) + " 1 --account " + payer));
       assertThat(node.run("rehearse", "--against", ORDO, "--blocks", "200")).contains("Passed");
       assertThat(node.refusalOf("rehearse", "--against", ORDO + " --plant wrong-root@1"))
           .contains("Tessera_", "FAILED");

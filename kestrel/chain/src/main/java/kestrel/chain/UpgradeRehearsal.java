@@ -1,6 +1,5 @@
 package kestrel.chain;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -53,8 +52,8 @@ public final class UpgradeRehearsal {
   private final List<Witness> witnesses = new ArrayList<>();
   private final List<String> faults = new ArrayList<>();
   private final Map<String, Integer> changes = new TreeMap<>();
-  private int payments;
-  private int spoiled;
+  private final List<Key> payers = new ArrayList<>();
+  private final List<Key> spoiled = new ArrayList<>();
 
   /** The code must be a valid program. */
   public UpgradeRehearsal(Blockchain chain, Block block, byte[] code) {
@@ -82,7 +81,7 @@ public final class UpgradeRehearsal {
       compare(before, first);
       List<Validity> answers = executor.validate(context, first.body().transactions());
       askAsAPoolWould(context, answers);
-      countPayments(code, before, first, answers);
+      countPayments(before, first, answers);
       build(
           new BlockContext(genesis, first.header().seal(NO_SEAL), first.state()),
           new Authorship(header.slot() + 1, 0, author, null),
@@ -100,16 +99,13 @@ public final class UpgradeRehearsal {
     return replaces;
   }
 
-  /**
-   * The transactions that a pool would take and that succeed, but for reports and this upgrade's
-   * own.
-   */
-  public int payments() {
-    return payments;
+  /** The sender of each transaction, reports aside, that a pool would take and that succeeds. */
+  public List<Key> payers() {
+    return payers;
   }
 
-  /** Those that would be {@link #payments}, but that fail only under the new program. */
-  public int spoiled() {
+  /** The same, of each that fails only under the new program. */
+  public List<Key> spoiled() {
     return spoiled;
   }
 
@@ -193,28 +189,16 @@ public final class UpgradeRehearsal {
   }
 
   private void countPayments(
-      byte[] code,
-      Map<Transaction, Receipt.Outcome> before,
-      BuildResult.Draft draft,
-      List<Validity> answers) {
-    // The council's calls for this very upgrade hold its code or its hash, and are often recent.
-    List<String> ofUpgrade = List.of(searchable(code), searchable(Hash.of(code).toBytes()));
+      Map<Transaction, Receipt.Outcome> before, BuildResult.Draft draft, List<Validity> answers) {
     for (int i = 0; i < answers.size(); i++) {
-      Transaction transaction = draft.body().transactions().get(i);
-      if (!(answers.get(i) instanceof Validity.Valid valid)
-          || Wants.isReport(valid.priority())
-          || ofUpgrade.stream().anyMatch(searchable(transaction.encode())::contains)) {
+      if (!(answers.get(i) instanceof Validity.Valid valid) || Wants.isReport(valid.priority())) {
         continue;
       }
       if (draft.verdict().receipts().get(i).outcome() == Receipt.Outcome.SUCCEEDED) {
-        payments++;
-      } else if (before.get(transaction) == Receipt.Outcome.SUCCEEDED) {
-        spoiled++;
+        payers.add(valid.sender());
+      } else if (before.get(draft.body().transactions().get(i)) == Receipt.Outcome.SUCCEEDED) {
+        spoiled.add(valid.sender());
       }
     }
-  }
-
-  private static String searchable(byte[] bytes) {
-    return new String(bytes, ISO_8859_1);
   }
 }

@@ -41,8 +41,8 @@ class UpgradeRehearsalTest {
 
       assertThat(new UpgradeRehearsal(chain, block, Scribe.program()).faults()).isEmpty();
       assertThat(new UpgradeRehearsal(chain, block, Scribe.programWithout("Tessera_dispatch")))
-          .returns(0, UpgradeRehearsal::payments)
-          .returns(1, UpgradeRehearsal::spoiled);
+          .returns(List.of(), UpgradeRehearsal::payers)
+          .returns(List.of(Scribe.VALIDITY.sender()), UpgradeRehearsal::spoiled);
       byte[] broken = Scribe.programWithout("Tessera_" + entry);
       assertThat(new UpgradeRehearsal(chain, block, broken).faults())
           .singleElement()

@@ -23,10 +23,7 @@ public final class CouncilCommand {
   void status(@Mixin RunningNode node) throws InterruptedException {
     RemoteBlock block = RemoteBlock.lastFinalized(node);
     Call.SetCouncil council =
-        block
-            .read(
-                StorageItem.COUNCIL, in -> new Call.SetCouncil(in.u32(), in.list(ScaleReader::key)))
-            .orElseThrow(() -> new OperatorError("this chain has no council"));
+        block.council().orElseThrow(() -> new OperatorError("this chain has no council"));
     System.out.printf(
         "As of finalized block %d, an upgrade needs %d of these members, and %d blocks' notice.%n",
         block.number(),

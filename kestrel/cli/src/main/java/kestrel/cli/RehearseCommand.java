@@ -11,9 +11,11 @@ import kestrel.conformance.compare.TargetProcess;
 import kestrel.conformance.explain.Replay;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
 import kestrel.execution.host.Substitutes;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Witness;
+import kestrel.wallet.Call;
 import kestrel.wallet.StorageItem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -79,7 +81,8 @@ public final class RehearseCommand implements Callable<Integer> {
     }
     if (failed == 0 && payments == 0) {
       System.out.printf(
-          "FAILED: no payment went through on blocks %d to %d. If they held none, make one and"
+          "FAILED: no payment went through on blocks %d to %d. If they held none, make one"
+              + " from an account that is not on the council and"
               + " rehearse again, or go further back with --blocks.%n",
           first, last.number());
       return ExitCode.SOFTWARE;
@@ -110,8 +113,10 @@ public final class RehearseCommand implements Callable<Integer> {
     JsonNode rehearsal = node.askAsOperator("tessera_rehearse", block.hash(), Hex.encode(code));
     List<String> faults = new ArrayList<>();
     rehearsal.required("faults").forEach(fault -> faults.add(fault.asString()));
-    payments += rehearsal.required("payments").asLong();
-    spoiled += rehearsal.required("spoiled").asLong();
+    // The council's calls are usually among recent blocks, and show nothing about payments.
+    List<Key> council = block.parent().council().map(Call.SetCouncil::members).orElse(List.of());
+    payments += countOutside(council, rehearsal.required("payers"));
+    spoiled += countOutside(council, rehearsal.required("spoiled"));
     Substitutes substitutes =
         Substitutes.everywhere(Hash.fromHex(rehearsal.required("replaces").asString()), code);
     for (JsonNode witness : rehearsal.required("witnesses")) {
@@ -122,5 +127,12 @@ public final class RehearseCommand implements Callable<Integer> {
     faults.forEach(fault -> System.out.println(prefix + fault));
     rehearsal.required("changes").forEach(change -> System.out.println(prefix + change.asString()));
     return faults.isEmpty();
+  }
+
+  private static long countOutside(List<Key> council, JsonNode senders) {
+    return senders
+        .valueStream()
+        .filter(key -> !council.contains(Key.fromHex(key.asString())))
+        .count();
   }
 }

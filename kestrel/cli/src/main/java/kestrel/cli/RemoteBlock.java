@@ -17,6 +17,7 @@ import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.stake.StakeRules;
 import kestrel.trie.State;
 import kestrel.wallet.AccountState;
+import kestrel.wallet.Call;
 import kestrel.wallet.ProgramEvent;
 import kestrel.wallet.StorageItem;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,11 @@ record RemoteBlock(RunningNode node, String hash, long number, @Nullable Hash st
   <T> Optional<T> read(StorageItem item, Function<ScaleReader, T> reader)
       throws InterruptedException {
     return read(item.key()).map(bytes -> ScaleReader.decode(bytes, reader));
+  }
+
+  Optional<Call.SetCouncil> council() throws InterruptedException {
+    return read(
+        StorageItem.COUNCIL, in -> new Call.SetCouncil(in.u32(), in.list(ScaleReader::key)));
   }
 
   /** The blocks in an epoch, or 0 if there are no elections. */

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** One node's seeds: those in its folder of encrypted keys, and those in its plain seed file. */
 public final class Keystore {
   private static final Pattern KEY_FILE = Pattern.compile("0x[0-9a-f]{64}\\.pem");
+  private static final Pattern STRAY_SEED = Pattern.compile("^\\s*0x\\p{XDigit}{32}");
 
   private final Config.Validator config;
   private char @Nullable [] password;
@@ -113,14 +114,14 @@ public final class Keystore {
 
   /** Seeds, one a line, and encrypted keys under this node's password. */
   public List<byte[]> parse(String text, String source) {
+    if (KeyFile.looksLikeOne(text) && text.lines().anyMatch(STRAY_SEED.asPredicate())) {
+      throw new OperatorError(source + " holds both seeds and PEM keys. Import them apart");
+    }
     List<byte[]> seeds =
         KeyFile.looksLikeOne(text)
-            ? Stream.concat(
-                    KeyFile.split(text).stream()
-                        .map(key ->
-                            KeyFile.decrypt(key, password(false))
-                                .orElseThrow(() -> undecryptable(source))),
-                    text.lines().flatMap(SecretInput::seedOn))
+            ? KeyFile.split(text).stream()
+                .map(key ->
+                    KeyFile.decrypt(key, password(false)).orElseThrow(() -> undecryptable(source)))
                 .toList()
             : SecretInput.seeds(text, source);
     if (seeds.isEmpty()) {

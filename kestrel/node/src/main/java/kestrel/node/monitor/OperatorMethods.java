@@ -8,6 +8,7 @@ import kestrel.chain.Blockchain;
 import kestrel.chain.UpgradeRehearsal;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
 import kestrel.engine.Engine;
 import kestrel.engine.api.PeerSummary;
 import kestrel.engine.consensus.ConsensusStatus;
@@ -88,8 +89,8 @@ public record OperatorMethods(
       List<String> faults,
       List<String> changes,
       String replaces,
-      int payments,
-      int spoiled) {}
+      List<String> payers,
+      List<String> spoiled) {}
 
   public void addTo(Methods methods) {
     methods.add("tessera_status", _ -> status());
@@ -155,8 +156,8 @@ public record OperatorMethods(
         rehearsal.faults(),
         rehearsal.changes(),
         rehearsal.replaces().toString(),
-        rehearsal.payments(),
-        rehearsal.spoiled());
+        rehearsal.payers().stream().map(Key::toString).toList(),
+        rehearsal.spoiled().stream().map(Key::toString).toList());
   }
 
   /** Starts again if finality has leapt so far meanwhile that the moment's state is gone. */

@@ -107,6 +107,8 @@ class KeystoreTest {
     assertThat(keystore.parse(both, "input")).containsExactly(FIRST, SECOND);
     assertThatThrownBy(() -> keystore.parse(both.substring(0, both.length() - 60), "input"))
         .hasMessageContaining("damaged");
+    assertThatThrownBy(() -> keystore.parse(both + Hex.encode(FIRST), "input"))
+        .hasMessageContaining("apart");
     assertThatThrownBy(() -> keystore.parse("", "input")).hasMessageContaining("no key");
   }
 
