@@ -32,6 +32,10 @@ final class HandshakeLimiter {
     return true;
   }
 
+  void spare(Origin vetted) {
+    handshaking.spare(vetted);
+  }
+
   void leave(Channel channel) {
     handshaking.remove(channel);
   }

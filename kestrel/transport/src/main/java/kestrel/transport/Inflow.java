@@ -152,10 +152,16 @@ final class Inflow extends ChannelDuplexHandler implements ReadTime.Reader {
     return false;
   }
 
+  @Override
+  public int nextRecordBytes() {
+    return bytesToCome == 0 && hasPiece()
+        ? RECORD_HEADER_BYTES + held.getUnsignedShort(held.readerIndex() + RECORD_LENGTH_OFFSET)
+        : recordBytes;
+  }
+
   private void passOn(ChannelHandlerContext context) {
     if (bytesToCome == 0) {
-      recordBytes =
-          RECORD_HEADER_BYTES + held.getUnsignedShort(held.readerIndex() + RECORD_LENGTH_OFFSET);
+      recordBytes = nextRecordBytes();
       bytesToCome = recordBytes;
       owesData = hasShakenHands;
     }

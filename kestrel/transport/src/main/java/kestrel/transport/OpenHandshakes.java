@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.Origin;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,9 @@ public final class OpenHandshakes<T> {
   private final Map<String, Integer> bySubnet = new HashMap<>();
   private final Map<String, Integer> byAddress = new HashMap<>();
 
+  /** Enough for every member. */
+  private final Set<String> vettedAddresses = BoundedMap.newSet(2048);
+
   public OpenHandshakes(int places) {
     this.places = places;
   }
@@ -38,7 +43,8 @@ public final class OpenHandshakes<T> {
       return null;
     }
     Comparator<Origin> byCrowding =
-        Comparator.<Origin>comparingInt(each -> bySubnet.getOrDefault(each.subnet(), 0))
+        Comparator.<Origin, Boolean>comparing(each -> !isSpared(each))
+            .thenComparingInt(each -> bySubnet.getOrDefault(each.subnet(), 0))
             .thenComparingInt(each -> byAddress.getOrDefault(each.address(), 0));
     T victim = Collections.max(open.entrySet(), Map.Entry.comparingByValue(byCrowding)).getKey();
     remove(victim);
@@ -52,6 +58,16 @@ public final class OpenHandshakes<T> {
       count(origin, -1);
     }
     return origin != null;
+  }
+
+  /** A vetted peer has called from there. One handshake at a time from that address goes last. */
+  synchronized void spare(Origin origin) {
+    vettedAddresses.add(origin.address());
+  }
+
+  private boolean isSpared(Origin origin) {
+    return vettedAddresses.contains(origin.address())
+        && byAddress.getOrDefault(origin.address(), 0) == 1;
   }
 
   private void count(Origin origin, int change) {

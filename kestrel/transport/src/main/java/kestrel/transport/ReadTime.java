@@ -19,6 +19,9 @@ final class ReadTime {
   interface Reader {
     /** Takes in the next piece of what has come, and says whether another can follow at once. */
     boolean readNext();
+
+    /** Of the TLS record to which that piece belongs. */
+    int nextRecordBytes();
   }
 
   private static final class Payer {
@@ -44,6 +47,9 @@ final class ReadTime {
   private static final long BURST_MICROS = 250_000;
   private static final long MICROS_PER_PERCENT = 10_000;
   private static final int MAX_PAYERS = 1024;
+
+  /** That of a record full of key updates. Until a record is read, it ranks as if it were one. */
+  private static final long WORST_MICROS_PER_BYTE = 8;
 
   private final EventExecutor loop;
   private final int percentEach;
@@ -101,10 +107,14 @@ final class ReadTime {
   }
 
   private Map.Entry<Reader, Payer> leastSpent(long nowMillis) {
-    Comparator<Payer> byTurn =
-        Comparator.<Payer>comparingLong(each -> -each.time.balance(nowMillis))
-            .thenComparingLong(each -> each.dearUntilMillis);
-    return Collections.min(waiting.entrySet(), Map.Entry.comparingByValue(byTurn));
+    return Collections.min(
+        waiting.entrySet(),
+        Comparator.<Map.Entry<Reader, Payer>>comparingLong(
+                each -> -each.getValue().time.balance(nowMillis))
+            .thenComparingLong(each ->
+                Math.max(
+                    each.getValue().dearUntilMillis,
+                    nowMillis + WORST_MICROS_PER_BYTE * each.getKey().nextRecordBytes())));
   }
 
   private TokenBucket newBalance(int percent) {

@@ -172,7 +172,14 @@ public final class Transport implements PeerNetwork, AutoCloseable {
 
   @Override
   public void vet(PeerId peer, boolean isVetted) {
-    with(peer, connection -> connection.moveTo(isVetted ? vetted : strangers));
+    with(
+        peer,
+        connection -> {
+          connection.moveTo(isVetted ? vetted : strangers);
+          if (isVetted) {
+            handshakes.spare(connection.origin());
+          }
+        });
   }
 
   @Override

@@ -4,12 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.wire.Origin;
 import org.junit.jupiter.api.Test;
 
 class BuffersTest {
   private final Buffers buffers = new Buffers(100);
   private final List<String> closed = new ArrayList<>();
+
+  @Test
+  @KnownBug(value = "buffer-squat", failsWith = "the closed connections")
+  void bytesThatAreSpreadOverManySubnetsCloseNoFullerConnection() {
+    for (int i = 0; i < 10; i++) {
+      buffers.count(connection("subnet " + i, "squatter " + i), 10);
+    }
+
+    buffers.count(connection("elsewhere", "honest"), 30);
+
+    assertThat(closed).as("the closed connections").doesNotContain("honest");
+  }
 
   @Test
   void bytesThatAreSpreadOverASubnetsConnectionsCloseThoseAndNotAFullerOne() {

@@ -14,9 +14,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
-import kestrel.crypto.KnownBug;
 import kestrel.protocol.wire.Origin;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** N4, with a TLS that takes 10 ms over each record, and a clock that only the test moves. */
 class InflowTest {
@@ -41,8 +42,14 @@ class InflowTest {
     }
 
     Caller send(int records) {
+      return send(records, 1);
+    }
+
+    Caller send(int records, int length) {
       ByteBuf bytes = Unpooled.buffer();
-      IntStream.range(0, records).forEach(_ -> bytes.writeBytes(new byte[] {23, 3, 3, 0, 1, 7}));
+      IntStream.range(0, records)
+          .forEach(
+              _ -> bytes.writeBytes(new byte[] {23, 3, 3}).writeShort(length).writeZero(length));
       channel.writeInbound(bytes);
       return this;
     }
@@ -90,13 +97,13 @@ class InflowTest {
     assertThat(quiet.recordsRead).isOne();
   }
 
-  @Test
-  @KnownBug(value = "packed-key-updates", failsWith = "the quiet caller's records")
-  void soDoesOneThatComesJustAsTheyAllSendTheirFirst() {
+  @ParameterizedTest
+  @ValueSource(ints = {16_384, 1024, 1})
+  void soDoesOneThatComesJustAsTheyAllSendTheirFirst(int length) {
     for (int subnet = 0; subnet < 32; subnet++) {
       Caller attacker = new Caller(subnet, 1);
-      attacker.recordMillis = 130;
-      attacker.send(500);
+      attacker.recordMillis = Math.ceilDiv(130 * length, 16_384);
+      attacker.send(20, length);
     }
 
     Caller quiet = new Caller(100, 1).send(1);

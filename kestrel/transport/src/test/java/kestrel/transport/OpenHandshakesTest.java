@@ -3,11 +3,38 @@ package kestrel.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import kestrel.crypto.KnownBug;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class OpenHandshakesTest {
   private final OpenHandshakes<String> handshakes = new OpenHandshakes<>(4);
+
+  @Test
+  void aFloodFromManySubnetsSparesAnAddressFromWhichAVettedPeerHasCalled() {
+    handshakes.spare(Origins.of(InetAddress.ofLiteral("198.51.100.1")));
+
+    assertThat(pushedOutByManySubnets()).doesNotContain("honest");
+  }
+
+  @Test
+  @KnownBug(value = "handshakes-from-many-subnets", failsWith = "those that lost their places")
+  void aFloodFromManySubnetsSparesANewcomer() {
+    assertThat(pushedOutByManySubnets())
+        .as("those that lost their places")
+        .doesNotContain("honest");
+  }
+
+  private List<String> pushedOutByManySubnets() {
+    add("honest", "198.51.100.1");
+    return IntStream.range(0, 20)
+        .mapToObj(i -> add("flood " + i, "10.0." + i + ".1"))
+        .filter(Objects::nonNull)
+        .toList();
+  }
 
   @Test
   void aFloodFromOneSubnetPushesOutOnlyItsOwn() {
