@@ -42,7 +42,7 @@ public final class NetworkSyncPeers implements SyncPeers, AutoCloseable {
     return links.peers();
   }
 
-  /** Those of the peers that the operator has named. */
+  @Override
   public List<SyncPeers.Peer> named() throws InterruptedException {
     return links.named();
   }

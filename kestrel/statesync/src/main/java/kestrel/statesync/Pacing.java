@@ -7,7 +7,9 @@ import java.time.Duration;
  *
  * @param checkpoint between checkpoints, and so the most that a crash loses
  * @param refusals with nothing but refusals, before the pivot counts as expired
+ * @param patience with nothing served of any pivot, before the join gives up
  */
-public record Pacing(Duration checkpoint, Duration refusals) {
-  public static final Pacing USUAL = new Pacing(Duration.ofSeconds(2), Duration.ofSeconds(4));
+public record Pacing(Duration checkpoint, Duration refusals, Duration patience) {
+  public static final Pacing USUAL =
+      new Pacing(Duration.ofSeconds(2), Duration.ofSeconds(4), Duration.ofSeconds(90));
 }

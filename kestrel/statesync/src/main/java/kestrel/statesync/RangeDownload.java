@@ -82,6 +82,9 @@ final class RangeDownload {
   private long unloadedBytes;
   private int askedInBulk;
   private int bulkBytes = MIN_BULK_BYTES;
+  private boolean hasFetchedAny;
+  private boolean isLastPartEmpty;
+  private long servedNanos = System.nanoTime();
   private int refusals;
   private long firstRefusalNanos;
 
@@ -118,6 +121,10 @@ final class RangeDownload {
     }
   }
 
+  boolean hasFetchedAny() {
+    return hasFetchedAny;
+  }
+
   private void sweep(CompletionService<Part> parts)
       throws InterruptedException, ExecutionException {
     long checkpointNanos = System.nanoTime();
@@ -141,7 +148,8 @@ final class RangeDownload {
   }
 
   private boolean hasExpired() {
-    return refusals > 0 && System.nanoTime() - firstRefusalNanos > pacing.refusals().toNanos();
+    return (refusals > 0 && System.nanoTime() - firstRefusalNanos > pacing.refusals().toNanos())
+        || (isLastPartEmpty && System.nanoTime() - servedNanos > pacing.patience().toNanos());
   }
 
   private int bytesToAskFor(Gap gap) {
@@ -178,6 +186,7 @@ final class RangeDownload {
       fitToLine(part.nanos());
     }
     RangeRepair repair = part.repair();
+    isLastPartEmpty = repair == null;
     if (repair == null) {
       waiting.addFirst(part.gap());
       if (part.nanos() < SLOW_NANOS && refusals++ == 0) {
@@ -186,6 +195,8 @@ final class RangeDownload {
       return;
     }
     refusals = 0;
+    hasFetchedAny = true;
+    servedNanos = System.nanoTime();
     progress.add(part.gap(), repair.pairs(), part.proofBytes());
     repair.changes().forEach(unloaded::add);
     unloadedBytes += part.proofBytes() + (long) CHANGE_BYTES * repair.changes().size();

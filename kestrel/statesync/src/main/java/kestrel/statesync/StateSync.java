@@ -38,6 +38,9 @@ public record StateSync(
   private static final Logger log = LoggerFactory.getLogger(StateSync.class);
   private static final List<Gap> NEW_SWEEP = List.of(Gap.ALL);
 
+  /** Each has outlasted a pivot. One that gains on the chain by a third ends long before this. */
+  private static final int MAX_SWEEPS = 16;
+
   /** What a checkpoint notes: the block being fetched, and what is left of the sweep. */
   private record Plan(FinalHeader pivot, List<Gap> pending) implements Encodable {
     static Plan read(ScaleReader in) {
@@ -96,7 +99,7 @@ public record StateSync(
 
   /** Their word proves nothing, but it is reason enough not to report success. */
   private void refuseIfPeersAreAhead() throws InterruptedException {
-    List<SyncPeers.Peer> peers = source.peers();
+    List<SyncPeers.Peer> peers = source.named();
     long ahead =
         peers.stream()
             .filter(peer -> peer.status().position().setId() > setProof.last().setId())
@@ -110,7 +113,7 @@ public record StateSync(
 
   /** No vote has borne out the checkpoint's set id, and a wrong one would be saved for good. */
   private void refuseIfPeersAreInOtherSets() throws InterruptedException {
-    List<SyncPeers.Peer> peers = source.peers();
+    List<SyncPeers.Peer> peers = source.named();
     long setId = setProof.last().setId();
     long others = peers.stream().filter(peer -> peer.status().position().setId() != setId).count();
     if (2 * others > peers.size()) {
@@ -144,20 +147,33 @@ public record StateSync(
     // From here on, a node that is started by mistake does not load genesis over the join.
     loader.checkpoint(first.encode());
     SyncEstimate progress = new SyncEstimate();
+    long servedNanos = System.nanoTime();
+    int sweeps = 0;
     for (Plan plan = first; ; ) {
       FinalHeader pivot = plan.pivot();
       RangeDownload.Checkpoints checkpoints =
           gaps -> loader.checkpoint(new Plan(pivot, gaps).encode());
-      List<Gap> left =
-          new RangeDownload(source, pivot.header(), loader, checkpoints, progress, pacing)
-              .run(plan.pending());
+      RangeDownload download =
+          new RangeDownload(source, pivot.header(), loader, checkpoints, progress, pacing);
+      List<Gap> left = download.run(plan.pending());
       if (!left.isEmpty()) {
+        if (download.hasFetchedAny()) {
+          servedNanos = System.nanoTime();
+        } else if (System.nanoTime() - servedNanos > pacing.patience().toNanos()) {
+          throw new OperatorError(
+              "not joining: no peer serves the state. Check that network.boot_nodes are up and"
+                  + " caught up, and run this again. What has been fetched is kept.");
+        }
         plan = afterExpiry(pivot, left);
       } else if (loader.state().root().equals(pivot.header().stateRoot())) {
         return pivot;
       } else if (plan.pending().equals(NEW_SWEEP)) {
         throw new OperatorError(
             "the fetched state is damaged. Delete the chain folder, and join again.");
+      } else if (++sweeps == MAX_SWEEPS) {
+        throw new OperatorError(
+            "not joining: the state changes faster than this node can fetch it. Run this again on a"
+                + " faster link, or with nearer network.boot_nodes. What has been fetched is kept.");
       } else {
         log.info("Bringing what came from earlier blocks up to {}", pivot.header());
         plan = new Plan(pivot, NEW_SWEEP);

@@ -49,6 +49,13 @@ final class SyncLinks implements SyncPeers {
   private static final int ANSWER_SECONDS = 20;
   private static final int SECONDS_PASSED_OVER = 30;
   private static final int SECONDS_FOR_ONE_PEER = 60;
+
+  /** There is no end of strangers, so they share this much of the join's time. */
+  private static final int SECONDS_FOR_STRANGERS = 60;
+
+  /** What one still gets after that, to show a rival chain. */
+  private static final int SECONDS_FOR_LATE_STRANGER = 3;
+
   private static final int SECONDS_BETWEEN_WARNINGS = 10;
   private static final int SECONDS_WITH_NOBODY = 90;
 
@@ -59,6 +66,7 @@ final class SyncLinks implements SyncPeers {
     boolean isKestrel;
     @Nullable Status status;
     boolean ready;
+    boolean hasAnsweredNothing;
     long lastRequestId;
     final long sinceSecond;
 
@@ -81,13 +89,13 @@ final class SyncLinks implements SyncPeers {
     @Override
     public Reply ask(LongFunction<Request> withId) throws InterruptedException {
       Request request = numbered(withId);
-      if (waitedSeconds >= SECONDS_FOR_ONE_PEER) {
+      if (waitedSeconds >= secondsFor(link)) {
         return new Reply(request.emptyAnswer(), _ -> {});
       }
       long since = second();
-      Reply reply = await(link, send(link, request));
+      Reply reply = await(link, send(link, request, Math.min(ANSWER_SECONDS, secondsFor(link))));
       waitedSeconds += second() - since;
-      if (waitedSeconds >= SECONDS_FOR_ONE_PEER) {
+      if (waitedSeconds >= secondsFor(link)) {
         log.warn("{} is too slow, and goes uncompared", link.address);
       }
       return reply;
@@ -114,6 +122,9 @@ final class SyncLinks implements SyncPeers {
   /** When a peer was last ready to be asked. */
   private long readySecond;
 
+  /** For how long nothing but strangers' answers has been awaited. */
+  private long strangersSeconds;
+
   SyncLinks(Header genesis, PeerNetwork network, FirstPeers first) {
     this.first = first;
     this.genesis = genesis;
@@ -134,7 +145,7 @@ final class SyncLinks implements SyncPeers {
         }
         wait();
       }
-      answer = send(link, request);
+      answer = send(link, request, ANSWER_SECONDS);
     }
     return await(link, answer);
   }
@@ -149,8 +160,9 @@ final class SyncLinks implements SyncPeers {
     return greeted();
   }
 
-  /** Those that the operator has named. They are dialled even if others have every place. */
-  synchronized List<Peer> named() throws InterruptedException {
+  /** They are dialled even if others have every place. */
+  @Override
+  public synchronized List<Peer> named() throws InterruptedException {
     List<String> names = bootNodes.stream().map(Address::toString).distinct().toList();
     for (Address address : bootNodes) {
       if (!blamed.contains(address) && inUse.add(address)) {
@@ -175,6 +187,16 @@ final class SyncLinks implements SyncPeers {
     return peers;
   }
 
+  private synchronized int secondsFor(Link link) {
+    return isNamed(link) || strangersSeconds < SECONDS_FOR_STRANGERS
+        ? SECONDS_FOR_ONE_PEER
+        : SECONDS_FOR_LATE_STRANGER;
+  }
+
+  private boolean isNamed(Link link) {
+    return bootNodes.contains(link.address);
+  }
+
   private synchronized long second() {
     return second;
   }
@@ -183,11 +205,11 @@ final class SyncLinks implements SyncPeers {
     return withId.apply(++requestId);
   }
 
-  private synchronized CompletableFuture<Answer> send(Link link, Request request) {
+  private synchronized CompletableFuture<Answer> send(Link link, Request request, int seconds) {
     if (!links.containsKey(link.id)) {
       return CompletableFuture.completedFuture(request.emptyAnswer());
     }
-    Asked asked = new Asked(request, new CompletableFuture<>(), second + ANSWER_SECONDS);
+    Asked asked = new Asked(request, new CompletableFuture<>(), second + seconds);
     link.lastRequestId = request.id();
     link.asked.put(request.id(), asked);
     network.send(link.id, request);
@@ -210,6 +232,7 @@ final class SyncLinks implements SyncPeers {
         failures.remove(link.address);
       }
     }
+    link.hasAnsweredNothing = answer.equals(asked.request().emptyAnswer());
     asked.answer().complete(answer);
   }
 
@@ -219,7 +242,7 @@ final class SyncLinks implements SyncPeers {
    * serve.
    */
   private @Nullable Link leastBusy(Request request) {
-    List<Link> ready = links.values().stream().filter(link -> link.ready).toList();
+    List<Link> ready = whoMayBeAsked(request);
     List<Link> willing = ready.stream().filter(link -> !failedLately(link, request)).toList();
     return (willing.isEmpty() ? ready : willing)
         .stream()
@@ -228,6 +251,20 @@ final class SyncLinks implements SyncPeers {
                 Comparator.<Link>comparingInt(link -> link.asked.size())
                     .thenComparingLong(link -> link.lastRequestId))
             .orElse(null);
+  }
+
+  /**
+   * Strangers that have had their time are asked only for history that the named peers lack. A
+   * state that those refuse has expired, and a stranger could serve it key by key for ever.
+   */
+  private List<Link> whoMayBeAsked(Request request) {
+    List<Link> ready = links.values().stream().filter(link -> link.ready).toList();
+    List<Link> named =
+        ready.stream()
+            .filter(
+                link -> isNamed(link) && (request instanceof GetState || !link.hasAnsweredNothing))
+            .toList();
+    return strangersSeconds < SECONDS_FOR_STRANGERS || named.isEmpty() ? ready : named;
   }
 
   private boolean failedLately(Link link, Request request) {
@@ -258,6 +295,10 @@ final class SyncLinks implements SyncPeers {
     second++;
     if (links.values().stream().anyMatch(link -> link.ready)) {
       readySecond = second;
+    }
+    List<Link> awaited = links.values().stream().filter(link -> !link.asked.isEmpty()).toList();
+    if (!awaited.isEmpty() && awaited.stream().noneMatch(this::isNamed)) {
+      strangersSeconds++;
     }
     for (Link link : links.values()) {
       if (link.asked.values().stream().anyMatch(asked -> second > asked.untilSecond())) {

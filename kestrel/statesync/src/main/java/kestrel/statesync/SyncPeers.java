@@ -22,6 +22,11 @@ public interface SyncPeers {
     return List.of();
   }
 
+  /** Those of them that the operator has named. Only their word may end a join. */
+  default List<Peer> named() throws InterruptedException {
+    return peers();
+  }
+
   /**
    * Waits for a peer and its answer. A peer that is too slow counts as having answered nothing.
    *

@@ -130,10 +130,18 @@ public final class ValidatorSetProof {
         : null;
   }
 
+  /** Strangers may have had every turn, so the named peers have the last word. */
   void extend() throws InterruptedException {
-    for (int quiet = 0; quiet < ANSWERS_WITH_NO_NEWS; ) {
+    extend(source, ANSWERS_WITH_NO_NEWS);
+    for (SyncPeers.Peer peer : source.named()) {
+      extend(peer.source(), 1);
+    }
+  }
+
+  private void extend(SyncPeers from, int answersWithNoNews) throws InterruptedException {
+    for (int quiet = 0; quiet < answersWithNoNews; ) {
       long setId = last.setId();
-      SyncPeers.Reply reply = source.ask(id -> new GetJustifications(id, setId));
+      SyncPeers.Reply reply = from.ask(id -> new GetJustifications(id, setId));
       for (Justifications.Item item : items(reply)) {
         if (item.header().number() > last.header().number() && !accept(item)) {
           reply.blame().accept("its justification is not valid");

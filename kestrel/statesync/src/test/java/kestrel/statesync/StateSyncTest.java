@@ -67,7 +67,8 @@ class StateSyncTest {
       Header.genesis(ChainParams.preset(0, 6000), setOf(FIRST), State.EMPTY_ROOT);
   private static final long FIRST_SET = Position.first(GENESIS.hash()).setId();
 
-  private static final Pacing HASTY = new Pacing(Duration.ZERO, Duration.ofMillis(30));
+  private static final Pacing HASTY =
+      new Pacing(Duration.ZERO, Duration.ofMillis(30), Duration.ofMinutes(10));
 
   private final List<KeyValue> pairs = somePairs();
   private final State state = State.of(pairs);
@@ -75,9 +76,62 @@ class StateSyncTest {
   private final Header pivot = header(20, null);
   private final List<String> blames = new CopyOnWriteArrayList<>();
 
+  private Pacing pacing = HASTY;
   private StateSync.Voucher voucher = _ -> true;
 
   @TempDir Path folder;
+
+  @Test
+  void strangersThatProveNothingAndClaimLaterSetsDoNotStopAJoin() throws InterruptedException {
+    Status truth = new Status(pivot.id(), pivot.id(), new Position(FIRST_SET + 1, 1));
+    Status lie = new Status(pivot.id(), pivot.id(), new Position(FIRST_SET + 9, 1));
+    SyncPeers.Peer boot = new SyncPeers.Peer("boot:1", true, truth, this::honest);
+
+    join(
+        new SyncPeers() {
+          @Override
+          public Reply ask(LongFunction<Request> withId) {
+            return withId.apply(1) instanceof GetState
+                ? honest(withId)
+                : new Reply(withId.apply(1).emptyAnswer(), blames::add);
+          }
+
+          @Override
+          public List<Peer> peers() {
+            return List.of(
+                boot, new Peer("liar:1", false, lie, this), new Peer("liar:2", false, lie, this));
+          }
+
+          @Override
+          public List<Peer> named() {
+            return List.of(boot);
+          }
+        });
+
+    assertJoined();
+  }
+
+  @Test
+  @Timeout(120)
+  void aJoinGivesUpIfNoPeerServesAnyState() {
+    pacing = new Pacing(Duration.ZERO, HASTY.refusals(), Duration.ZERO);
+    SyncPeers refusing =
+        withId ->
+            withId.apply(1) instanceof GetState get
+                ? new SyncPeers.Reply(get.emptyAnswer(), blames::add)
+                : honest(withId);
+
+    assertThatThrownBy(() -> join(refusing)).hasMessageContaining("no peer serves the state");
+  }
+
+  @Test
+  @Timeout(120)
+  void aJoinGivesUpIfEverySweepOutlastsItsPivot() {
+    MovingChain chain = new MovingChain(Integer.MAX_VALUE, 60, 60);
+    chain.withholdsClock = false;
+
+    assertThatThrownBy(() -> join(chain)).hasMessageContaining("changes faster");
+  }
 
   @Test
   void followsASetChangeAndFetchesEveryPair() throws InterruptedException {
@@ -531,6 +585,7 @@ class StateSyncTest {
     private final SplittableRandom random = new SplittableRandom(2);
     private final int answersEach;
     private final int changesEach;
+    private boolean withholdsClock = true;
     private int movesLeft;
     private int answers;
     private long bytesServed;
@@ -559,7 +614,9 @@ class StateSyncTest {
         return new Reply(get.emptyAnswer(), blames::add);
       }
       StateNodes answer = proof(newest, get);
-      if (movesLeft > 0 && answer.nodes().stream().anyMatch(node -> Arrays.equals(node, clock()))) {
+      if (withholdsClock
+          && movesLeft > 0
+          && answer.nodes().stream().anyMatch(node -> Arrays.equals(node, clock()))) {
         answer = new StateNodes(get.id(), List.of());
       }
       bytesServed += answer.encode().length;
@@ -639,7 +696,7 @@ class StateSyncTest {
               store,
               source,
               new ValidatorSetProof(GENESIS.hash(), source, Checkpoint.genesis(GENESIS)),
-              HASTY,
+              pacing,
               Substitutes.NONE,
               voucher)
           .run();

@@ -55,6 +55,31 @@ class SyncLinksTest {
   private SyncLinks links = linksTo(2);
 
   @Test
+  void strangersTogetherMayKeepTheJoinWaitingForAMinute() throws Exception {
+    links = linksTo(1);
+    for (int stranger = 2; stranger <= 5; stranger++) {
+      greet(stranger);
+      Future<SyncPeers.Reply> pending = ask(links);
+      pass(15);
+      answer(SOME_STATE);
+      pending.get();
+    }
+    greet(1);
+
+    assertThat(List.of(askAndAnswer(List.of()), askAndAnswer(SOME_STATE))).containsOnly(peer(1));
+
+    SyncPeers.Peer stranger =
+        links.peers().stream()
+            .filter(each -> each.address().equals(address(2).toString()))
+            .findAny()
+            .orElseThrow();
+    Future<SyncPeers.Reply> pending = ask(stranger.source());
+    pass(4);
+    assertThat(pending).isNotDone();
+    assertThat(dropped).containsExactly(peer(2));
+  }
+
+  @Test
   void aPeerThatIsSilentForTwentySecondsIsDroppedAndHasAnsweredNothing() throws Exception {
     pass(1);
     greet(1);
