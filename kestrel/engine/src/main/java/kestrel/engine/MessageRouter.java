@@ -355,7 +355,10 @@ public final class MessageRouter {
     boolean isFirst = !peer.hasStatus();
     Position before = peer.status().position();
     peer.setStatus(status);
-    peer.wallOffsetMillis = status.wallMillis() > 0 ? status.wallMillis() - context.now() : null;
+    // A node that is short of time reads every Status late.
+    if (status.wallMillis() > 0 && !context.load.isShedding()) {
+      peer.clock.hear(status.wallMillis(), context.now());
+    }
     if (before.isAfter(status.position())) {
       context.charge(peer, Prices.GOING_BACK);
     }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -32,6 +33,7 @@ import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Blocks;
 import kestrel.protocol.wire.GetBlocks;
@@ -39,6 +41,7 @@ import kestrel.protocol.wire.GetMissing;
 import kestrel.protocol.wire.Heartbeats;
 import kestrel.protocol.wire.Missing;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Votes;
 import org.junit.jupiter.api.Test;
@@ -55,6 +58,45 @@ class FetchingTest {
   private final PeerId peer = story.greetedPeer();
   private final Block first = story.block(story.genesis, 1, new Body(story.transactions(2)));
   private final Block second = story.block(first.header(), 2, new Body(story.transactions(1)));
+
+  @Test
+  void silentPeersThatWereDialledKeepAMemberFromItsTurnOnlyOnce() {
+    assertThat(silentTurnsBefore(story.members.getFirst())).isEqualTo(1);
+  }
+
+  @Test
+  void silentPeersHaveNoSecondTurnBeforeAnotherHasHadItsFirst() {
+    assertThat(silentTurnsBefore()).isEqualTo(6);
+  }
+
+  /** Six dialled peers say that they have an old block. The seventh only has a longer chain. */
+  private long silentTurnsBefore(SigningKey... keys) {
+    PeerStory late = new PeerStory(40);
+    late.sleep(20 * PeerStory.SLOT_MILLIS);
+    late.engine.consensus().header(first.header());
+    Map<PeerId, Status> peers = new LinkedHashMap<>();
+    for (int i = 0; i < 7; i++) {
+      Address address = new Address("peer" + i, 1);
+      PeerId each =
+          late.peer("test", PeerStory.identity(i), address, i < 6 ? new SigningKey[0] : keys);
+      peers.put(
+          each,
+          new Status((i < 6 ? first : second).header().id(), late.genesis.id(), late.firstRound));
+    }
+    List<PeerId> asked = new ArrayList<>();
+    for (int seconds = 0; seconds < 600; seconds++) {
+      peers.forEach(late::hear);
+      late.pass(1000);
+      for (Effect.Send send : late.take(Effect.Send.class)) {
+        if (send.message() instanceof GetBlocks get && get.bodies()) {
+          asked.add(send.peer());
+        } else if (send.message() instanceof Request request) {
+          late.hear(send.peer(), request.emptyAnswer());
+        }
+      }
+    }
+    return asked.indexOf(List.copyOf(peers.keySet()).getLast());
+  }
 
   @Test
   void aBodyIsNotWantedUntilTheSetOfItsAuthorIsProven() {

@@ -3,6 +3,7 @@ package kestrel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
@@ -23,10 +24,46 @@ import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Tag;
+import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.WantVotes;
+import kestrel.protocol.wire.Wants;
 import org.junit.jupiter.api.Test;
 
 class PeersTest {
   private final PeerStory bench = new PeerStory();
+
+  @Test
+  void aStatusThatWasHeldUpDoesNotMakeItsSendersClockLookSlow() {
+    PeerStory cut = new PeerStory();
+    PeerId peer = cut.greetedPeer();
+    cut.hear(peer, cut.atGenesis.at(cut.now()));
+    cut.pass(9000);
+
+    cut.hear(peer, cut.atGenesis.at(cut.now() - 8000));
+    assertThat(cut.engine.peers().getFirst().wallOffsetMillis()).isZero();
+
+    cut.pass(6000);
+    cut.hear(peer, cut.atGenesis.at(cut.now() - 8000));
+    assertThat(cut.engine.peers().getFirst().wallOffsetMillis()).as("it lasts").isEqualTo(-8000);
+  }
+
+  @Test
+  void aThirteenthStrangerIsShownVotesAndGetsThoseThatItAsksFor() {
+    PeerStory crowded = new PeerStory(40);
+    List<PeerId> strangers = Stream.generate(crowded::greetedPeer).limit(13).toList();
+    PeerId last = strangers.getLast();
+    crowded.hear(strangers.getFirst(), crowded.prevotes(0));
+    crowded.verify();
+    crowded.pass(500);
+
+    assertThat(crowded.sentTo(last, Votes.class))
+        .singleElement()
+        .matches(shown -> shown.signatures().isEmpty());
+
+    crowded.hear(
+        last, new WantVotes(crowded.firstRound, VoteKind.PREVOTE, Wants.EVERYTHING.members()));
+    assertThat(crowded.sentTo(last, Votes.class).getLast().signatures()).hasSize(1);
+  }
 
   @Test
   void aPeerOfAnotherChainOrWithoutAHelloIsDropped() {

@@ -9,6 +9,7 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.engine.api.Effect;
+import kestrel.node.loop.NodeThread;
 import kestrel.node.monitor.Condition;
 import kestrel.node.service.DivergenceService;
 import kestrel.protocol.block.Block;
@@ -21,6 +22,7 @@ import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Blocks;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +73,26 @@ class HiddenDivergenceTest {
       network.runUntil(() -> node.overview().condition() == Condition.UNREADABLE_BLOCK);
       node.wires().lose(_ -> false);
       network.runUntil(() -> node.overview().condition() == Condition.DIVERGED);
+    }
+  }
+
+  @Test
+  void timeInWhichANodeDidNotRunIsNotBlamedOnItsPeers() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 1)) {
+      diverged(network, "body");
+      TestNode node = network.start();
+      node.wires()
+          .lose(message ->
+              message instanceof Blocks blocks
+                  && blocks.items().stream().anyMatch(item -> item.body() != null));
+      network.runSlots(40);
+
+      node.threads().stick(NodeThread.CONSENSUS);
+      network.runSlots(60);
+      node.threads().stick();
+      network.runSlots(2);
+
+      assertThat(node.overview().condition()).isNotEqualTo(Condition.UNREADABLE_BLOCK);
     }
   }
 

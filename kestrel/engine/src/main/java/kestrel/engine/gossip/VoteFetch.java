@@ -83,7 +83,7 @@ public final class VoteFetch {
     if (!message.fits(set.size())) {
       throw new Misbehaviour("its bitmaps do not fit the set");
     }
-    if (!keeps(at.round())) {
+    if (context.arrears.callForRest() || !keeps(at.round())) {
       return false;
     }
     List<Vote> votes = message.votes(set);
@@ -225,7 +225,8 @@ public final class VoteFetch {
   }
 
   private boolean isWorthAsking(Position at) {
-    return at.setId() == consensus.position().setId()
+    return !context.arrears.callForRest()
+        && at.setId() == consensus.position().setId()
         && at.round() >= consensus.position().round() - 1
         && keeps(at.round());
   }

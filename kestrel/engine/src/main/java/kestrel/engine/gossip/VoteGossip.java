@@ -25,6 +25,9 @@ public final class VoteGossip {
   /** Beyond this, a peer's word that it has votes for yet another ballot is not noted. */
   private static final int MAX_BALLOTS_PER_PEER = 128;
 
+  /** The others are only shown votes, and pay for those that they ask for. */
+  private static final int MAX_STRANGERS_PUSHED_TO = 12;
+
   /** A vote waits for half of this at each of its three or four hops. */
   private static final long MAX_PUSH_MILLIS = 20;
 
@@ -161,12 +164,15 @@ public final class VoteGossip {
     if (gathered.position() instanceof Position far) {
       held.addAll(consensus.heldVotes(far.round()));
     }
+    int strangers = 0;
     for (Peer peer : held.isEmpty() ? List.<Peer>of() : Followers.of(context)) {
       Position theirs = peer.status().position();
       if (theirs.setId() != position.setId()) {
         continue;
       }
-      BitSet wanted = peer.wants.members().within(context.currentSet().size());
+      boolean isPushedTo = peer.isVetted() || ++strangers <= MAX_STRANGERS_PUSHED_TO;
+      BitSet wanted =
+          isPushedTo ? peer.wants.members().within(context.currentSet().size()) : new BitSet();
       for (TargetVotes votes : held) {
         if (votes.ballot().position().round() >= theirs.round() - 1) {
           sendIfDue(peer, votes, wanted, occasion);

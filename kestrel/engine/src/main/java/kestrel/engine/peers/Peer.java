@@ -84,8 +84,7 @@ public final class Peer {
 
   long pausedUntilMillis = Long.MIN_VALUE;
 
-  /** How far its wall clock was ahead of this node's timer, by its last Status that said. */
-  public @Nullable Long wallOffsetMillis;
+  public final PeerClock clock = new PeerClock();
 
   long closeMillis = Long.MAX_VALUE;
   String closeReason = "";
@@ -206,6 +205,6 @@ public final class Peer {
         isMemberOf(set),
         isPinned,
         status(),
-        wallOffsetMillis);
+        clock.offsetMillis());
   }
 }

@@ -41,6 +41,7 @@ public final class PeerContext {
   public final RandomGenerator random;
   public final ChainParams params;
   public final Load load;
+  public final Arrears arrears;
 
   /** Every open connection, in the order made. */
   public final SequencedMap<PeerId, Peer> connections = new LinkedHashMap<>();
@@ -74,6 +75,7 @@ public final class PeerContext {
     this.params = consensus.genesis().params();
     this.ledger = new WorkLedger(this::now, units(RETRY_UNITS));
     this.load = new Load(this);
+    this.arrears = new Arrears(this);
   }
 
   public void setTime(long millis) {
@@ -162,7 +164,7 @@ public final class PeerContext {
 
   /** N13.1: whether it relays. If not it rests, and takes only blocks and justifications. */
   public boolean followsVotes() {
-    return hasNeed() || nowMillis < relaysUntilMillis;
+    return (hasNeed() || nowMillis < relaysUntilMillis) && !arrears.callForRest();
   }
 
   public Timer newTimer() {

@@ -30,6 +30,7 @@ public final class Routes {
   private final Set<PeerId> owners = new HashSet<>();
 
   private Position position = Position.ZERO;
+  private boolean isInArrears;
 
   /** Since when it has had a use for votes, at this position. */
   private long waitingSinceMillis;
@@ -68,6 +69,10 @@ public final class Routes {
   }
 
   public void advance() {
+    if (isInArrears != context.arrears.callForRest()) {
+      isInArrears = !isInArrears;
+      reconsider();
+    }
     if (!timer.fires()) {
       return;
     }
@@ -75,7 +80,8 @@ public final class Routes {
     boolean isAsked =
         context.peers().stream()
             .anyMatch(peer -> peer.route.asks() || !peer.understands(Feature.ROUTES));
-    boolean isOut = context.consensus.isDiverged() || context.consensus.expiry().hasExpired();
+    boolean isOut =
+        isInArrears || context.consensus.isDiverged() || context.consensus.expiry().hasExpired();
     boolean isStuck = isStuck(isAsked || context.hasNeed());
     int distance = isOut || isStuck ? Route.LOST : distance();
     if (isAsked || distance == Route.LOST) {

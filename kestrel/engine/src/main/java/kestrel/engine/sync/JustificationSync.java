@@ -25,6 +25,7 @@ public final class JustificationSync {
   private final PeerContext context;
   private final SyncView chain;
   private final Fetcher fetcher;
+  private final BlockIntake intake;
   private final JustificationQueue queue;
   private final StallPoll poll;
 
@@ -36,10 +37,11 @@ public final class JustificationSync {
 
   private long lookupNumber = -1;
 
-  JustificationSync(PeerContext context, Fetcher fetcher) {
+  JustificationSync(PeerContext context, Fetcher fetcher, BlockIntake intake) {
     this.context = context;
     this.chain = context.chain;
     this.fetcher = fetcher;
+    this.intake = intake;
     this.queue = new JustificationQueue(chain, context.inputs);
     this.poll = new StallPoll(context, fetcher);
   }
@@ -100,6 +102,7 @@ public final class JustificationSync {
     if (queue.advance() instanceof SignatureCheck.OfJustification check) {
       context.emit(new Effect.Verify(check));
     }
+    context.arrears.note(provedNumber(), intake.executedNumber(provedNumber()));
     Header marked = chain.bestMarked();
     boolean hasSetEnded =
         marked.number() > context.finalizedNumber() && marked.announcement() != null;
@@ -136,9 +139,12 @@ public final class JustificationSync {
     }
   }
 
+  /** A node that works through old rounds' votes moves too often for its wait ever to end. */
   private boolean isDue(Peer peer, long proved) {
-    return peer.status().finalized().number() > proved
-        && fetcher.hasPassed(askMillis.computeIfAbsent(peer, this::firstAskMillis));
+    long lead = peer.status().finalized().number() - proved;
+    return lead > (context.arrears.isFarBehind() ? STRIDE : 0)
+        && (context.arrears.isFar(lead)
+            || fetcher.hasPassed(askMillis.computeIfAbsent(peer, this::firstAskMillis)));
   }
 
   /** A follower of votes is probably about to finalize the same block by itself. */

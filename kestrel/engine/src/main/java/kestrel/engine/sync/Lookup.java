@@ -2,9 +2,11 @@ package kestrel.engine.sync;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Function;
 import kestrel.engine.peers.Peer;
@@ -36,12 +38,22 @@ final class Lookup {
     NONE
   }
 
-  private record Candidate(Peer peer, Claim claim) {}
+  /** A rank recovers in seconds, so by that alone the same silent peers could have every turn. */
+  private record Candidate(Peer peer, Claim claim, int timeoutsOfKind, int timeouts) {}
 
   private static final Comparator<Candidate> BEST_FIRST =
       Comparator.<Candidate, Boolean>comparing(each -> each.claim == Claim.NONE)
+          .thenComparingInt(Candidate::timeoutsOfKind)
+          .thenComparingInt(Candidate::timeouts)
           .thenComparingInt(each -> each.peer.rank())
           .thenComparing(Candidate::claim);
+
+  /** Anyone can give an address and be dialled, so members are a kind of their own. */
+  private record Kind(boolean isVetted, boolean hasProvedKey) {
+    static Kind of(Peer peer) {
+      return new Kind(peer.isVetted(), peer.hasProvedKey());
+    }
+  }
 
   private record Turn(Peer peer, int rank, long askedMillis, long untilMillis) {}
 
@@ -49,6 +61,8 @@ final class Lookup {
   private final Timer timer;
   private final SequencedSet<Peer> tried = new LinkedHashSet<>();
   private final List<Turn> open = new ArrayList<>();
+  private final Map<Kind, Integer> timeoutsByKind = new HashMap<>();
+  private final Map<Peer, Integer> timeoutsByPeer = new HashMap<>();
   private final long begunMillis;
   private long startMillis = Long.MIN_VALUE;
   private long firstTimeoutMillis = Long.MAX_VALUE;
@@ -101,7 +115,7 @@ final class Lookup {
       if (claim == null || isHeldBack(peer, claim)) {
         continue;
       }
-      Candidate candidate = new Candidate(peer, claim);
+      Candidate candidate = candidate(peer, claim);
       int order = best.isEmpty() ? 0 : BEST_FIRST.compare(candidate, best.getFirst());
       if (order < 0) {
         best.clear();
@@ -150,6 +164,8 @@ final class Lookup {
       Turn turn = turns.next();
       if (context.now() >= turn.untilMillis || !context.isConnected(turn.peer)) {
         blame(turn);
+        timeoutsByKind.merge(Kind.of(turn.peer), 1, Integer::sum);
+        timeoutsByPeer.merge(turn.peer, 1, Integer::sum);
         turns.remove();
       } else {
         timer.at(turn.untilMillis);
@@ -164,6 +180,7 @@ final class Lookup {
     if (context.now() >= retryMillis) {
       retryMillis = context.now() + context.units(1);
       tried.removeIf(peer -> !context.isConnected(peer));
+      timeoutsByPeer.keySet().removeIf(peer -> !context.isConnected(peer));
       tried.stream()
           .filter(peer -> open.stream().noneMatch(turn -> turn.peer.equals(peer)))
           .limit(RETRIES_PER_SLOT)
@@ -177,16 +194,19 @@ final class Lookup {
     boolean isEarly = context.now() < firstTimeoutMillis;
     for (Turn turn : open) {
       boolean overtakes = peer.rank() < turn.rank && (claim != Claim.NONE || !isEarly);
-      if (!overtakes && (isEarly || areOfOneKind(peer, turn.peer))) {
+      if (!overtakes && (isEarly || Kind.of(peer).equals(Kind.of(turn.peer)))) {
         return true;
       }
     }
     return false;
   }
 
-  /** Anyone can give an address and be dialled, so members are a kind of their own. */
-  private static boolean areOfOneKind(Peer one, Peer other) {
-    return one.isVetted() == other.isVetted() && one.hasProvedKey() == other.hasProvedKey();
+  private Candidate candidate(Peer peer, Claim claim) {
+    return new Candidate(
+        peer,
+        claim,
+        timeoutsByKind.getOrDefault(Kind.of(peer), 0),
+        timeoutsByPeer.getOrDefault(peer, 0));
   }
 
   private static void blame(Turn turn) {

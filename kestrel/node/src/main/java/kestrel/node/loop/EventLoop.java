@@ -28,6 +28,9 @@ public final class EventLoop {
   private final Threads threads;
   private final Queue<Event> inbox = new ConcurrentLinkedQueue<>();
 
+  /** These go first. Each leads to the next, which would wait for all peers' messages again. */
+  private final Queue<Event> ownWork = new ConcurrentLinkedQueue<>();
+
   /** Null until the loop starts, and events wait until then. */
   private @Nullable Consumer<Event> handler;
 
@@ -42,7 +45,7 @@ public final class EventLoop {
 
   /** Any thread may call it, and it never waits. */
   public void post(Event event) {
-    inbox.add(event);
+    (isOwnWork(event) ? ownWork : inbox).add(event);
     threads.after(NodeThread.CONSENSUS, 0, this::takeOne);
   }
 
@@ -74,14 +77,24 @@ public final class EventLoop {
         () -> {
           handler = handle;
           handle.accept(new Event.Tick());
-          for (int waiting = inbox.size(); waiting > 0; waiting--) {
+          for (int waiting = ownWork.size() + inbox.size(); waiting > 0; waiting--) {
             takeOne();
           }
         });
   }
 
+  private static boolean isOwnWork(Event event) {
+    return switch (event) {
+      case Event.Executed _, Event.ValidOnceBacked _, Event.Suspected _, Event.Finalized _ -> true;
+      case Event.Built _, Event.BuildFailed _, Event.Served _ -> true;
+      case Event.Persisted _, Event.Signed _, Event.SigningFailed _ -> true;
+      case Event.Checked checked -> checked.justification() != null;
+      default -> false;
+    };
+  }
+
   private void takeOne() {
-    if (handler != null && inbox.poll() instanceof Event event) {
+    if (handler != null && (ownWork.isEmpty() ? inbox : ownWork).poll() instanceof Event event) {
       handler.accept(event);
     }
   }

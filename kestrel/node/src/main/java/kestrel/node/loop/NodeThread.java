@@ -14,8 +14,10 @@ public enum NodeThread {
   CONSENSUS(Priority.DUTY, 1),
   /** Stores blocks, saves rounds, signs and finalizes, in the order asked (S3). */
   DISK(Priority.DUTY, 1, Wait.DISK),
-  /** Checks the signatures of peers' votes, heartbeats and justifications. */
+  /** Checks the signatures of peers' votes and heartbeats. */
   VERIFY(Priority.DUTY, Size.perCore(2, 8)),
+  /** Checks justifications, which tell a node that is swamped with votes that it is behind. */
+  JUSTIFY(Priority.DUTY, 1),
   /** Executes blocks, and writes the report of a divergence. */
   IMPORT(Priority.DUTY, 1, Wait.DISK, Wait.PROGRAM),
   /** Builds this node's blocks, apart from IMPORT so that a backlog never costs a slot. */

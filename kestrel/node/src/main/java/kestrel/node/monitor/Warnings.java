@@ -38,6 +38,9 @@ public final class Warnings {
   private Condition condition = Condition.CATCHING_UP;
   private long lookedMillis = Long.MIN_VALUE;
 
+  /** For how long the node has been paused, or short of time. Peers are not to blame for that. */
+  private long lostMillis;
+
   public Warnings(Clock clock, ChainParams params) {
     this.gap = new HistoryGap(params.slotsIn(StoreOptions.MIN_KEPT_BODIES));
     this.unreadable = new UnreadableBlock(params);
@@ -61,6 +64,9 @@ public final class Warnings {
     if (event instanceof Event.WallClockMoved(long offsetMillis)) {
       noteMove(offsetMillis);
     }
+    if (event instanceof Event.Tick tick) {
+      lostMillis += tick.lateMillis();
+    }
     unreadable.follow(event, engine.consensus());
     if (clock.timerMillis() - LOOK_EVERY_MILLIS >= lookedMillis || hasJustLostAKey(event, engine)) {
       lookedMillis = clock.timerMillis();
@@ -72,7 +78,7 @@ public final class Warnings {
               status.satOutMillis(),
               jumps));
       status.keys().forEach(this::note);
-      unreadable.look(engine.consensus(), status, lookedMillis);
+      unreadable.look(engine.consensus(), status, lookedMillis - lostMillis);
       noteGap(status, engine.consensus().awaitedNumber(), PeerSummary.mostCredible(engine.peers()));
       note(conditionOf.apply(status));
       peerWarnings.look(engine);
@@ -95,7 +101,7 @@ public final class Warnings {
             status.head().slot(),
             awaitedNumber);
     mustJoin =
-        gap.isUnbridgeable(progress, finalized, status.slot(), lookedMillis)
+        gap.isUnbridgeable(progress, finalized, status.slot(), lookedMillis - lostMillis)
             && !unreadable.seemsGarbled();
   }
 

@@ -6,6 +6,7 @@ import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.PeerQuery;
 import kestrel.engine.api.Reasons;
+import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.api.StoredChain;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
@@ -61,7 +62,11 @@ public record PeerService(
   }
 
   public void verify(Effect.Verify verify) {
-    threads.executor(NodeThread.VERIFY).execute(() -> events.accept(verify.check().run()));
+    NodeThread thread =
+        verify.check() instanceof SignatureCheck.OfJustification
+            ? NodeThread.JUSTIFY
+            : NodeThread.VERIFY;
+    threads.executor(thread).execute(() -> events.accept(verify.check().run()));
   }
 
   public void serve(Effect.Serve serve) {

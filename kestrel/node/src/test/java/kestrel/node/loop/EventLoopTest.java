@@ -4,10 +4,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import kestrel.crypto.Hash;
+import kestrel.engine.api.Event;
 import kestrel.node.Engines;
+import kestrel.protocol.wire.PeerId;
 import org.junit.jupiter.api.Test;
 
 class EventLoopTest {
@@ -15,6 +20,27 @@ class EventLoopTest {
   private final EventLoop loop = new EventLoop(Engines.alone(), new SystemClock(), threads);
   private final CountDownLatch ticks = new CountDownLatch(20);
   private volatile boolean asking = true;
+
+  @Test
+  void theNodesOwnWorkOvertakesWhatPeersHaveCaused() throws InterruptedException {
+    Event ofPeer = new Event.Congested(new PeerId(1), true);
+    Event own = new Event.Executed(Hash.ZERO, true);
+    BlockingQueue<Event> handled = new LinkedBlockingQueue<>();
+    loop.post(ofPeer);
+    loop.post(own);
+
+    loop.start(
+        _ -> {},
+        event -> {
+          if (event.equals(own) || event.equals(ofPeer)) {
+            handled.add(event);
+          }
+        });
+
+    List<Event> order = List.of(handled.take(), handled.take());
+    threads.stop();
+    assertThat(order).containsExactly(own, ofPeer);
+  }
 
   @Test
   void timersFireThoughClientsNeverStopAsking() throws InterruptedException {

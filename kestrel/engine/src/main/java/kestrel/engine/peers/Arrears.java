@@ -1,0 +1,54 @@
+package kestrel.engine.peers;
+
+/**
+ * N13: whether a quorum has left this node so far behind that it does nothing but import. Following
+ * the votes of a large set costs many times what executing its blocks does.
+ *
+ * <p>Only a quorum's signatures count, so neither a peer nor a wrong clock can make a node rest.
+ */
+public final class Arrears {
+  private static final int BEHIND_UNITS = 2;
+
+  private final PeerContext context;
+  private long decidedNumber;
+  private long executedNumber;
+
+  /** When it last came nearer, or was not far behind. */
+  private long gainedMillis;
+
+  private long restsUntilMillis = Long.MIN_VALUE;
+
+  Arrears(PeerContext context) {
+    this.context = context;
+  }
+
+  /** Call at least once in each U, with the highest block that is decided, and that is executed. */
+  public void note(long decided, long executed) {
+    if (executed > executedNumber || !isFarBehind()) {
+      gainedMillis = context.now();
+    }
+    decidedNumber = decided;
+    executedNumber = executed;
+    // If nobody has the blocks, only votes can lead past them (S12).
+    boolean isWorthIt =
+        context.now() - gainedMillis < context.units(PeerContext.RETRY_UNITS)
+            || context.load.isShedding();
+    if (isFarBehind() && isWorthIt) {
+      restsUntilMillis = context.now() + context.units(BEHIND_UNITS);
+    } else if (executed >= decided) {
+      restsUntilMillis = Long.MIN_VALUE;
+    }
+  }
+
+  public boolean isFarBehind() {
+    return isFar(decidedNumber - executedNumber);
+  }
+
+  public boolean isFar(long blocks) {
+    return blocks > context.params.slotsIn(BEHIND_UNITS);
+  }
+
+  public boolean callForRest() {
+    return context.now() < restsUntilMillis;
+  }
+}
