@@ -1,5 +1,6 @@
 package kestrel.engine;
 
+import kestrel.protocol.wire.Announce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -88,8 +89,14 @@ class ArrearsTest {
     for (int i = 0; i < 16; i++) {
       claimFinalized(6);
     }
-
     assertThat(followsVotes()).isTrue();
+
+    Header beside = story.block(story.genesis, story.now() / PeerStory.SLOT_MILLIS, Body.EMPTY).header();
+    story.hear(peer, new Announce(beside, List.of()));
+    story.handle(new Event.Executed(beside.hash(), true));
+    story.pass(200);
+    assertThat(story.engine.consensus().head()).isEqualTo(beside);
+    assertThat(followsVotes()).as("after a block of another chain").isTrue();
   }
 
   private void decide(int number, Body each) {

@@ -13,7 +13,12 @@ public final class Arrears {
   private long decidedNumber;
   private long executedNumber;
 
-  /** When it last came nearer, or was not far behind. */
+  /** The highest that it has ever known to be decided, and the slot in which it learned that. */
+  private long highestNumber;
+
+  private long highestSlot;
+
+  /** When it last learned of a higher block, or came nearer to one. */
   private long gainedMillis;
 
   private long restsUntilMillis = Long.MIN_VALUE;
@@ -24,7 +29,11 @@ public final class Arrears {
 
   /** Call at least once in each U, with the highest block that is decided, and that is executed. */
   public void note(long decided, long executed) {
-    if (executed > executedNumber || !isFarBehind()) {
+    if (decided > highestNumber) {
+      highestNumber = decided;
+      highestSlot = context.slot();
+      gainedMillis = context.now();
+    } else if (executed > executedNumber && context.chain.head().slot() <= highestSlot) {
       gainedMillis = context.now();
     }
     decidedNumber = decided;
