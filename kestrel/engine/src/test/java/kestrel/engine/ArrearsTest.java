@@ -1,6 +1,5 @@
 package kestrel.engine;
 
-import kestrel.protocol.wire.Announce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import kestrel.engine.api.Event;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.Justifications;
 import kestrel.protocol.wire.PeerId;
@@ -91,7 +91,8 @@ class ArrearsTest {
     }
     assertThat(followsVotes()).isTrue();
 
-    Header beside = story.block(story.genesis, story.now() / PeerStory.SLOT_MILLIS, Body.EMPTY).header();
+    Header beside =
+        story.block(story.genesis, story.now() / PeerStory.SLOT_MILLIS, Body.EMPTY).header();
     story.hear(peer, new Announce(beside, List.of()));
     story.handle(new Event.Executed(beside.hash(), true));
     story.pass(200);

@@ -4,14 +4,41 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Status;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** N5: what a dial of a boot node's address proved does not hold for ever. */
 class BootAddressTest {
   private static final Address FIRST = new Address("first", 1);
   private static final Address SECOND = new Address("second", 1);
+
+  @ParameterizedTest
+  @CsvSource({"pool.example, 0, true", "pool.example, 9, false", "10.0.0.1, 0, false"})
+  void inAStallANameIsDialledAgainUnlessItsPeerIsAhead(
+      String host, long finalized, boolean isDialled) {
+    Address boot = new Address(host, 1);
+    PeerStory stalled = new PeerStory(boot);
+    stalled.pass(100);
+    PeerId neighbour = stalled.peer("test", PeerStory.identity(1), boot);
+    stalled.take(Effect.Dial.class);
+
+    for (int slot = 0; slot < 7; slot++) {
+      stalled.hear(
+          neighbour,
+          new Status(
+              stalled.genesis.id(),
+              new BlockId(stalled.genesis.hash(), finalized),
+              stalled.firstRound));
+      stalled.pass(PeerStory.SLOT_MILLIS);
+    }
+
+    assertThat(stalled.take(Effect.Dial.class)).hasSize(isDialled ? 1 : 0);
+  }
 
   @Test
   void oneThatLedToTheNodeItselfIsDialledAgainAfterAWhile() {

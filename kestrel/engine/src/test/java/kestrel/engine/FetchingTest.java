@@ -37,8 +37,10 @@ import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Blocks;
 import kestrel.protocol.wire.GetBlocks;
+import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.GetMissing;
 import kestrel.protocol.wire.Heartbeats;
+import kestrel.protocol.wire.Justifications;
 import kestrel.protocol.wire.Missing;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Request;
@@ -58,6 +60,23 @@ class FetchingTest {
   private final PeerId peer = story.greetedPeer();
   private final Block first = story.block(story.genesis, 1, new Body(story.transactions(2)));
   private final Block second = story.block(first.header(), 2, new Body(story.transactions(1)));
+
+  @Test
+  void aFarTargetOfAJustificationIsAskedForByHashOnceFinalityStandsStill() {
+    Header far = orphan(1, 256);
+    passHearingPeer(37);
+    long id = story.sentTo(peer, GetJustifications.class).getLast().id();
+
+    story.hear(
+        peer,
+        new Justifications(id, List.of(new Justifications.Item(far, story.justify(far.id())))));
+    story.verify();
+    passHearingPeer(7);
+
+    assertThat(asked(peer, false))
+        .extracting(GetBlocks::start)
+        .contains(new GetBlocks.DownFrom(far.hash()));
+  }
 
   @Test
   void silentPeersThatWereDialledKeepAMemberFromItsTurnOnlyOnce() {

@@ -9,9 +9,11 @@ import kestrel.engine.api.Event;
 import kestrel.engine.api.NetworkSettings;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
@@ -33,6 +35,29 @@ class RoutesTest {
           new NetworkSettings(
               PeerStory.identity(100), "test", null, List.of(), List.of(), 16, 2, true, false));
   private final List<PeerId> peers = new ArrayList<>();
+
+  @Test
+  void replayingAChangeOfSetDoesNotEndBeingStuck() {
+    PeerId near = dialled(0);
+    PeerId asker = dialled(3);
+    tell(asker, new Route(3, true));
+    passSlotsWithNoVotes(7);
+    Header change = story.changeBlock(story.genesis, 1).header();
+    story.hear(near, new Announce(change, List.of()));
+    story
+        .engine
+        .consensus()
+        .justification(
+            ValidJustification.check(
+                    story.justify(change.id()), story.firstRound.setId(), story.set)
+                .orElseThrow());
+    story.handle(new Event.Executed(change.hash(), true));
+    story.handle(new Event.Finalized(null));
+    passSlotsWithNoVotes(2);
+
+    assertThat(story.engine.consensus().position().setId()).isGreaterThan(story.firstRound.setId());
+    assertThat(routeTo(asker).distance()).isEqualTo(Route.LOST);
+  }
 
   @Test
   void itRestsWhileItKnowsAWayAndNobodyAsks() {

@@ -103,6 +103,7 @@ public final class Consensus implements SyncView, SyncInputs {
   private final boolean isConformanceTarget;
 
   private Voter voting;
+  private long restsSinceMillis = Long.MAX_VALUE;
 
   /** The blocks by which F last moved, or is moving. */
   private List<Header> lastMove = List.of();
@@ -207,6 +208,16 @@ public final class Consensus implements SyncView, SyncInputs {
   /** Whether peers are asked for votes (N3), as they are at first. */
   public void followVotes(boolean follows) {
     turns.setFollowsVotes(follows);
+  }
+
+  /** N13: a node that rests in arrears hears no twin, and so signs nothing. */
+  public void restInArrears(boolean rests) {
+    if (rests) {
+      restsSinceMillis = Math.min(restsSinceMillis, clock.timerMillis());
+    } else if (restsSinceMillis != Long.MAX_VALUE) {
+      claims.listenAgain(restsSinceMillis);
+      restsSinceMillis = Long.MAX_VALUE;
+    }
   }
 
   /** N12: has a member key beat with this fold. Says whether there is such a key. */
@@ -466,7 +477,9 @@ public final class Consensus implements SyncView, SyncInputs {
 
   /** Rules 5 to 14. */
   private boolean takePart() {
-    return voting.jump() || (!holder.isReading() && sign()) || voting.leave();
+    return voting.jump()
+        || (!holder.isReading() && restsSinceMillis == Long.MAX_VALUE && sign())
+        || voting.leave();
   }
 
   /** Rules 6 to 13. */
@@ -756,7 +769,7 @@ public final class Consensus implements SyncView, SyncInputs {
   /** N6: the targets of held votes, and the parents of waiting headers, that are not held. */
   @Override
   public List<BlockId> missingHeaders() {
-    return placement.missingHeaders();
+    return placement.missingHeaders(progress.hasFinalityStalled());
   }
 
   /** Whether a vote, a justification or the saved rounds need this header (F10). */

@@ -104,9 +104,17 @@ public final class HeaderAdmission {
     return dead.headers();
   }
 
-  /** What is needed within reach comes first, so that no flood of orphans can crowd it out. */
   public List<BlockId> missingHeaders() {
-    Stream<BlockId> wanted = hasAnyFailed ? needed.all() : needed.withinReach();
+    return missingHeaders(false);
+  }
+
+  /**
+   * What is needed comes first, so that no flood of orphans can crowd it out. A far target's chain
+   * mostly comes from below, but a peer that has diverged gives it only by hash (D3.2).
+   */
+  public List<BlockId> missingHeaders(boolean hasFinalityStalled) {
+    Stream<BlockId> wanted =
+        hasAnyFailed || hasFinalityStalled ? needed.all() : needed.withinReach();
     return Stream.concat(wanted, missingParents.values().stream())
         .filter(id -> id.number() > tree.finalized().number() && findHeader(id.hash()) == null)
         .distinct()

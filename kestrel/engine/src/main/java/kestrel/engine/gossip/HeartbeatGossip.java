@@ -62,7 +62,7 @@ public final class HeartbeatGossip {
   }
 
   public void sendSoon() {
-    timer.paced(context.params.gossipMillis() / 5);
+    timer.paced(context.load.stretch(context.params.gossipMillis() / 5));
   }
 
   public void forget(Peer peer) {

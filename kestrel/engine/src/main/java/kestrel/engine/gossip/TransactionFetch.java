@@ -170,7 +170,8 @@ public final class TransactionFetch {
     if (isStockDue) {
       stockTimer.after(
           Math.max(
-              context.betweenBlocks(context.params.gossipMillis() / 2), recent.restMillis() / 2));
+              context.betweenBlocks(context.params.gossipMillis() / 2),
+              context.load.stretch(recent.restMillis()) / 2));
       admission.takeStock();
       takeUpDeferred(asking);
     }

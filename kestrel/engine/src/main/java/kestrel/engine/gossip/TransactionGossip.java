@@ -155,7 +155,9 @@ public final class TransactionGossip {
   private void owe(Peer peer) {
     owed.add(peer);
     sweepTimer.paced(
-        Math.max(context.betweenBlocks(context.params.gossipMillis()), recent.restMillis()));
+        Math.max(
+            context.betweenBlocks(context.params.gossipMillis()),
+            context.load.stretch(recent.restMillis())));
   }
 
   private void sweep() {

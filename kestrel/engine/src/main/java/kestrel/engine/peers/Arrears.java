@@ -22,6 +22,7 @@ public final class Arrears {
   private long gainedMillis;
 
   private long restsUntilMillis = Long.MIN_VALUE;
+  private boolean rests;
 
   Arrears(PeerContext context) {
     this.context = context;
@@ -47,6 +48,8 @@ public final class Arrears {
     } else if (executed >= decided) {
       restsUntilMillis = Long.MIN_VALUE;
     }
+    rests = context.now() < restsUntilMillis;
+    context.consensus.restInArrears(rests);
   }
 
   public boolean isFarBehind() {
@@ -58,6 +61,6 @@ public final class Arrears {
   }
 
   public boolean callForRest() {
-    return context.now() < restsUntilMillis;
+    return rests;
   }
 }

@@ -9,7 +9,9 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
 import kestrel.crypto.Key;
+import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.GetPeers;
@@ -22,7 +24,9 @@ final class Dialler {
   /** Longer than a node with no room keeps a connection open. */
   private static final long LASTING_MILLIS = 4000;
 
-  private static final long OWN_ADDRESS_MILLIS = 25_000;
+  /** After this long, a boot node's address may lead elsewhere. */
+  private static final long LAPSE_MILLIS = 25_000;
+
   private static final long PACE_MILLIS = 20;
 
   /** A book full of dead addresses would otherwise be gone through, and dialled, without end. */
@@ -112,7 +116,27 @@ final class Dialler {
     if (room.needsOtherPeers() && unit != healedInUnit) {
       healedInUnit = unit;
       dialSomeoneNew();
+      context.settings.bootNodes().stream()
+          .filter(this::mayLeadToABetterPeer)
+          .forEach(this::dialAgain);
     }
+  }
+
+  /** If it reaches the same peer, the old connection ends (N1), with all that was on its way. */
+  private boolean mayLeadToABetterPeer(Address boot) {
+    AddressBook.Entry entry = book.entryOf(boot);
+    return boot.isName()
+        && context.now() - entry.reachedMillis >= LAPSE_MILLIS
+        && room.isStalled()
+        && context.peers().stream()
+            .anyMatch(peer -> book.leadsTo(boot, peer.identity) && !isAhead(peer));
+  }
+
+  private boolean isAhead(Peer peer) {
+    BlockId head = peer.status().head();
+    return peer.status().finalized().number() > context.finalizedNumber()
+        || (head.number() > context.finalizedNumber()
+            && context.chain.statusOf(head.hash()).compareTo(BlockStatus.WHOLE) < 0);
   }
 
   /**
@@ -218,7 +242,7 @@ final class Dialler {
     return entry.isProved
         && Objects.equals(context.settings.identity(), entry.identity)
         && entry.wants == 0
-        && (!entry.isBoot || context.now() - entry.reachedMillis < OWN_ADDRESS_MILLIS);
+        && (!entry.isBoot || context.now() - entry.reachedMillis < LAPSE_MILLIS);
   }
 
   private void dial(AddressBook.Entry entry) {

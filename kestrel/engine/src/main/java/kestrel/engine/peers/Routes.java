@@ -33,7 +33,7 @@ public final class Routes {
   private boolean isInArrears;
 
   /** Since when it has had a use for votes, at this position. */
-  private long waitingSinceMillis;
+  private long waitingSinceMillis = Long.MAX_VALUE;
 
   public Routes(PeerContext context) {
     this.context = context;
@@ -103,8 +103,9 @@ public final class Routes {
 
   /** It lasts though nobody asks any more, or the node would draw the same route again. */
   private boolean isStuck(boolean hasUseForVotes) {
-    if (!position.equals(context.consensus.position()) || context.slot() < 1) {
-      position = context.consensus.position();
+    Position before = position;
+    position = context.consensus.position();
+    if ((!position.equals(before) && position.round() > 1) || context.slot() < 1) {
       waitingSinceMillis = context.now();
     }
     if (waitingSinceMillis <= context.now() - context.units(PeerContext.RETRY_UNITS)) {

@@ -25,7 +25,6 @@ public final class JustificationSync {
   private final PeerContext context;
   private final SyncView chain;
   private final Fetcher fetcher;
-  private final BlockIntake intake;
   private final JustificationQueue queue;
   private final StallPoll poll;
 
@@ -37,11 +36,10 @@ public final class JustificationSync {
 
   private long lookupNumber = -1;
 
-  JustificationSync(PeerContext context, Fetcher fetcher, BlockIntake intake) {
+  JustificationSync(PeerContext context, Fetcher fetcher) {
     this.context = context;
     this.chain = context.chain;
     this.fetcher = fetcher;
-    this.intake = intake;
     this.queue = new JustificationQueue(chain, context.inputs);
     this.poll = new StallPoll(context, fetcher);
   }
@@ -102,7 +100,6 @@ public final class JustificationSync {
     if (queue.advance() instanceof SignatureCheck.OfJustification check) {
       context.emit(new Effect.Verify(check));
     }
-    context.arrears.note(provedNumber(), intake.executedNumber(provedNumber()));
     Header marked = chain.bestMarked();
     boolean hasSetEnded =
         marked.number() > context.finalizedNumber() && marked.announcement() != null;

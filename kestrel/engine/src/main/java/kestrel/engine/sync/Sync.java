@@ -43,7 +43,7 @@ public final class Sync {
     this.timer = context.newTimer();
     this.fetcher = new Fetcher(context, timer);
     this.intake = new BlockIntake(context);
-    this.justifications = new JustificationSync(context, fetcher, intake);
+    this.justifications = new JustificationSync(context, fetcher);
     this.checkpoint = new CheckpointSync(context, fetcher);
     this.headers = new HeaderSync(context, fetcher, intake, justifications);
     this.entrySources = new Favourites(context, 1, 1);
@@ -145,6 +145,8 @@ public final class Sync {
       headers.advance();
       fetch.advance(justifications.provedNumber());
     }
+    long decided = canFinalize() ? justifications.provedNumber() : 0;
+    context.arrears.note(decided, intake.executedNumber(decided));
     context.settle();
   }
 

@@ -73,6 +73,29 @@ public final class ClaimRules {
     voices.clear();
   }
 
+  /** N13: the node has heard no vote or heartbeat since then, so the waits it was in begin anew. */
+  public void listenAgain(long deafSinceMillis) {
+    if (heardOutMillis > deafSinceMillis) {
+      heardOutMillis = Long.MAX_VALUE;
+      voices.clear();
+    }
+    boolean wasBrief = clock.timerMillis() - deafSinceMillis < params.unitMillis();
+    for (LocalValidator own : keys.active()) {
+      if (own.claimant.quiet.endMillis() > deafSinceMillis) {
+        own.claimant.quiet.beginAgain(clock.timerMillis());
+      }
+      if (own.listening.endMillis(keys.isMember(own)) <= deafSinceMillis) {
+        continue;
+      }
+      // Peers still hold a twin's answer, and the key may not beat again in the same period.
+      if (wasBrief) {
+        own.listening.waitAgain(clock.timerMillis());
+      } else {
+        own.listening.beginAgain();
+      }
+    }
+  }
+
   /** C5: the keys that a launch has resumed are admitted instead. */
   public void admitLaunchedKeys() {
     keys.active().stream().filter(own -> own.voting).forEach(own -> own.claimant.admit());

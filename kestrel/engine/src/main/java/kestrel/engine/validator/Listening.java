@@ -48,6 +48,10 @@ final class Listening {
     return last == null ? -1 : last.slot();
   }
 
+  void waitAgain(long timerMillis) {
+    shownMillis = Math.max(shownMillis, timerMillis);
+  }
+
   void beginAgain() {
     shownMillis = NEVER;
   }

@@ -19,6 +19,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TwinsTest {
   @Test
+  void timeSpentRestingInArrearsDoesNotCountAsListening() {
+    Story story = new Story(4, 0);
+    story.restart();
+    story.nextBlock();
+    story.beat(1, 2, 3);
+
+    story.node.restInArrears(true);
+    story.at(story.now + 2 * Story.T);
+    story.node.restInArrears(false);
+    story.at(story.now + 2 * Story.T - 1);
+    assertThat(story.cast).isEmpty();
+
+    story.at(story.now + 1);
+    assertThat(story.cast).isNotEmpty();
+  }
+
+  @Test
   void aKeyThatVotesElsewhereIsNotUsedHere() {
     Story story = new Story(4, 0);
     story.restart();

@@ -35,4 +35,9 @@ public record Address(String host, int port) implements Comparable<Address> {
   public String toString() {
     return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
   }
+
+  /** Whether the host is not an IP address, and so may stand for several. */
+  public boolean isName() {
+    return !host.contains(":") && !host.matches("[0-9.]+");
+  }
 }
