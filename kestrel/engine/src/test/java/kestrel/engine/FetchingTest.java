@@ -32,6 +32,7 @@ import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
+import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
@@ -60,6 +61,28 @@ class FetchingTest {
   private final PeerId peer = story.greetedPeer();
   private final Block first = story.block(story.genesis, 1, new Body(story.transactions(2)));
   private final Block second = story.block(first.header(), 2, new Body(story.transactions(1)));
+
+  @Test
+  void aHeaderThatManyVotesNameGoesAheadOfOlderMadeUpOnes() {
+    for (int target = 0; target < 6; target++) {
+      voteFor(target / 2, new BlockId(new Hash(0, 0, 1, target), 5));
+    }
+    story.pass(10);
+    BlockId real = new BlockId(new Hash(0, 0, 2, 0), 5);
+    Ballot ballot = new Ballot(story.firstRound, VoteKind.PRECOMMIT, real);
+    node.votes(
+        story.members.stream()
+            .limit(3)
+            .map(key -> new Vote(ballot, key.key(), key.sign(ballot.encode())))
+            .toList());
+    story.hear(peer, story.atGenesis);
+    story.pass(100);
+
+    answer(peer, false);
+    story.pass(1);
+
+    assertThat(asked(peer, false).get(4).start()).isEqualTo(new GetBlocks.DownFrom(real.hash()));
+  }
 
   @Test
   void aFarTargetOfAJustificationIsAskedForByHashOnceFinalityStandsStill() {

@@ -3,6 +3,7 @@ package kestrel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.protocol.block.Challenge;
@@ -19,6 +20,18 @@ import org.junit.jupiter.api.Test;
 class IgnoredTest {
   private final PeerStory story = new PeerStory();
   private int dialled;
+
+  @Test
+  @KnownBug(value = "surrounded", failsWith = "what the next node is given")
+  void aPaymentIsNotLateThoughStrangersHoldEveryPlace() {
+    story.handle(new Event.Pooled(RankedTransaction.equally(story.transactions(1)), true));
+
+    story.pass(2 * PeerStory.SLOT_MILLIS);
+
+    assertThat(story.sentTo(dial(), Transactions.class))
+        .as("what the next node is given")
+        .isNotEmpty();
+  }
 
   @Test
   void aReadyTransactionThatBlocksLeaveOutIsHandedToTheNextNodeDialled() {

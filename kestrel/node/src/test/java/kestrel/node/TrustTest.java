@@ -1,12 +1,15 @@
 package kestrel.node;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.engine.api.Effect;
@@ -19,6 +22,7 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.Witness;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.stake.StakeRules;
@@ -38,6 +42,34 @@ class TrustTest {
   private static final int CATCHING_UP = 4001;
 
   @TempDir Path folder;
+
+  @Test
+  void aNodeThatHasLostTheRejectedBlockJudgesItAgainByItsReport() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 1)) {
+      TestNode validator = network.start(0);
+      network.runUntil(() -> validator.durable().number() == 2);
+      Header lost = validator.durable();
+      Block block = requireNonNull(validator.chain().blocks().block(lost.hash()));
+      Witness witness =
+          validator.chain().importer().witness(block, validator.chain().blocks().authorOf(lost));
+      Justification proof = new Justification(1, lost.id(), List.of(), List.of());
+      TestNode node = network.add(Map.of());
+      node.start();
+      node.chain()
+          .store()
+          .saveDivergence(new Divergence(lost, "state_root", null, proof, 0, null).encode());
+      node.kill();
+      Path evidence = Files.createDirectories(node.config.data().resolve("evidence"));
+      Files.writeString(
+          evidence.resolve("divergence-" + lost.hash().brief() + ".json"),
+          "{\"witness\": \"%s\"}".formatted(Hex.encode(witness.encode())));
+
+      node.start();
+
+      assertThat(node.overview().condition()).isNotEqualTo(Condition.DIVERGED);
+      network.runUntil(() -> node.durable().number() > 2);
+    }
+  }
 
   @Test
   void aNodeThatWasCutOffForLongerThanTheLockStopsAnsweringAndSaysWhy() throws IOException {

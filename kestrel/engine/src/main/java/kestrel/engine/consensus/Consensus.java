@@ -1,7 +1,10 @@
 package kestrel.engine.consensus;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -770,6 +773,13 @@ public final class Consensus implements SyncView, SyncInputs {
   @Override
   public List<BlockId> missingHeaders() {
     return placement.missingHeaders(progress.hasFinalityStalled());
+  }
+
+  @Override
+  public Map<BlockId, Integer> votesByTarget() {
+    return votes.rounds().stream()
+        .flatMap(round -> votes.targets(round).stream())
+        .collect(toMap(each -> each.ballot().target(), TargetVotes::size, Integer::sum));
   }
 
   /** Whether a vote, a justification or the saved rounds need this header (F10). */

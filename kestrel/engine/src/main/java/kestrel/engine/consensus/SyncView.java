@@ -1,6 +1,7 @@
 package kestrel.engine.consensus;
 
 import java.util.List;
+import java.util.Map;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.forkchoice.Expiry;
@@ -34,6 +35,9 @@ public interface SyncView {
   boolean isRecent(Header header);
 
   List<BlockId> missingHeaders();
+
+  /** How many held votes name each block. */
+  Map<BlockId, Integer> votesByTarget();
 
   boolean needs(BlockId block);
 

@@ -261,6 +261,7 @@ public final class HeaderAdmission {
             && (parent.hasProvenNextAuthors() || !isCrowded()))) {
       makeLive(header, parent);
     } else {
+      noteRivals(header, parent);
       waiting.lookAgain(waiting.childrenOf(header.hash()));
     }
   }
@@ -347,19 +348,25 @@ public final class HeaderAdmission {
             || rivals.size() < limits.blocksPerAuthor() * ALLOWANCES_FOR_STRANGERS);
   }
 
-  private LiveBlock makeLive(Header header, LiveBlock parent) {
-    List<Header> earlier =
+  /** Returns how many live blocks its author already has for its slot. */
+  private int noteRivals(Header header, LiveBlock parent) {
+    List<LiveBlock> earlier =
         tree.inSlot(header.slot()).isEmpty()
             ? List.of()
             : blocksBy(authorOf(header, parent), header.slot());
-    if (earlier.size() == 1) {
+    if (earlier.size() == 1 && !earlier.getFirst().isReported) {
       report(earlier.getFirst(), header, parent);
     }
+    return earlier.size();
+  }
+
+  private LiveBlock makeLive(Header header, LiveBlock parent) {
+    int earlier = noteRivals(header, parent);
     boolean whole = waiting.isWhole(header);
     waiting.remove(header);
     LiveBlock block = tree.add(header, parent);
-    block.isRival = !earlier.isEmpty();
-    block.isSurplus = earlier.size() >= limits.blocksPerAuthor();
+    block.isRival = earlier > 0;
+    block.isSurplus = earlier >= limits.blocksPerAuthor();
     waiting.lookAgain(waiting.childrenOf(header.hash()));
     if (whole) {
       receiveBody(header.hash());
@@ -368,18 +375,19 @@ public final class HeaderAdmission {
   }
 
   /** Evidence is kept for good, so it is not taken against keys that anyone could have made up. */
-  private void report(Header first, Header second, LiveBlock parent) {
+  private void report(LiveBlock first, Header second, LiveBlock parent) {
     Key author = authorOf(second, parent);
     if (parent.isValid() || tree.finalized().nextAuthors.contains(author)) {
-      outbox.ask(new Effect.Equivocated(new Equivocation.DoubleBlock(author, first, second)));
+      first.isReported = true;
+      outbox.ask(
+          new Effect.Equivocated(new Equivocation.DoubleBlock(author, first.header, second)));
     }
   }
 
-  private List<Header> blocksBy(Key author, long slot) {
+  private List<LiveBlock> blocksBy(Key author, long slot) {
     return tree.inSlot(slot).stream()
         .filter(block -> !block.isFinalized())
         .filter(block -> authorOf(block.header, block.parent()).equals(author))
-        .map(block -> block.header)
         .toList();
   }
 

@@ -42,6 +42,9 @@ public final class LiveBlock {
   /** Its author already had a live block for its slot. */
   boolean isRival;
 
+  /** A second block of its author and slot has been reported. */
+  boolean isReported;
+
   /** It came in beyond its author's allowance for its slot, and has not had its turn. */
   boolean isSurplus;
 

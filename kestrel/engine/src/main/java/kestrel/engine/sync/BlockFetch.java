@@ -79,10 +79,11 @@ final class BlockFetch {
             .collect(toCollection(ArrayList::new));
     headerLookups.keySet().retainAll(Set.copyOf(missing));
     missing.forEach(block -> headerLookups.computeIfAbsent(block, this::lookupOfHeader));
+    // Faulty members can name many blocks, or few with many votes, but not both.
+    Map<BlockId, Integer> votes = chain.votesByTarget();
     missing.sort(
         Comparator.<BlockId, Boolean>comparing(block -> !chain.needs(block))
-            .thenComparingLong(
-                block -> requireNonNull(headerLookups.get(block)).idleSinceMillis()));
+            .thenComparingLong(block -> -waitedMillis(block) * votes.getOrDefault(block, 1)));
     for (BlockId block : missing) {
       Lookup lookup = requireNonNull(headerLookups.get(block));
       Peer peer =
@@ -94,6 +95,10 @@ final class BlockFetch {
         askForHeaders(peer, block, lookup);
       }
     }
+  }
+
+  private long waitedMillis(BlockId block) {
+    return 1 + context.now() - requireNonNull(headerLookups.get(block)).idleSinceMillis();
   }
 
   /** A vote for the next block often outruns its announcement, which is cheaper than asking. */

@@ -427,6 +427,22 @@ class AdmissionTest {
   }
 
   @Test
+  void aCrowdedTreeReportsADoubleSealThatItDoesNotTake() {
+    Story crowded = new Story(new EngineLimits(10_000, 4, 4), 4);
+    crowded.atSlot(2);
+    crowded.echoFromNowOn(1000);
+    crowded.valid(crowded.block(crowded.genesis, 1));
+
+    for (int challenges = 1; challenges <= 2; challenges++) {
+      crowded.echoFromNowOn(challenges);
+      Header again = crowded.headerOnly(crowded.block(crowded.genesis, 1));
+      assertThat(crowded.node.statusOf(again.hash()).isPlaced()).isFalse();
+    }
+
+    assertThat(crowded.effects(Effect.Equivocated.class)).hasSize(1);
+  }
+
+  @Test
   void aBlockThatComesAfterItsVotesIsBackedAndSoIsItsParent() {
     Header late = story.block(first, 2);
     story.prevote(late, 0, 1);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.forkchoice.LiveBlock;
@@ -15,6 +16,57 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** F10 and B7: what a node holds and builds while finality stands still. */
 class LongStallTest {
   private static final int BUDGET_BYTES = 20_000;
+
+  @Test
+  @KnownBug(value = "stall-grows-without-bound", failsWith = "the bytes of headers")
+  void theHeadsChainStaysWithinTheBudget() {
+    Story story = new Story(new EngineLimits(BUDGET_BYTES, 4, 4), 4);
+    story.atSlot(2000);
+    story.echoFromNowOn(100);
+
+    story.chainOn(story.genesis, 200);
+
+    assertWithinBudget(story);
+  }
+
+  @Test
+  @KnownBug(value = "made-up-headers-slow-finality", failsWith = "the bytes of headers")
+  void bareHeadersThatOneMemberVotesForStayWithinTheBudget() {
+    Story story = new Story(new EngineLimits(BUDGET_BYTES, 4, 4), 4);
+    story.atSlot(2000);
+    story.echoFromNowOn(1000);
+    List<Header> chain = new ArrayList<>(List.of(story.block(story.genesis, 1)));
+    while (chain.size() < 7) {
+      chain.add(story.block(chain.getLast(), story.slotWhere(0, 0, chain.getLast().slot())));
+    }
+
+    story.prevote(chain.getLast(), 0);
+    chain.reversed().forEach(story::headerOnly);
+
+    assertWithinBudget(story);
+  }
+
+  @Test
+  @KnownBug(value = "far-slots-grow-with-stall", failsWith = "the bodies that are kept")
+  void aMembersBodiesAboveAMissingOneAreAsFewAsThoseThatLost() {
+    Story story = new Story(4);
+    story.atSlot(5000);
+    Header missing = story.headerOnly(story.block(story.genesis, story.slotWhere(0, 0, 0)));
+    List<Header> stored = new ArrayList<>();
+    for (long slot = missing.slot(); stored.size() < 400; ) {
+      slot = story.slotWhere(0, 0, slot);
+      stored.add(story.whole(story.block(missing, slot)));
+    }
+
+    stored.retainAll(story.node.liveAndDeadHeaders());
+    assertThat(stored.size()).as("the bodies that are kept").isLessThan(200);
+  }
+
+  private static void assertWithinBudget(Story story) {
+    assertThat(story.node.liveAndDeadHeaders().stream().mapToLong(Header::size).sum())
+        .as("the bytes of headers")
+        .isLessThan(4 * BUDGET_BYTES);
+  }
 
   @Test
   void aMembersBareHeadersStayWithinTheBudgetAndDisplaceNobodyElses() {

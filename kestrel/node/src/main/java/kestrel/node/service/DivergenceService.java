@@ -27,6 +27,8 @@ import kestrel.protocol.block.BlockFault;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Witness;
+import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.vote.Equivocation;
 import kestrel.protocol.vote.ValidJustification;
@@ -34,6 +36,7 @@ import kestrel.store.disk.DurableFiles;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What the node does when it and other validators cannot both be right (D1 to D4). */
@@ -159,10 +162,40 @@ public final class DivergenceService {
       return false;
     }
     proof = earlier;
-    if (!canTryAgain(earlier)) {
+    if (canTryAgain(earlier)) {
+      if (reportIfRejected(earlier)) {
+        return true;
+      }
+    } else if (!isValidByWitness(earlier.rejected())) {
       reportLost(earlier);
       return true;
     }
+    log.warn("{}, on which this node diverged, is valid now. Resuming.", earlier.rejected());
+    chain.store().clearDivergence();
+    proof = null;
+    return false;
+  }
+
+  /** The report has all that executing the block takes, and the block's hash vouches for it. */
+  private boolean isValidByWitness(Header header) {
+    Path file = reportFile(header);
+    try {
+      Witness witness =
+          Witness.decode(
+              Hex.decode(Json.parse(Files.readString(file)).required("witness").asString()));
+      return witness.block().header().equals(header)
+          && chain.importer().replay(witness) instanceof Verdict.Valid;
+    } catch (IOException
+        | JacksonException
+        | IllegalArgumentException
+        | DecodeException
+        | LocalFault e) {
+      log.warn("{} holds no witness that can be replayed: {}", file, e.toString());
+      return false;
+    }
+  }
+
+  private boolean reportIfRejected(Divergence earlier) {
     boolean isOfHeader = earlier.rule().equals(Divergence.HEADER);
     if (isOfHeader && faultOf(earlier.rejected()) != null) {
       reportHeader(earlier);
@@ -176,9 +209,6 @@ public final class DivergenceService {
       report(earlier);
       return true;
     }
-    log.warn("{}, on which this node diverged, is valid now. Resuming.", earlier.rejected());
-    chain.store().clearDivergence();
-    proof = null;
     return false;
   }
 
