@@ -480,13 +480,14 @@ public final class Consensus implements SyncView, SyncInputs {
 
   /** Rules 5 to 14. */
   private boolean takePart() {
-    return voting.jump()
-        || (!holder.isReading() && restsSinceMillis == Long.MAX_VALUE && sign())
-        || voting.leave();
+    return voting.jump() || (!holder.isReading() && sign()) || voting.leave();
   }
 
   /** Rules 6 to 13. */
   private boolean sign() {
+    if (restsSinceMillis != Long.MAX_VALUE) {
+      return false;
+    }
     return claims.fire()
         || beating.beat()
         || keys.resume()
