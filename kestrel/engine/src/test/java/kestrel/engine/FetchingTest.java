@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -31,14 +32,19 @@ import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
+import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Blocks;
 import kestrel.protocol.wire.GetBlocks;
+import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.GetMissing;
 import kestrel.protocol.wire.Heartbeats;
+import kestrel.protocol.wire.Justifications;
 import kestrel.protocol.wire.Missing;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Votes;
 import org.junit.jupiter.api.Test;
@@ -55,6 +61,84 @@ class FetchingTest {
   private final PeerId peer = story.greetedPeer();
   private final Block first = story.block(story.genesis, 1, new Body(story.transactions(2)));
   private final Block second = story.block(first.header(), 2, new Body(story.transactions(1)));
+
+  @Test
+  void aHeaderThatManyVotesNameGoesAheadOfOlderMadeUpOnes() {
+    for (int target = 0; target < 6; target++) {
+      voteFor(target / 2, new BlockId(new Hash(0, 0, 1, target), 5));
+    }
+    story.pass(10);
+    BlockId real = new BlockId(new Hash(0, 0, 2, 0), 5);
+    Ballot ballot = new Ballot(story.firstRound, VoteKind.PRECOMMIT, real);
+    node.votes(
+        story.members.stream()
+            .limit(3)
+            .map(key -> new Vote(ballot, key.key(), key.sign(ballot.encode())))
+            .toList());
+    story.hear(peer, story.atGenesis);
+    story.pass(100);
+
+    answer(peer, false);
+    story.pass(1);
+
+    assertThat(asked(peer, false).get(4).start()).isEqualTo(new GetBlocks.DownFrom(real.hash()));
+  }
+
+  @Test
+  void aFarTargetOfAJustificationIsAskedForByHashOnceFinalityStandsStill() {
+    Header far = orphan(1, 256);
+    passHearingPeer(37);
+    long id = story.sentTo(peer, GetJustifications.class).getLast().id();
+
+    story.hear(
+        peer,
+        new Justifications(id, List.of(new Justifications.Item(far, story.justify(far.id())))));
+    story.verify();
+    passHearingPeer(7);
+
+    assertThat(asked(peer, false))
+        .extracting(GetBlocks::start)
+        .contains(new GetBlocks.DownFrom(far.hash()));
+  }
+
+  @Test
+  void silentPeersThatWereDialledKeepAMemberFromItsTurnOnlyOnce() {
+    assertThat(silentTurnsBefore(story.members.getFirst())).isEqualTo(1);
+  }
+
+  @Test
+  void silentPeersHaveNoSecondTurnBeforeAnotherHasHadItsFirst() {
+    assertThat(silentTurnsBefore()).isEqualTo(6);
+  }
+
+  /** Six dialled peers say that they have an old block. The seventh only has a longer chain. */
+  private long silentTurnsBefore(SigningKey... keys) {
+    PeerStory late = new PeerStory(40);
+    late.sleep(20 * PeerStory.SLOT_MILLIS);
+    late.engine.consensus().header(first.header());
+    Map<PeerId, Status> peers = new LinkedHashMap<>();
+    for (int i = 0; i < 7; i++) {
+      Address address = new Address("peer" + i, 1);
+      PeerId each =
+          late.peer("test", PeerStory.identity(i), address, i < 6 ? new SigningKey[0] : keys);
+      peers.put(
+          each,
+          new Status((i < 6 ? first : second).header().id(), late.genesis.id(), late.firstRound));
+    }
+    List<PeerId> asked = new ArrayList<>();
+    for (int seconds = 0; seconds < 600; seconds++) {
+      peers.forEach(late::hear);
+      late.pass(1000);
+      for (Effect.Send send : late.take(Effect.Send.class)) {
+        if (send.message() instanceof GetBlocks get && get.bodies()) {
+          asked.add(send.peer());
+        } else if (send.message() instanceof Request request) {
+          late.hear(send.peer(), request.emptyAnswer());
+        }
+      }
+    }
+    return asked.indexOf(List.copyOf(peers.keySet()).getLast());
+  }
 
   @Test
   void aBodyIsNotWantedUntilTheSetOfItsAuthorIsProven() {

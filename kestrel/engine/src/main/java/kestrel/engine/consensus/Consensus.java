@@ -1,7 +1,10 @@
 package kestrel.engine.consensus;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -103,6 +106,7 @@ public final class Consensus implements SyncView, SyncInputs {
   private final boolean isConformanceTarget;
 
   private Voter voting;
+  private long restsSinceMillis = Long.MAX_VALUE;
 
   /** The blocks by which F last moved, or is moving. */
   private List<Header> lastMove = List.of();
@@ -207,6 +211,16 @@ public final class Consensus implements SyncView, SyncInputs {
   /** Whether peers are asked for votes (N3), as they are at first. */
   public void followVotes(boolean follows) {
     turns.setFollowsVotes(follows);
+  }
+
+  /** N13: a node that rests in arrears hears no twin, and so signs nothing. */
+  public void restInArrears(boolean rests) {
+    if (rests) {
+      restsSinceMillis = Math.min(restsSinceMillis, clock.timerMillis());
+    } else if (restsSinceMillis != Long.MAX_VALUE) {
+      claims.listenAgain(restsSinceMillis);
+      restsSinceMillis = Long.MAX_VALUE;
+    }
   }
 
   /** N12: has a member key beat with this fold. Says whether there is such a key. */
@@ -471,6 +485,9 @@ public final class Consensus implements SyncView, SyncInputs {
 
   /** Rules 6 to 13. */
   private boolean sign() {
+    if (restsSinceMillis != Long.MAX_VALUE) {
+      return false;
+    }
     return claims.fire()
         || beating.beat()
         || keys.resume()
@@ -756,7 +773,14 @@ public final class Consensus implements SyncView, SyncInputs {
   /** N6: the targets of held votes, and the parents of waiting headers, that are not held. */
   @Override
   public List<BlockId> missingHeaders() {
-    return placement.missingHeaders();
+    return placement.missingHeaders(progress.hasFinalityStalled());
+  }
+
+  @Override
+  public Map<BlockId, Integer> votesByTarget() {
+    return votes.rounds().stream()
+        .flatMap(round -> votes.targets(round).stream())
+        .collect(toMap(each -> each.ballot().target(), TargetVotes::size, Integer::sum));
   }
 
   /** Whether a vote, a justification or the saved rounds need this header (F10). */

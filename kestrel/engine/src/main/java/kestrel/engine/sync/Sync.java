@@ -145,6 +145,8 @@ public final class Sync {
       headers.advance();
       fetch.advance(justifications.provedNumber());
     }
+    long decided = canFinalize() ? justifications.provedNumber() : 0;
+    context.arrears.note(decided, intake.executedNumber(decided));
     context.settle();
   }
 
