@@ -69,7 +69,7 @@ record StakerStatus(RemoteBlock block, Key account) {
         : "queued: the greatest stakes get seats, a few at each election";
   }
 
-  private String withoutKey(Staker staker) throws InterruptedException {
+  String withoutKey(Staker staker) throws InterruptedException {
     if (staker.freeAt() == Staker.SERVING) {
       return "leaving: keep the node running until the lock starts";
     }
@@ -79,14 +79,16 @@ record StakerStatus(RemoteBlock block, Key account) {
             .map(LastBlock::decode)
             .map(LastBlock::slot)
             .orElse(0L);
-    if (staker.isFreeAt(slot)) {
+    long paused = block.read(StorageItem.PAUSED, ScaleReader::u64).orElse(0L);
+    if (staker.isFreeAt(slot, paused)) {
       return "free: withdraw" + (staker.incident() == 0 ? ", or register a voting key" : "");
     }
+    long until = staker.freeAt() + paused;
     return "locked until slot "
-        + staker.freeAt()
+        + until
         + block
             .read(StorageItem.PARAMS, ChainParams::read)
-            .map(params -> ", at " + Instant.ofEpochMilli(params.slotStartMillis(staker.freeAt())))
+            .map(params -> ", at " + Instant.ofEpochMilli(params.slotStartMillis(until)))
             .orElse("");
   }
 

@@ -9,7 +9,8 @@ import kestrel.protocol.scale.ScaleWriter;
 /**
  * The value at {@link StorageItem#staker}.
  *
- * @param freeAt the slot from which the stake may be withdrawn, or {@link #SERVING}
+ * @param freeAt the slot from which the stake may be withdrawn, less {@link StorageItem#PAUSED}, or
+ *     {@link #SERVING}
  * @param incident 0, unless one of the account's keys has offended
  */
 public record Staker(
@@ -34,8 +35,8 @@ public record Staker(
   }
 
   /** Whether a block may withdraw the stake, given its parent's slot. */
-  public boolean isFreeAt(long slot) {
-    return key.equals(NO_KEY) && Long.compareUnsigned(slot, freeAt) >= 0;
+  public boolean isFreeAt(long slot, long pausedSlots) {
+    return key.equals(NO_KEY) && Long.compareUnsigned(slot - pausedSlots, freeAt) >= 0;
   }
 
   @Override

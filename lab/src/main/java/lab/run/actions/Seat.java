@@ -39,7 +39,12 @@ record Seat(Signatory owner, Key voter) {
       case SLASHED -> staker().filter(staker -> staker.slashed().signum() > 0).isPresent();
       case FREE -> {
         long slot = LastBlock.decode(owner.read(StorageItem.LAST_BLOCK.key()).orElseThrow()).slot();
-        yield staker().filter(staker -> staker.isFreeAt(slot)).isPresent();
+        long paused =
+            owner
+                .read(StorageItem.PAUSED.key())
+                .map(bytes -> ScaleReader.decode(bytes, ScaleReader::u64))
+                .orElse(0L);
+        yield staker().filter(staker -> staker.isFreeAt(slot, paused)).isPresent();
       }
       case WITHDRAWN -> staker().isEmpty();
       case ANY -> true;
