@@ -16,3 +16,5 @@
 **Cost.** What can never run may keep its room for 8,192 more blocks. A node that has restarted does not know which program took a transaction, so it says `invalid` only at expiry.
 
 **Test.** `KeptTest.whatABadProgramRefusesIsNotCalledInvalidAndRunsUnderTheNext`.
+
+**Later,** testers broke this rule twice, and [it was replaced](invalid-runs-after-late-fault.md).

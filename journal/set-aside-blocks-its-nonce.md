@@ -1,4 +1,4 @@
-# `set-aside-blocks-its-nonce`: payments that are set aside keep their successors out (open)
+# `set-aside-blocks-its-nonce`: payments that are set aside keep their successors out
 
 **Found by** a tester of the mends to payments, at `0c0c1de4`, on real nodes. Rank 3.
 
@@ -6,4 +6,8 @@
 
 **Cause.** [Set-aside payments](invalid-payment-runs-after-substitute.md) keep their share (R5.1), and one that is signed again is not its record's first, so it gets no reserve.
 
-It has no fix and no test yet.
+**Fix.** The reserves are closed to replacements, since one fee buys many. A payment whose record has no leader replaces nothing, so it may now use them.
+
+**Cost.** None.
+
+**Test.** `AcceptedRoomTest.oneThatIsSignedAgainAfterAnUpgradeDoes`.

@@ -606,7 +606,7 @@ class CatchingUpTest {
     story.handle(new Event.Disconnected(keeper, "it has no room", false));
     run(200);
     assertThat(story.take(Effect.ForCopies.class))
-        .contains(new Effect.RestoreCopies(List.of()))
+        .contains(new Effect.RestoreCopies(List.of(), false))
         .doesNotContain(new Effect.Recalled(listed.getFirst()));
 
     server.show();

@@ -157,7 +157,7 @@ class KeepersTest {
     story.hear(second, new KeptPage(NAME, next, List.of(PAYMENT), null));
     assertThat(story.take(Effect.ForCopies.class))
         .containsExactly(
-            new Effect.RestoreCopies(List.of(PAYMENT)), new Effect.Recalled(listed(1)));
+            new Effect.RestoreCopies(List.of(PAYMENT), false), new Effect.Recalled(listed(1)));
   }
 
   @Test
@@ -201,7 +201,7 @@ class KeepersTest {
 
     story.hear(dialled(NEW, 1), ONLY_PAGE);
     assertThat(story.take(Effect.ForCopies.class))
-        .containsExactly(new Effect.RestoreCopies(List.of(PAYMENT)));
+        .containsExactly(new Effect.RestoreCopies(List.of(PAYMENT), false));
   }
 
   @Test

@@ -10,11 +10,6 @@ import org.jspecify.annotations.Nullable;
 public record TransactionName(Key sender, long nonce, long tip) {
   static final String ENTRY = "Tessera_identify";
 
-  private static final byte[] SIGNED_BY_AN_ACCOUNT = {(byte) 0x84, 0};
-  private static final int ECDSA = 2;
-  private static final int ECDSA_SIGNATURE_BYTES = 65;
-  private static final int SIGNATURE_BYTES = 64;
-
   /** From the entry's output. */
   static @Nullable TransactionName of(byte[] output) {
     try {
@@ -32,14 +27,7 @@ public record TransactionName(Key sender, long nonce, long tip) {
   /** For a program that lacks the entry: as Polkadot's libraries lay a transaction out. */
   public static @Nullable TransactionName inUsualLayout(Transaction transaction) {
     try {
-      ScaleReader in = new ScaleReader(transaction.encode());
-      in.looseCompact();
-      in.expect(SIGNED_BY_AN_ACCOUNT, "a signed transaction");
-      Key sender = in.key();
-      in.skip(in.u8() == ECDSA ? ECDSA_SIGNATURE_BYTES : SIGNATURE_BYTES);
-      boolean isMortal = in.u8() != 0;
-      in.skip(isMortal ? 1 : 0);
-      return new TransactionName(sender, in.compactU64(), in.compactU64());
+      return UsualLayout.of(transaction).name();
     } catch (DecodeException _) {
       return null;
     }

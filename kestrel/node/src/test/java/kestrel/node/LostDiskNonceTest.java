@@ -162,7 +162,9 @@ class LostDiskNonceTest {
     Transaction rival = Transaction.ofContent(NonceProgram.content(SENDER, 1, 1));
     JsonNode error = node.rpc().send(SUBMIT, Hex.encode(rival.encode())).get("error");
     assertThat(error.get("code").asInt()).isEqualTo(BEHIND);
-    assertThat(error.get("data").asString()).contains(keeper.address().toString());
+    assertThat(error.get("data").asString())
+        .contains("keepers")
+        .doesNotContain(keeper.address().host());
     assertThat(node.pool().toSave()).isEmpty();
 
     keeper.start();

@@ -73,7 +73,7 @@ final class TestWallet {
 
   /** Has a peer bring the node transactions that outrank every client's. */
   void flood(TestNode node, int count) {
-    long first = node.pool().nextNonce(Key.fromBytes(key), 0).orElseThrow();
+    long first = node.pool().nextNonce(Key.fromBytes(key), 0).nonce();
     for (long nonce = first; nonce < first + count; nonce++) {
       node.pool().offer(transaction(nonce, FLOOD_PRIORITY));
     }

@@ -1,6 +1,5 @@
 package kestrel.rpc;
 
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import kestrel.protocol.block.Transaction;
 
@@ -15,13 +14,12 @@ public interface Copies {
 
   Standing standing();
 
-  /** Whom the node waits for, while it may not know all that it has accepted (R5.5). */
-  Optional<String> awaitedKeepers();
+  /** Whether the node waits for keepers, and so may not know all that it has accepted (R5.5). */
+  boolean isRecalling();
 
   /**
    * Completes once no inquiry holds clients, and all that keepers have given back is kept (R5.7).
-   * Ask after {@link #awaitedKeepers}. What follows it must not run on the thread that completes
-   * it.
+   * Ask after {@link #isRecalling}. What follows it must not run on the thread that completes it.
    */
   CompletableFuture<?> whenRestored();
 

@@ -55,18 +55,20 @@ final class Errors {
     return RpcError.internal("the program gives no nonce for that account");
   }
 
-  static RpcError nonceContested() {
+  static RpcError nonceContested(long nonce) {
     return new RpcError(
         4005,
         "behind",
-        "a payment of this account waits on a block that may yet win or lose; ask again once more is final");
+        "this account's payment with the nonce "
+            + Long.toUnsignedString(nonce)
+            + " cannot run now, but may on another fork or under another program; ask again later, or sign it again with that nonce");
   }
 
-  static RpcError recalling(String keepers) {
+  static RpcError recalling() {
     return new RpcError(
         4005,
         "behind",
-        "this node's data may be old, and it waits for its keepers " + keepers + "; ask again");
+        "this node's data may be old, and it waits for its keepers; ask again, or elsewhere");
   }
 
   static RpcError askingPeers() {

@@ -21,6 +21,7 @@ import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcError;
 import kestrel.rpc.json.Subscription;
 import kestrel.store.api.TransactionSearch;
+import kestrel.txpool.NextNonce;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionStatus;
@@ -135,7 +136,7 @@ record PoolMethods(
 
   private boolean keepEarly(Submission submission) {
     return early.areTakenIn(submission.slot)
-        && copies.awaitedKeepers().isEmpty()
+        && !copies.isRecalling()
         && copies.whenRestored().isDone()
         && pool.accept(submission.transaction, submission.arguments.address(), submission.watcher)
             .isTaken();
@@ -259,8 +260,8 @@ record PoolMethods(
   /** Throws for a wait that may be long. */
   private CompletableFuture<?> whenRestored() {
     view.caughtUp();
-    if (copies.awaitedKeepers().orElse(null) instanceof String keepers) {
-      throw Errors.recalling(keepers);
+    if (copies.isRecalling()) {
+      throw Errors.recalling();
     }
     return copies.whenRestored();
   }
@@ -276,6 +277,10 @@ record PoolMethods(
     // The pool follows the head from behind, and the client may have heard of a later block.
     long atHead = view.at(null, head -> importer.nonce(head, account).orElseThrow(Errors::noNonce));
     pool.reach(view.standing().finalized());
-    return pool.nextNonce(account, atHead).orElseThrow(Errors::nonceContested);
+    NextNonce next = pool.nextNonce(account, atHead);
+    if (!next.isFree()) {
+      throw Errors.nonceContested(next.nonce());
+    }
+    return next.nonce();
   }
 }

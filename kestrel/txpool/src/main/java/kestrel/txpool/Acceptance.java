@@ -10,6 +10,7 @@ import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
 import kestrel.txpool.SavedTransaction.Claim;
 import kestrel.txpool.TransactionPool.Answer;
+import kestrel.txpool.TransactionPool.Source;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what enters a record (R5), under the pool's lock. */
@@ -46,7 +47,7 @@ final class Acceptance {
   /** Null if the program must be asked first. */
   @Nullable SubmitResult takeIfKnown(Request request) {
     Hash hash = request.transaction.hash();
-    if (pool.records.get(hash) instanceof KeptTransaction kept) {
+    if (pool.records.get(hash) instanceof KeptTransaction kept && !kept.isHearsay) {
       return join(kept, request, new SubmitResult.Known());
     }
     if (pool.recent.holderOf(hash) instanceof Header block
@@ -70,6 +71,13 @@ final class Acceptance {
   }
 
   SubmitResult takeNew(Request request, Answer answer) {
+    if (pool.records.get(request.transaction.hash()) instanceof KeptTransaction hearsay) {
+      if (TransactionPool.objectionOf(answer.validity()) instanceof String reason) {
+        return new SubmitResult.Refused(reason);
+      }
+      pool.records.believe(hearsay);
+      return join(hearsay, request, new SubmitResult.Known());
+    }
     if (answer.validity() instanceof Validity.Valid valid) {
       if (!request.takesNew) {
         return new SubmitResult.Full("this node has no peer to keep a second copy");
@@ -83,23 +91,32 @@ final class Acceptance {
     }
     String reason = ((Validity.Refused) answer.validity()).reason();
     Claim claim = claimOf(request.transaction, answer.name());
-    boolean isInBlock = pool.recent.holderOf(request.transaction.hash()) != null;
-    if (!isInBlock) {
-      // A payment that waits for funds could otherwise never be copied again (N15.2). It has cost
-      // nothing, and so counts as behind a gap.
-      if (!request.isCopy() || answer.name() == null || !TransactionPool.isLackOfFunds(reason)) {
-        return new SubmitResult.Refused(reason);
-      }
-      SubmitResult outbid = pool.leaderRefuses(claim, request.transaction, answer.tip());
-      if (outbid != null && !request.isKeptIfOutbid()) {
-        return outbid;
-      }
-    }
     SavedTransaction saved = savedAs(request, claim, Validity.Valid.NO_EXPIRY, 0);
-    return take(request, saved, answer.tip(), AcceptedRoom.NO_RESERVE, !isInBlock, null);
+    if (pool.recent.holderOf(request.transaction.hash()) != null) {
+      return take(request, saved, answer.tip(), AcceptedRoom.NO_RESERVE, false, null);
+    }
+    if (!request.isCopy() || answer.name() == null || !TransactionPool.isLackOfFunds(reason)) {
+      return new SubmitResult.Refused(reason);
+    }
+    SubmitResult outbid = pool.leaderRefuses(claim, request.transaction, answer.tip());
+    return outbid != null && !request.isKeptIfOutbid()
+        ? outbid
+        : takeUnfundedCopy(request, saved, answer.tip());
   }
 
-  /** What was accepted once cannot be refused. */
+  /** A payment that waits for funds could otherwise never be copied again (N15.2). */
+  private SubmitResult takeUnfundedCopy(Request request, SavedTransaction saved, long tip) {
+    AcceptedRoom.Place place = room.findForUnfundedCopy(request.transaction, request.address);
+    if (place == null) {
+      return new SubmitResult.Full("this node keeps no more copies that wait for funds");
+    }
+    KeptTransaction kept = keep(saved, tip, place);
+    // The program has not said when it expires.
+    pool.records.doubted().add(kept.record);
+    return join(kept, request, new SubmitResult.Known());
+  }
+
+  /** What was accepted once cannot be refused. One that has no owner is hearsay (R5.7). */
   void restore(SavedTransaction saved, @Nullable TransactionName name) {
     Transaction transaction = saved.transaction();
     KeptTransaction kept = pool.records.get(transaction.hash());
@@ -110,11 +127,15 @@ final class Acceptance {
               new SavedTransaction(
                   transaction, claim, saved.lastBlock(), saved.priority(), saved.owners()),
               name == null ? 0 : name.tip(),
-              room.forRestored(transaction));
-      kept.isOfThisProgram = false;
+              room.forRestored(saved));
+      kept.isHearsay = saved.owners().isEmpty() && !pool.knows(transaction.hash());
+      if (saved.owners().isEmpty() && !kept.isHearsay) {
+        pool.records.addOwner(kept, CopyName.SELF);
+      }
       pool.records.doubted().add(kept.record);
     }
     for (CopyName owner : saved.owners()) {
+      pool.records.believe(kept);
       pool.records.addOwner(kept, owner);
     }
   }
@@ -130,16 +151,22 @@ final class Acceptance {
       boolean isBehindGap,
       @Nullable Answer toPool) {
     Transaction transaction = request.transaction;
-    if (saved.claim() instanceof Claim claim && pool.records.of(claim) != null) {
+    if (saved.claim() instanceof Claim claim
+        && pool.records.of(claim) instanceof NonceRecord record
+        && record.leader() != null) {
       // One fee buys many replacements.
       depth = AcceptedRoom.NO_RESERVE;
     }
     boolean isInBlock = pool.recent.holderOf(transaction.hash()) != null;
-    if (!isInBlock && room.refusesAsLasting(saved.lastBlock(), depth, pool.head())) {
+    boolean needsCredit = !isInBlock && room.needsCredit(saved.lastBlock(), depth, pool.head());
+    AcceptedRoom.Place place =
+        needsCredit
+            ? room.findOnCredit(transaction, request.address)
+            : room.find(transaction, request.address, depth, isBehindGap);
+    if (needsCredit && (place == null || depth == AcceptedRoom.NO_RESERVE)) {
       return new SubmitResult.Full(
           "this node keeps too many that never expire; sign with an era, or send one at a time");
     }
-    AcceptedRoom.Place place = room.find(transaction, request.address, depth, isBehindGap);
     if (place == null) {
       return new SubmitResult.Full(
           isBehindGap
@@ -149,7 +176,7 @@ final class Acceptance {
     SubmitResult result =
         toPool == null
             ? new SubmitResult.Known()
-            : pool.add(transaction, toPool, !request.isCopy());
+            : pool.add(transaction, toPool, request.isCopy() ? Source.PEER : Source.LOCAL);
     if (result instanceof SubmitResult.Outbid && request.isKeptIfOutbid()) {
       return join(keep(saved, tip, place), request, new SubmitResult.Known());
     }
@@ -157,22 +184,19 @@ final class Acceptance {
       return result;
     }
     KeptTransaction kept = keep(saved, tip, place);
-    if (toPool == null && !isInBlock && pool.queues.get(transaction.hash()) == null) {
-      // The program has not said when it expires.
-      pool.records.doubted().add(kept.record);
-    }
     kept.earnsCredit = toPool != null;
     return join(kept, request, result);
   }
 
   private KeptTransaction keep(SavedTransaction saved, long tip, AcceptedRoom.Place place) {
     KeptTransaction kept = pool.records.keep(saved, tip, place, pool.head());
-    kept.isOfThisProgram = true;
     Hash hash = kept.transaction.hash();
     if (pool.queues.get(hash) instanceof PooledTransaction pooled) {
       pool.records.pooled(pooled);
     } else if (pool.recent.holderOf(hash) instanceof Header block
         && block.number() > pool.finalized.number()) {
+      kept.birth = pool.births.of(kept.transaction, block.number() - 1);
+      pool.records.boundExpiry(kept, era -> era.endFrom(block.number() - 1));
       pool.records.included(kept, block);
     }
     return kept;

@@ -5,6 +5,7 @@ import kestrel.protocol.Shares;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.BoundedMap;
+import kestrel.protocol.wire.CopyName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,7 @@ final class AcceptedRoom {
     }
 
     void take() {
-      keptWeight += weight;
+      keptWeight += countedWeight();
       shares.take(address, weight);
       if (isBehindGap) {
         behindGaps.take(address, weight);
@@ -82,13 +83,18 @@ final class AcceptedRoom {
       }
     }
 
-    boolean isVacated() {
-      return isVacated;
+    /** Whether it is to be vacated after {@link #LIFETIME_BLOCKS}. */
+    boolean mustBeGivenUp() {
+      return !isVacated && shares != forUnfundedCopies;
     }
 
     void release() {
       vacate();
-      keptWeight -= weight;
+      keptWeight -= countedWeight();
+    }
+
+    private long countedWeight() {
+      return shares == forUnfundedCopies ? 0 : weight;
     }
   }
 
@@ -98,6 +104,9 @@ final class AcceptedRoom {
   private final Shares forPayers;
   private final Shares forNextToRun;
   private final Shares forLargeNextToRun;
+
+  /** Anyone can sign these for nothing, so they share no room with the rest (N15.2). */
+  private final Shares forUnfundedCopies;
 
   /** By address, the one that gained last at the end. */
   private final Map<String, Integer> credits = new BoundedMap<>(MAX_PAYERS);
@@ -119,6 +128,7 @@ final class AcceptedRoom {
     this.forPayers = new Shares(reserveBytes);
     this.forNextToRun = new Shares(reserveBytes);
     this.forLargeNextToRun = new Shares(reserveBytes);
+    this.forUnfundedCopies = new Shares(2 * limits.futureWeight());
   }
 
   /**
@@ -140,23 +150,42 @@ final class AcceptedRoom {
           : null;
     } else if (depth < SHORT_RUN && forShortRuns.hasRoom(address, weight)) {
       return new Place(forShortRuns, address, weight, false);
-    } else if (credits.containsKey(address) && forPayers.hasRoom(address, weight)) {
-      return new Place(forPayers, address, weight, false);
+    } else if (findOnCredit(transaction, address) instanceof Place place) {
+      return place;
     } else if (depth == 0 && forNextToRun.hasRoom(address, weight)) {
       return new Place(forNextToRun, address, weight, false);
     }
     return null;
   }
 
+  @Nullable Place findOnCredit(Transaction transaction, String address) {
+    long weight = limits.weightOf(transaction);
+    return transaction.isSmall()
+            && credits.containsKey(address)
+            && forPayers.hasRoom(address, weight)
+        ? new Place(forPayers, address, weight, false)
+        : null;
+  }
+
+  @Nullable Place findForUnfundedCopy(Transaction transaction, String address) {
+    long weight = limits.weightOf(transaction);
+    return forUnfundedCopies.hasRoom(address, weight)
+        ? new Place(forUnfundedCopies, address, weight, false)
+        : null;
+  }
+
   /** Those that may wait for ever would otherwise grow without end, as they vacate. */
-  boolean refusesAsLasting(long lastBlock, long depth, Header head) {
+  boolean needsCredit(long lastBlock, long depth, Header head) {
     return keptWeight >= (ORDINARY_POOLS + 1) * limits.bytes()
         && depth != 0
         && Long.compareUnsigned(lastBlock, head.number() + LIFETIME_BLOCKS) > 0;
   }
 
   /** For what an earlier process accepted, which cannot be refused. */
-  Place forRestored(Transaction transaction) {
-    return new Place(ordinary, EARLIER_CLIENTS, limits.weightOf(transaction), false);
+  Place forRestored(SavedTransaction saved) {
+    // Only what the program has accepted has a priority.
+    boolean isUnfundedCopy = saved.priority() == 0 && !saved.owners().contains(CopyName.SELF);
+    Shares shares = isUnfundedCopy ? forUnfundedCopies : ordinary;
+    return new Place(shares, EARLIER_CLIENTS, limits.weightOf(saved.transaction()), false);
   }
 }

@@ -2,9 +2,9 @@ package kestrel.txpool;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +35,14 @@ final class KeptTransaction {
   /** Once it is dead: how its watches end, unless a rival uses the nonce. */
   @Nullable TransactionStatus death;
 
-  /** Whether the head has had one program ever since that let this process take it. */
-  boolean isOfThisProgram;
+  /** Where its era began, if this process has seen that. */
+  @Nullable BlockId birth;
 
-  /** F's number when the present program first refused it there. Another may allow it. */
-  OptionalLong setAsideAt = OptionalLong.empty();
+  /** Whether the present program refuses it at F. Another may allow it. */
+  boolean isSetAside;
+
+  /** Whether a peer may have made it up. It then has no owner, and is not saved (R5.7). */
+  boolean isHearsay;
 
   private final List<Consumer<TransactionStatus>> watchers = new ArrayList<>(1);
   private @Nullable TransactionStatus told;
@@ -65,7 +68,7 @@ final class KeptTransaction {
   }
 
   boolean mayLead() {
-    return death == null && setAsideAt.isEmpty();
+    return death == null && !isSetAside;
   }
 
   boolean isOwn() {
@@ -110,11 +113,10 @@ final class KeptTransaction {
     tell(new TransactionStatus.Dropped());
   }
 
-  /** The program has changed. */
+  /** The program has changed, or allows it again. */
   void reconsider() {
-    isOfThisProgram = false;
-    if (setAsideAt.isPresent()) {
-      setAsideAt = OptionalLong.empty();
+    if (isSetAside) {
+      isSetAside = false;
       told = told instanceof TransactionStatus.Dropped ? null : told;
     }
   }

@@ -2,6 +2,7 @@ package kestrel.txpool;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import kestrel.txpool.SavedTransaction.Claim;
 import org.jspecify.annotations.Nullable;
 
@@ -24,16 +25,26 @@ final class NonceRecord {
     this.claim = claim;
   }
 
+  List<KeptTransaction> setAside() {
+    return rivals.stream().filter(kept -> kept.isSetAside && kept.death == null).toList();
+  }
+
   /** The one to offer. Null if all are dead or set aside. */
   @Nullable KeptTransaction leader() {
-    return leaderAfter(leaderAfter(null, true), false);
+    return leaderWithout(Set.of());
+  }
+
+  @Nullable KeptTransaction leaderWithout(Set<KeptTransaction> passed) {
+    return leaderAfter(leaderAfter(null, true, passed), false, passed);
   }
 
   /** The node's own come first, and only one that can replace the leader so far takes over. */
-  private @Nullable KeptTransaction leaderAfter(@Nullable KeptTransaction first, boolean areOwn) {
+  private @Nullable KeptTransaction leaderAfter(
+      @Nullable KeptTransaction first, boolean areOwn, Set<KeptTransaction> passed) {
     KeptTransaction leader = first;
     for (KeptTransaction rival : rivals) {
       if (rival.mayLead()
+          && !passed.contains(rival)
           && rival.isOwn() == areOwn
           && (leader == null || Tips.refusal(rival.tip, leader.tip) == null)) {
         leader = rival;

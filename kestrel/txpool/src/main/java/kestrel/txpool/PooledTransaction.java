@@ -3,7 +3,9 @@ package kestrel.txpool;
 import java.math.BigInteger;
 import kestrel.crypto.Key;
 import kestrel.execution.Validity;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Transaction;
+import org.jspecify.annotations.Nullable;
 
 /** A pooled transaction, with what the program said of it. */
 final class PooledTransaction {
@@ -29,6 +31,9 @@ final class PooledTransaction {
   long checkedAt;
   boolean ready;
   boolean isLocal;
+
+  /** Where its era began on the chain at whose head it entered (X7). */
+  @Nullable BlockId birth;
 
   PooledTransaction(
       Transaction transaction,

@@ -14,9 +14,11 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.execution.TransactionEra;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.CopyName;
@@ -99,6 +101,14 @@ final class Records {
     }
   }
 
+  /** The program has passed its signature, so it is hearsay no longer. */
+  void believe(KeptTransaction kept) {
+    if (kept.isHearsay) {
+      kept.isHearsay = false;
+      addOwner(kept, CopyName.SELF);
+    }
+  }
+
   boolean hasUnsaved() {
     return !unsaved.isEmpty();
   }
@@ -114,6 +124,8 @@ final class Records {
     if (get(pooled.transaction.hash()) instanceof KeptTransaction kept) {
       learnExpiry(kept, pooled.lastBlock);
       kept.priority = pooled.priority;
+      kept.birth = pooled.birth;
+      believe(kept);
       if (pooled.ready) {
         kept.place.leaveGap();
       }
@@ -130,6 +142,14 @@ final class Records {
     }
   }
 
+  /** A refusal gives no last block, but an era bounds it. */
+  void boundExpiry(KeptTransaction kept, ToLongFunction<TransactionEra> lastBlock) {
+    if (kept.lastBlock == Validity.Valid.NO_EXPIRY
+        && TransactionEra.of(kept.transaction) instanceof TransactionEra era) {
+      learnExpiry(kept, lastBlock.applyAsLong(era));
+    }
+  }
+
   /** It could run at this head, and is doubted again if that block is retracted. */
   void stopDoubting(KeptTransaction kept, Header head) {
     doubted().remove(kept.record);
@@ -137,6 +157,7 @@ final class Records {
   }
 
   void included(KeptTransaction kept, Header block) {
+    believe(kept);
     kept.record.included = kept;
     kept.place.leaveGap();
     byBlock.computeIfAbsent(block.hash(), _ -> new ArrayList<>()).add(kept);
@@ -215,15 +236,25 @@ final class Records {
     doubted.remove(record);
     stopWaiting(record);
     for (KeptTransaction kept : record.rivals) {
-      byHash.remove(kept.transaction.hash());
-      unsaved.remove(kept);
-      unschedule(kept);
-      kept.place.release();
-      bytes -= kept.transaction.encodedLength();
-      if (kept.isOwn()) {
-        listener.disowned(kept.transaction);
-      }
+      release(kept);
       kept.tell(fate.apply(kept));
+    }
+  }
+
+  /** Only for hearsay, which nobody watches and nothing has saved. */
+  void letGo(KeptTransaction kept) {
+    kept.record.rivals.remove(kept);
+    release(kept);
+  }
+
+  private void release(KeptTransaction kept) {
+    byHash.remove(kept.transaction.hash());
+    unsaved.remove(kept);
+    unschedule(kept);
+    kept.place.release();
+    bytes -= kept.transaction.encodedLength();
+    if (kept.isOwn()) {
+      listener.disowned(kept.transaction);
     }
   }
 
@@ -246,7 +277,7 @@ final class Records {
       close(record, kept -> requireNonNull(kept.death));
     } else if (record.included == null) {
       stopWaiting(record);
-      // Each F must still say whether its nonce is used, or its time is up.
+      // Each F must still say whether its nonce is used, or its era is over.
       doubted.add(record);
       record.rivals.stream()
           .filter(kept -> kept.death == null && kept.lastBlock == Validity.Valid.NO_EXPIRY)
@@ -271,7 +302,7 @@ final class Records {
 
   private static long deadlineOf(KeptTransaction kept) {
     long overdue =
-        kept.place.isVacated() ? Long.MAX_VALUE : kept.takenAt + AcceptedRoom.LIFETIME_BLOCKS;
+        kept.place.mustBeGivenUp() ? kept.takenAt + AcceptedRoom.LIFETIME_BLOCKS : Long.MAX_VALUE;
     return kept.hasExpiredAt(overdue) ? kept.lastBlock : overdue;
   }
 

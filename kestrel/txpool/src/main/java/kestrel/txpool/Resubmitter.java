@@ -1,5 +1,6 @@
 package kestrel.txpool;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -7,11 +8,11 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import kestrel.chain.NonceIndex;
 import kestrel.crypto.Key;
-import kestrel.execution.Validity;
 import kestrel.protocol.Setback;
 import kestrel.protocol.block.Header;
 import kestrel.store.api.StateGone;
 import kestrel.txpool.SavedTransaction.Claim;
+import kestrel.txpool.TransactionPool.Source;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +26,7 @@ public final class Resubmitter {
   /** A full pool refuses every sender that waits. The rest go first at the next head. */
   private static final int STOPPED_SENDERS_PER_HEAD = 8_192;
 
-  /** The program's reasons that mean that an era is over, or began off the chain. */
-  private static final Set<String> WRONG_ERA = Set.of("era", "signature");
+  private static final SubmitResult CANNOT_PAY = new SubmitResult.Refused("fee");
 
   private final TransactionPool pool;
   private final Records records;
@@ -71,21 +71,33 @@ public final class Resubmitter {
   private boolean offerRun(Key sender) {
     long nonce = pool.atHead(at -> pool.nonceAt(at, sender), next -> begin(sender, next));
     while (nextToOffer(sender, nonce) instanceof KeptTransaction leader) {
-      SubmitResult result = pool.admit(leader.transaction, false);
-      synchronized (pool) {
-        if (result instanceof SubmitResult.Added) {
-          records.stopDoubting(leader, pool.head());
-        } else if (result instanceof SubmitResult.Refused(String reason)
-            && !TransactionPool.isLackOfFunds(reason)) {
-          records.doubted().add(leader.record);
-        }
-      }
+      SubmitResult result = offer(leader);
       if (result instanceof SubmitResult.Refused || result instanceof SubmitResult.Full) {
         return false;
       }
       nonce = leader.record.claim.nonce() + 1;
     }
     return true;
+  }
+
+  /** A tip that its sender cannot pay must not hold back the rivals that it can. */
+  private SubmitResult offer(KeptTransaction leader) {
+    SubmitResult result = pool.admit(leader.transaction, Source.RECORD);
+    synchronized (pool) {
+      if (result instanceof SubmitResult.Added) {
+        records.stopDoubting(leader, pool.head());
+      } else if (result instanceof SubmitResult.Refused(String reason)
+          && !TransactionPool.isLackOfFunds(reason)) {
+        records.doubted().add(leader.record);
+      }
+    }
+    Set<KeptTransaction> passed = new HashSet<>(List.of(leader));
+    while (result.equals(CANNOT_PAY)
+        && pool.locked(() -> leader.record.leaderWithout(passed)) instanceof KeptTransaction next) {
+      passed.add(next);
+      result = pool.admit(next.transaction, Source.RECORD);
+    }
+    return result;
   }
 
   private long begin(Key sender, long accountNonce) {
@@ -116,26 +128,48 @@ public final class Resubmitter {
     // "Invalid" also says that the nonce is unused (R2.1).
     TransactionStatus never =
         next.isPresent() ? new TransactionStatus.Invalid() : new TransactionStatus.Dropped();
-    while (true) {
-      KeptTransaction leader = pool.locked(() -> leaderAfterExpiry(record, finalized, never));
-      if (leader == null || !(refusalOf(leader, finalized) instanceof String reason)) {
-        return;
-      }
+    if (next.equals(OptionalLong.of(record.claim.nonce()))) {
+      askAgain(record);
+    }
+    while (pool.locked(() -> leaderAfterDeaths(record, finalized, never))
+        instanceof KeptTransaction leader) {
+      boolean isRefused =
+          !pool.canRunAtHead(leader)
+              && finalized.number() >= leader.takenAt
+              && TransactionPool.objectionOf(pool.validator.validate(finalized, leader.transaction))
+                  != null;
       synchronized (pool) {
-        if (finalized.number() < pool.programSince) {
+        if (!isRefused || !needsJudging(record) || finalized.number() < pool.programSince) {
           return;
         }
-        if (needsJudging(record)) {
-          if (leader.isOfThisProgram && WRONG_ERA.contains(reason)) {
-            leader.death = never;
-          } else {
-            leader.setAsideAt = OptionalLong.of(finalized.number());
+        // It may have been born above the head, so its phase says nothing.
+        records.boundExpiry(leader, era -> pool.head().number() + era.period());
+        setAside(leader);
+      }
+    }
+  }
+
+  /** One program may refuse for a time only. Asking about each sender's next is enough to tell. */
+  private void askAgain(NonceRecord record) {
+    for (KeptTransaction kept : pool.locked(record::setAside)) {
+      if (pool.canRunAtHead(kept)) {
+        synchronized (pool) {
+          if (records.isOpen(record)) {
+            kept.reconsider();
+            records.review(record);
           }
-          pool.remove(leader.transaction);
-          records.review(record);
         }
       }
     }
+  }
+
+  private void setAside(KeptTransaction kept) {
+    kept.isSetAside = true;
+    if (kept.isHearsay) {
+      records.letGo(kept);
+    }
+    pool.remove(kept.transaction);
+    records.review(kept.record);
   }
 
   private boolean needsJudging(NonceRecord record) {
@@ -147,34 +181,25 @@ public final class Resubmitter {
     return false;
   }
 
-  private @Nullable KeptTransaction leaderAfterExpiry(
+  private @Nullable KeptTransaction leaderAfterDeaths(
       NonceRecord record, Header finalized, TransactionStatus never) {
     if (!needsJudging(record)) {
       return null;
     }
-    long number = finalized.number();
     for (KeptTransaction kept : record.rivals) {
-      if (kept.death == null && kept.hasExpiredAt(number)) {
+      if (kept.death == null && isOutsideItsEra(kept, finalized)) {
         kept.death = never;
         pool.remove(kept.transaction);
-      } else if (kept.death == null
-          && number - kept.setAsideAt.orElse(number) >= AcceptedRoom.LIFETIME_BLOCKS) {
-        kept.death = new TransactionStatus.Dropped();
       }
     }
     records.review(record);
     return record.leader();
   }
 
-  /** Null while some fork may still run it under this program. Its nonce is unused at F. */
-  private @Nullable String refusalOf(KeptTransaction kept, Header finalized) {
-    return !pool.canRunAtHead(kept)
-            && finalized.number() >= kept.takenAt
-            && pool.validator.validate(finalized, kept.transaction)
-                instanceof Validity.Refused(String reason)
-            && !TransactionPool.isLackOfFunds(reason)
-        ? reason
-        : null;
+  /** No program can change that, as the next one can any refusal. */
+  private boolean isOutsideItsEra(KeptTransaction kept, Header finalized) {
+    return kept.hasExpiredAt(finalized.number())
+        || (kept.isSetAside && kept.birth != null && pool.births.hasLost(kept.birth, finalized));
   }
 
   /** Most of a journal is final by the next start, and nobody waits to hear by what. */

@@ -39,6 +39,11 @@ public record SavedTransaction(
     return new SavedTransaction(transaction, null, Validity.Valid.NO_EXPIRY, 0, OWN);
   }
 
+  /** The same, from a peer that may have made it up (R5.7). */
+  public static SavedTransaction hearsay(Transaction transaction) {
+    return new SavedTransaction(transaction, null, Validity.Valid.NO_EXPIRY, 0, List.of());
+  }
+
   /** Reads a line of an export (R5.2). */
   public static SavedTransaction parse(String line) {
     String[] fields = line.split(" ", -1);

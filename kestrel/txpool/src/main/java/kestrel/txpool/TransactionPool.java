@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -67,6 +66,14 @@ public final class TransactionPool {
     }
   }
 
+  /** Who offers a transaction to the pool. */
+  enum Source {
+    PEER,
+    LOCAL,
+    /** Its record, which has chosen it among its rivals already (R5). */
+    RECORD
+  }
+
   public static final String TOO_LONG = "longer than " + Transaction.MAX_BYTES + " bytes";
 
   private static final int RESTORED_AT_ONCE = 256;
@@ -79,6 +86,7 @@ public final class TransactionPool {
   final SenderQueues queues;
   final Records records;
   final IncludedTransactions recent;
+  final BirthBlocks births = new BirthBlocks();
   volatile Header finalized;
 
   /** Blocks below this number may have another program than the head. */
@@ -138,12 +146,12 @@ public final class TransactionPool {
 
   /** Takes a transaction from a peer. */
   public SubmitResult offer(Transaction transaction) {
-    return reported(admit(transaction, false));
+    return reported(admit(transaction, Source.PEER));
   }
 
   /** Takes a transaction that this node has made, and will make again if need be. */
   public SubmitResult submit(Transaction transaction) {
-    return reported(admit(transaction, true));
+    return reported(admit(transaction, Source.LOCAL));
   }
 
   /**
@@ -204,7 +212,10 @@ public final class TransactionPool {
 
   /** All that a restart must not lose, oldest first. */
   public synchronized List<SavedTransaction> toSave() {
-    return records.all().stream().map(KeptTransaction::saved).toList();
+    return records.all().stream()
+        .filter(kept -> !kept.isHearsay)
+        .map(KeptTransaction::saved)
+        .toList();
   }
 
   public synchronized List<SavedTransaction> keptFor(CopyName owner) {
@@ -281,39 +292,39 @@ public final class TransactionPool {
 
   /**
    * The nonce for the account's next transaction, counting those pooled or accepted, for one who
-   * knows that those below {@code least} are used. It is empty while only finality can tell (R1.1).
+   * knows that those below {@code least} are used (R1.1).
    */
-  public OptionalLong nextNonce(Key account, long least) {
+  public NextNonce nextNonce(Key account, long least) {
     listener.consulted();
     for (long passed = least; ; ) {
       Header at = head();
       long from = passed;
       Stop stop = atHead(each -> nonceAt(each, account), own -> walk(account, Math.max(from, own)));
       if (stop.doubted == null) {
-        return OptionalLong.of(stop.nonce);
+        return stop.next;
       }
       // A refusal counts only at the head of the walk, since a new block may have used the nonce.
       if (canRunAtHead(stop.doubted)) {
-        passed = stop.nonce + 1;
+        passed = stop.next.nonce() + 1;
       } else if (at.equals(head())) {
-        return OptionalLong.empty();
+        return stop.next;
       }
     }
   }
 
-  /** A free nonce, or one whose leader the program must be asked about. */
-  private record Stop(long nonce, @Nullable KeptTransaction doubted) {}
+  /** The answer, unless the program says that this leader can run. */
+  private record Stop(NextNonce next, @Nullable KeptTransaction doubted) {}
 
   private Stop walk(Key account, long from) {
     for (long nonce = from; ; nonce++) {
       NonceRecord record = records.of(new Claim(account, nonce));
       KeptTransaction leader = record == null ? null : record.leader();
       if (leader == null && !queues.has(account, nonce)) {
-        return new Stop(nonce, null);
+        return new Stop(new NextNonce(nonce, record == null), null);
       }
       if (leader != null
           && (leader.hasExpiredAt(head.number()) || records.doubted().contains(record))) {
-        return new Stop(nonce, leader);
+        return new Stop(new NextNonce(nonce, false), leader);
       }
     }
   }
@@ -323,12 +334,16 @@ public final class TransactionPool {
     return atHead(
         at -> validator.validate(at, kept.transaction),
         validity -> {
-          boolean canRun =
-              !kept.hasExpiredAt(head.number())
-                  && !(validity instanceof Validity.Refused(String reason)
-                      && !isLackOfFunds(reason));
-          if (validity instanceof Validity.Valid valid && records.isOpen(kept.record)) {
-            records.learnExpiry(kept, valid.lastBlock());
+          boolean isSound = objectionOf(validity) == null;
+          boolean canRun = isSound && !kept.hasExpiredAt(head.number());
+          if (isSound && records.get(kept.transaction.hash()) == kept) {
+            records.believe(kept);
+            kept.birth = births.of(kept.transaction, head.number());
+            if (validity instanceof Validity.Valid valid) {
+              records.learnExpiry(kept, valid.lastBlock());
+            } else {
+              records.boundExpiry(kept, era -> era.endFrom(head.number()));
+            }
           }
           // A refusal does not say when it expires, so one that waits for funds may yet do so.
           if (canRun
@@ -354,11 +369,19 @@ public final class TransactionPool {
     return reason.equals("account") || reason.equals("fee");
   }
 
+  /** The reason for a refusal that funds would not cure. Null if there is none. */
+  static @Nullable String objectionOf(Validity validity) {
+    return validity instanceof Validity.Refused(String reason) && !isLackOfFunds(reason)
+        ? reason
+        : null;
+  }
+
   /** Moves the head to its child. */
   public synchronized void enact(Block block) {
     require(block.header().parentHash().equals(head.hash()), block, "a child of the head");
     recent.push(block);
     head = block.header();
+    births.enacted(head);
     now++;
     for (Transaction transaction : block.body().transactions()) {
       if (records.get(transaction.hash()) instanceof KeptTransaction kept) {
@@ -400,6 +423,7 @@ public final class TransactionPool {
   /** Call for each finalized block in order, once it has been enacted. */
   public synchronized void finalized(Header block) {
     finalized = block;
+    births.finalized(block);
     records.finalized(block);
   }
 
@@ -419,7 +443,7 @@ public final class TransactionPool {
   /** Asks again about the transactions most likely to have changed. Call it after each new head. */
   public void check() {
     for (Transaction transaction : beginCheck()) {
-      boolean isFull = admit(transaction, false) instanceof SubmitResult.Full;
+      boolean isFull = admit(transaction, Source.PEER) instanceof SubmitResult.Full;
       synchronized (this) {
         doubts.tried(transaction, isFull, now);
       }
@@ -476,11 +500,11 @@ public final class TransactionPool {
     return result;
   }
 
-  SubmitResult admit(Transaction transaction, boolean local) {
+  SubmitResult admit(Transaction transaction, Source source) {
     return decide(
         transaction,
         () -> knows(transaction.hash()) ? new SubmitResult.Known() : null,
-        answer -> add(transaction, answer, local));
+        answer -> add(transaction, answer, source));
   }
 
   /** Both steps run under the lock. The program is asked only if the first gives null. */
@@ -501,11 +525,11 @@ public final class TransactionPool {
         answer -> ifKnown.get() instanceof SubmitResult meanwhile ? meanwhile : take.apply(answer));
   }
 
-  private boolean knows(Hash transaction) {
+  boolean knows(Hash transaction) {
     return queues.get(transaction) != null || recent.holderOf(transaction) != null;
   }
 
-  SubmitResult add(Transaction transaction, Answer answer, boolean local) {
+  SubmitResult add(Transaction transaction, Answer answer, Source source) {
     if (!(answer.validity instanceof Validity.Valid valid)) {
       return new SubmitResult.Refused(((Validity.Refused) answer.validity).reason());
     }
@@ -518,11 +542,14 @@ public final class TransactionPool {
     PooledTransaction entry =
         new PooledTransaction(
             transaction, valid, answer.tip(), limits.weightOf(transaction), arrivals++, now);
-    if (leaderRefuses(entry.claim(), transaction, entry.tip) instanceof SubmitResult outbid) {
+    if (source != Source.RECORD
+        && leaderRefuses(entry.claim(), transaction, entry.tip) instanceof SubmitResult outbid) {
       return outbid;
     }
+    entry.birth = births.of(transaction, head.number());
     entry.isLocal =
-        local || (records.get(transaction.hash()) instanceof KeptTransaction kept && kept.isOwn());
+        source == Source.LOCAL
+            || (records.get(transaction.hash()) instanceof KeptTransaction kept && kept.isOwn());
     SubmitResult result = queues.add(entry, valid.accountNonce());
     if (result instanceof SubmitResult.Added) {
       doubts.pooled(transaction);

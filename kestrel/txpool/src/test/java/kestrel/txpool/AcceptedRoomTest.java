@@ -3,6 +3,7 @@ package kestrel.txpool;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.protocol.block.Transaction;
@@ -13,11 +14,12 @@ import org.junit.jupiter.api.Test;
 class AcceptedRoomTest extends PoolFixture {
   private static final int WALLET = 127;
   private static final int PLACE_BYTES = 512;
+  private static final PoolLimits LIMITS = new PoolLimits(512, 512 * PLACE_BYTES, 120);
 
   private int addresses;
 
   AcceptedRoomTest() {
-    super(new PoolLimits(512, 512 * PLACE_BYTES, 120));
+    super(LIMITS);
   }
 
   @Test
@@ -62,6 +64,51 @@ class AcceptedRoomTest extends PoolFixture {
     fillOrdinaryRoom();
     assertThat(isAccepted(sentBy(WALLET, 0, 0))).isTrue();
     assertThat(isAccepted(sentBy(WALLET, 0, 99))).isFalse();
+  }
+
+  @Test
+  void oneThatIsSignedAgainAfterAnUpgradeDoes() {
+    fillOrdinaryRoom();
+    assertThat(isAccepted(sentBy(WALLET, 0, 0))).isTrue();
+    chain.malformed.add(sentBy(WALLET, 0, 0));
+    pool.suspectAll();
+    finalizeEmptyBlocks(1);
+    assertThat(isAccepted(sentBy(WALLET, 0, 0, 4))).isTrue();
+  }
+
+  @Test
+  void copiesOfUnfundedAccountsTakeNoRoomFromOthersAndDoNotGrowWithTime() {
+    offerUnfundedCopies(0);
+    assertThat(isAccepted(sentBy(WALLET, 50, 0))).isTrue();
+
+    List<SavedTransaction> saved = pool.toSave();
+    IntStream.range(0, AcceptedRoom.LIFETIME_BLOCKS)
+        .forEach(_ -> pool.enact(chain.child(pool.head())));
+    finalizeEmptyBlocks(1);
+    offerUnfundedCopies(4);
+    assertThat(pool.toSave()).hasSameSizeAs(saved);
+
+    TransactionPool restarted = new TransactionPool(chain, LIMITS, pool.head(), this);
+    restarted.restore(saved);
+    assertThat(restarted.acceptCopy(sentBy(1, 99, 0), "peer", CopyName.NOBODY))
+        .isInstanceOf(SubmitResult.Full.class);
+  }
+
+  @Test
+  void aPayerMaySendSeveralWithNoEraThoughTheNodeKeepsTooManyOfThose() {
+    restore(
+        IntStream.range(0, 5 * 512)
+            .mapToObj(i -> sentBy(1 + i / 100, 1 + i % 100, 0))
+            .toArray(Transaction[]::new));
+    assertThat(pool.accept(sentBy(WALLET, 0, 0), "wallet", null).isTaken()).isTrue();
+    assertThat(pool.accept(sentBy(WALLET, 1, 0), "wallet", null).isTaken()).isFalse();
+    pool.finalized(extend(sentBy(WALLET, 0, 0)).header());
+
+    assertThat(
+            IntStream.range(1, 9)
+                .takeWhile(
+                    nonce -> pool.accept(sentBy(WALLET, nonce, 0), "wallet", null).isTaken()))
+        .hasSize(1 + 2);
   }
 
   @Test
@@ -117,6 +164,15 @@ class AcceptedRoomTest extends PoolFixture {
     // Large ones leave scraps of room.
     IntStream.range(50, 60).forEach(nonce -> isAccepted(sentBy(99, nonce, 0)));
     assertThat(isAccepted(sentBy(99, 60, 0))).isFalse();
+  }
+
+  private void offerUnfundedCopies(int firstNonce) {
+    for (int sender = 1; sender <= 100; sender++) {
+      chain.broke.add(sender);
+      for (int nonce = firstNonce; nonce < firstNonce + 4; nonce++) {
+        pool.acceptCopy(sentBy(sender, nonce, 0), "peer " + addresses++, CopyName.NOBODY);
+      }
+    }
   }
 
   private void goBroke(int sender) {

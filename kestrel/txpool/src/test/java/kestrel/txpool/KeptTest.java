@@ -23,6 +23,9 @@ class KeptTest extends PoolFixture {
   private final Transaction replacement = sentBy(1, 0, 1);
   private final Transaction second = sentBy(1, 1, 0);
 
+  private final Transaction mortal = ToyChain.bornAt(1, 1, 0);
+  private final Transaction secondMortal = ToyChain.bornAt(1, 1, 1);
+
   KeptTest() {
     super(new PoolLimits(PLACES, 1 << 20, 4));
   }
@@ -50,7 +53,7 @@ class KeptTest extends PoolFixture {
     watch(first);
     chain.orphaned.add(first);
     IntStream.range(0, 4).forEach(_ -> extend());
-    assertThat(pool.nextNonce(ToyChain.account(1), 0)).isEmpty();
+    assertNonceIsHeld(1, 0);
     chain.orphaned.clear();
     assertThat(nextNonce()).isOne();
   }
@@ -73,7 +76,7 @@ class KeptTest extends PoolFixture {
     pool.retract(birth, chain.genesis);
     chain.orphaned.add(first);
     Block rival = extend();
-    assertThat(pool.nextNonce(ToyChain.account(1), 0)).isEmpty();
+    assertNonceIsHeld(1, 0);
     assertThat(nextNonceOf(2)).isZero();
 
     pool.retract(rival, chain.genesis);
@@ -83,34 +86,36 @@ class KeptTest extends PoolFixture {
   }
 
   @Test
-  void norIsItAfterARestartUntilTheNodeIsCaughtUp() {
-    restore(first);
-    chain.orphaned.add(first);
+  void norIsItAfterARestartUntilItsEraIsOver() {
+    restore(mortal);
+    chain.orphaned.add(mortal);
     resubmitter.offerAll();
-    assertThat(pool.nextNonce(ToyChain.account(1), 0)).isEmpty();
+    assertNonceIsHeld(1, 0);
+    finalizeEmptyBlocks(64);
+    assertNonceIsHeld(1, 0);
     finalizeEmptyBlocks(1);
-    assertThat(nextNonce()).isZero();
+    assertNoncesAreFreeAndNothingIsKept();
   }
 
   @Test
   void aRestoredRunThatExpiresWhileItWaitsForFundsFreesAllItsNonces() {
     chain.broke.add(1);
-    restore(first, second);
-    finalizeEmptyBlocks(2);
+    restore(mortal, secondMortal);
+    finalizeEmptyBlocks(63);
     chain.broke.clear();
-    chain.orphaned.addAll(List.of(first, second));
+    chain.orphaned.addAll(List.of(mortal, secondMortal));
     finalizeEmptyBlocks(1);
-    assertNoncesAreFreeAndInTheEndNothingIsKept();
+    assertNoncesAreFreeAndNothingIsKept();
   }
 
   @Test
   void soDoesOneThatWasBornOnAForkThatLosesAfterTheRestart() {
-    restore(first, second);
+    restore(mortal, secondMortal);
     Block birth = extend();
     pool.retract(birth, chain.genesis);
-    chain.orphaned.addAll(List.of(first, second));
+    chain.orphaned.addAll(List.of(mortal, secondMortal));
     finalizeEmptyBlocks(1);
-    assertNoncesAreFreeAndInTheEndNothingIsKept();
+    assertNoncesAreFreeAndNothingIsKept();
   }
 
   @Test
@@ -143,9 +148,11 @@ class KeptTest extends PoolFixture {
   void whatWasSignedAboveFIsNotJudgedThere() {
     Block before = extend();
     Block birth = extend();
-    List<TransactionStatus> fates = watch(first);
+    Transaction payment = ToyChain.bornAt(2, 1, 0);
+    chain.lastBlock = 65;
+    List<TransactionStatus> fates = watch(payment);
     pool.retract(birth, before.header());
-    chain.orphaned.add(first);
+    chain.orphaned.add(payment);
     Block rival = extend();
     finalize(before);
     assertThat(fates).containsExactly(new TransactionStatus.Ready());
@@ -320,13 +327,12 @@ class KeptTest extends PoolFixture {
 
   @Test
   void anImportIsLetGoIfItIsDeadButNotIfItsSenderCannotPay() {
-    Transaction dead = sentBy(2, 0, 0);
+    Transaction dead = ToyChain.bornAt(1, 2, 0);
     restore(first);
     restore(dead);
     chain.broke.add(1);
     chain.orphaned.add(dead);
     finalizeEmptyBlocks(80);
-    finalizeEmptyBlocks(AcceptedRoom.LIFETIME_BLOCKS);
     assertThat(pool.toSave()).extracting(SavedTransaction::transaction).containsExactly(first);
   }
 
@@ -369,7 +375,7 @@ class KeptTest extends PoolFixture {
     Block before = extend();
     Block last = extend();
     pool.finalized(before.header());
-    assertThat(pool.nextNonce(ToyChain.account(1), 0)).isEmpty();
+    assertNonceIsHeld(1, 0);
     assertThat(nextNonceOf(2)).isZero();
 
     finalize(last);
@@ -490,13 +496,11 @@ class KeptTest extends PoolFixture {
     assertThat(pool.takeUnsaved()).isEmpty();
   }
 
-  /** Who restores one cannot tell which program took it, and so only sets it aside. */
-  private void assertNoncesAreFreeAndInTheEndNothingIsKept() {
+  private void assertNoncesAreFreeAndNothingIsKept() {
+    assertThat(pool.toSave()).isEmpty();
     assertThat(nextNonce()).isZero();
     offer(sentBy(1, 0, 0, 4));
     assertThat(nextNonce()).isOne();
-    finalizeEmptyBlocks(AcceptedRoom.LIFETIME_BLOCKS);
-    assertThat(pool.toSave()).isEmpty();
   }
 
   private void fillThePool() {
@@ -505,10 +509,10 @@ class KeptTest extends PoolFixture {
 
   private void loseTheEraOfTwo() {
     Block birth = extend();
-    watch(first);
-    watch(second);
+    watch(mortal);
+    watch(secondMortal);
     pool.retract(birth, chain.genesis);
-    chain.orphaned.addAll(List.of(first, second));
+    chain.orphaned.addAll(List.of(mortal, secondMortal));
     finalizeEmptyBlocks(8);
   }
 

@@ -47,7 +47,13 @@ abstract class PoolFixture implements TransactionPool.Listener {
   }
 
   long nextNonceOf(int sender) {
-    return pool.nextNonce(ToyChain.account(sender), 0).orElseThrow();
+    NextNonce next = pool.nextNonce(ToyChain.account(sender), 0);
+    assertThat(next.isFree()).as("that a nonce is given").isTrue();
+    return next.nonce();
+  }
+
+  void assertNonceIsHeld(int sender, long nonce) {
+    assertThat(pool.nextNonce(ToyChain.account(sender), 0)).isEqualTo(new NextNonce(nonce, false));
   }
 
   void offer(Transaction... transactions) {

@@ -1,5 +1,7 @@
 package kestrel.txpool;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +38,9 @@ final class ToyChain implements TransactionValidator {
   /** An upgrade has made these unreadable. */
   final Set<Transaction> malformed = new HashSet<>();
 
+  /** Their senders cannot pay their tips. */
+  final Set<Transaction> tooDear = new HashSet<>();
+
   /** Whether the program can name transactions. */
   boolean hasNames = true;
 
@@ -66,6 +71,18 @@ final class ToyChain implements TransactionValidator {
     return Transaction.ofContent(content);
   }
 
+  /** In the usual layout (X7), with an era of 64 blocks. */
+  static Transaction bornAt(long birth, int sender, int nonce) {
+    byte[] content = new byte[106];
+    content[0] = (byte) 0x84;
+    ByteBuffer.wrap(content)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putShort(99, (short) (birth % 64 * 16 + 5));
+    content[103] = (byte) sender;
+    content[104] = (byte) nonce;
+    return Transaction.ofContent(content);
+  }
+
   Block child(Header parent, Transaction... transactions) {
     long[] nonces = nonces(parent).clone();
     for (Transaction transaction : transactions) {
@@ -91,6 +108,9 @@ final class ToyChain implements TransactionValidator {
     }
     if (broke.contains(sender) || bytes[1] < accountNonce) {
       return new Validity.Refused(broke.contains(sender) ? "fee" : "stale");
+    }
+    if (tooDear.contains(transaction)) {
+      return new Validity.Refused("fee");
     }
     if (at.number() == lastBlock || orphaned.contains(transaction)) {
       return new Validity.Refused("signature");

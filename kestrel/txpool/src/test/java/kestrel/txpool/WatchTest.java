@@ -222,10 +222,12 @@ class WatchTest extends PoolFixture {
 
   @Test
   void aWatchBegunInALostBlockSaysInvalidOnceTheTransactionHasExpired() {
-    chain.lastBlock = 1;
-    Block lost = extend(own);
-    List<TransactionStatus> fates = watch(own);
-    pool.retract(lost, chain.genesis);
+    chain.lastBlock = 63;
+    Transaction mortal = ToyChain.bornAt(0, 1, 0);
+    finalizeEmptyBlocks(62);
+    Block lost = extend(mortal);
+    List<TransactionStatus> fates = watch(mortal);
+    pool.retract(lost, pool.finalized);
     finalizeEmptyBlocks(1);
     assertThat(fates).endsWith(new TransactionStatus.Invalid());
   }
@@ -240,12 +242,14 @@ class WatchTest extends PoolFixture {
   }
 
   @Test
-  void onlyWhatFRefusesIsLetGoAndItIsCalledInvalidOnlyIfNoUpgradeCouldMendIt() {
-    List<TransactionStatus> orphaned = watch(own);
+  void onlyWhatNoUpgradeCouldMendIsCalledInvalidAndLetGo() {
+    Block birth = extend();
+    List<TransactionStatus> orphaned = watch(ToyChain.bornAt(1, 1, 0));
+    pool.retract(birth, chain.genesis);
     List<TransactionStatus> malformed = watch(sentBy(4, 0, 0));
     List<TransactionStatus> ready = watch(sentBy(2, 0, 0));
     List<TransactionStatus> future = watch(sentBy(3, 5, 0));
-    chain.orphaned.add(own);
+    chain.orphaned.add(ToyChain.bornAt(1, 1, 0));
     chain.malformed.add(sentBy(4, 0, 0));
     finalizeEmptyBlocks(8_193);
     assertThat(orphaned)
@@ -255,7 +259,7 @@ class WatchTest extends PoolFixture {
     assertThat(ready).containsExactly(new TransactionStatus.Ready());
     assertThat(future).containsExactly(new TransactionStatus.Future());
     finalizeEmptyBlocks(AcceptedRoom.LIFETIME_BLOCKS);
-    assertThat(pool.toSave()).hasSize(2);
+    assertThat(pool.toSave()).hasSize(3);
   }
 
   @Test

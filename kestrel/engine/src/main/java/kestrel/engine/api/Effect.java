@@ -175,8 +175,12 @@ public sealed interface Effect {
    */
   record NoteKeepers(List<ListedKeeper> keepers, List<Hash> copied) implements ForCopies {}
 
-  /** R5.5. A keeper has given these back: keep them as the node's own. Needs no answer. */
-  record RestoreCopies(List<Transaction> transactions) implements ForCopies {}
+  /**
+   * R5.5. A keeper has given these back: keep them as the node's own. Needs no answer.
+   *
+   * @param isHearsay whether that peer is in no list, and so may have made them up (R5.7)
+   */
+  record RestoreCopies(List<Transaction> transactions, boolean isHearsay) implements ForCopies {}
 
   /** R5.5. It has given all back. After the last one's, answer that the copies are restored. */
   record Recalled(ListedKeeper keeper) implements ForCopies {}

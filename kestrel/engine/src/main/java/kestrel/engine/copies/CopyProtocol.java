@@ -83,8 +83,9 @@ public final class CopyProtocol {
   private void take(Peer peer, KeptPage page) {
     if (requests.close(peer, page)) {
       boolean isRecalled = recall.receive(peer, page);
+      boolean isHearsay = !isRecalled && !inquiries.isInAList(peer);
       if (inquiries.receive(peer, page) || isRecalled) {
-        context.emit(new Effect.RestoreCopies(page.transactions()));
+        context.emit(new Effect.RestoreCopies(page.transactions(), isHearsay));
       }
     }
   }

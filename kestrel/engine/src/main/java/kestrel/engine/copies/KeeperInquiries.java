@@ -87,6 +87,12 @@ final class KeeperInquiries {
     timer.now();
   }
 
+  boolean isInAList(Peer peer) {
+    return open.stream()
+        .anyMatch(each ->
+            each.isListed && Objects.equals(peer.identity(), each.reading.keeper.identity()));
+  }
+
   /** Says whether the page is to be restored. */
   boolean receive(Peer peer, KeptPage page) {
     boolean isTaken = false;

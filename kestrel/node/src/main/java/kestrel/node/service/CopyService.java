@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import kestrel.crypto.Key;
@@ -112,7 +111,9 @@ public final class CopyService implements Copies {
       case Effect.RestoreCopies page -> {
         CompletableFuture<?> saved =
             transactions.restore(
-                page.transactions().stream().map(SavedTransaction::unclaimed).toList());
+                page.transactions().stream()
+                    .map(page.isHearsay() ? SavedTransaction::hearsay : SavedTransaction::unclaimed)
+                    .toList());
         pagesSaved = CompletableFuture.allOf(pagesSaved, saved);
         holdClientsUntil(saved);
       }
@@ -129,9 +130,8 @@ public final class CopyService implements Copies {
   }
 
   @Override
-  public Optional<String> awaitedKeepers() {
-    List<ListedKeeper> keepers = awaited;
-    return keepers.isEmpty() ? Optional.empty() : Optional.of(keepers.toString());
+  public boolean isRecalling() {
+    return !awaited.isEmpty();
   }
 
   @Override

@@ -1,0 +1,106 @@
+package kestrel.txpool;
+
+import static kestrel.txpool.ToyChain.bornAt;
+import static kestrel.txpool.ToyChain.sentBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Transaction;
+import org.junit.jupiter.api.Test;
+
+/** R5: no refusal ends a payment, or frees its nonce, since the next program may run it. */
+class SetAsideTest extends PoolFixture {
+  private final Transaction immortal = sentBy(1, 0, 0);
+  private final Transaction mortal = bornAt(1, 1, 0);
+
+  SetAsideTest() {
+    super(new PoolLimits(32, 1 << 20, 4));
+  }
+
+  @Test
+  void whatAProgramTookAndLaterRefusesIsNotCalledInvalid() {
+    assertOutlastsAFault(immortal, watch(immortal), 4);
+  }
+
+  @Test
+  void norIsItIfTheHeadThatTookItHasLostButItsBirthBlockHasNot() {
+    chain.lastBlock = 64;
+    Block birth = extend();
+    Block lost = extend();
+    List<TransactionStatus> fates = watch(mortal);
+    pool.retract(lost, birth.header());
+    assertOutlastsAFault(mortal, fates, 4);
+  }
+
+  @Test
+  void norIsItLetGoHoweverLongTheFaultLasts() {
+    List<TransactionStatus> fates = watch(immortal);
+    pool.suspectAll();
+    assertOutlastsAFault(immortal, fates, AcceptedRoom.LIFETIME_BLOCKS + 8);
+  }
+
+  @Test
+  void itsNonceIsNotGivenOutButItsSenderMaySignAgainWithIt() {
+    watch(immortal);
+    chain.malformed.add(immortal);
+    pool.suspectAll();
+    finalizeEmptyBlocks(4);
+    assertNonceIsHeld(1, 0);
+
+    assertThat(watch(sentBy(1, 0, 0, 4))).containsExactly(new TransactionStatus.Ready());
+    assertThat(nextNonceOf(1)).isOne();
+  }
+
+  @Test
+  void itRunsIfTheSameProgramAllowsItAgain() {
+    watch(immortal);
+    chain.malformed.add(immortal);
+    finalizeEmptyBlocks(4);
+    chain.malformed.clear();
+    finalizeEmptyBlocks(2);
+    assertThat(candidates()).containsExactly(immortal);
+  }
+
+  @Test
+  void aStrangerCannotHoldANonceWithAForgeryThatItCallsACopy() {
+    Transaction genuine = sentBy(2, 0, 0);
+    chain.orphaned.add(immortal);
+    pool.restore(List.of(SavedTransaction.hearsay(immortal), SavedTransaction.hearsay(genuine)));
+    assertThat(pool.toSave()).isEmpty();
+    assertThat(pool.accept(immortal, "stranger", null)).isInstanceOf(SubmitResult.Refused.class);
+    assertThat(nextNonceOf(2)).isOne();
+
+    finalizeEmptyBlocks(1);
+    assertThat(nextNonceOf(1)).isZero();
+    assertThat(pool.takeUnsaved())
+        .extracting(SavedTransaction::transaction)
+        .containsExactly(genuine);
+  }
+
+  @Test
+  void aReplacementWhoseTipCannotBePaidHoldsBackNoRivalAndLeadsOnceItCan() {
+    Transaction replacement = sentBy(1, 0, 9);
+    watch(immortal);
+    watch(replacement);
+    chain.tooDear.add(replacement);
+    finalizeEmptyBlocks(4);
+    assertThat(candidates()).containsExactly(immortal);
+
+    chain.tooDear.clear();
+    extend();
+    assertThat(candidates()).containsExactly(replacement);
+  }
+
+  private void assertOutlastsAFault(
+      Transaction payment, List<TransactionStatus> fates, int blocks) {
+    chain.orphaned.add(payment);
+    finalizeEmptyBlocks(blocks);
+    assertThat(fates).doesNotContain(new TransactionStatus.Invalid());
+
+    chain.orphaned.clear();
+    pool.suspectAll();
+    extend();
+    assertThat(candidates()).containsExactly(payment);
+  }
+}
