@@ -4,8 +4,10 @@
 
 **How it showed.** Kestrel answered 0 of 20 such requests.
 
-**Cause.** The server closes at the end of input.
+**Cause.** The server closed at the end of input.
 
-**It is open,** with no attempt.
+**Fix.** At the end of input an HTTP connection stays open until each request that came whole is answered. A WebSocket still closes at once.
 
-**Test.** `HttpTurnsTest.aClientThatShutsItsSendingSideIsAnswered` is expected to fail.
+**Cost.** A client that has gone looks the same, so it keeps its place until its request is answered.
+
+**Test.** `HttpTurnsTest.aClientThatShutsItsSendingSideIsAnswered`, and the one after it.

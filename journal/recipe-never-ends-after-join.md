@@ -4,8 +4,10 @@
 
 **How it showed.** Its node joined past the payment, and it asked for ever. Nothing was paid twice.
 
-**Cause.** It takes every error for a passing one.
+**Cause.** It took every error for a passing one.
 
-**It is open.** The guide says to point it at an archive.
+**Fix.** It throws that error, and the guide says to call it again with an archive.
 
-**Test.** `checks/clients/recipe.test.ts` is expected to fail.
+**Cost.** None.
+
+**Test.** `checks/clients/recipe.test.ts`.

@@ -6,4 +6,8 @@
 
 **Cause.** A node cannot tell a plain restart from a restore of its whole machine, and then the absent keeper may have the only copy.
 
-**The wait is kept,** since the other choice is a wrong nonce. That `/health` does not show it is open, and has no test.
+**The wait is kept,** since the other choice is a wrong nonce.
+
+**Fix.** Meanwhile the node has the condition `recalling`, and is not ready, so a balancer sends wallets elsewhere and the alert fires.
+
+**Test.** `LostDiskNonceTest.whileItsKeeperIsAwayItGivesNoNonceAndTakesNoRivalThoughItRestarts`.

@@ -81,7 +81,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} could not write its signing log."
       - alert: KestrelUnwell
-        expr: kestrel_condition{condition=~"expired|wrong_checkpoint|must_join|unreadable_block|cut_off|behind|not_voting|taken_over|handover_stalled"} == 1
+        expr: kestrel_condition{condition=~"expired|wrong_checkpoint|must_join|recalling|unreadable_block|cut_off|behind|not_voting|taken_over|handover_stalled"} == 1
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -1,11 +1,14 @@
 package kestrel.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -169,6 +172,22 @@ class SubmissionTest {
   void anEventOfAnUnknownKindDoesNotHideThatThePaymentIsFinal() {
     store(StorageItem.EVENTS.key(), new ScaleWriter().compact(1).u8(0).u32(0).u8(99).u8(0).u8(0));
     assertThatThrownBy(this::bond).hasMessageContaining("it was finalized in block 1");
+  }
+
+  @Test
+  void underAProgramThatWritesNoEventsNothingIsCalledDone() {
+    storage.remove(Hex.encode(StorageItem.EVENTS.key()));
+    PrintStream console = System.out;
+    ByteArrayOutputStream said = new ByteArrayOutputStream();
+    System.setOut(new PrintStream(said, true, UTF_8));
+    try {
+      bond();
+    } finally {
+      System.setOut(console);
+    }
+    assertThat(said.toString(UTF_8))
+        .contains("does not say whether it succeeded")
+        .doesNotContain("Done");
   }
 
   @Test

@@ -35,6 +35,7 @@ import kestrel.node.service.PairService;
 import kestrel.node.service.PeerService;
 import kestrel.node.service.PoolService;
 import kestrel.node.service.PoolWaking;
+import kestrel.node.service.PresentSlot;
 import kestrel.node.service.SavedAddresses;
 import kestrel.node.service.ShadowRecord;
 import kestrel.node.stake.Reporter;
@@ -86,6 +87,7 @@ final class NodeWiring {
   private final SavedAddresses addresses;
   private final PoolService transactions;
   private final CopyService copies;
+  private final PresentSlot presentSlot;
   private final PoolWaking waking;
   private final DiskService disk;
   private final ChainView view;
@@ -149,6 +151,7 @@ final class NodeWiring {
     copies =
         new CopyService(
             copyNeeds, keepers, heirOf, transactions, config.pool(), threads, loop::post);
+    presentSlot = new PresentSlot(genesis.params(), clock);
     waking = new PoolWaking(genesis.params(), threads, loop::post);
     launch.follow(chain.store().finalized());
     disk =
@@ -184,6 +187,7 @@ final class NodeWiring {
             chain,
             loop,
             pool,
+            copies,
             divergences,
             pair,
             clock,
@@ -206,7 +210,7 @@ final class NodeWiring {
             transactions.journal(),
             copies,
             waking::whenRelaying,
-            transactions::wallSlot,
+            presentSlot,
             transactions.afterWinner(),
             transactions.afterSlot(),
             threads.executor(NodeThread.ADMIT),
@@ -252,6 +256,7 @@ final class NodeWiring {
           effects.handled(event);
           copies.handled(event, engine);
           waking.follow(engine);
+          presentSlot.follow(consensus);
           publisher.publish(consensus);
           collector.count(event, consensus);
           collector.warn(event, engine);

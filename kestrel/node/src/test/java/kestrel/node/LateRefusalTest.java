@@ -37,6 +37,25 @@ class LateRefusalTest {
     }
   }
 
+  /** After a few slots with no finality, consensus too goes by the clock that was set back. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "10, true"})
+  void aClockThatIsSetBackDoesNotMakeAnOldBlockLookFresh(
+      int slots, boolean lacksBlocks, @TempDir Path folder) throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 1)) {
+      network.start(0);
+      TestNode full = network.start();
+      network.runUntil(() -> full.durable().number() >= 20);
+      full.wires().pull();
+      full.threads().setWallClockBy(-15L * TestNetwork.SLOT_MILLIS);
+      network.runSlots(slots);
+
+      assertThat(full.rpc().errorOf("author_submitExtrinsic", Hex.encode(Scribe.REFUSED.encode())))
+          .isEqualTo(4005);
+      assertThat(full.rpc().send("chain_getBlockHash", 22).has("error")).isEqualTo(lacksBlocks);
+    }
+  }
+
   /** An upgrade that the node lacks may allow it. */
   @ParameterizedTest
   @CsvSource({"false, 1010", "true, 4005"})

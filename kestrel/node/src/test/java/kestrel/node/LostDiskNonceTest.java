@@ -166,9 +166,11 @@ class LostDiskNonceTest {
         .contains("keepers")
         .doesNotContain(keeper.address().host());
     assertThat(node.pool().toSave()).isEmpty();
+    assertThat(node.overview().ready()).isFalse();
 
     keeper.start();
     network.runSlots(12);
+    assertThat(node.overview().ready()).isTrue();
     assertThat(nextNonce()).isEqualTo(2);
   }
 

@@ -79,6 +79,27 @@ class RpcMethodsTest {
   }
 
   @Test
+  void aQuestionAboutABlockThatMayBeOnItsWayWaits() {
+    TestNode full = network.start();
+    network.runUntil(() -> full.durable().number() == 5);
+    full.wires().pull();
+    network.runUntil(() -> node.durable().number() == 6);
+    for (String method : List.of("chain_getHeader", "chain_getBlock", "state_getRuntimeVersion")) {
+      assertThat(full.rpc().wouldWait(method, node.durable().hash().toString())).isTrue();
+      assertThat(full.rpc().wouldWait(method, full.durable().hash().toString())).isFalse();
+    }
+    assertThat(full.rpc().wouldWait("chain_getBlockHash", 6)).isTrue();
+    assertThat(full.rpc().wouldWait("chain_getBlockHash", 9)).isFalse();
+  }
+
+  @Test
+  void aNodeThatIsCatchingUpSaysSoInWordsOnWhichSubsquidTriesAgain() {
+    node.kill();
+    JsonNode error = network.start().rpc().send("chain_getFinalizedHead").get("error");
+    assertThat(error.get("message").asString()).containsPattern("request.*timed out");
+  }
+
+  @Test
   void aProgramThatGivesNoNonceDoesNotMakeOneLookUnused(@TempDir Path folder) throws IOException {
     var state = List.of(new KeyValue(ProgramCache.CODE, Scribe.programWithout("Tessera_nonce")));
     try (TestNetwork other = new TestNetwork(folder, 1, state)) {

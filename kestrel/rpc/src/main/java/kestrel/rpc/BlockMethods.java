@@ -13,7 +13,7 @@ import kestrel.store.api.TransactionSearch;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes, headers, blocks and justifications (R1). */
-record BlockMethods(ChainView view, EncodedResults results, LongSupplier wallSlot) {
+record BlockMethods(ChainView view, EncodedResults results, LongSupplier presentSlot) {
   record Found(long searchedFrom, long searchedTo, @Nullable Inclusion found) {}
 
   record Inclusion(String block, long number, int index) {}
@@ -31,16 +31,23 @@ record BlockMethods(ChainView view, EncodedResults results, LongSupplier wallSlo
   }
 
   private @Nullable String blockHash(Arguments arguments) {
-    Hash hash =
-        arguments.has(0)
-            ? view.hashAt(arguments.number(0, Long.MAX_VALUE))
-            : view.caughtUp().head().hash();
-    return hash == null ? notYet() : hash.toString();
+    if (!arguments.has(0)) {
+      return view.caughtUp().head().hash().toString();
+    }
+    long number = arguments.number(0, Long.MAX_VALUE);
+    if (view.hashAt(number) instanceof Hash hash) {
+      return hash.toString();
+    }
+    Header head = view.standing().head();
+    if (number - head.number() <= presentSlot.getAsLong() - head.slot()) {
+      arguments.waitBriefly();
+    }
+    return notYet();
   }
 
   /** Only a node that is keeping up can say so (R3.3). */
   private @Nullable String notYet() {
-    long slotsBehind = wallSlot.getAsLong() - view.standing().finalized().slot();
+    long slotsBehind = presentSlot.getAsLong() - view.standing().finalized().slot();
     if (slotsBehind >= view.store().genesis().params().slotsIn(UNITS_BEHIND)) {
       throw Errors.mayLackBlocks();
     }

@@ -26,7 +26,7 @@ public final class ChainApi {
       Journal journal,
       Copies copies,
       Supplier<CompletableFuture<?>> whenRelaying,
-      LongSupplier wallSlot,
+      LongSupplier presentSlot,
       Executor afterWinner,
       Executor afterSlot,
       Executor admitting,
@@ -47,14 +47,14 @@ public final class ChainApi {
             journal,
             copies,
             whenRelaying,
-            wallSlot,
+            presentSlot,
             afterWinner,
             new FinalityWaits(view, afterSlot),
             new HeldCalls(admitting),
             early);
     new NonceFates(view, importer, nonces).addTo(methods);
     new ProgramMethods(view, importer, poolMethods).addTo(methods);
-    new BlockMethods(view, results, wallSlot).addTo(methods);
+    new BlockMethods(view, results, presentSlot).addTo(methods);
     new FinalityProofs(view).addTo(methods);
     new FeeMethods(view, importer).addTo(methods);
     poolMethods.addTo(methods);

@@ -5,6 +5,7 @@ import java.util.function.Function;
 import kestrel.chain.ChainHead;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Header;
+import kestrel.rpc.json.RpcError.Wait;
 import kestrel.store.Store;
 import kestrel.store.api.PrunedState;
 import kestrel.store.api.StateGone;
@@ -108,7 +109,7 @@ public final class ChainView {
     long oldest = store.blocks().oldest();
     if (header == null ? oldest > 0 : header.number() < oldest) {
       // It may be a finalized block that this node skipped or forgot.
-      throw Errors.pruned();
+      throw Errors.pruned().after(header == null ? Wait.BRIEF : Wait.NONE);
     }
     // Finality may have leapt so far that the state is gone before clients have heard of the block.
     return header != null && (store.hasState(at) || isFinal(header)) ? header : null;

@@ -4,11 +4,15 @@ import java.math.BigInteger;
 import java.util.function.Supplier;
 import kestrel.crypto.Hash;
 import kestrel.rpc.json.RpcError;
+import kestrel.rpc.json.RpcError.Wait;
 import org.jspecify.annotations.Nullable;
 
 /** The errors of R3. */
 final class Errors {
   private static final int CATCHING_UP = 4001;
+
+  /** Subsquid exits at an error, unless its message has these words (R3). */
+  private static final String RETRY = "; retry the request as if it had timed out";
 
   private Errors() {}
 
@@ -17,7 +21,7 @@ final class Errors {
     try {
       return answer.get();
     } catch (RpcError error) {
-      throw error.code() == CATCHING_UP ? error.worthWaitingOut() : error;
+      throw error.code() == CATCHING_UP ? error.after(Wait.UNTIL_CUT_OFF) : error;
     }
   }
 
@@ -47,7 +51,7 @@ final class Errors {
   static RpcError catchingUp() {
     return new RpcError(
         CATCHING_UP,
-        "catching up",
+        "catching up" + RETRY,
         "no block has been finalized since this node started, or by its clock the last has expired");
   }
 
@@ -92,15 +96,16 @@ final class Errors {
 
   static RpcError notHeld() {
     return new RpcError(
-        4002,
-        "pruned",
-        "this node does not have that block: it may have lost, or be yet to arrive");
+            4002,
+            "pruned",
+            "this node does not have that block: it may have lost, or be yet to arrive")
+        .after(Wait.BRIEF);
   }
 
   static RpcError mayLackBlocks() {
     return new RpcError(
         4005,
-        "behind",
+        "behind" + RETRY,
         "this node has finalized nothing lately, so others may have that; ask again, or elsewhere");
   }
 
@@ -116,7 +121,7 @@ final class Errors {
   }
 
   static RpcError unknownBlock(Hash hash) {
-    return new RpcError(4003, "unknown block", hash.toString());
+    return new RpcError(4003, "block not found", hash.toString()).after(Wait.BRIEF);
   }
 
   static RpcError diverged() {

@@ -34,7 +34,7 @@ record PoolMethods(
     Journal journal,
     Copies copies,
     Supplier<CompletableFuture<?>> whenRelaying,
-    LongSupplier wallSlot,
+    LongSupplier presentSlot,
     Executor afterWinner,
     FinalityWaits waits,
     HeldCalls held,
@@ -67,7 +67,7 @@ record PoolMethods(
   }
 
   private void expect(List<Arguments> calls) {
-    if (view.standing().caughtUp() || early.areTakenIn(wallSlot.getAsLong())) {
+    if (view.standing().caughtUp() || early.areTakenIn(presentSlot.getAsLong())) {
       pool.expect(calls.stream().map(PoolMethods::transactionIn).toList());
     }
   }
@@ -98,7 +98,7 @@ record PoolMethods(
   private CompletableFuture<?> submit(
       Arguments arguments, Transaction transaction, Watcher watcher) {
     CompletableFuture<Optional<RpcError>> outcome =
-        attempt(new Submission(arguments, transaction, watcher, wallSlot.getAsLong()));
+        attempt(new Submission(arguments, transaction, watcher, presentSlot.getAsLong()));
     arguments.holdReply(outcome);
     return outcome;
   }

@@ -92,6 +92,7 @@ class KeptTest extends PoolFixture {
     resubmitter.offerAll();
     assertNonceIsHeld(1, 0);
     finalizeEmptyBlocks(64);
+    assertThat(pool.toSave()).hasSize(1);
     assertNonceIsHeld(1, 0);
     finalizeEmptyBlocks(1);
     assertNoncesAreFreeAndNothingIsKept();
@@ -102,6 +103,7 @@ class KeptTest extends PoolFixture {
     chain.broke.add(1);
     restore(mortal, secondMortal);
     finalizeEmptyBlocks(63);
+    assertThat(pool.toSave()).hasSize(2);
     chain.broke.clear();
     chain.orphaned.addAll(List.of(mortal, secondMortal));
     finalizeEmptyBlocks(1);

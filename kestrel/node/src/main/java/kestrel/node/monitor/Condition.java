@@ -64,6 +64,9 @@ public enum Condition {
   NOT_VOTING(
       false,
       "Blocks are finalized without a vote from one of this node's keys. Check its signer, its disk, that the key is there and has not been exported, and that some of its peers follow votes."),
+  RECALLING(
+      false,
+      "This node gives no nonce and takes no transaction until its keepers have given back what it had accepted. The log names them, and says what to do if one is gone for good."),
   DISK_LOW(
       true,
       "A disk that this node writes to is almost full, and the node stops when a write fails. Free some space, or lower storage.history_gib."),

@@ -34,6 +34,7 @@ import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.rpc.Copies;
 import kestrel.store.api.StateGone;
 import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ public record StatusCollector(
     Blockchain chain,
     EventLoop loop,
     TransactionPool pool,
+    Copies copies,
     DivergenceService divergences,
     @Nullable PairService signer,
     Clock clock,
@@ -198,6 +200,7 @@ public record StatusCollector(
     if (conditionOf(status.expiry()) instanceof Condition expired) {
       holding.add(expired);
     }
+    note(holding, Condition.RECALLING, copies.isRecalling());
     note(holding, Condition.DISK_LOW, diskRoom.isLow());
     note(holding, Condition.MUST_JOIN, warnings.mustJoin());
     note(holding, Condition.UNREADABLE_BLOCK, warnings.lacksFinalBlock());

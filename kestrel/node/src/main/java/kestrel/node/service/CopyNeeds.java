@@ -31,6 +31,9 @@ public final class CopyNeeds {
   private static final long PATIENCE_EXTRA_MILLIS = 5000;
   private static final long STEP_MILLIS = 1000;
 
+  /** A step that is late counts in full, up to this much longer. */
+  private static final long MAX_FROZEN_MILLIS = 1000;
+
   /** A client that has left still waits here, so its connection's bounds are not enough. */
   private static final int MAX_WAITS = 262_144;
 
@@ -42,6 +45,7 @@ public final class CopyNeeds {
       CompletableFuture<?> saved) {}
 
   private final Threads threads;
+  private final Clock clock;
   private final Executor thread;
   private final Consumer<Event> events;
   private final long patienceMillis;
@@ -58,6 +62,7 @@ public final class CopyNeeds {
 
   public CopyNeeds(ChainParams params, Threads threads, Clock clock, Consumer<Event> events) {
     this.threads = threads;
+    this.clock = clock;
     Runnable workSoon = new PacedTrigger(threads, NodeThread.COPIES, clock, this::work);
     this.thread =
         task -> {
@@ -131,10 +136,14 @@ public final class CopyNeeds {
       together.forEach(this::fail);
     } else if (together.stream().anyMatch(wait -> !wait.answer.isDone())) {
       long step = Math.min(leftMillis, STEP_MILLIS);
-      threads.after(
-          NodeThread.COPIES,
-          step,
-          () -> thread.execute(() -> failAfter(leftMillis - step, together)));
+      long beganMillis = clock.timerMillis();
+      Runnable next =
+          () ->
+              failAfter(
+                  leftMillis
+                      - Math.min(clock.timerMillis() - beganMillis, step + MAX_FROZEN_MILLIS),
+                  together);
+      threads.after(NodeThread.COPIES, step, () -> thread.execute(next));
     }
   }
 

@@ -91,6 +91,23 @@ class KeeperListTest {
   }
 
   @Test
+  void aLostFoldersListHoldsUpNoLaterNodeOnceAllThatItStoodForHasClosed() throws IOException {
+    Path third = second.resolveSibling("third");
+    CopyName thirdName = CopyName.of("third");
+    KeeperList successor = open(second, OTHER_NAME, List.of());
+    makeJournal(second);
+    assertThat(successor.draft(List.of(KEEPER)).write().getAsBoolean()).isTrue();
+    assertThat(open(third, thirdName, List.of()).toAwait()).containsExactly(KEEPER);
+
+    assertThat(successor.draft(List.of()).write().getAsBoolean()).isTrue();
+    assertThat(open(third, thirdName, List.of()).toAwait()).isEmpty();
+
+    // Its owner was only out of sight, and accepts another.
+    assertThat(open(first, NAME, stamps).draft(List.of(KEEPER)).write().getAsBoolean()).isTrue();
+    assertThat(open(third, thirdName, List.of()).toAwait()).containsExactly(KEEPER);
+  }
+
+  @Test
   void anEmptyFolderDoesNotTakeADamagedListForNone() throws IOException {
     mirror.write(KeeperList.fileName(GENESIS, first), new byte[100]);
     assertThat(open(first, NAME, List.of()).toAwait()).containsExactly(ListedKeeper.UNKNOWN);

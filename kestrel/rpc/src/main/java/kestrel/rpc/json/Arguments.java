@@ -18,6 +18,7 @@ public final class Arguments {
   private final String address;
   private final Set<Hash> accepted;
   private @Nullable CompletableFuture<Optional<RpcError>> hold;
+  private boolean waitsBriefly;
 
   Arguments(JsonNode values, String address, Set<Hash> accepted) {
     this.accepted = accepted;
@@ -45,6 +46,15 @@ public final class Arguments {
 
   @Nullable CompletableFuture<Optional<RpcError>> hold() {
     return hold;
+  }
+
+  /** The server tries the call again for a moment, before it sends this result (R3.3). */
+  public void waitBriefly() {
+    waitsBriefly = true;
+  }
+
+  boolean waitsBriefly() {
+    return waitsBriefly;
   }
 
   public boolean has(int place) {

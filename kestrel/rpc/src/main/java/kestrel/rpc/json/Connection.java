@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -19,6 +20,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
@@ -234,6 +236,14 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
             caller.overHttp, body, answer -> respond(HttpResponseStatus.OK, answer, keepAlive));
       } else if (wellFormed && request.method().equals(HttpMethod.OPTIONS)) {
         respond(HttpResponseStatus.OK, Outgoing.NONE, keepAlive);
+      } else if (!wellFormed) {
+        boolean isTooLong = request.decoderResult().cause() instanceof TooLongHttpHeaderException;
+        respond(
+            isTooLong
+                ? HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE
+                : HttpResponseStatus.BAD_REQUEST,
+            Outgoing.NONE,
+            false);
       } else {
         String hint = "{\"error\":\"send JSON-RPC by POST or over a WebSocket\"}";
         respond(
@@ -249,6 +259,9 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof WebSocketServerProtocolHandler.HandshakeComplete) {
       isArriving = false;
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      // Only a WebSocket's gets past HttpTurns.
+      channel.close();
     }
   }
 
@@ -288,14 +301,14 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   }
 
   private void dispatch(Session session, byte[] message, Consumer<Outgoing> send) {
-    requests.add(new RequestQueue.Request(session, message, send, System.nanoTime(), false));
+    requests.add(new RequestQueue.Request(session, message, send, System.nanoTime(), false, null));
   }
 
   /** A notice cannot wait for room among the shared, so without that it counts as this client's. */
   private void sendNotice(Outgoing notice) {
     boolean lacksRoom =
         notice.shared() instanceof Encoded shared
-            && !resources.sharedAnswers().tryHold(channel, shared);
+            && !resources.sharedAnswers().tryHold(channel, caller.name, shared);
     sendFrame(lacksRoom ? notice.copied() : notice, false);
   }
 

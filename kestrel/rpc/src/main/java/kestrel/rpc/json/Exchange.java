@@ -26,8 +26,13 @@ final class Exchange {
 
   final Set<Hash> accepted;
 
-  /** The server is trying it again, and has charged the client's rate already. */
+  /** The server is trying the next call again, and has charged the client's rate already. */
   boolean isRepeat;
+
+  /** Whether a call may wait for a block (R3.3). Steps then stop, and later resume at that call. */
+  boolean mayPause;
+
+  boolean isPaused;
 
   private final Session session;
   private final RpcLimits limits;
@@ -69,8 +74,9 @@ final class Exchange {
     return parsed;
   }
 
-  /** Does the next piece of work, and says whether any is left. */
+  /** Does the next piece of work, and says whether any is left for now. */
   boolean step() {
+    isPaused = false;
     return batch == null ? begin() : answerNext(batch);
   }
 
@@ -103,6 +109,11 @@ final class Exchange {
   }
 
   private void add(JsonNode request, Outgoing answer) {
+    if (isPaused) {
+      return;
+    }
+    answered++;
+    isRepeat = false;
     reply.add(new Response.Part(Session.idOf(request), answer, started, hold, lateResult));
     started = null;
     hold = null;
@@ -163,7 +174,7 @@ final class Exchange {
               .filter(call -> session.previewOf(call) != null && isSmall(call))
               .toList());
     }
-    JsonNode request = requests.get(answered++);
+    JsonNode request = requests.get(answered);
     Outgoing answer =
         reply.bytes() < limits.answerBytes()
             ? session.answer(request, this)
@@ -175,6 +186,6 @@ final class Exchange {
                         + limits.answerBytes()
                         + " bytes"));
     add(request, answer);
-    return answered < requests.size();
+    return !isPaused && answered < requests.size();
   }
 }

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponse;
@@ -32,6 +33,7 @@ final class HttpTurns extends HttpRequestDecoder {
   private boolean isUnanswered;
   private boolean isRefused;
   private boolean isRemoved;
+  private boolean hasInputEnded;
 
   /** Whether so much waits behind the present request that reading should stop. */
   boolean isFull() {
@@ -67,10 +69,34 @@ final class HttpTurns extends HttpRequestDecoder {
     }
   }
 
+  /** A client that has shut its sending side still gets the answers to all that it sent whole. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    if (event instanceof ChannelInputShutdownEvent) {
+      hasInputEnded = true;
+      closeIfDone(context);
+    } else {
+      super.userEventTriggered(context, event);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    super.channelReadComplete(context);
+    closeIfDone(context);
+  }
+
   @Override
   protected void handlerRemoved0(ChannelHandlerContext context) throws Exception {
     isRemoved = true;
     super.handlerRemoved0(context);
+    closeIfDone(context);
+  }
+
+  private void closeIfDone(ChannelHandlerContext context) {
+    if (hasInputEnded && (isRemoved || !isWaiting())) {
+      context.channel().close();
+    }
   }
 
   private boolean isWaiting() {
@@ -95,6 +121,8 @@ final class HttpTurns extends HttpRequestDecoder {
     isUnanswered = false;
     if (context.channel().isActive() && actualReadableBytes() > 0) {
       context.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
+    } else {
+      closeIfDone(context);
     }
   }
 }

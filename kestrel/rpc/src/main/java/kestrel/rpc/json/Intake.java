@@ -3,6 +3,7 @@ package kestrel.rpc.json;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -18,6 +19,7 @@ final class Intake extends ChannelDuplexHandler {
   private final Queue<ByteBuf> held = new ArrayDeque<>();
   private final Consumer<FairWorkers.Work> turns;
   private boolean hasTurn;
+  private boolean isEndHeld;
 
   /**
    * @param turns runs work on this channel's thread, taking turns with other addresses
@@ -53,6 +55,16 @@ final class Intake extends ChannelDuplexHandler {
     }
   }
 
+  /** The end of the input must not overtake what came before it. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent && hasTurn) {
+      isEndHeld = true;
+    } else {
+      context.fireUserEventTriggered(event);
+    }
+  }
+
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     held.forEach(ByteBuf::release);
@@ -70,6 +82,10 @@ final class Intake extends ChannelDuplexHandler {
       return true;
     }
     context.fireChannelReadComplete();
+    if (isEndHeld) {
+      isEndHeld = false;
+      context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    }
     return false;
   }
 }

@@ -74,11 +74,7 @@ public final class Methods {
     return previews.get(name);
   }
 
-  Method find(String name) {
-    Method method = byName.get(name);
-    if (method == null) {
-      throw RpcError.methodNotFound(name);
-    }
-    return method;
+  @Nullable Method find(String name) {
+    return byName.get(name);
   }
 }

@@ -35,6 +35,8 @@ final class RequestQueue {
   /** About what a waiting request costs beyond its bytes. */
   private static final int OVERHEAD_BYTES = 128;
 
+  private static final long BLOCK_PAUSE_MILLIS = 50;
+  private static final long BLOCK_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long EARLY_PAUSE_MILLIS = 250;
   private static final long EARLY_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
@@ -43,9 +45,14 @@ final class RequestQueue {
       byte[] message,
       Consumer<Outgoing> send,
       long cameAtNanos,
-      boolean isRepeat) {
+      boolean isRepeat,
+      @Nullable Exchange paused) {
     Request repeated() {
-      return new Request(session, message, send, cameAtNanos, true);
+      return new Request(session, message, send, cameAtNanos, true, null);
+    }
+
+    Request pausedIn(Exchange exchange) {
+      return new Request(session, message, send, cameAtNanos, true, exchange);
     }
 
     long heldBytes() {
@@ -136,7 +143,9 @@ final class RequestQueue {
   private synchronized List<JsonNode> beginNext(Queue<Begun> begun) {
     List<JsonNode> calls = new ArrayList<>();
     while (calls.size() < Exchange.MAX_GROUP && waiting.poll() instanceof Request next) {
-      Exchange exchange = next.session.begin(next.message);
+      Exchange exchange = next.paused == null ? next.session.begin(next.message) : next.paused;
+      exchange.mayPause = System.nanoTime() - next.cameAtNanos < BLOCK_PATIENCE_NANOS;
+      unansweredBytes.addAndGet(next.paused == null ? 0 : -exchange.heldBytes());
       exchange.isRepeat = next.isRepeat;
       begun.add(new Begun(next, exchange));
       if (!(exchange.callToPreview() instanceof JsonNode call)) {
@@ -191,7 +200,10 @@ final class RequestQueue {
       if (!exchange.step()) {
         begun.poll();
         count(0);
-        if (exchange.shouldWait()) {
+        if (exchange.isPaused) {
+          unansweredBytes.addAndGet(exchange.heldBytes());
+          addAfter(BLOCK_PAUSE_MILLIS, request.pausedIn(exchange));
+        } else if (exchange.shouldWait()) {
           tryAgainLater(request);
         } else {
           replyWhenReleased(request, exchange.reply());
@@ -245,12 +257,16 @@ final class RequestQueue {
       channel.close();
       return;
     }
+    addAfter(EARLY_PAUSE_MILLIS, request.repeated());
+  }
+
+  private void addAfter(long millis, Request request) {
     Runnable again =
         () -> {
-          waiting.add(request.repeated());
+          waiting.add(request);
           changed.run();
         };
-    channel.eventLoop().schedule(again, EARLY_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+    channel.eventLoop().schedule(again, millis, TimeUnit.MILLISECONDS);
   }
 
   private void replyWhenReleased(Request request, Response reply) {
@@ -288,7 +304,7 @@ final class RequestQueue {
       smallAnswersOwed.decrementAndGet();
     }
     if (reply.shared() instanceof Encoded shared
-        && !resources.sharedAnswers().tryHold(channel, shared)) {
+        && !resources.sharedAnswers().tryHoldInShare(channel, address.get(), shared)) {
       // Keeping the answer would take the very memory that is short.
       awaitingRoom.incrementAndGet();
       waiting.addFirst(request.repeated());
@@ -307,7 +323,7 @@ final class RequestQueue {
     }
     Runnable look =
         () -> {
-          if (resources.sharedAnswers().makeRoom(bytes)) {
+          if (resources.sharedAnswers().makeRoom(address.get(), bytes)) {
             awaitingRoom.decrementAndGet();
             changed.run();
           } else {

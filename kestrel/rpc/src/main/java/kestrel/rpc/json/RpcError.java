@@ -4,18 +4,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Thrown by a method to answer with an error. */
 public final class RpcError extends RuntimeException {
-  private final int code;
-  private final @Nullable String data;
-  private final boolean isWorthWaitingOut;
-
-  public RpcError(int code, String message, @Nullable String data) {
-    this(code, message, data, false);
+  /** For how long the server tries a call again, before its client hears of the error. */
+  public enum Wait {
+    NONE,
+    /** For a block that may be on its way (R3.3). The call must have had no effect. */
+    BRIEF,
+    /** A single call on a WebSocket never gets it, and in the end is cut off (R3.2). */
+    UNTIL_CUT_OFF
   }
 
-  private RpcError(
-      int code, @Nullable String message, @Nullable String data, boolean isWorthWaitingOut) {
+  private final int code;
+  private final @Nullable String data;
+  private final Wait wait;
+
+  public RpcError(int code, String message, @Nullable String data) {
+    this(code, message, data, Wait.NONE);
+  }
+
+  private RpcError(int code, @Nullable String message, @Nullable String data, Wait wait) {
     super(message, null, false, false);
-    this.isWorthWaitingOut = isWorthWaitingOut;
+    this.wait = wait;
     this.code = code;
     this.data = data;
   }
@@ -44,13 +52,12 @@ public final class RpcError extends RuntimeException {
     return new RpcError(-32603, "Internal error", why);
   }
 
-  /** The same error, but a WebSocket's call is tried again for a while, and never gets it. */
-  public RpcError worthWaitingOut() {
-    return new RpcError(code, getMessage(), data, true);
+  public RpcError after(Wait newWait) {
+    return new RpcError(code, getMessage(), data, newWait);
   }
 
-  boolean isWorthWaitingOut() {
-    return isWorthWaitingOut;
+  Wait waitBefore() {
+    return wait;
   }
 
   public int code() {

@@ -162,7 +162,8 @@ final class Session {
             "the answer would pass " + service.limits().answerBytes() + " bytes");
       }
     } catch (RpcError error) {
-      exchange.isEarly = socket != null && error.isWorthWaitingOut();
+      exchange.isEarly = socket != null && error.waitBefore() == RpcError.Wait.UNTIL_CUT_OFF;
+      exchange.isPaused = exchange.mayPause && error.waitBefore() == RpcError.Wait.BRIEF;
       answer = failure(id, error);
     } catch (RuntimeException e) {
       answer = failure(id, errorOf(name.stringValue(), e));
@@ -195,6 +196,9 @@ final class Session {
       service.count(Refusal.CALL_RATE);
       throw service.rate().refusal();
     }
+    if (method == null) {
+      throw RpcError.methodNotFound(name);
+    }
     if (!params.isArray() && !params.isMissingNode() && !params.isNull()) {
       throw RpcError.invalidParams("parameters are positional");
     }
@@ -202,6 +206,7 @@ final class Session {
     long startNanos = System.nanoTime();
     try {
       Object result = call(method, arguments, exchange);
+      exchange.isPaused = exchange.mayPause && arguments.waitsBriefly();
       exchange.holdUntil(arguments.hold());
       if (!(result instanceof CompletableFuture<?> later)) {
         return result;

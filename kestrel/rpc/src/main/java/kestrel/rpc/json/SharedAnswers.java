@@ -21,6 +21,10 @@ final class SharedAnswers {
   private final LongSupplier nanos;
   private final Map<Encoded, Integer> readers = new HashMap<>();
   private final Map<Channel, List<Hold>> holds = new HashMap<>();
+
+  /** The address that had each answer made. */
+  private final Map<Encoded, String> askers = new HashMap<>();
+
   private long totalBytes;
 
   SharedAnswers(Service service, LongSupplier nanos) {
@@ -33,7 +37,13 @@ final class SharedAnswers {
     client.closeFuture().addListener(_ -> forget(client));
   }
 
-  synchronized boolean tryHold(Channel client, Encoded answer) {
+  /** For an answer, which can wait. One address must not fill the room with what it never reads. */
+  synchronized boolean tryHoldInShare(Channel client, String address, Encoded answer) {
+    return (readers.containsKey(answer) || isInShare(address, answer.length()))
+        && tryHold(client, address, answer);
+  }
+
+  synchronized boolean tryHold(Channel client, String address, Encoded answer) {
     List<Hold> held = holds.get(client);
     if (held == null || !(readers.containsKey(answer) || hasRoom(answer.length()))) {
       return false;
@@ -41,6 +51,7 @@ final class SharedAnswers {
     held.add(new Hold(answer, nanos.getAsLong()));
     if (readers.merge(answer, 1, Integer::sum) == 1) {
       totalBytes += answer.length();
+      askers.put(answer, address);
     }
     return true;
   }
@@ -56,15 +67,18 @@ final class SharedAnswers {
   }
 
   /** Says whether there is room, after dropping as many slow readers as that takes. */
-  boolean makeRoom(int bytes) {
+  boolean makeRoom(String address, int bytes) {
     List<Channel> slow = new ArrayList<>();
     synchronized (this) {
-      if (hasRoom(bytes)) {
+      boolean isInShare = isInShare(address, bytes);
+      if (isInShare && hasRoom(bytes)) {
         return true;
       }
       long now = nanos.getAsLong();
       holds.forEach((client, held) -> {
-        if (!held.isEmpty() && now - held.getFirst().sinceNanos > PATIENCE_NANOS) {
+        if (!held.isEmpty()
+            && now - held.getFirst().sinceNanos > PATIENCE_NANOS
+            && (isInShare || address.equals(askers.getOrDefault(held.getFirst().answer, "")))) {
           slow.add(client);
         }
       });
@@ -75,7 +89,17 @@ final class SharedAnswers {
     }
     service.count(Refusal.BACKLOG);
     slow.getFirst().close();
-    return makeRoom(bytes);
+    return makeRoom(address, bytes);
+  }
+
+  /** An address may hold one answer, or no more than it leaves free (R4). */
+  private synchronized boolean isInShare(String address, int bytes) {
+    long held =
+        askers.entrySet().stream()
+            .filter(each -> each.getValue().equals(address))
+            .mapToLong(each -> each.getKey().length())
+            .sum();
+    return held == 0 || held + bytes <= service.limits().backlogBytes() - totalBytes - bytes;
   }
 
   private synchronized boolean hasRoom(int bytes) {
@@ -92,6 +116,7 @@ final class SharedAnswers {
     if (readers.computeIfPresent(hold.answer, (_, count) -> count == 1 ? null : count - 1)
         == null) {
       totalBytes -= hold.answer.length();
+      askers.remove(hold.answer);
     }
   }
 }

@@ -68,6 +68,19 @@ public final class DirectClient {
     return exchange.reply().released().thenRun(() -> exchange.reply().sendTo(reply));
   }
 
+  /** Whether a server would try this call again for a moment (R3.3). */
+  public boolean wouldWait(String method, Object... params) {
+    Exchange exchange = session.begin(requestOf(method, params));
+    exchange.mayPause = true;
+    exchange.step();
+    return exchange.isPaused;
+  }
+
+  private static byte[] requestOf(String method, Object... params) {
+    return Session.JSON.writeValueAsBytes(
+        Map.of("jsonrpc", "2.0", "id", 1, "method", method, "params", params));
+  }
+
   public boolean wasToldAnything() {
     return !notifications.isEmpty();
   }
@@ -87,11 +100,8 @@ public final class DirectClient {
 
   /** The same, but nothing is run for a reply that is held. */
   public CompletableFuture<JsonNode> begin(String method, Object... params) {
-    Map<String, Object> request =
-        Map.of("jsonrpc", "2.0", "id", 1, "method", method, "params", params);
     List<byte[]> replies = new ArrayList<>();
-    return handle(
-            session, Session.JSON.writeValueAsBytes(request), reply -> replies.add(reply.toBytes()))
+    return handle(session, requestOf(method, params), reply -> replies.add(reply.toBytes()))
         .thenApply(_ -> Session.JSON.readTree(replies.getFirst()));
   }
 }

@@ -11,9 +11,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import kestrel.crypto.KnownBug;
 import kestrel.protocol.wire.Address;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +40,23 @@ class HttpTurnsTest {
           arguments.holdReply(release.thenApply(_ -> Optional.empty()));
           begun.countDown();
           return "held";
+        });
+    AtomicInteger calls = new AtomicInteger();
+    AtomicInteger looks = new AtomicInteger();
+    methods.add("counted", _ -> String.valueOf(calls.incrementAndGet()));
+    methods.add(
+        "late",
+        _ -> {
+          if (looks.getAndIncrement() == 0) {
+            throw new RpcError(4003, "block not found", null).after(RpcError.Wait.BRIEF);
+          }
+          return "came";
+        });
+    methods.add(
+        "absent",
+        arguments -> {
+          arguments.waitBriefly();
+          return "none";
         });
     // One thread does everything, so another client's answer shows that all before it is done.
     server =
@@ -95,7 +112,6 @@ class HttpTurnsTest {
   }
 
   @Test
-  @KnownBug(value = "half-closed-request-unanswered", failsWith = "the half-closed client")
   void aClientThatShutsItsSendingSideIsAnswered() throws Exception {
     try (Socket client = sending(post("held", "Connection: close|"))) {
       assertThat(begun.await(60, TimeUnit.SECONDS)).isTrue();
@@ -103,6 +119,34 @@ class HttpTurnsTest {
       assertThat(heardOnceReleased(client))
           .as("the half-closed client")
           .containsExactly("200", "held");
+    }
+  }
+
+  @Test
+  void soIsEachOfItsWholeRequestsAndThenTheConnectionEnds() throws Exception {
+    try (Socket client = sending(post("held", "") + post("quick", "").repeat(399) + "POST / HT")) {
+      client.shutdownOutput();
+      assertThat(heardOnceReleased(client)).hasSize(2 * 400);
+    }
+  }
+
+  @Test
+  void aHeaderThatIsTooLongIsCalledSo() throws Exception {
+    assertThat(afterAHeldReply(post("quick", "Cookie: " + "a".repeat(9000) + "|"))).endsWith("431");
+  }
+
+  @Test
+  void aBatchWaitsForABlockAndRepeatsNoOtherCall() throws IOException {
+    String batch = List.of(call("counted"), call("late"), call("counted")).toString();
+    try (Socket client = sending(postOf(batch, "Connection: close|"))) {
+      assertThat(heardOn(client)).containsExactly("200", "1", "came", "2");
+    }
+  }
+
+  @Test
+  void theWaitForABlockEnds() throws IOException {
+    try (Socket client = sending(post("absent", "Connection: close|"))) {
+      assertThat(heardOn(client)).containsExactly("200", "none");
     }
   }
 
@@ -135,7 +179,14 @@ class HttpTurnsTest {
   }
 
   private static String post(String method, String headers) {
-    String body = "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"" + method + "\"}";
+    return postOf(call(method), headers);
+  }
+
+  private static String call(String method) {
+    return "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"" + method + "\"}";
+  }
+
+  private static String postOf(String body, String headers) {
     return "POST / HTTP/1.1|" + headers + "Content-Length: " + body.length() + "||" + body;
   }
 }

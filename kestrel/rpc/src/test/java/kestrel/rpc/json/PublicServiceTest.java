@@ -44,7 +44,7 @@ class PublicServiceTest {
         "early",
         _ -> {
           if (tries.incrementAndGet() < 7) {
-            throw new RpcError(4001, "not yet", null).worthWaitingOut();
+            throw new RpcError(4001, "not yet", null).after(RpcError.Wait.UNTIL_CUT_OFF);
           }
           return "in time";
         });
@@ -104,6 +104,12 @@ class PublicServiceTest {
     assertThat(answers).contains("you are 2.2.2.2").containsIgnoringCase("rate limit");
     millis.set(2000);
     assertThat(ask(PROXY, request("1.1.1.1", batch)).split("-32005", -1)).hasSize(1 + 6);
+  }
+
+  @Test
+  void soDoCallsOfMethodsThatDoNotExist() throws IOException {
+    String batch = Collections.nCopies(8, call("nothing")).toString();
+    assertThat(ask(PROXY, request("1.1.1.1", batch)).split("-32005", -1)).hasSize(1 + 3);
   }
 
   @Test

@@ -88,7 +88,7 @@ class RpcServerTest {
         "early",
         _ -> {
           if (!release.isDone()) {
-            throw new RpcError(4001, "not yet", null).worthWaitingOut();
+            throw new RpcError(4001, "not yet", null).after(RpcError.Wait.UNTIL_CUT_OFF);
           }
           return "in time";
         });

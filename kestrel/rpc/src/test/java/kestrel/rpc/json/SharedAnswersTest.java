@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Two of these answers are more than the server may hold. */
@@ -18,23 +19,33 @@ class SharedAnswersTest {
   void anAnswerCountsOnceAndUntilItsLastReaderIsDone() {
     Channel one = client();
     Channel two = client();
-    assertThat(answers.tryHold(one, first) && answers.tryHold(two, first)).isTrue();
+    assertThat(answers.tryHold(one, "one", first) && answers.tryHold(two, "two", first)).isTrue();
     answers.release(one, first);
-    assertThat(answers.tryHold(one, second)).isFalse();
+    assertThat(answers.tryHold(one, "one", second)).isFalse();
     two.close();
-    assertThat(answers.tryHold(one, second)).isTrue();
+    assertThat(answers.tryHold(one, "one", second)).isTrue();
   }
 
   @Test
   void aSlowReaderGoesOnlyWhenItHasKeptAnotherWaiting() {
     Channel slow = client();
-    answers.tryHold(slow, first);
-    assertThat(answers.makeRoom(second.length())).isFalse();
+    answers.tryHold(slow, "slow", first);
+    assertThat(answers.makeRoom("other", second.length())).isFalse();
     nowNanos += SharedAnswers.PATIENCE_NANOS + 1;
-    assertThat(answers.makeRoom(1 << 20) && slow.isOpen()).isTrue();
+    assertThat(answers.makeRoom("other", 1 << 20) && slow.isOpen()).isTrue();
 
-    assertThat(answers.makeRoom(second.length())).isTrue();
+    assertThat(answers.makeRoom("other", second.length())).isTrue();
     assertThat(slow.isOpen()).isFalse();
+  }
+
+  @Test
+  void addressesThatNeverReadLeaveRoomForAnother() {
+    for (String address : List.of("a", "b", "c", "d")) {
+      for (int i = 0; i < 32; i++) {
+        answers.tryHoldInShare(client(), address, Encoded.hex(new byte[1 << 20]));
+      }
+    }
+    assertThat(answers.tryHoldInShare(client(), "reader", Encoded.hex(new byte[1 << 20]))).isTrue();
   }
 
   private Channel client() {
