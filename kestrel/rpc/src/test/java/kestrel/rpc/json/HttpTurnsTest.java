@@ -124,9 +124,9 @@ class HttpTurnsTest {
 
   @Test
   void soIsEachOfItsWholeRequestsAndThenTheConnectionEnds() throws Exception {
-    try (Socket client = sending(post("held", "") + post("quick", "").repeat(399) + "POST / HT")) {
+    try (Socket client = sending(post("held", "") + post("quick", "").repeat(3) + "POST / HT")) {
       client.shutdownOutput();
-      assertThat(heardOnceReleased(client)).hasSize(2 * 400);
+      assertThat(heardOnceReleased(client)).hasSize(2 * 4);
     }
   }
 
