@@ -110,7 +110,7 @@ test("what a bad program refuses is never invalid, and runs once the program is 
   for (const _ of [1, 2, 3]) await move(bad, [], []);
   await finalize(bad, []);
   assert.deepEqual([heard, records.size, ready()], [[["ready", "dropped"], ["ready"]], 2, []]);
-  assert.equal(nextNonce("a"), 0);
+  assert.deepEqual([nextNonce("a"), nextNonce("b")], [{ undecided: 0 }, { undecided: 0 }]);
 
   // F still has the bad one.
   await move({}, [], []);
@@ -120,24 +120,21 @@ test("what a bad program refuses is never invalid, and runs once the program is 
   assert.deepEqual([nextNonce("a"), ready()], [1, ["b 0 0 50"]]);
 });
 
-test(
-  "a payment is kept if the program that took it fails later, with no block lost",
-  { todo: "known bug invalid-runs-after-late-fault: it was let go" },
-  async () => {
-    const records = new Map<string, unknown>();
-    const { node, watch, move, finalize } = newPool(100, records);
-    const heard = watch("a 0");
-    node.chain.validate = () => ({ refused: "era" });
-    for (const _ of [1, 2, 3]) await move({}, [], []);
-    await finalize({}, []);
-    assert.ok(
-      records.size === 1 && !heard.includes("invalid"),
-      `it was let go, as ${heard.at(-1)}`,
-    );
-  },
-);
+test("a payment is kept if the program that took it fails later, with no block lost", async () => {
+  const records = new Map<string, unknown>();
+  const { node, watch, move, finalize, ready } = newPool(100, records);
+  const heard = watch("a 0 0 50");
+  const { validate } = node.chain;
+  node.chain.validate = () => ({ refused: "era" });
+  for (const _ of [1, 2, 3]) await move({}, [], []);
+  await finalize({}, []);
+  assert.ok(records.size === 1 && !heard.includes("invalid"), `it was let go, as ${heard.at(-1)}`);
+  node.chain.validate = validate;
+  await finalize({}, []);
+  assert.deepEqual(ready(), ["a 0 0 50"]);
+});
 
-test("what is set aside is let go when it expires, or has waited a lifetime", async () => {
+test("what is set aside is let go when it expires, and for no length of time", async () => {
   const records = new Map<string, unknown>();
   const { watch, accept, move, finalize } = newPool(100, records);
   const heard = watch("b 0 0 50");
@@ -148,7 +145,7 @@ test("what is set aside is let go when it expires, or has waited a lifetime", as
     await finalize({ number, upgraded: 1 }, []);
     sizes.push(records.size);
   }
-  assert.deepEqual([sizes, heard.at(-1)], [[2, 2, 2, 1, 1, 0], "invalid"]);
+  assert.deepEqual([sizes, heard.at(-1)], [[2, 2, 2, 1, 1, 1], "invalid"]);
 });
 
 test("a restarted node offers what is behind a gap, since others may hold the rest", async () => {
@@ -432,7 +429,7 @@ test("one that has expired at the head, or whose fork has lost, holds its nonce 
   const lost = { "b's fork has lost": 1 };
   for (const _ of [1, 2]) await move({ number: 5, ...lost }, [], []);
   await finalize({ number: 2, ...lost }, []);
-  assert.deepEqual([nextNonce("a"), nextNonce("b")], ["undecided", "undecided"]);
+  assert.deepEqual([nextNonce("a"), nextNonce("b")], [{ undecided: 0 }, { undecided: 0 }]);
   assert.deepEqual([accept("a 0 1"), accept("b 0"), heard], ["pooled", "pooled", ["ready"]]);
   await finalize({ number: 5, ...lost }, []);
   assert.deepEqual([heard, nextNonce("a"), nextNonce("b")], [["ready", "invalid"], 0, 0]);
@@ -445,7 +442,7 @@ test("so does one whose fork has lost, though it is pooled behind one that can r
   for (const text of ["a 0", "a 1 5 99", "b 0", "b 1 5 99"]) accept(text);
   const lost = { "a's fork has lost": 1, "b's fork has lost": 1 };
   await move(lost, ["c 0"], []);
-  assert.deepEqual([nextNonce("a"), accept("b 1 5")], ["undecided", "pooled"]);
+  assert.deepEqual([nextNonce("a"), accept("b 1 5")], [{ undecided: 1 }, "pooled"]);
   await finalize(lost, []);
   assert.deepEqual([nextNonce("a"), accept("b 1 5")], [1, undefined]);
 });
@@ -456,7 +453,7 @@ test("a nonce whose leader has expired at the head waits until F has reached its
   await move({ number: 6 }, [], []);
   accept("b 0 10");
   await finalize({ number: 4, slot: 100 }, []);
-  assert.deepEqual([..."abcd"].map(nextNonce), ["undecided", 1, "undecided", 0]);
+  assert.deepEqual([..."abcd"].map(nextNonce), [{ undecided: 0 }, 1, { undecided: 1 }, 0]);
   await finalize({ number: 5, slot: 101 }, []);
   assert.deepEqual([..."abcd"].map(nextNonce), [0, 1, 1, 0]);
 });

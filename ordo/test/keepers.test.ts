@@ -86,7 +86,8 @@ test("a node that has lost its data, and cannot read its list, gives no nonce", 
   writeFileSync(list, "junk");
   await caughtUp(entry.start());
   const { error } = await nextNonce();
-  assert.deepEqual([error?.code, error?.data.includes(list)], [4005, true]);
+  assert.deepEqual([error?.code, error?.data.includes(list)], [4005, false]);
+  await until("its log names the list", () => entry.output.includes(`cannot read ${list}`));
 });
 
 test("a keeper that has moved by export and import gives the copies back", async (context) => {

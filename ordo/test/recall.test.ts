@@ -13,7 +13,7 @@ import { parseAddress } from "../src/network/addresses.js";
 import type { Peers } from "../src/network/peers.js";
 import { Recall } from "../src/network/recall.js";
 import type { Node } from "../src/node/node.js";
-import { assertWaitsThenKnows, caughtUp, start } from "./recalling.js";
+import { assertWaitsThenKnows, awaitedBy, caughtUp, start } from "./recalling.js";
 import { until } from "./testnet.js";
 
 test("a node that has lost its data waits for its keeper, and then knows all", async (context) => {
@@ -58,8 +58,7 @@ test("one that has passed over a slow keeper gets back what each of the two kept
   rmSync(scene.data, { recursive: true });
   spare.start();
   await caughtUp(entry.start());
-  const isAwaited = async () => (await nextNonce()).error?.data?.includes(spare.address);
-  await until("the spare has answered", async () => !(await isAwaited()));
+  await until("the spare has answered", () => !awaitedBy(entry).includes(spare.address));
   // 1014 if the pause outlasted the connection, so that the spare has both.
   assert.ok([4005, 1014].includes(await rivalsCode(1)));
   keeper.start();
@@ -75,7 +74,6 @@ function toyRecall(...names: string[]) {
   const atStart = names.map((name) => ({ ...keeper, name }));
   const node = {
     on() {},
-    config: { pinned: [] as object[] },
     accepted: { heirOf: [], table: { rooms: { capacity: 1 } } },
     keepers: { isRecalling: true, awaited: atStart, others: [], paths: [], note: async () => true },
     told: { finalized: { number: 0 } },
@@ -109,12 +107,6 @@ test("a recall lasts until F is as high as the keeper's was at its last page", a
   peers.connected.clear();
   assert.match(String(await obstacleAt(8)), /keeper:1 .*block 9/);
   assert.equal(await obstacleAt(9), undefined);
-});
-
-test("a client is not told the address of a keeper that is pinned", async () => {
-  const { node, obstacleAt } = toyRecall("name");
-  node.config.pinned.push({ identity: "k" });
-  assert.match(String(await obstacleAt(0)), /copies: k$/);
 });
 
 test("a page that comes twice for one name does not stand for another's", async () => {

@@ -54,12 +54,18 @@ export async function assertWaitsThenKnows(scene: Awaited<ReturnType<typeof star
     await caughtUp(entry.start());
     for (const { error } of [await nextNonce(), await rival()] as Json[]) {
       assert.equal(error?.code, 4005);
-      assert.ok(error.data.includes(keeper.address), error.data);
+      assert.ok(!error.data.includes(keeper.address), error.data);
     }
+    await until("its log names the keeper", () => awaitedBy(entry).includes(keeper.address));
   }
   keeper.start();
   await until("it gives a nonce", async () => !(await nextNonce()).error);
   assert.equal((await rival()).error.code, 1014);
   await pay(0);
   assert.equal((await nextNonce()).result, last + 1);
+}
+
+/** Whom its log last said that it waits for. */
+export function awaitedBy({ output }: TestNode): string {
+  return output.split("\n").findLast((line) => line.includes("its keepers' copies")) ?? "";
 }

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { request } from "node:http";
+import { Agent, request } from "node:http";
 import { createConnection, type Socket } from "node:net";
 import { after, before, test } from "node:test";
 import WebSocket from "ws";
@@ -13,6 +13,7 @@ import type { Node } from "../src/node/node.js";
 import { Slots } from "../src/consensus/slots.js";
 import type { RpcError } from "../src/rpc/params.js";
 import { invalid, type Attempt } from "../src/rpc/payments.js";
+import { query } from "../src/rpc/queries.js";
 import { Postponed } from "../src/rpc/waits.js";
 import { parseAddress } from "../src/network/addresses.js";
 import { provenTrie } from "../src/trie/proof.js";
@@ -341,7 +342,11 @@ test("with short slots, a refusal waits for F of the slot in which it came (R3.1
   const timings = { gossipMillis: 500, widthMillis: 400, heardMillis: 1000 };
   const slots = new Slots({ ...FULL_PRESET, slotMillis: 250, timings });
   const told = { finalized: { slot: 97 }, head: { slot: 99 } };
-  const node = { told, now: () => slots.start(told.head.slot + 1), consensus: { slots } };
+  const node = {
+    told,
+    now: () => slots.start(told.head.slot + 1),
+    consensus: { slots, clock: { slot: 0, finalityAge: 0 } },
+  };
   let isOver = () => true;
   const waits = { until: async (holds: () => boolean) => void (isOver = holds) };
   const refuse = (postponed?: Postponed) =>
@@ -363,7 +368,12 @@ test("a refusal that a missing block could change is final only with F of this s
       validate: (at: object) => (at === told.finalized ? atF : { refused: "stale" }),
     };
     const slots = new Slots(FULL_PRESET);
-    const lagging = { told, chain, now: () => slots.start(100), consensus: { slots } };
+    const lagging = {
+      told,
+      chain,
+      now: () => slots.start(100),
+      consensus: { slots, clock: { slot: 0, finalityAge: 0 } },
+    };
     return ["signature", "malformed", "fuel", "stale"].map((reason) => {
       return (invalid(lagging as unknown as Node, reason) as RpcError).toJSON().code;
     });
@@ -374,6 +384,39 @@ test("a refusal that a missing block could change is final only with F of this s
   assert.deepEqual(codes(92, 92), [4005, 4005, 4005, 4005]);
   assert.deepEqual(codes(99, 100, { nonce: 0 }), [4005, 4005, 4005, 4005]);
   assert.deepEqual(codes(100, 100, { refused: "account" }), [1010, 1010, 1010, 4005]);
+});
+
+test("a clock that has stepped back makes no old F look fresh", () => {
+  const slots = new Slots(FULL_PRESET);
+  const told = { finalized: { slot: 100 }, head: { slot: 100 } };
+  for (const clock of [
+    { slot: 110, finalityAge: 0 },
+    { slot: 90, finalityAge: 10 },
+  ]) {
+    const slow = { told, now: () => slots.start(90), consensus: { slots, clock } };
+    assert.equal((invalid(slow as unknown as Node, "fee") as RpcError).toJSON().code, 4005);
+  }
+});
+
+test("only a section of a later version adds to the metadata", () => {
+  const names = ["", "_v14", "_v13", "_v016", "_v15"].map((it) => `tessera_metadata${it}`);
+  const customSections = new Map(names.map((name, index) => [name, Buffer.of(index)]));
+  const toy = { chain: { program: () => ({ module: { customSections } }) } } as unknown as Node;
+  const ask = (name: string) => query(toy, name, Buffer.of(), net.genesis, false).next().value;
+  assert.equal(ask("Metadata_metadata"), "0x0400");
+  assert.equal(ask("Metadata_metadata_versions"), "0x080e0000000f000000");
+});
+
+test("a connection that is kept alive gets an answer to each call", async (context) => {
+  const agent = new Agent({ keepAlive: true, maxSockets: 1 });
+  context.after(() => agent.destroy());
+  for (let id = 0; id < 100; id++) {
+    const sent = request(`http://${node.rpcAddress}`, { method: "POST", agent });
+    sent.end(JSON.stringify({ jsonrpc: "2.0", id, method: "system_name" }));
+    const [response] = await once(sent, "response");
+    const answer = JSON.parse(Buffer.concat(await response.toArray()).toString());
+    assert.deepEqual([answer.id, sent.reusedSocket], [id, id > 0]);
+  }
 });
 
 test("until a node is caught up, its status gives blocks only as progress", async () => {

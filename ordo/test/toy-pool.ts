@@ -51,6 +51,8 @@ export function newPool(
       const [sender, own, tip = 0] = String(bytes).split(" ");
       return own ? { sender, nonce: Number(own), tip: BigInt(tip) * 10n ** 7n } : undefined;
     },
+    eraOf: (bytes: Buffer) =>
+      Number(String(bytes).split(" ")[3]) ? { period: 4096, phase: 0 } : undefined,
     validate(at: Header, bytes: Buffer) {
       validated.push(String(bytes));
       const [sender, own, tip = 0, last] = String(bytes).split(" ");
@@ -81,6 +83,9 @@ export function newPool(
   const store = {
     body: (hash: string) => hash.split(",").map(transaction),
     header: () => parent.header,
+    /** Every era begins at block 0, which is another once F says that a fork has lost. */
+    finalizedHash: () =>
+      Object.keys(told.finalized).some((it) => it.endsWith("has lost")) ? "another" : undefined,
   };
   const told = { head: head({}), finalized: head({}) };
   const consensus = {

@@ -18,7 +18,7 @@ import type { Outcome, Program } from "../sandbox/program.js";
 import type { Steps } from "../steps.js";
 import { contextAfter, Execution, MAX_TRANSACTION_BYTES, reasonForRefusal } from "./execution.js";
 import type { Candidates, Draft, Setting, TracedCall, Valid, Verdict } from "./execution.js";
-import { Name, nameByLayout } from "./names.js";
+import { eraOf, Name, nameByLayout } from "./names.js";
 import { authors } from "./schedule.js";
 import type { ChainStore } from "./store.js";
 import { programOf, type Substitute } from "./substitutes.js";
@@ -177,6 +177,8 @@ export class Chain {
   customSection(at: Header, name: string): Buffer | undefined {
     return this.program(at).module.customSections.get(name);
   }
+
+  readonly eraOf = eraOf;
 
   /** The program is the parent's for the whole block, whatever the block writes (X2). */
   setting(parent: Header, slot: number, author: Key): Setting {

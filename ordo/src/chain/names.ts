@@ -11,6 +11,9 @@ export const Name = prefixed("\x00", struct({ sender: Key, nonce: u64, tip: Prio
 
 const SIGNED_BY_KEY = Buffer.of(0x84, 0);
 const ECDSA = 2;
+const [MIN_PERIOD, MAX_PERIOD] = [4, 4096];
+
+export type Era = { period: number; phase: number };
 
 function neverWritten(): never {
   throw new Error("a name is only read from a transaction");
@@ -30,22 +33,29 @@ const WideCompact: Codec<bigint> = {
   write: neverWritten,
 };
 
-const Layout: Codec<Name> = {
+const Layout: Codec<{ name: Name; era: number }> = {
   read(reader) {
     reader.compact();
     ensure(fixed(2).read(reader).equals(SIGNED_BY_KEY), "it is not signed by a key");
     const sender = Key.read(reader);
     reader.take(SIGNATURE_BYTES[reader.byte() === ECDSA ? "ecdsa" : "ed25519"]);
-    const hasEra = reader.byte() !== 0;
-    if (hasEra) reader.byte();
+    const low = reader.byte();
+    const era = low && low + 256 * reader.byte();
     const [nonce, tip] = [WideCompact.read(reader), WideCompact.read(reader)];
     reader.take(reader.remaining);
-    return { sender, nonce: Number(nonce), tip };
+    return { name: { sender, nonce: Number(nonce), tip }, era };
   },
   write: neverWritten,
 };
 
 /** For a program that cannot be asked: as Polkadot's libraries lay a transaction out. */
 export function nameByLayout(transaction: Transaction): Name | undefined {
-  return tryDecode(Layout, transaction);
+  return tryDecode(Layout, transaction)?.name;
+}
+
+export function eraOf(transaction: Transaction): Era | undefined {
+  const era = tryDecode(Layout, transaction)?.era ?? 0;
+  const [period, phase] = [2 << (era % 16), era >> 4];
+  const isSound = period >= MIN_PERIOD && period <= MAX_PERIOD && phase < period;
+  return isSound ? { period, phase } : undefined;
 }

@@ -32,6 +32,7 @@ export class Recall {
   private unlistedWeightLeft = ALL_UNLISTED_WEIGHT;
   private caughtUpMillis = Infinity;
   private reportedMillis = -Infinity;
+  private reported?: string;
   private isEnding = false;
   private held?: Promise<void>;
   private release?: () => void;
@@ -52,7 +53,7 @@ export class Recall {
     node.on("finalized", () => this.errands.size > 0 && this.review());
   }
 
-  /** Why clients are refused, if they are. */
+  /** Why clients are refused, if they are. It is for the log alone. */
   get obstacle(): string | undefined {
     const { isRecalling, isUnreadable, path } = this.node.keepers;
     if (!isRecalling) return undefined;
@@ -61,21 +62,13 @@ export class Recall {
     const awaited = [...this.errands]
       .filter(([, { kind }]) => kind === "awaited")
       .map(([{ keeper, finalizedNumber }]) => {
-        const name = this.nameOf(keeper);
+        const name = keeper.address || keeper.identity;
         return finalizedNumber === undefined
           ? name
           : `${name} (until block ${finalizedNumber} is final here)`;
       });
     if (awaited.length === 0) return undefined;
     return `this node's data may be old, and it waits for its keepers' copies: ${awaited.join(", ")}`;
-  }
-
-  /** Clients are told it, and a pinned peer's address is never passed on (N5.1). */
-  private nameOf({ identity, address }: Keeper): string {
-    const pin = this.node.config.pinned.find(
-      (it) => it.identity === identity || (address && it.address === address),
-    );
-    return pin?.identity ?? (address || identity);
   }
 
   /** What clients must wait for, if anything. */
@@ -151,8 +144,9 @@ export class Recall {
         this.review();
       });
     }
-    if (!obstacle || performance.now() < this.reportedMillis + REPORT_EVERY_MILLIS) return;
-    this.reportedMillis = performance.now();
+    const isRecent = performance.now() < this.reportedMillis + REPORT_EVERY_MILLIS;
+    if (!obstacle || (obstacle === this.reported && isRecent)) return;
+    [this.reported, this.reportedMillis] = [obstacle, performance.now()];
     report(
       `${obstacle}. Until then it gives no nonce, and accepts nothing. If one is gone for good, ` +
         `stop this node, delete ${keepers.paths.join(" and ")}, and take it out of rpc.keepers`,
@@ -168,7 +162,10 @@ export class Recall {
           errand.finalizedNumber = peer.status.finalizedNumber;
           break;
         }
-        const { hash } = accepted.restore(transaction);
+        const { hash } =
+          standing.kind === "unlisted"
+            ? accepted.restoreHearsay(transaction)
+            : accepted.restore(transaction);
         if (keepers.isRecalling) keepers.rely(hash, keepers.atStart);
       }
     }

@@ -64,7 +64,19 @@ export class Accepted extends EventEmitter<KeptEvents> {
     const earlier = this.table.byHash.get(hashOf(transaction));
     const kept = earlier ?? this.table.add(saved, this.nameFor(saved));
     if (!kept.isOwn) this.table.amend(kept, { isOwn: true });
+    if (kept.hearsay) this.table.confirm(kept);
     this.emit("owned", kept);
+    this.review.beginSoon();
+    return kept;
+  }
+
+  /** R5.7: from a peer that no list names, which may have forged it. */
+  restoreHearsay(transaction: Transaction): Kept {
+    const earlier = this.table.byHash.get(hashOf(transaction));
+    if (earlier) return earlier.hearsay ? earlier : this.restore(transaction);
+    // A copy, since it may be a small part of a large message.
+    const saved = { ...restored(transaction), hearsay: Buffer.from(transaction) };
+    const kept = this.table.insert(saved, this.nameFor(saved));
     this.review.beginSoon();
     return kept;
   }
@@ -75,9 +87,11 @@ export class Accepted extends EventEmitter<KeptEvents> {
     const earlier = this.table.byHash.get(hash);
     // The review may not have got to it since F moved.
     if (earlier) this.review.settle(this.table.record(earlier));
-    const refusal = this.table.byHash.has(hash)
-      ? this.takeAgain(earlier!, transaction, source)
-      : this.takeNew(transaction, hash, source);
+    if (earlier && this.table.hearsay.has(earlier)) this.review.rulesOut(earlier);
+    const refusal =
+      this.table.byHash.has(hash) && !earlier!.hearsay
+        ? this.takeAgain(earlier!, transaction, source)
+        : this.takeNew(transaction, hash, source);
     return refusal ?? { hash };
   }
 
@@ -100,6 +114,7 @@ export class Accepted extends EventEmitter<KeptEvents> {
     const { chain, pool, store, told } = this.node;
     const { table } = this;
     const { origin, isOwn, isAlone, owner } = source;
+    const mayHaveLost = pool.mayHaveLost(hash);
     let answer = pool.validationOf(hash) ?? pool.validate(transaction);
     let block: Header | undefined;
     if ("refused" in answer && (block = this.fates.blockHolding(transaction))) {
@@ -116,10 +131,13 @@ export class Accepted extends EventEmitter<KeptEvents> {
     this.review.settle(table.record(name));
     const depth = validation ? validation.nonce - validation.accountNonce : block ? 0 : Infinity;
     const isLasting = (validation?.lastBlock ?? Infinity) > told.head.number + LIFETIME_BLOCKS;
-    if (isLasting && depth > 0 && table.rooms.areOverdrawn) return TOO_MANY_LASTING;
-    const isFirst = table.record(name).length === 0;
-    const room = table.rooms.find(transaction, origin, isFirst ? depth : Infinity);
-    if (room === undefined) return NO_ROOM;
+    const isUnfunded = !validation && !block;
+    const needsCredit = !isUnfunded && isLasting && depth > 0 && table.rooms.areOverdrawn;
+    const hasLeader = !!this.review.leaderOf(table.record(name));
+    const room = isUnfunded
+      ? table.rooms.findUnfunded(transaction, origin)
+      : table.rooms.find(transaction, origin, hasLeader ? Infinity : depth, needsCredit);
+    if (room === undefined) return needsCredit ? TOO_MANY_LASTING : NO_ROOM;
     const isNew = !block && !pool.entry(hash);
     if (isNew) {
       if (isAlone) return NO_PEER;
@@ -132,15 +150,23 @@ export class Accepted extends EventEmitter<KeptEvents> {
     }
 
     const facts = validation ? factsOf(validation) : null;
-    const place = { order: nextOrder(), origin, room, isOwn, owners: owner ? [owner] : [] };
+    const place = {
+      order: nextOrder(),
+      origin,
+      room,
+      isOwn: isOwn || table.byHash.has(hash),
+      owners: owner ? [owner] : [],
+    };
+    const hearsay = table.byHash.get(hash);
+    if (hearsay) table.remove(hearsay);
     const kept = table.add({ transaction, facts, ...place }, name, hash);
     kept.takenAt = told.head.number;
-    kept.takenIn = this.review.reign;
+    if (!mayHaveLost) this.review.noteSound(kept, transaction, block && block.number - 1);
     kept.waitsSince = told.finalized.number;
     kept.earnsCredit = isNew;
     kept.block = block?.hash;
     table.rooms.charge(transaction, origin, room);
-    if (isOwn) this.emit("owned", kept);
+    if (kept.isOwn) this.emit("owned", kept);
     return { hash };
   }
 
@@ -149,7 +175,7 @@ export class Accepted extends EventEmitter<KeptEvents> {
   }
 
   /** R1.1. Gives nothing if the program gives no nonce. */
-  *findingNonce(sender: Key): Steps<number | "undecided" | undefined> {
+  *findingNonce(sender: Key): Steps<number | { undecided: number } | undefined> {
     const { chain, pool, told } = this.node;
     yield* this.review.naming();
     yield* pool.droppingDead(sender);
@@ -160,8 +186,8 @@ export class Accepted extends EventEmitter<KeptEvents> {
       next = pool.nextMissing(sender, Math.max(next, first));
       const record = this.table.record({ sender, nonce: next });
       if (!this.review.mayRun(record)) this.review.settle(record);
-      if (!this.review.leaderOf(record)) return next;
-      if (!this.review.mayRun(record)) return "undecided";
+      if (record.length === 0) return next;
+      if (!this.review.mayRun(record)) return { undecided: next };
       yield;
     }
   }

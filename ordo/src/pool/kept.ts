@@ -5,6 +5,7 @@ import { Key, type Hash, type Header, type Transaction } from "../codec/block.js
 import { bool, bytes, fixedHex, option, struct, text, u32, u64, u8, vec } from "../codec/scale.js";
 import type { Decoded } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
+import type { Birth } from "./births.js";
 import type { Journal } from "./journal.js";
 import { Priority } from "./priority.js";
 
@@ -41,7 +42,7 @@ export const Saved = struct({
 /** An unbroken time for which the head has one program. */
 export type Reign = { readonly program: string };
 
-/** Its bytes are only on disk. */
+/** Its bytes are only on disk, unless it is hearsay. */
 export interface Kept extends Omit<Saved, "transaction"> {
   readonly hash: Hash;
   readonly length: number;
@@ -50,18 +51,21 @@ export interface Kept extends Omit<Saved, "transaction"> {
   readonly nonce: number;
   /** The head's number when it was taken, if that was since the start. */
   takenAt?: number;
-  /** And the reign of the program that took it. */
-  takenIn?: Reign;
-  /** The reign in which F refused it, and F's number then. It is set aside while that lasts. */
-  aside?: { reign: Reign; since: number };
+  birth?: Birth;
+  /** Stands in for a last block that `validate` has not given. */
+  endsBy?: number;
+  /** The reign in which F refused it, and that F. It is set aside while the reign lasts. */
+  aside?: { reign: Reign; at: Header };
+  /** Its bytes, while only a peer that may have forged it vouches for it (R5.7). */
+  hearsay?: Transaction;
   /** F's number when it began to wait (R5.1). */
   waitsSince?: number;
   /** This node first had it from that address, which gains credit if it is finalized (R5.1). */
   earnsCredit?: boolean;
   /** The block of the head's chain that holds it, if that is known. */
   block?: Hash;
-  /** Set once it is dead, to what its watch will be told if its nonce stays unused (R2.1). */
-  death?: "invalid" | "dropped";
+  /** F is outside its era. */
+  isDead?: boolean;
   /** What the program last said of it, while it was not pooled. */
   verdict?: { head: Header; refused?: string };
   tip?: bigint;

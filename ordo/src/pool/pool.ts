@@ -152,6 +152,11 @@ export class Pool extends EventEmitter<{
     return priority >= REPORT_PRIORITY && checkedAt < this.reportedAt;
   }
 
+  /** It is pooled, and has not been validated since a block was retracted. */
+  mayHaveLost(hash: Hash): boolean {
+    return (this.entry(hash)?.checkedAt ?? Infinity) < this.retractedAt;
+  }
+
   /**
    * R1.1: drops those of a sender's that a reorg has killed, or only the one with that nonce. To
    * validate the whole pool after each reorg would take too long.
@@ -159,7 +164,7 @@ export class Pool extends EventEmitter<{
   *droppingDead(key: Key, nonce?: number): Steps<void> {
     const run = this.accounts.get(key)?.run ?? [];
     for (const entry of run.filter((it) => (nonce ?? it.nonce) === it.nonce)) {
-      if (entry.checkedAt >= this.retractedAt || this.entry(entry.hash) !== entry) continue;
+      if (!this.mayHaveLost(entry.hash) || this.entry(entry.hash) !== entry) continue;
       this.recheck(entry);
       yield;
     }
@@ -199,10 +204,15 @@ export class Pool extends EventEmitter<{
   }
 
   /** X11: only a tip replaces what is pooled, or what leads a record. */
-  refusalAsRival(transaction: Transaction, hash: Hash, name: Named): Refusal | undefined {
+  refusalAsRival(
+    transaction: Transaction,
+    hash: Hash,
+    name: Named,
+    isOffered = false,
+  ): Refusal | undefined {
     finish(this.droppingDead(name.sender, name.nonce));
     const pooled = this.accounts.get(name.sender)?.run.find(({ nonce }) => nonce === name.nonce);
-    const leader = this.leaderAt(name);
+    const leader = isOffered ? undefined : this.leaderAt(name);
     const tips = pooled ? [this.tipOf(pooled.transaction)] : [];
     if (leader && leader.hash !== hash) tips.push(leader.tip());
     if (tips.length === 0) return undefined;
@@ -214,18 +224,19 @@ export class Pool extends EventEmitter<{
     };
   }
 
-  /** Validates now, unless the caller just has. */
+  /** Validates now, unless the caller just has. What R5 offers need not replace its leader. */
   submit(
     transaction: Transaction,
     isLocal = true,
     validation?: Validation,
     hash = hashOf(transaction),
+    isOffered = false,
   ): Refusal | undefined {
     if (this.entries.has(shortId(hash))) return { why: "pooled", reason: "already pooled" };
     const result = validation ?? this.validate(transaction);
     if ("refused" in result) return { why: "invalid", reason: result.refused };
     const { sender: key, nonce, accountNonce, priority, lastBlock = Infinity } = result;
-    const refusal = this.refusalAsRival(transaction, hash, result);
+    const refusal = this.refusalAsRival(transaction, hash, result, isOffered);
     if (refusal) return refusal;
     const account: Account = this.accounts.get(key) ?? { key, run: [], nonce, weight: 0, bytes: 0 };
     const rival = account.run.find((other) => other.nonce === nonce);

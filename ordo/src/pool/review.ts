@@ -1,10 +1,12 @@
 /** Following the chain for the kept transactions: offering leaders, and closing records (R5). */
 
 import type { EventEmitter } from "node:events";
-import { hashesOf, type Hash, type Header, type Key } from "../codec/block.js";
+import type { Validation } from "../chain/chain.js";
+import { hashesOf, type Hash, type Header, type Key, type Transaction } from "../codec/block.js";
 import type { Core } from "../node/core.js";
 import { report } from "../report.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
+import { Births } from "./births.js";
 import { factsOf, NEVER, type Kept, type Reign } from "./kept.js";
 import type { Refusal } from "./pool.js";
 import { leastToReplace } from "./priority.js";
@@ -13,10 +15,14 @@ import type { PaymentRecord, Table } from "./table.js";
 
 /** Any transfer can end these refusals (X3). */
 export const isForLackOfFunds = (reason: string) => reason === "account" || reason === "fee";
-/** From the program that once took a transaction, these show that its era began on a lost fork. */
-const ERA_REASONS = ["era", "signature"];
+const isSound = (answer: Validation | { refused: string }) =>
+  !("refused" in answer) || isForLackOfFunds(answer.refused);
 
-const hasExpired = ({ facts }: Kept, at: Header) => (facts?.lastBlock ?? NEVER) <= at.number;
+function lastBlockOf({ facts, endsBy = NEVER }: Kept): number {
+  return facts && facts.lastBlock !== NEVER ? facts.lastBlock : endsBy;
+}
+
+const hasExpired = (kept: Kept, at: Header) => lastBlockOf(kept) <= at.number;
 
 export type Host = Pick<Core, "on" | "pool" | "chain" | "store" | "told"> & {
   consensus: {
@@ -41,6 +47,7 @@ export interface KeptEvents {
 }
 
 export class Review {
+  private readonly births: Births;
   private isDue = false;
   private isStopped = false;
   private last?: { head: Header; reign: Reign };
@@ -52,6 +59,7 @@ export class Review {
     private readonly table: Table,
     private readonly events: EventEmitter<KeptEvents>,
   ) {
+    this.births = new Births(node);
     node.pool.leaderAt = (name) => {
       const leader = this.leaderOf(table.record(name));
       return leader && { hash: leader.hash, tip: () => this.tipOf(leader) };
@@ -64,7 +72,7 @@ export class Review {
     node.on("finalized", (headers) => this.finalize(headers));
   }
 
-  get reign(): Reign {
+  private get reign(): Reign {
     return this.followProgram();
   }
 
@@ -81,10 +89,14 @@ export class Review {
   leaderOf(record: PaymentRecord): Kept | undefined {
     let leader: Kept | undefined;
     for (const kept of record.toSorted((a, b) => Number(b.isOwn) - Number(a.isOwn))) {
-      if (kept.death || (kept.aside && kept.aside.reign === this.reign)) continue;
+      if (kept.isDead || this.isAside(kept)) continue;
       if (!leader || this.tipOf(kept) >= leastToReplace(this.tipOf(leader))) leader = kept;
     }
     return leader;
+  }
+
+  private isAside({ aside }: Kept): boolean {
+    return !!aside && aside.reign === this.reign;
   }
 
   /** Only rivals need theirs, so it is seldom asked for. */
@@ -113,38 +125,48 @@ export class Review {
     const next = chain.nonce(told.finalized, sender);
     if (next !== undefined && nonce < next) return this.close(record, () => "used");
     if (!consensus.answersClients) return;
+    if (nonce === next) for (const kept of record) this.askAgain(kept);
     for (let leader; (leader = this.leaderOf(record));) if (!this.rulesOut(leader)) return;
-    for (const kept of record) kept.death ??= this.deathOfAside(kept);
-    if (record.every(({ death }) => death)) {
-      return this.close(record, ({ death }) => (next === undefined ? "dropped" : death!));
+    for (const kept of record) {
+      const { birth } = kept;
+      kept.isDead ||= hasExpired(kept, told.finalized) || (!!birth && this.births.hasLost(birth));
     }
-    for (const { hash, death, facts } of record) {
-      if (!death && (facts?.lastBlock ?? NEVER) === NEVER) this.events.emit("stranded", hash);
+    if (record.every(({ isDead }) => isDead)) {
+      return this.close(record, () => (next === undefined ? "dropped" : "invalid"));
+    }
+    for (const kept of record) {
+      if (!kept.isDead && lastBlockOf(kept) === NEVER) this.events.emit("stranded", kept.hash);
     }
   }
 
+  /** A program's fault may end by itself. */
+  private askAgain(kept: Kept): void {
+    if (this.isAside(kept) && kept.aside!.at !== this.node.told.finalized) kept.aside = undefined;
+  }
+
   /** Marks it as dead or set aside, if F shows that. A substitute or an upgrade can end any refusal. */
-  private rulesOut(kept: Kept): boolean {
-    const { chain, told } = this.node;
+  rulesOut(kept: Kept): boolean {
+    const { chain, pool, told } = this.node;
     const { reign } = this;
-    if (hasExpired(kept, told.finalized)) {
-      kept.death = "invalid";
-      return true;
+    if (hasExpired(kept, told.finalized)) return (kept.isDead = true);
+    if (kept.hearsay && (kept.block || isSound(pool.validate(kept.hearsay)))) {
+      if (!kept.block) this.noteSound(kept, kept.hearsay);
+      this.believe(kept);
+      return false;
     }
     // Its era, or the head's program, may begin above F.
     if (kept.block || told.finalized.number < (kept.takenAt ?? 0)) return false;
     if (chain.program(told.finalized).id !== reign.program) return false;
-    const answer = chain.validate(told.finalized, this.table.read(kept));
-    if (!("refused" in answer) || isForLackOfFunds(answer.refused)) return false;
-    if (kept.takenIn === reign && ERA_REASONS.includes(answer.refused)) kept.death = "invalid";
-    else kept.aside = { reign, since: told.finalized.number };
+    const transaction = this.table.read(kept);
+    if (isSound(chain.validate(told.finalized, transaction))) {
+      if (kept.hearsay) this.believe(kept);
+      return false;
+    }
+    const era = chain.eraOf(transaction);
+    if (era) kept.endsBy ??= told.head.number + era.period;
+    kept.aside = { reign, at: told.finalized };
+    if (kept.hearsay) this.close([kept], () => "dropped");
     return true;
-  }
-
-  private deathOfAside(kept: Kept): Kept["death"] {
-    const { finalized } = this.node.told;
-    if (hasExpired(kept, finalized)) return "invalid";
-    return finalized.number >= kept.aside!.since + LIFETIME_BLOCKS ? "dropped" : undefined;
   }
 
   private close(record: PaymentRecord, closingOf: (kept: Kept) => Closing): void {
@@ -204,6 +226,11 @@ export class Review {
     while (this.isDue && !this.hasEnded) {
       this.isDue = false;
       yield* this.naming();
+      for (const kept of [...this.table.hearsay]) {
+        if (this.hasEnded || !this.node.consensus.answersClients) break;
+        if (this.table.hearsay.has(kept)) this.rulesOut(kept);
+        yield;
+      }
       for (const sender of [...this.table.bySender.keys()]) yield* this.reviewingSender(sender);
     }
     this.pass = undefined;
@@ -242,13 +269,14 @@ export class Review {
         const first = chain.nonce(told.head, sender);
         known = { head: told.head, first: first ?? 0, next: first ?? Infinity };
       }
-      const leader = this.leaderOf(record);
       if (this.table.unnamed.has(record[0])) continue;
+      if (record.some((kept) => this.isAside(kept))) this.settle(record);
+      const leader = this.leaderOf(record);
       if (!leader || nonce < known.first || hasExpired(leader, told.head)) {
         this.settle(record);
       } else if (isOffering) {
         if (nonce > known.next) known.next = pool.nextMissing(sender, known.next);
-        const refusal = this.offer(leader, nonce > known.next);
+        const refusal = this.offerPayable(record, leader, nonce > known.next);
         if (refusal?.why === "invalid" && !isForLackOfFunds(refusal.reason)) this.settle(record);
         else if (refusal && refusal.why !== "pooled") isOffering = false;
         else if (nonce === known.next) known.next++;
@@ -265,6 +293,19 @@ export class Review {
     return !!kept.block || (isReady() && !this.isOld(kept));
   }
 
+  /** R5: a tip that its sender cannot pay holds no rival back. Gives the leader's refusal, if all fail. */
+  private offerPayable(rivals: Kept[], leader: Kept, isBehindGap: boolean): Refusal | undefined {
+    const first = this.offer(leader, isBehindGap);
+    let [refusal, next]: [Refusal?, Kept?] = [first, leader];
+    while (refusal?.why === "invalid" && refusal.reason === "fee") {
+      rivals = rivals.filter((kept) => kept !== next);
+      next = this.leaderOf(rivals);
+      if (!next) break;
+      refusal = this.offer(next, isBehindGap);
+    }
+    return refusal && refusal.why !== "pooled" ? first : refusal;
+  }
+
   private offer(kept: Kept, isBehindGap: boolean): Refusal | undefined {
     const { pool } = this.node;
     if (pool.entry(kept.hash)) return undefined;
@@ -273,12 +314,31 @@ export class Review {
     if (isOutranked || (isBehindGap && !pool.hasRoomFor(kept))) return { why: "full", reason: "" };
     const transaction = this.table.read(kept);
     const answer = pool.validate(transaction);
+    if (isSound(answer)) this.noteSound(kept, transaction);
     if ("refused" in answer) return { why: "invalid", reason: answer.refused };
+    this.learn(kept, answer);
+    return pool.submit(transaction, true, answer, kept.hash, true);
+  }
+
+  /** From an answer of `validate` at the head. */
+  private learn(kept: Kept, answer: Validation): void {
     const { sender, nonce } = answer;
     // An import gives a priority of 0 if it knows only the name (R5.2).
     const isNews = !kept.facts || (kept.facts.priority === 0n && answer.priority > 0n);
     if (isNews) this.table.amend(kept, { facts: factsOf(answer), sender, nonce });
-    return pool.submit(transaction, true, answer);
+    kept.endsBy = answer.lastBlock;
+  }
+
+  /** For one that lacks nothing but perhaps funds, after that block of the head's chain. */
+  noteSound(kept: Kept, transaction: Transaction, seenFrom?: number): void {
+    kept.takenAt ??= this.node.told.head.number;
+    kept.birth ??= this.births.of(transaction, seenFrom);
+    if (!kept.facts) kept.endsBy = kept.birth?.lastBlock;
+  }
+
+  believe(kept: Kept): void {
+    this.table.confirm(kept);
+    this.events.emit("owned", kept);
   }
 
   private isOld({ room, waitsSince = Infinity }: Kept): boolean {

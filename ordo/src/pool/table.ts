@@ -16,6 +16,7 @@ export class Table {
   readonly bySender = new Map<Key, Map<number, PaymentRecord>>();
   /** Those that nothing has named yet. */
   readonly unnamed = new Set<Kept>();
+  readonly hearsay = new Set<Kept>();
   /** By an owner's name, and then the hash. */
   private readonly byOwner = new btree.default<string, Kept>();
   readonly rooms: Rooms;
@@ -43,12 +44,16 @@ export class Table {
     for (const key of this.disk.keys(SAVED)) yield this.disk.read(Saved, key)!;
   }
 
-  read({ hash }: Kept): Transaction {
-    return this.disk.read(Saved, SAVED + hash)!.transaction;
+  read({ hash, hearsay }: Kept): Transaction {
+    return hearsay ?? this.disk.read(Saved, SAVED + hash)!.transaction;
   }
 
   /** Only in memory. */
-  insert({ transaction, ...saved }: Saved, name?: Named, hash = hashOf(transaction)): Kept {
+  insert(
+    { transaction, ...saved }: Saved & Pick<Kept, "hearsay">,
+    name?: Named,
+    hash = hashOf(transaction),
+  ): Kept {
     const { sender, nonce } = saved.facts ?? name ?? { sender: hash, nonce: 0 };
     const kept: Kept = { ...saved, hash, length: transaction.length, sender, nonce };
     this.file(kept);
@@ -65,6 +70,14 @@ export class Table {
     const transaction = this.read(kept);
     this.unfile(kept);
     this.file(Object.assign(kept, changes));
+    if (!kept.hearsay) save(this.disk, { ...kept, transaction }, kept.hash);
+  }
+
+  /** Saves one that was hearsay. */
+  confirm(kept: Kept): void {
+    const transaction = this.read(kept);
+    kept.hearsay = undefined;
+    this.hearsay.delete(kept);
     save(this.disk, { ...kept, transaction }, kept.hash);
   }
 
@@ -81,6 +94,7 @@ export class Table {
     this.bySender.set(sender, records.set(nonce, record));
     this.byHash.set(hash, kept);
     if (sender === hash) this.unnamed.add(kept);
+    if (kept.hearsay) this.hearsay.add(kept);
     for (const owner of kept.owners) this.byOwner.set(owner + hash, kept);
     this.rooms.take(room, origin, weightOf(kept));
   }
@@ -93,6 +107,7 @@ export class Table {
     if (records.size === 0) this.bySender.delete(sender);
     this.byHash.delete(hash);
     this.unnamed.delete(kept);
+    this.hearsay.delete(kept);
     for (const owner of kept.owners) this.byOwner.delete(owner + hash);
     this.rooms.take(room, origin, -weightOf(kept));
   }

@@ -10,9 +10,10 @@ import { Recording } from "../trie/proof.js";
 import { keyAfter } from "../trie/trie.js";
 import type { Work } from "./clients.js";
 import { asBytes, asHash, asKeys, asNumber, RpcError } from "./params.js";
-import { nextNonce, nonceFate, pending, requireCaughtUp } from "./payments.js";
+import { nextNonce, nonceFate, pending, presentSlot, requireCaughtUp } from "./payments.js";
 import { query } from "./queries.js";
 import { runtimeVersion } from "./version.js";
+import { Lacking } from "./waits.js";
 
 /** Of the values in one answer, and of the answers in one batch. */
 export const MAX_ANSWER_BYTES = 2 ** 25;
@@ -78,28 +79,37 @@ export function methods(node: Node): Methods {
 
   /** R3.3: a block that it lacks may be one that it has let go, or has yet to get. */
   function held(at: unknown): Header {
-    const header = find(at);
-    if (!header) throw new RpcError("pruned", "this node does not hold that block");
-    return header;
+    return find(at) ?? lack(at, new RpcError("pruned", "this node does not hold that block"));
+  }
+
+  function lack(at: unknown, error: RpcError): never {
+    const hash = asHash(at);
+    throw new Lacking(
+      () => store.isValid(hash),
+      () => {
+        throw error;
+      },
+    );
   }
 
   function notYet(): null {
     const { slots } = consensus;
-    if (slots.at(node.now()) < tree.finalized.header.slot + slots.inSlots(BEHIND_UNITS))
-      return null;
-    throw new RpcError("behind", "its last finalized block is old, so others may have more");
+    if (presentSlot(node) < tree.finalized.header.slot + slots.inSlots(BEHIND_UNITS)) return null;
+    throw new RpcError("cutOff", "its last finalized block is old, so others may have more");
   }
 
   function withState(at: unknown): Header {
-    const header = find(at);
-    if (!header) throw new RpcError("unknownBlock");
-    return header;
+    return find(at) ?? lack(at, new RpcError("unknownBlock"));
   }
 
   function blockHash(at: unknown): Hash | null {
     const number = at === undefined ? undefined : asNumber(at);
     if (number === undefined || number > tree.finalized.header.number) requireCaughtUp(node);
-    return blocks.chainFrom(number ?? tree.head.header.number, 1)[0] ?? notYet();
+    const head = tree.head.header;
+    const [hash] = blocks.chainFrom(number ?? head.number, 1);
+    if (hash || number === undefined) return hash;
+    if (number - head.number > presentSlot(node) - head.slot) return notYet();
+    throw new Lacking(() => tree.head.header.number >= number, notYet);
   }
 
   const storage = (key: unknown, at: unknown) => store.state(withState(at)).get(asBytes(key));

@@ -4,6 +4,9 @@ import { Hash, Key } from "../codec/block.js";
 import { fromHex, tryDecode, type Codec } from "../codec/scale.js";
 import { blake2b } from "../crypto.js";
 
+/** R3: Subsquid retries only if a message has such words. */
+const RETRY = "retry the request as if it had timed out";
+
 const ERRORS = {
   parse: [-32700, "Parse error"],
   request: [-32600, "Invalid request"],
@@ -14,11 +17,12 @@ const ERRORS = {
   repeated: [1013, "Transaction Already Imported"],
   pooled: [1014, "Priority is too low"],
   full: [1016, "Not accepted for now"],
-  catchingUp: [4001, "Catching up"],
+  catchingUp: [4001, `Catching up: ${RETRY}`],
   pruned: [4002, "Pruned"],
-  unknownBlock: [4003, "Unknown block"],
+  unknownBlock: [4003, "block not found"],
   diverged: [4004, "Diverged"],
   behind: [4005, "Behind"],
+  cutOff: [4005, `Behind: ${RETRY}`],
   unconfirmed: [4006, "Not confirmed"],
 } as const;
 

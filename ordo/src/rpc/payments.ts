@@ -19,7 +19,8 @@ const REMEMBERED_TRANSACTIONS = 4096;
 /** R1 */
 const MAX_PENDING = 4096;
 const MAX_PENDING_BYTES = 2 ** 22;
-const UNDECIDED = "a kept transaction of this account runs if another fork wins: ask again soon";
+/** R5.5: a keeper may be a hidden validator, so only the log names any. */
+const RECALLING = "this node's data may be old, and it waits for its keepers' copies";
 const REPEATED = "these bytes run only once. For a second payment, sign with the next nonce";
 const UNCONFIRMED =
   "no peer has confirmed a copy, but it may still be finalized. Send the same bytes again, " +
@@ -29,11 +30,17 @@ export function requireCaughtUp({ consensus }: Node): void {
   if (!consensus.answersClients) throw new RpcError("catchingUp");
 }
 
+/** R3: by a slow clock alone, an old F would look fresh. */
+export function presentSlot(node: Node): number {
+  const { clock, slots } = node.consensus;
+  return Math.max(slots.at(node.now()), clock.slot, node.told.finalized.slot + clock.finalityAge);
+}
+
 /** R5.5, R5.7: until then it may have accepted more than it knows. */
 function requireRecalled(node: Node): void {
   requireCaughtUp(node);
   const { obstacle, hold } = node.recall;
-  if (obstacle) throw new RpcError("behind", obstacle);
+  if (obstacle) throw new RpcError("behind", RECALLING);
   if (hold) throw new Postponed(hold);
 }
 
@@ -107,7 +114,7 @@ export function invalid(
 ): RpcError | Postponed {
   const { head, finalized } = node.told;
   const { slots } = node.consensus;
-  const slot = slots.at(node.now());
+  const slot = presentSlot(node);
   const refusedInSlot = attempt?.postponed?.slot;
   const isStaleForGood = () => {
     const result = node.chain.validate(finalized, transaction!);
@@ -148,8 +155,12 @@ export function* nextNonce(node: Node, account: unknown): Work<number> {
   if (leftMillis > 0) throw new Postponed(sleep(leftMillis, undefined, { ref: false }));
   const nonce = yield* asWork(node.accepted.findingNonce(asAccount(account)));
   if (nonce === undefined) throw noNonce();
-  if (nonce === "undecided") throw new RpcError("behind", UNDECIDED);
-  return nonce;
+  if (typeof nonce === "number") return nonce;
+  throw new RpcError(
+    "behind",
+    `a kept transaction has nonce ${nonce.undecided}, and another fork or program may run it: ` +
+      "ask again soon, or sign another with that nonce",
+  );
 }
 
 export function* nonceFate(node: Node, account: unknown, nonceParam: unknown): Work<object> {

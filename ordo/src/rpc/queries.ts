@@ -11,7 +11,8 @@ import { encodedVersion } from "./version.js";
 
 /** The entries that the host drives (X1). */
 const NO_QUERY = /^Tessera_(begin|admit|dispatch|end|validate|nonce)$/;
-const METADATA = /^tessera_metadata(?:_v(\d{1,9}))?$/;
+/** A later version is above 14, and has no leading zero. */
+const METADATA = /^tessera_metadata(?:_v(1[5-9]|[2-9]\d|[1-9]\d{2,8}))?$/;
 /** That of the section whose name gives none. */
 const FIRST_VERSION = 14;
 

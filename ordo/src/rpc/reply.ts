@@ -12,10 +12,16 @@ export class Reply {
   follow({ length }: string, send: () => void): void {
     if (!this.backlog) return send();
     this.client.keptBytes += length;
+    this.client.clients.spend(length);
     this.backlog.push(() => {
       this.client.keptBytes -= length;
       send();
     });
+  }
+
+  /** Counts a part of the answer against the budget, until all has gone. */
+  hold(part: string): void {
+    this.follow(part, () => {});
   }
 
   noteSent(): void {

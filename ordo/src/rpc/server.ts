@@ -20,7 +20,7 @@ import { foresee, submit, type Attempt } from "./payments.js";
 import { Reply } from "./reply.js";
 import { resultOf, Session } from "./session.js";
 import { topics } from "./subscriptions.js";
-import { Postponed, Waits } from "./waits.js";
+import { Lacking, Postponed, Waits } from "./waits.js";
 
 const MAX_REQUEST_BYTES = 2 ** 24;
 const MAX_BATCH = 4096;
@@ -35,11 +35,15 @@ const EXCHANGE_BYTES = 4096;
 /** R3.2: how long a call may wait for the node to catch up, and how often a WebSocket is pinged. */
 const CATCH_UP_MILLIS = 20_000;
 const PING_MILLIS = 20_000;
+/** R3.3: how long a request may wait for a block. */
+const BLOCK_MILLIS = 2000;
 
 interface Caller extends Attempt {
   client: Client;
   session?: Session;
-  isInBatch?: boolean;
+  cameMillis: number;
+  /** Of the answers so far, if it is one call of a batch. */
+  batch?: { bytes: number };
 }
 
 /** A promise holds up this request's answer, and no other. */
@@ -122,7 +126,17 @@ export class RpcServer {
 }
 
 function asHandler([name, method]: [string, Methods[string]]): [string, Handler] {
-  return [name, (params) => method(...params)];
+  function* handler(params: unknown[], { cameMillis, waits }: Caller): Work<unknown> {
+    try {
+      return yield* resultOf(method(...params));
+    } catch (error) {
+      if (!(error instanceof Lacking)) throw error;
+      const leftMillis = cameMillis + BLOCK_MILLIS - performance.now();
+      if (leftMillis <= 0 || waits.areMany) return error.giveUp();
+      throw new Postponed(waits.until(error.hasCome, leftMillis));
+    }
+  }
+  return [name, handler];
 }
 
 function handlersOf(node: Node): Map<string, Handler> {
@@ -147,14 +161,14 @@ const ASKED_ON_CONNECTING = ["state_getRuntimeVersion", "state_getMetadata", "st
 
 /** R3.2: a stock library never recovers from a refusal as it connects, but it waits, and reconnects. */
 function patient({ consensus }: Node, name: string, handler: Handler): Handler {
-  return (params, caller, reply) => {
-    const { client, session, isInBatch, postponed, waits } = caller;
+  return function* (params, caller, reply) {
+    const { client, session, batch, postponed, waits } = caller;
     const isListed = name !== "state_call" || String(params[0]).startsWith("Metadata_");
     try {
-      return handler(params, caller, reply);
+      return yield* resultOf(handler(params, caller, reply));
     } catch (error) {
       const isTooSoon = error instanceof RpcError && error.kind === "catchingUp";
-      if (!isTooSoon || !isListed || !session || isInBatch) throw error;
+      if (!isTooSoon || !isListed || !session || batch) throw error;
       if (!postponed)
         throw new Postponed(waits.until(() => consensus.answersClients, CATCH_UP_MILLIS));
       client.socket.destroy();
@@ -204,7 +218,13 @@ class Listener {
         socket.on("close", () => clearInterval(pinger));
         const send = (answer?: string) => answer && socket.send(answer);
         socket.on("message", (data: Buffer) => {
-          const caller = { client, waits: this.waits, connection, session };
+          const caller = {
+            client,
+            waits: this.waits,
+            connection,
+            session,
+            cameMillis: performance.now(),
+          };
           client.takeRequest(data.length, this.answering([data], send, caller), () =>
             foresee(node, caller, data),
           );
@@ -245,7 +265,12 @@ class Listener {
       const connection = { origin: client.origin, submitted: new Set<Hash>() };
       client.takeRequest(
         bytes,
-        this.answering(chunks, send, { client, waits: this.waits, connection }),
+        this.answering(chunks, send, {
+          client,
+          waits: this.waits,
+          connection,
+          cameMillis: performance.now(),
+        }),
       );
     });
   }
@@ -275,20 +300,24 @@ class Listener {
     if (request.length === 0 || request.length > MAX_BATCH) {
       return failure(null, new RpcError("request", `a batch has 1 to ${MAX_BATCH} calls`));
     }
-    let bytes = 0;
+    const batch = { bytes: 0 };
     const answers: Answer[] = [];
     for (const one of request) {
-      const answer: Answer =
-        bytes > MAX_ANSWER_BYTES
-          ? failure(one, new RpcError("internal", "the batch is too large"))
-          : yield* this.calling(one, { ...caller, isInBatch: true }, reply);
-      answers.push(answer);
-      const length = typeof answer === "string" ? answer.length : 0;
-      bytes += length;
-      yield length;
+      answers.push(yield* this.counting(one, { ...caller, batch }, reply));
+      yield 0;
     }
     const waits = answers.some((answer) => answer instanceof Promise);
     return waits ? Promise.all(answers).then(asBatch) : asBatch(answers as Text[]);
+  }
+
+  /** A batch's answers are held until its last, though they be made after a wait. */
+  private *counting(request: unknown, caller: Caller, reply: Reply): Work<Answer> {
+    const answer = yield* this.calling(request, caller, reply);
+    if (caller.batch && typeof answer === "string") {
+      caller.batch.bytes += answer.length;
+      reply.hold(answer);
+    }
+    return answer;
   }
 
   /** A call with no id is a notification, which gets no answer. */
@@ -305,6 +334,9 @@ class Listener {
       return id === undefined ? undefined : failure(request, known);
     };
     try {
+      if (caller.batch && caller.batch.bytes > MAX_ANSWER_BYTES) {
+        throw new RpcError("internal", "the batch is too large");
+      }
       const handler = this.handlers.get(method);
       if (!handler) throw new RpcError("method");
       const list = params ?? [];
@@ -314,7 +346,7 @@ class Listener {
       return result instanceof Promise ? result.then(succeed, fail) : succeed(result);
     } catch (error) {
       if (!(error instanceof Postponed)) return fail(error);
-      const again = this.calling(request, { ...caller, postponed: error }, reply);
+      const again = this.counting(request, { ...caller, postponed: error }, reply);
       return error.until.then(async () => await caller.client.takeAgain(again));
     }
   }

@@ -1,13 +1,24 @@
-/** Calls that are made again once the node knows more (R1.1, R3.1, R3.2, R5.7). */
+/** Calls that are made again once the node knows more (R1.1, R3.1, R3.2, R3.3, R5.7). */
 
 import type { Node } from "../node/node.js";
+
+const MANY_WAITS = 4096;
 
 /** A method throws this, having changed nothing. It is called again once `until` has settled. */
 export class Postponed {
   constructor(
     readonly until: Promise<void>,
-    /** In which the program first refused it, by the wall clock, if that is why it waits. */
+    /** In which the program first refused it, if that is why it waits. */
     readonly slot?: number,
+  ) {}
+}
+
+/** A method throws this for a block that another node may have had a moment sooner (R3.3). */
+export class Lacking {
+  constructor(
+    readonly hasCome: () => boolean,
+    /** Gives the answer, or throws it, if the block does not come in time. */
+    readonly giveUp: () => unknown,
   ) {}
 }
 
@@ -15,10 +26,17 @@ export class Waits {
   private readonly checks = new Set<() => void>();
 
   constructor(node: Pick<Node, "on">) {
-    node.on("finalized", () => this.checks.forEach((check) => check()));
+    const checkAll = () => this.checks.forEach((check) => check());
+    node.on("head", checkAll);
+    node.on("finalized", checkAll);
   }
 
-  /** Settles once F has moved so that this holds, or else after so long. */
+  /** Each is looked at after every block, so calls that need not wait are then answered at once. */
+  get areMany(): boolean {
+    return this.checks.size >= MANY_WAITS;
+  }
+
+  /** Settles once the head or F has moved so that this holds, or else after so long. */
   until(holds: () => boolean, millis: number): Promise<void> {
     return new Promise((resolve) => {
       const end = () => {
