@@ -1,4 +1,4 @@
-# `cheap-heads`: cheap offenders multiplied the loss of two honest slips (partly open)
+# `cheap-heads`: cheap offenders multiplied the loss of two honest slips
 
 **Found by** the second reader of the fix of [cheap-offenders](cheap-offenders.md). It is of rank 2.
 
@@ -17,14 +17,24 @@ The cheapest attack costs what it did, since a third of the seats at the least s
 
 **Tests.** In `runtime/test/slashing.test.ts`: "cheap offenders add no more than they staked, though another member has slipped too", and the next, which tries every group.
 
-**A later tester** reported seven offenders of unequal stakes among ten seats, on a real network of both clients. Each one's penalty, when it was reported, was what a search of every group gives: 16.2% in the case above. What is left, below, was not tried.
+**A later tester** reported seven offenders of unequal stakes among ten seats, on a real network of both clients. Each one's penalty, when it was reported, was what a search of every group gives: 16.2% in the case above.
 
-## What is left
+## Slips that were far apart
 
-One cheap offence in each half of a lock keeps an incident open, so slips that are any time apart count as made together. Among 600 seats it takes thirty such slips to cost 2%.
+One cheap offence in each half of a lock kept an incident open, so slips that were any time apart counted as made together. Among 600 seats it takes thirty such slips to cost 2%.
 Two small cures fail, on paper. Each lets one very rich offender, who loses little, split a third's offences between two incidents:
 
 - If a cheap offender does not keep the incident open, the rich one starts it, and the others straddle its end.
 - If an offender starts a new incident when the latest ones were cheap beside it, the rich one offends in the midst of the others.
 
-Incidents that overlap might do, and have not been tried. "A cheap offender does not join two slips that are over half a lock apart" is expected to fail.
+**Fix.** In version 5 of the program, incidents lie on a fixed grid, so no offender can stretch or split one. One begins with each quarter of a lock and lasts for two. An offender joins the two that are open, and pays by the worse.
+While it keeps a seat, elections count it in later ones too, 32 at a time.
+
+**Cost.** Reports are sure to count together only within a quarter of a lock, which is a week in the full preset. It was two. Incidents twice as long would have kept that, and joined honest slips that version 4 kept apart.
+An offender that lost its seat before the upgrade does not count with those after it. `Slashed` can now come at a block's end.
+
+**Test.** `runtime/test/incidents.test.ts`, and `checks/clients/limits.test.ts` for the fuel.
+
+## What is left
+
+`a-third-does-not-lose-all`: the argument above shows that no rule can mend it, and also protect two honest slips. Its test in `runtime/test/open-bugs.test.ts` is expected to fail.

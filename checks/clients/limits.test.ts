@@ -3,9 +3,10 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import type { Call } from "@polkadot/types/interfaces";
-import { makeGenesis } from "./genesis.js";
+import { stringToHex } from "@polkadot/util";
+import { CODE, makeGenesis } from "./genesis.js";
 import { CLIENTS, type Hex, program } from "./repository.js";
-import { join, repeat, sizeOf, u32, u8 } from "./scale.js";
+import { join, repeat, sizeOf, u32, u64, u8 } from "./scale.js";
 import { register } from "./stake.js";
 import { Outcome, type Receipt, Target } from "./target.js";
 import { account, person, soleCouncillor, stored, tx, Wallet } from "./wallet.js";
@@ -147,6 +148,30 @@ for (const client of CLIENTS) {
       const [{ outcome, dispatch_fuel: used }] = await block([tx.staking.unbond(stake)]);
       assert.equal(outcome, Succeeded);
       assert.ok(used < 2_000_000, `it used ${used}`);
+    });
+
+    test("so can one of two such incidents, and an election can count 32 more in them", async () => {
+      const [stake, offenders] = [10n ** 15n, 334];
+      const incident = { offenders, seats: 1000, staked: BigInt(offenders) * stake };
+      const ids = range(1000).map((index) => join(repeat(7, 28), u32(index)));
+      const block = await newChain(
+        [CODE, program(5)],
+        [stringToHex(":stake"), join(u32(3), u64(4))],
+        ...[1, 2, 4, 5].flatMap((id) => [
+          stored("staking.incidents", incident, id),
+          stored("staking.richest", Array(offenders).fill(stake), id),
+        ]),
+        ...[alice.id, ...ids].map((id) => stored("staking.stakers", { stake, incident: 1 }, id)),
+        ...ids.flatMap((id) => [
+          account(id, stake, stake),
+          stored("staking.keys", { owner: id, seen: 1 }, id),
+        ]),
+        stored("staking.validators", ids),
+      );
+      const [{ outcome, dispatch_fuel: used }] = await block([tx.staking.unbond(stake)]);
+      assert.equal(outcome, Succeeded);
+      assert.ok(used < 2_000_000, `it used ${used}`);
+      for (const _ of [2, 3]) await block([]);
     });
   });
 }

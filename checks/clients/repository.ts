@@ -17,6 +17,6 @@ export function launcher(command: Client | "lab" | "check-history"): string {
   return `${ROOT}bin/${command}`;
 }
 
-export function program(version: 1 | 2 | 3 | 4, checkout = ROOT): Hex {
+export function program(version: 1 | 2 | 3 | 4 | 5, checkout = ROOT): Hex {
   return u8aToHex(readFileSync(`${checkout}runtime/build/tessera-v${version}.wasm`));
 }

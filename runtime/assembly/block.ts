@@ -1,6 +1,6 @@
 import { Amount } from "./amount";
 import { AccountId, addressOf, HASH_SIZE, lengthOf, span } from "./bytes";
-import { inherent, slotsLostBefore, stamp } from "./clock";
+import { inherent, lockTimeAt, pauseLocks, slotsLostBefore, stamp } from "./clock";
 import { Context } from "./context";
 import { Event, Events } from "./events";
 import { migrateFees, settleFees } from "./fees";
@@ -86,9 +86,15 @@ function payeeOf(author: AccountId): AccountId {
 function closeEpochIfDue(context: Context, slot: u64, events: Events): Span {
   const rules = new Rules();
   let validators = ABSENT;
+  if (PROGRAM_VERSION >= 5 && rules.period > 0) pauseLocks(slot);
   if (rules.period > 0 && context.number % rules.epoch() == 0) {
     renewSeed(context.number);
-    validators = closeEpoch(context.number, slot, rules, events);
+    validators = closeEpoch(
+      context.number,
+      PROGRAM_VERSION < 5 ? slot : lockTimeAt(slot),
+      rules,
+      events,
+    );
   }
   const output = new Writer(1 + lengthOf(validators) + HASH_SIZE);
   output.u8(u32(validators != ABSENT)).raw(validators);

@@ -1,4 +1,4 @@
-// Fees, and the only differences between the two versions of the program.
+// Fees, which are all that differs between the first two versions of the program.
 
 import { Account } from "./accounts";
 import { Amount } from "./amount";

@@ -9,12 +9,12 @@ import { clear, set, Span } from "./host";
 import { Queue } from "./queue";
 import { RollCall } from "./roll";
 import { capacity, Seats } from "./seats";
-import { prolongIncident } from "./slashing";
+import { prolongIncident, recountSeated } from "./slashing";
 import { Rules } from "./stakers";
 import { ABSENT, get, Keys } from "./storage";
 
 /** Returns the encoded set that this block announces, or `ABSENT`. */
-export function closeEpoch(number: u32, slot: u64, rules: Rules, events: Events): Span {
+export function closeEpoch(number: u32, now: u64, rules: Rules, events: Events): Span {
   const roll = new RollCall(number, rules);
   const queue = new Queue();
   clear(Keys.queue());
@@ -22,8 +22,12 @@ export function closeEpoch(number: u32, slot: u64, rules: Rules, events: Events)
   const serving = Seats.read(stored, new Seats());
   const next = get(Keys.elected());
   const elected = Seats.read(next == ABSENT ? stored : next, serving);
-  prolongIncident(serving, slot);
-  prolongIncident(elected, slot);
+  if (PROGRAM_VERSION < 5) {
+    prolongIncident(serving, now);
+    prolongIncident(elected, now);
+  } else {
+    recountSeated(serving, elected, now, rules.lock, events);
+  }
   keepReturned(serving, elected, roll);
   const handsOver = roll.hasQuorum(elected);
   if (!handsOver && !roll.hasQuorum(serving)) {
@@ -35,7 +39,7 @@ export function closeEpoch(number: u32, slot: u64, rules: Rules, events: Events)
   const loser = handsOver ? serving : elected;
   for (let index: u32 = 0; index < loser.count; index++) {
     const seat = loser.at(index);
-    if (!seat.isInBoth) seat.release(slot + rules.lock, winner.hasOwner(seat.key.owner));
+    if (!seat.isInBoth) seat.release(now + rules.lock, winner.hasOwner(seat.key.owner));
   }
   const incoming = winner.encode();
   const isNew = !sameBytes(incoming, stored);

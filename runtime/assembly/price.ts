@@ -17,6 +17,8 @@ const SLOT_CREDIT: i32 = 10;
 const MOST_CREDIT: i32 = 200;
 const MOST_PRESSURE: i32 = 90;
 const RELIEF: i32 = 8;
+/** The queue that lost slots leave grows old, so the blocks that drain it need not be busy. */
+const CREDIT_SPENT: i32 = PROGRAM_VERSION < 5 ? RELIEF : 1;
 
 /** What a block left, laid out as it is stored. */
 @unmanaged
@@ -80,7 +82,7 @@ function movePressure(isBusy: bool, lostSlots: u64, paceBlocks: i32): i32 {
   const credited = max(before - credit, -MOST_CREDIT * paceBlocks);
   const after = isBusy
     ? min(credited + 1, MOST_PRESSURE * paceBlocks)
-    : credited - max(-RELIEF, min(credited, RELIEF));
+    : credited - max(-CREDIT_SPENT, min(credited, RELIEF));
   if (after != before) setUnless(Keys.pressure(), after, 0);
   return after;
 }

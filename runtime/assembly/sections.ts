@@ -1,6 +1,6 @@
 // What a program tells clients of itself, in its custom sections (spec P12).
 
-import { sameBytes, span } from "./bytes";
+import { lengthOf, sameBytes, span } from "./bytes";
 import { Span } from "./host";
 import { Metadata } from "./metadata";
 import { Reader } from "./reader";
@@ -30,6 +30,24 @@ export function hasMetadata(code: Span): bool {
   const first = customSection(code, new Writer(16).ascii("tessera_metadata").written());
   const later = customSection(code, new Writer(20).ascii("tessera_metadata_v15").written());
   return new Metadata(first).decodes() && (later == ABSENT || new Metadata(later).decodes());
+}
+
+/** Nodes serve every later format, and a library takes the highest, which nothing here could check. */
+export function hasUnknownMetadata(code: Span): bool {
+  const known = new Writer(20).ascii("tessera_metadata_v15").written();
+  const prefix = new Writer(17).ascii("tessera_metadata_").written();
+  const module = new Reader(code);
+  module.take(WASM_HEADER_SIZE);
+  while (module.remaining() > 0) {
+    const id = module.u8();
+    const size = leb128(module);
+    const section = new Reader(span(module.take(size), size));
+    if (id != CUSTOM_SECTION) continue;
+    const length = leb128(section);
+    if (length < lengthOf(prefix) || sameBytes(span(section.at, length), known)) continue;
+    if (sameBytes(span(section.at, lengthOf(prefix)), prefix)) return true;
+  }
+  return false;
 }
 
 /** The contents of the first one of this name, or `ABSENT`, which has no bytes. */

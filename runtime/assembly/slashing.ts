@@ -3,9 +3,10 @@
 import { Account } from "./accounts";
 import { Amount } from "./amount";
 import { lengthOf } from "./bytes";
-import { parentSlot } from "./clock";
+import { lockTime } from "./clock";
 import { Event, Events } from "./events";
 import { set } from "./host";
+import { MOST_CHANGES } from "./queue";
 import { Reader } from "./reader";
 import { Richest } from "./richest";
 import { Seats } from "./seats";
@@ -18,7 +19,10 @@ export const SETTLED: u32 = u32.MAX_VALUE;
 
 const INCIDENT_SIZE: u32 = 32;
 
-/** Offences that follow each other closely. It has no fixed end for a group to straddle. */
+/**
+ * Offenders that count as having acted together. One begins with each quarter of a lock and lasts for
+ * two, so a group that straddles the end of one is whole in the next, and no offender can stretch any.
+ */
 @unmanaged
 class Incident {
   lastSlot: u64;
@@ -41,16 +45,17 @@ class Incident {
 }
 
 export function isLiable(key: VotingKey): bool {
-  return parentSlot() < key.freeAt && new Staker(key.owner).incident == 0;
+  return lockTime() < key.freeAt && new Staker(key.owner).incident == 0;
 }
 
 export function punish(key: VotingKey, events: Events): void {
-  const slot = parentSlot();
+  const now = lockTime();
   const lock = new Rules().lock;
   const staker = new Staker(key.owner);
   staker.dropKey();
-  staker.incident = countOffender(slot, lock, staker.stake);
-  staker.freeAt = max(staker.freeAt, slot + lock);
+  if (PROGRAM_VERSION < 5) staker.incident = joinLastIncident(now, lock, staker.stake);
+  else joinOpenIncidents(staker, olderOpenIncident(now, lock), now);
+  staker.freeAt = max(staker.freeAt, now + lock);
   events.emit(Event.Offended).accountId(staker.id).accountId(key.id);
 
   const account = new Account(staker.id);
@@ -63,7 +68,11 @@ export function punish(key: VotingKey, events: Events): void {
 export function settlePenalty(account: Account, staker: Staker, events: Events): void {
   const stake = staker.stake.clone();
   stake.add(staker.slashed);
-  const owed = penalty(staker.incident, stake);
+  let owed = penalty(staker.incident, stake);
+  if (PROGRAM_VERSION >= 5) {
+    const other = penalty(latestIncidentOf(staker), stake);
+    if (other.exceeds(owed)) owed = other;
+  }
   if (!owed.exceeds(staker.slashed)) return;
 
   owed.subtract(staker.slashed);
@@ -99,9 +108,67 @@ function byHeads(stake: Amount, heads: u32, seats: u32): Amount {
 }
 
 /**
- * An offender cannot be punished again, so the incident stays open while one has a seat. Otherwise a
- * third could each offend alone, keep their seats by stalling the elections, and then act together.
+ * An offender cannot be punished again, so it counts for as long as it has a seat. Otherwise a third
+ * could each offend alone, keep their seats by hindering the elections, and then act together.
  */
+export function recountSeated(
+  serving: Seats,
+  elected: Seats,
+  now: u64,
+  lock: u64,
+  events: Events,
+): void {
+  const open = olderOpenIncident(now, lock);
+  const count = serving.count + elected.count;
+  for (let index: u32 = 0, left = MOST_CHANGES; index < count && left > 0; index++) {
+    const seat = index < serving.count ? serving.at(index) : elected.at(index - serving.count);
+    const staker = seat.owner;
+    if (staker.incident == 0 || staker.incident >= open) continue;
+    // Its record is about to forget an incident that has closed.
+    const account = new Account(staker.id);
+    settlePenalty(account, staker, events);
+    if (account.exists) account.save();
+    joinOpenIncidents(staker, open, now);
+    staker.save();
+    left--;
+  }
+}
+
+/** The next is open too. Ids up to `LastIncident` are those of earlier programs. */
+function olderOpenIncident(now: u64, lock: u64): u32 {
+  const id = now / max<u64>(lock / 4, 1) + getU32(Keys.lastIncident()) + 1;
+  return u32(min<u64>(id, SETTLED - 2));
+}
+
+function latestIncidentOf(staker: Staker): u32 {
+  return staker.incident + u32(staker.incident > getU32(Keys.lastIncident()));
+}
+
+function joinOpenIncidents(staker: Staker, older: u32, now: u64): void {
+  const stake = staker.stake.clone();
+  stake.add(staker.slashed);
+  for (let id = max(older, latestIncidentOf(staker) + 1); id <= older + 1; id++) {
+    const incident = Incident.read(id);
+    if (incident.offenders == 0) incident.seats = seatsInForce();
+    addOffender(incident, id, now, stake);
+  }
+  staker.incident = older;
+}
+
+function seatsInForce(): u32 {
+  const validators = get(Keys.validators());
+  return max(1, u32(new Reader(validators).compact(lengthOf(validators))));
+}
+
+function addOffender(incident: Incident, id: u32, now: u64, stake: Amount): void {
+  incident.lastSlot = now;
+  incident.offenders++;
+  incident.staked.add(stake);
+  incident.save(id);
+  new Richest(id).saveWith(stake, incident.seats / 3 + 1);
+}
+
+/** Before version 5, one incident stays open while any of its offenders has a seat. */
 export function prolongIncident(seats: Seats, slot: u64): void {
   const id = getU32(Keys.lastIncident());
   if (id == 0 || !seats.hasOffenderOf(id)) return;
@@ -110,8 +177,8 @@ export function prolongIncident(seats: Seats, slot: u64): void {
   incident.save(id);
 }
 
-/** Returns the incident that the offender belongs to. */
-function countOffender(slot: u64, lock: u64, stake: Amount): u32 {
+/** Before version 5. Returns the incident that the offender belongs to. */
+function joinLastIncident(slot: u64, lock: u64, stake: Amount): u32 {
   let id = getU32(Keys.lastIncident());
   let incident = Incident.read(id);
   if (id == 0 || slot >= incident.lastSlot + lock / 2) {
@@ -120,10 +187,6 @@ function countOffender(slot: u64, lock: u64, stake: Amount): u32 {
     incident = Incident.read(id);
     incident.seats = max(1, u32(new Reader(validators).compact(lengthOf(validators))));
   }
-  incident.lastSlot = slot;
-  incident.offenders++;
-  incident.staked.add(stake);
-  incident.save(id);
-  new Richest(id).saveWith(stake, incident.seats / 3 + 1);
+  addOffender(incident, id, slot, stake);
   return id;
 }

@@ -3,7 +3,7 @@
 import { Account } from "./accounts";
 import { Amount } from "./amount";
 import { AccountId } from "./bytes";
-import { parentSlot } from "./clock";
+import { lockTime } from "./clock";
 import { Context } from "./context";
 import { Event, Events, Result } from "./events";
 import { Queue } from "./queue";
@@ -29,7 +29,7 @@ export function unbond(sender: AccountId, value: Amount, events: Events): Result
   const account = new Account(sender);
   if (!account.exists) return Result.InsufficientBalance;
   const staker = new Staker(sender);
-  if (staker.hasKey() || parentSlot() < staker.freeAt) return Result.Locked;
+  if (staker.hasKey() || lockTime() < staker.freeAt) return Result.Locked;
   if (staker.incident != 0 && staker.incident != SETTLED) {
     settlePenalty(account, staker, events);
     staker.incident = SETTLED;
@@ -54,7 +54,7 @@ export function register(
   const staker = new Staker(sender);
   if (staker.incident != 0) return Result.Ejected;
   // Otherwise one great stake could leave and return for ever, and use up every admission.
-  if (!staker.hasKey() && parentSlot() < staker.freeAt) return Result.Locked;
+  if (!staker.hasKey() && lockTime() < staker.freeAt) return Result.Locked;
   if (!staker.mayStand()) return Result.StakeTooSmall;
   const key = new VotingKey(id);
   if (key.isRegistered) return Result.KeyTaken;
@@ -92,7 +92,7 @@ export function release(id: AccountId): Result {
   if (serving.has(id) || elected.has(id)) return Result.NotStuck;
 
   const ownerStays = serving.hasOwner(key.owner) || elected.hasOwner(key.owner);
-  new Seat(key).release(parentSlot() + new Rules().lock, ownerStays);
+  new Seat(key).release(lockTime() + new Rules().lock, ownerStays);
   return Result.Ok;
 }
 

@@ -167,6 +167,10 @@ export namespace Keys {
     return named(staking(), 0x7ddd013461b72c30, 0x04f9c0ca3faf9ebe).written();
   }
 
+  export function paused(): Span {
+    return named(staking(), 0x51d47f736dfc5807, 0xb7a3033e859a8dfd).written();
+  }
+
   export function seed(): Span {
     return named(staking(), 0x0e3dc820907188d2, 0xf964329b19b55a30).written();
   }

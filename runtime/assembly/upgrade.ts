@@ -5,7 +5,7 @@ import { Event, Events, Result } from "./events";
 import { honourQuotes } from "./fees";
 import { blake2_256, clear, set, Span } from "./host";
 import { Reader } from "./reader";
-import { hasMetadata, specVersionOf } from "./sections";
+import { hasMetadata, hasUnknownMetadata, specVersionOf } from "./sections";
 import { ABSENT, get, getU32, Keys, setU32 } from "./storage";
 
 const MAX_COUNCIL: u32 = 16;
@@ -86,6 +86,7 @@ export function schedule(
   // Clients keep metadata by this number, and would misread all later blocks.
   if (specVersionOf(code) <= u32(PROGRAM_VERSION)) return Result.NotNewer;
   if (!hasMetadata(code)) return Result.NoMetadata;
+  if (PROGRAM_VERSION >= 5 && hasUnknownMetadata(code)) return Result.NoMetadata;
   setU32(Keys.upgradeAt(), at);
   events.emit(Event.Scheduled).u32(at);
   return Result.Ok;

@@ -3,14 +3,16 @@ import { createHash } from "node:crypto";
 import { test } from "node:test";
 import { program } from "./host.js";
 
-// Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
+// Genesis hashes, vectors and recorded runs all depend on these bytes. They are released, so they never change.
 const SHA_256 = [
   "9f91f937dc45f7535973f5b83f335842bb663b7a25dbcd459c15b4d443bc8c0e",
   "924ef4ccdf8754939ad4ea0023dadfca5802bef2596a88606a5347149338cdb0",
+  "136feb5ce6aed323fde3c0af4840567ad9d61e5a5811863f657db820e9c97e09",
+  "b4ed7d26cf0b06d862ed9bc4a2b2b3f7b5b71aae7e92347945ea3ff90cb26a3d",
 ];
 
 test("the build gives the same bytes on every machine", () => {
-  const hashes = [1, 2].map((version) =>
+  const hashes = [1, 2, 3, 4].map((version) =>
     createHash("sha256").update(program(version)).digest("hex"),
   );
   assert.deepEqual(hashes, SHA_256);

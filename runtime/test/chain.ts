@@ -82,9 +82,14 @@ export class Chain {
   private api!: ReturnType<typeof expandMetadata>;
 
   constructor(...funded: Person[]) {
-    this.state.set(CODE, program(1));
-    this.loadCode();
+    this.install(1);
     funded.forEach((person) => this.fund(person, RICH));
+  }
+
+  /** With no council. */
+  install(version: number): void {
+    this.state.set(CODE, program(version));
+    this.loadCode();
   }
 
   get tx() {

@@ -3,6 +3,7 @@
 import { compactAddLength, compactToU8a, stringToU8a, u8aConcat } from "@polkadot/util";
 import { blake2AsU8a } from "@polkadot/util-crypto";
 import { hashOf, type Person, u32, u64 } from "./chain.js";
+import type { Network, Operator } from "./network.js";
 
 export const item = (type: number, name: string, ...contents: (Uint8Array | number[])[]) =>
   u8aConcat([type], stringToU8a(name), compactAddLength(u8aConcat(...contents)));
@@ -40,3 +41,9 @@ export const seals = (by: Person, ...headers: Uint8Array[]) =>
   compactAddLength(u8aConcat([4, 8, 2], by.id, ...headers.map((each) => compactAddLength(each))));
 
 export const doubleSeal = (by: Person) => seals(by, header(by, "a"), header(by, "b"));
+
+export function offendWith(network: Network, { id, voter }: Operator, stake: bigint): void {
+  const staker = network.read("staking.stakers", id).toJSON();
+  network.write("staking.stakers", { ...staker, stake }, id);
+  network.block([doubleSeal(voter)]);
+}

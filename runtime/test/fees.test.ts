@@ -3,6 +3,7 @@ import { test } from "node:test";
 import type { Call } from "@polkadot/types/interfaces";
 import { u8aToBigInt } from "@polkadot/util";
 import { alice, bob, carol, Chain, MIN, type SignOptions, u32 } from "./chain.js";
+import { LATEST } from "./host.js";
 
 const PRIORITY_AT = 49;
 
@@ -199,6 +200,37 @@ test("the queue that ten lost slots leave does not move the price", () => {
   market.flood(1);
   assert.equal(market.price, 1.125);
 });
+
+test("nor does it if some of the blocks that drain it are short, or hold old transactions", () => {
+  const market = new Market();
+  market.install(LATEST);
+  market.block();
+  market.lostSlots = 10;
+  for (const _ of [1, 2]) market.block();
+  market.flood(20);
+  market.flood(20, () => market.bornAt(1));
+  market.flood(68);
+  assert.equal(market.price, 1);
+  market.flood(1);
+  assert.equal(market.price, 1.125);
+});
+
+test(
+  "a flood of puts raises the price, though each block has a payment with no expiry",
+  { todo: "known bug flood-keeps-base-price: the flood stays cheap" },
+  () => {
+    const market = new Market();
+    market.install(LATEST);
+    market.write("system.params", { maxTransactions: 8 });
+    for (let block = 0; block < 20; block++) {
+      const puts = Array.from({ length: 7 }, (_, index) =>
+        market.sign(carol, market.put, { ...market.bornAt(block), nonce: 7 * block + index }),
+      );
+      market.block([market.sign(alice, market.pay), ...puts]);
+    }
+    assert.ok(market.price > 1, "the flood stays cheap");
+  },
+);
 
 test("validate says when a mortal transaction expires", () => {
   const market = new Market();

@@ -30,10 +30,13 @@ const PAGE = 65_536;
 const MAX_PAGES = 256;
 const PUBLIC_KEY_DER = hexToU8a("0x302a300506032b6570032100");
 
-/** Mutation testing names a file to test in place of version 1. */
+export const LATEST = 5;
+
+/** Mutation testing names files to test in place of the first version and the latest. */
 export function program(version: number): Uint8Array<ArrayBuffer> {
   const built = new URL(`../../build/tessera-v${version}.wasm`, import.meta.url);
-  return new Uint8Array(readFileSync((version === 1 && process.env.MUTANT) || built));
+  const mutant = [1, LATEST].includes(version) && process.env.MUTANT;
+  return new Uint8Array(readFileSync(mutant ? `${mutant}.${version}` : built));
 }
 
 const compiled = new Map<string, WebAssembly.Module>();

@@ -22,7 +22,7 @@ class Crowd {
 
   constructor(private readonly dice: Dice) {
     const size = dice.oneOf([1, 4, 9, 10, 17, 25]);
-    const network = new Network(size, size + dice.oneOf([0, 1, 3]), dice.oneOf([4, 6]));
+    const network = Network.latest(size, size + dice.oneOf([0, 1, 3]), dice.oneOf([4, 6]));
     const outsiders = Array.from({ length: dice.oneOf([3, 6, 12]) }, (_, index) =>
       network.candidate(`outsider ${index}`, STAKE - BigInt(dice.from(0, 100))),
     );
@@ -60,8 +60,10 @@ class Crowd {
       assert.ok(network.number < last, "some seat is never given up");
       this.block([]);
     }
-    network.lostSlots += LOCK;
-    this.block([]);
+    for (let slots = 0; slots < LOCK; slots += 10) {
+      network.lostSlots += 9;
+      this.block([]);
+    }
     this.block(operators.map((one) => network.sign(one, network.tx.staking.unbond(RICH))));
 
     for (const { id, name } of operators) {

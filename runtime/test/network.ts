@@ -10,6 +10,7 @@ import {
   u8aToHex,
 } from "@polkadot/util";
 import { Chain, hashOf, Person, RICH, u32, u64 } from "./chain.js";
+import { LATEST } from "./host.js";
 
 export const EPOCH = 8;
 /** With a period of 1. */
@@ -58,6 +59,13 @@ export class Network extends Chain {
     });
   }
 
+  /** Any other begins with version 1. */
+  static latest(...args: ConstructorParameters<typeof Network>): Network {
+    const network = new Network(...args);
+    network.install(LATEST);
+    return network;
+  }
+
   override block(...args: Parameters<Chain["block"]>): Uint8Array {
     const output = super.block(...args);
     this.seed = u8aToHex(output.subarray(-32));
@@ -75,6 +83,14 @@ export class Network extends Chain {
       while (this.number % this.epoch < this.epoch - 1) this.block();
       const reports = [...this.running].map((voter) => this.presence(voter));
       this.block(reports.filter((report) => !this.refusal(report)));
+    }
+  }
+
+  /** Runs so many blocks, in which each running node answers every roll call. */
+  live(blocks: number): void {
+    for (; blocks > 0; blocks--) {
+      if (this.number % this.epoch === this.epoch - 1) this.epochs();
+      else this.block();
     }
   }
 

@@ -2,16 +2,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { compactAddLength, compactStripLength, u8aConcat } from "@polkadot/util";
 import { blake2AsU8a } from "@polkadot/util-crypto";
-import { doubleSeal, header, item, seals, vote, votes } from "./evidence.js";
+import { doubleSeal, header, item, offendWith, seals, vote, votes } from "./evidence.js";
 import { hashOf, Person, u64 } from "./chain.js";
 import { StorageFuel } from "./fuel.js";
-import { EPOCH, LOCK, Network, type Operator, STAKE } from "./network.js";
-
-function offendWith(network: Network, { id, voter }: Operator, stake: bigint): void {
-  const staker = network.read("staking.stakers", id).toJSON();
-  network.write("staking.stakers", { ...staker, stake }, id);
-  network.block([doubleSeal(voter)]);
-}
+import { EPOCH, LOCK, Network, STAKE } from "./network.js";
 
 test("a lone offender loses little, at once, and its seat at the next handover", () => {
   const network = new Network(30);
@@ -297,26 +291,6 @@ test("a penalty is the least that any group would pay by its heads, plus what th
     assert.equal(network.read("staking.richest", 1).length, 5);
   }
 });
-
-test(
-  "a cheap offender does not join two slips that are over half a lock apart",
-  { todo: "known bug cheap-heads: the later slip costs more" },
-  () => {
-    const network = new Network(10, 10, 1000);
-    const [first, cheap, second] = network.members;
-    network.block();
-    network.block([doubleSeal(first.voter)]);
-    network.runTo(network.number + LOCK / 2 - 2);
-    offendWith(network, cheap, STAKE / 1000n);
-    network.runTo(network.number + LOCK / 2 - 2);
-    network.block([doubleSeal(second.voter)]);
-
-    assert.ok(
-      STAKE - network.stake(second) <= STAKE / 100n + STAKE / 1000n,
-      "the later slip costs more",
-    );
-  },
-);
 
 test("members that offend one by one, and keep their seats by a stall, are one incident", () => {
   const network = new Network(10);

@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { Metadata, TypeRegistry } from "@polkadot/types";
 import { stringToHex, u8aConcat, u8aToHex } from "@polkadot/util";
 import { blake2AsU8a, secp256k1PairFromSeed, secp256k1Sign } from "@polkadot/util-crypto";
+import { runtimeVersion } from "../tools/metadata.js";
 import { alice, author, bob, carol, Chain, CODE, MIN, RICH, u32 } from "./chain.js";
 import { Dice } from "./fuzz/dice.js";
 import { program } from "./host.js";
@@ -280,4 +281,22 @@ test("an upgrade is scheduled only if clients can decode its metadata", () => {
     }
   }
   assert.deepEqual([...outcomes].sort(), ["NoMetadata", "Scheduled"]);
+});
+
+test("version 5 follows versions 3 and 4, and takes no metadata that it cannot check", () => {
+  const next = Buffer.from(program(5));
+  next.set(runtimeVersion(6), next.indexOf(runtimeVersion(5)));
+  for (const version of [3, 4]) {
+    const { chain, schedule, lastVersion } = story();
+    chain.install(version);
+    chain.send(alice, schedule(5, 2));
+    chain.block();
+    const answers = ["_v14", "_v16", "_v150", "_", "s"].map((ending) => {
+      const name = `tessera_metadata${ending}`;
+      const code = u8aConcat(next, [0, name.length + 1, name.length], name);
+      return chain.send(alice, chain.tx.upgrade.schedule(u8aToHex(code), 99))[0];
+    });
+    assert.deepEqual(answers, [...Array(4).fill("NoMetadata"), "Scheduled"]);
+    assert.equal(lastVersion(), 5);
+  }
 });

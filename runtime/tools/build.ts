@@ -1,11 +1,10 @@
-// Writes the versions of the program to build/. Those after the second differ from it only in their
-// numbers, so that a chain which runs an earlier release can upgrade to one.
+// Writes the versions of the program to build/. Those that have been released keep their bytes.
 
 import { mkdirSync, renameSync, writeFileSync } from "node:fs";
 import { buildProgram, PACKAGE } from "./program.js";
 
 mkdirSync(`${PACKAGE}/build`, { recursive: true });
-for (const version of [1, 2, 3, 4]) {
+for (const version of [1, 2, 3, 4, 5]) {
   const program = await buildProgram(version);
   // A running test network may be reading the old file.
   const path = `${PACKAGE}/build/tessera-v${version}.wasm`;

@@ -45,7 +45,7 @@ export function metadata(version: number, format: 14 | 15): Uint8Array {
     store(table, types),
     compute(types),
     utility(table, types),
-    staking(table, types),
+    staking(table, types, version),
     upgrade(table, types),
     reports(table, types),
     timestamp(table, types),
@@ -371,7 +371,7 @@ function utility(table: TypeTable, { call }: Common): Pallet {
   };
 }
 
-function staking(table: TypeTable, types: Common): Pallet {
+function staking(table: TypeTable, types: Common, version: number): Pallet {
   const { u32, u64, u128, bool, unit, account, hash, amount, signature } = types;
   const staker = table.struct("pallet_staking::Staker", {
     stake: u128,
@@ -412,6 +412,7 @@ function staking(table: TypeTable, types: Common): Pallet {
       map("Incidents", "Identity", u32, incident),
       zerosIfAbsent(map("Richest", "Identity", u32, table.vec(u128)), 1),
       zerosIfAbsent(plain("LastIncident", u32), 4),
+      ...(version < 5 ? [] : [zerosIfAbsent(plain("Paused", u64), 8)]),
     ],
     calls: {
       bond: [0, { value: amount }],

@@ -3,7 +3,7 @@
 import { blake256 } from "../crypto.js";
 import { Cursor, type Hex, uint, unhex } from "../scale.js";
 import { Failure } from "./events.js";
-import { hasMetadata, versionOf } from "./sections.js";
+import { hasMetadata, hasUnknownMetadata, versionOf } from "./sections.js";
 import { hashedKey, Key, type State } from "./state.js";
 import { type Named, readCouncil } from "./transactions.js";
 
@@ -41,8 +41,9 @@ export function dispatch(state: State, sender: Hex, call: CouncilCall): Failure 
 
 function schedule(state: State, { code, at }: Named<"schedule">): Failure | void {
   if (at - state.number < Math.max(1, Number(state.uint(Key.Notice)))) return Failure.TooEarly;
-  if (versionOf(code) <= versionOf(state.parent.get(Key.Code)!)) return Failure.NotNewer;
+  if (versionOf(code) <= state.version) return Failure.NotNewer;
   if (!hasMetadata(code)) return Failure.NoMetadata;
+  if (state.version >= 5 && hasUnknownMetadata(code)) return Failure.NoMetadata;
   state.set(Key.NextCode, code);
   state.set(Key.At, uint(4, at));
   state.events.emit("Scheduled", uint(4, at));

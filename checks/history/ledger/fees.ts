@@ -11,6 +11,7 @@ const FEES: Record<number, [number, number, number]> = {
   2: [15e7, 2e5, 120],
   3: [15e7, 2e5, 120],
   4: [15e7, 2e5, 120],
+  5: [15e7, 2e5, 120],
 };
 const BASE_MULTIPLIER = 8;
 const PRICES_KEPT = 4096;
@@ -121,9 +122,10 @@ export function movePrice(state: State, slot: number, wasBusy: boolean): void {
   const lost = lastSlot === undefined ? 0 : Math.max(slot - Number(lastSlot) - 1, 0);
   const stored = state.trie.get(Key.Pressure)?.readInt32LE() ?? 0;
   const before = Math.max(stored - SLOT_CREDIT * lost, -MOST_CREDIT * state.pace);
+  const relief = before < 0 && state.version >= 5 ? 1 : RELIEF;
   const pressure = wasBusy
     ? Math.min(before + 1, MOST_PRESSURE * state.pace)
-    : before - Math.sign(before) * Math.min(Math.abs(before), RELIEF);
+    : before - Math.sign(before) * Math.min(Math.abs(before), relief);
 
   const today = pricesAt(state, state.number - 1);
   const step = Math.max(Math.floor(pressure / state.pace) - GRACE, 0);

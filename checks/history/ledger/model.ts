@@ -138,7 +138,8 @@ class BlockRun {
     if (this.fees > 0n) settleFees(state, this.version, payee, this.fees, this.tips);
     movePrice(state, block.slot, isFull(params, load));
     const seed = statedSeed(stake) ?? block.parent!.seed?.value;
-    const elected = stake.isEpochEnd ? endEpoch(stake, block.slot) : undefined;
+    const time = stake.advanceClock(block.slot);
+    const elected = stake.isEpochEnd ? endEpoch(stake, time) : undefined;
     const upgrades = this.enact();
 
     const beginFuel = block.lastBlock?.subarray(-FUEL_SIZE) ?? Buffer.alloc(FUEL_SIZE);

@@ -19,6 +19,20 @@ export function hasMetadata(code: Buffer): boolean {
   return !!first && isMetadata(first) && (!later || isMetadata(later));
 }
 
+export function hasUnknownMetadata(code: Buffer): boolean {
+  const cursor = new Cursor(code.subarray(8));
+  const leb128 = (): number => {
+    const byte = cursor.number(1);
+    return byte < 128 ? byte : byte - 128 + 128 * leb128();
+  };
+  while (cursor.at < code.length - 8) {
+    const [id, size, start] = [cursor.number(1), leb128(), cursor.at];
+    if (id === 0 && /^tessera_metadata_(?!v15$)/.test(String(cursor.take(leb128())))) return true;
+    cursor.take(start + size - cursor.at);
+  }
+  return false;
+}
+
 function sectionOf(code: Buffer, name: string): Buffer | undefined {
   const module = new WebAssembly.Module(new Uint8Array(code));
   const [section] = WebAssembly.Module.customSections(module, name);

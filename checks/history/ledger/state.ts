@@ -2,6 +2,7 @@ import { xxhashAsHex } from "@polkadot/util-crypto";
 import { blake128 } from "../crypto.js";
 import { concat, Cursor, hex, type Hex, toUint, uint, unhex } from "../scale.js";
 import { Events } from "./events.js";
+import { versionOf } from "./sections.js";
 import type { Trie } from "./trie.js";
 
 export const MIN_BALANCE = 10n ** 9n;
@@ -42,6 +43,7 @@ export const Key = {
   Richest: prefix("Staking", "Richest"),
   LastIncident: prefix("Staking", "LastIncident"),
   Stalled: prefix("Staking", "Stalled"),
+  Paused: prefix("Staking", "Paused"),
   Mix: prefix("Staking", "Mix"),
   Seed: prefix("Staking", "Seed"),
   Council: prefix("Upgrade", "Council"),
@@ -89,6 +91,11 @@ export class State {
     readonly genesisHash: Hex,
   ) {
     this.trie = parent;
+  }
+
+  /** Of the program that runs this block. */
+  get version(): number {
+    return versionOf(this.parent.get(Key.Code)!);
   }
 
   set(key: Hex, value: Buffer | undefined): void {

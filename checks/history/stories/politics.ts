@@ -3,7 +3,7 @@
 
 import type { Call } from "@polkadot/types/interfaces";
 import { blake2AsHex } from "@polkadot/util-crypto";
-import { type Genesis, makeGenesis } from "../../clients/genesis.js";
+import { CODE, type Genesis, makeGenesis } from "../../clients/genesis.js";
 import type { Random } from "../../clients/random.js";
 import { program } from "../../clients/repository.js";
 import {
@@ -40,6 +40,8 @@ const users = [person("alice"), sr25519Person("carol")];
 const pauper = person("pauper");
 
 export interface Temper {
+  /** Of the genesis program. */
+  version?: 5;
   period: number;
   epoch?: number;
   /** The seats that are taken at genesis, and that there are. */
@@ -83,7 +85,7 @@ export class Politics {
   }
 
   static async begin(random: Random, temper: Temper): Promise<Politics> {
-    const { period, epoch, seated, seats } = temper;
+    const { period, epoch, seated, seats, version = 1 } = temper;
     const stakers = KEYS.slice(0, seats + 6).map(stakerOf);
     const genesis = await makeGenesis(
       KEYS.slice(0, seated),
@@ -91,6 +93,7 @@ export class Politics {
         ...[...council, ...users, ...stakers.map(({ owner }) => owner)].map(({ id }) =>
           account(id, RICH),
         ),
+        [CODE, program(version)],
         account(pauper.id, STAKE / 16n),
         stored("upgrade.council", { threshold: 2, members: council.map(({ id }) => id) }),
         stored("upgrade.notice", 3),

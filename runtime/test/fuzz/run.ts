@@ -32,7 +32,7 @@ export class Run {
     const members = dice.oneOf(SIZES[size].members);
     const seats = Math.min(members + dice.oneOf([0, 0, 3]), 1000);
     const period = Math.ceil(seats / 100);
-    this.world = new World(new Network(members, seats, period + dice.oneOf([3, 7, 14]), period));
+    this.world = new World(Network.latest(members, seats, period + dice.oneOf([3, 7, 14]), period));
     this.judge = new Judge(this.world);
   }
 

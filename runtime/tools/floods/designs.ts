@@ -59,10 +59,10 @@ function fills(block: Transaction[]): boolean {
 }
 
 /** Lost slots earn credit, and a block that is not busy moves the pressure toward zero. */
-function creditedPressure(isBusy: boolean, lostSlots: number, prices: Price[]): number {
+function creditedPressure(isBusy: boolean, lostSlots: number, prices: Price[], spent = 8): number {
   const pressure = Math.max(-200, today(prices).pressure - 10 * lostSlots);
   if (isBusy) return Math.min(pressure + 1, MOST_PRESSURE);
-  return pressure - Math.max(-8, Math.min(8, pressure));
+  return pressure - Math.max(-spent, Math.min(8, pressure));
 }
 
 const noCeiling: Design = {
@@ -102,7 +102,12 @@ const auction: Design = {
 };
 
 /** With a lead of 8, and whole steps alone, it is the program's high half. See runtime/README.md. */
-function dated(lateChanges: number, paymentLead: number, tipsBreakTies = true): Design {
+function dated(
+  lateChanges: number,
+  paymentLead: number,
+  tipsBreakTies = true,
+  creditSpent = 8,
+): Design {
   const fee = (transaction: Transaction, prices: Price[]) =>
     Math.min(births(transaction, prices), todays(transaction, prices));
   const level = (transaction: Transaction, prices: Price[], isAgeless = false) => {
@@ -126,7 +131,7 @@ function dated(lateChanges: number, paymentLead: number, tipsBreakTies = true): 
       const current = block.filter(
         (each) => level(each, prices, each.kind.isPayment) > today(prices).changes,
       );
-      return creditedPressure(fills(current), lostSlots, prices);
+      return creditedPressure(fills(current), lostSlots, prices, creditSpent);
     },
     order: turnsBeyond(3),
   };
@@ -135,7 +140,7 @@ function dated(lateChanges: number, paymentLead: number, tipsBreakTies = true): 
 const wholeSteps = dated(5, 8, false);
 
 const shipped: Design = {
-  ...wholeSteps,
+  ...dated(5, 8, false, 1),
   order: HALVES,
   // The model's applications are all current when they arrive.
   lastRank: ({ priority, kind }) => priority + (kind.isPayment ? -8 : 8),

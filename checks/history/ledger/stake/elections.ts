@@ -9,17 +9,13 @@ const SILENCE_EPOCHS = 4;
 const MOST_CHANGES = 32;
 
 /** Hands over, and then elects the next set. Gives the set to announce, if any. */
-export function endEpoch(stake: Stake, slot: number): Hex[] | undefined {
+export function endEpoch(stake: Stake, time: bigint): Hex[] | undefined {
   const { state } = stake;
   const queue = stake.queue.take();
   const roll = new RollCall(stake);
   const sitting = stake.list(Key.Validators);
   const elected = state.trie.get(Key.Elected) ? stake.list(Key.Elected) : [...sitting];
-  const incident = stake.incident(Number(state.uint(Key.LastIncident)));
-  const belongs = (key: Hex) => roll.ownerOf(key).incident === incident.id;
-  if (incident.id !== 0 && [...sitting, ...elected].some(belongs)) {
-    stake.saveIncident({ ...incident, lastSlot: BigInt(slot) });
-  }
+  countSeatedOffenders(roll, [...sitting, ...elected], time);
   for (const key of sitting) {
     const hasReturned = roll.isPresent(key) && stake.isCandidate(roll.record(key));
     if (hasReturned && !elected.includes(key) && elected.length < capacity(stake))
@@ -32,7 +28,7 @@ export function endEpoch(stake: Stake, slot: number): Hex[] | undefined {
     return undefined;
   }
   const leaving = [...sitting, ...elected].filter((key) => !winner.includes(key));
-  stake.release(leaving, winner, BigInt(slot) + stake.lock);
+  stake.release(leaving, winner, time + stake.lock);
   const isNew = String(winner) !== String(sitting);
   if (isNew) {
     stake.saveList(Key.Validators, winner);
@@ -40,6 +36,23 @@ export function endEpoch(stake: Stake, slot: number): Hex[] | undefined {
   }
   stake.saveList(Key.Elected, new Election(roll, winner).run(queue));
   return isNew ? winner : undefined;
+}
+
+function countSeatedOffenders(roll: RollCall, keys: Hex[], time: bigint): void {
+  const { stake } = roll;
+  if (stake.state.version < 5) {
+    const incident = stake.incident(Number(stake.state.uint(Key.LastIncident)));
+    const belongs = (key: Hex) => roll.ownerOf(key).incident === incident.id;
+    if (incident.id !== 0 && keys.some(belongs))
+      stake.saveIncident({ ...incident, lastSlot: time });
+    return;
+  }
+  let counted = 0;
+  for (const key of keys) {
+    const owner = roll.ownerOf(key);
+    const isDue = owner.incident !== 0 && owner.incident < stake.openIncident(time);
+    if (isDue && counted++ < MOST_CHANGES) stake.saveStaker(stake.count(stake.settle(owner), time));
+  }
 }
 
 function capacity({ state }: Stake): number {

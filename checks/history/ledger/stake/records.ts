@@ -12,6 +12,7 @@ export const LEAST_BOND = 10n ** 12n;
 const STAKER_SIZE = 77;
 const TERMS_SIZE = 12;
 const ROLL_SLACK_PACES = 3;
+const MOST_PACES_A_BLOCK = 16;
 
 export interface Staker {
   id: Hex;
@@ -47,7 +48,7 @@ export class Stake {
   /** The lengths of an epoch and of its roll call, in blocks. */
   readonly epoch: number;
   readonly roll: number;
-  /** The parent's slot. */
+  /** The parent's slot, on the locks' clock. */
   readonly now: bigint;
   readonly isEpochEnd: boolean;
   readonly queue: Queue;
@@ -55,7 +56,7 @@ export class Stake {
   constructor(readonly state: State) {
     const terms = state.read(Key.Stake, TERMS_SIZE);
     [this.period, this.lock] = [terms.number(4), terms.big(8)];
-    this.now = state.read(Key.LastBlock, 8).big(8);
+    this.now = state.read(Key.LastBlock, 8).big(8) - state.uint(Key.Paused);
     this.epoch = Number(state.uint(Key.EpochBlocks)) || this.period;
     this.roll = this.period + ROLL_SLACK_PACES * state.pace;
     this.isEpochEnd = this.period > 0 && state.number % this.epoch === 0;
@@ -124,7 +125,54 @@ export class Stake {
     const record = concat(uint(8, lastSlot), uint(4, offenders), uint(4, seats), uint(16, staked));
     this.state.set(keyOf(Key.Incidents, uint(4, id)), record);
     this.state.set(keyOf(Key.Richest, uint(4, id)), vec(richest.map((one) => uint(16, one))));
-    this.state.set(Key.LastIncident, uint(4, id));
+    if (this.state.version < 5) this.state.set(Key.LastIncident, uint(4, id));
+  }
+
+  /** Gives this block's slot, on the locks' clock. */
+  advanceClock(slot: number): bigint {
+    const { state } = this;
+    if (state.version >= 5 && this.period > 0) {
+      const parent = state.trie.get(Key.LastBlock)?.readBigUInt64LE() ?? slot - 1;
+      const counted = state.trie.get(Key.Stalled) ? 0 : MOST_PACES_A_BLOCK * state.pace;
+      const skipped = BigInt(slot - Number(parent) - counted);
+      if (skipped > 0n) state.set(Key.Paused, uint(8, state.uint(Key.Paused) + skipped));
+    }
+    return BigInt(slot) - state.uint(Key.Paused);
+  }
+
+  /** The older of the two that are open. */
+  openIncident(time: bigint): number {
+    const id = this.state.uint(Key.LastIncident) + 1n + time / (this.lock / 4n || 1n);
+    return Math.min(Number(id), SETTLED - 2);
+  }
+
+  private incidentsOf({ incident }: Staker): number[] {
+    return incident > this.state.uint(Key.LastIncident) ? [incident, incident + 1] : [incident];
+  }
+
+  /** Counts an offender in each open incident that lacks it, and gives its record after that. */
+  count(staker: Staker, time: bigint): Staker {
+    const counted = { ...staker, incident: this.openIncident(time) };
+    for (const id of this.incidentsOf(counted)) {
+      if (!this.incidentsOf(staker).includes(id))
+        this.join(id, staker.stake + staker.slashed, time);
+    }
+    return counted;
+  }
+
+  join(id: number, amount: bigint, time: bigint): void {
+    const incident = this.incident(id);
+    const seats = incident.seats || Math.max(1, this.list(Key.Validators).length);
+    this.saveIncident({
+      id,
+      seats,
+      lastSlot: time,
+      offenders: incident.offenders + 1,
+      staked: incident.staked + amount,
+      richest: [...incident.richest, amount]
+        .sort((a, b) => Number(b - a))
+        .slice(0, Math.floor(seats / 3) + 1),
+    });
   }
 
   list(item: Hex): Hex[] {
@@ -157,7 +205,9 @@ export class Stake {
 
   /** Burns what an offender has not yet paid of its penalty, and gives its record after that. */
   settle(staker: Staker): Staker {
-    const penalty = penaltyOf(staker.stake + staker.slashed, this.incident(staker.incident));
+    const penalty = this.incidentsOf(staker)
+      .map((id) => penaltyOf(staker.stake + staker.slashed, this.incident(id)))
+      .reduce((a, b) => (a > b ? a : b));
     const due = penalty - staker.slashed;
     if (due <= 0n) return staker;
     const account = this.state.account(staker.id)!;

@@ -124,23 +124,19 @@ function readEvidence(cursor: Cursor) {
 
 function eject(stake: Stake, key: VotingKey): void {
   const { state, now, lock } = stake;
-  let incident = stake.incident(Number(state.uint(Key.LastIncident)));
-  if (incident.id === 0 || now >= incident.lastSlot + lock / 2n) {
-    const seats = Math.max(1, stake.list(Key.Validators).length);
-    incident = { id: incident.id + 1, lastSlot: now, offenders: 0, seats, staked: 0n, richest: [] };
-  }
   const owner = stake.staker(key.owner);
-  stake.saveIncident({
-    ...incident,
-    lastSlot: now,
-    offenders: incident.offenders + 1,
-    staked: incident.staked + owner.stake,
-    richest: [...incident.richest, owner.stake]
-      .sort((a, b) => Number(b - a))
-      .slice(0, Math.floor(incident.seats / 3) + 1),
-  });
+  const incident =
+    state.version < 5 ? joinLast(stake, owner.stake) : stake.count(owner, now).incident;
   state.events.emit("Offended", key.owner, key.id);
 
   const freeAt = owner.freeAt > now + lock ? owner.freeAt : now + lock;
-  stake.saveStaker(stake.settle({ ...owner, key: NO_KEY, freeAt, incident: incident.id }));
+  stake.saveStaker(stake.settle({ ...owner, key: NO_KEY, freeAt, incident }));
+}
+
+/** Before version 5. Gives the incident's id. */
+function joinLast(stake: Stake, amount: bigint): number {
+  const last = stake.incident(Number(stake.state.uint(Key.LastIncident)));
+  const id = last.id + Number(last.id === 0 || stake.now >= last.lastSlot + stake.lock / 2n);
+  stake.join(id, amount, stake.now);
+  return id;
 }
