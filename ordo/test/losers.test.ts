@@ -15,6 +15,7 @@ import { Node } from "../src/node/node.js";
 import { Journal } from "../src/pool/journal.js";
 import { KeeperList } from "../src/pool/keepers.js";
 import { methods } from "../src/rpc/methods.js";
+import { Lacking } from "../src/rpc/waits.js";
 import { finish } from "../src/steps.js";
 import { Trie } from "../src/trie/trie.js";
 import { member, Testnet } from "./testnet.js";
@@ -94,15 +95,38 @@ async function start(context: TestContext) {
   return { node, store, chain, build, bare, give, fork, valid, entriesOf, storedEntries };
 }
 
+/** For a call that must wait for its block. Gives what answers it, if that does not come. */
+function afterWaiting(call: () => unknown): () => unknown {
+  try {
+    call();
+  } catch (error) {
+    if (error instanceof Lacking && !error.hasCome()) return error.giveUp;
+  }
+  assert.fail("it did not wait");
+}
+
 test("a block that the node lacks is never denied (R3.3)", async (context) => {
   const { node, chain, build } = await start(context);
   const calls = methods(node);
   const unknown = build(chain[1], 1).header;
   node.consensus.caughtUp = true;
   for (const name of ["chain_getHeader", "chain_getBlock", "tessera_justification"]) {
-    assert.throws(() => calls[name](unknown.hash), /Pruned/);
+    assert.throws(
+      afterWaiting(() => calls[name](unknown.hash)),
+      /Pruned/,
+    );
   }
-  assert.throws(() => calls.state_getStorage("0x00", unknown.hash), /Unknown block/);
+  assert.throws(
+    afterWaiting(() => calls.state_getStorage("0x00", unknown.hash)),
+    /block not found/,
+  );
+});
+
+test("a final block with no justification of its own is not called unfinalized", async (context) => {
+  const { node, chain } = await start(context);
+  node.consensus.caughtUp = true;
+  context.mock.method(node.blocks, "isFinal", () => true);
+  assert.throws(() => methods(node).tessera_justification(chain[1].hash), /Pruned/);
 });
 
 test("a node says that a block is yet to come only while its F is recent (R3.3)", async (context) => {

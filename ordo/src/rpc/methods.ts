@@ -63,11 +63,6 @@ export type Methods = Record<string, (...params: unknown[]) => unknown>;
 
 export function methods(node: Node): Methods {
   const { blocks, consensus, store, tree } = node;
-  /** F's number when the node caught up. An earlier run may have stored more up to there (R3). */
-  let caughtUpAt = consensus.caughtUp ? 0 : Infinity;
-  node.on("finalized", () => {
-    if (consensus.caughtUp) caughtUpAt = Math.min(caughtUpAt, node.told.finalized.number);
-  });
 
   /** A valid block, by default the head. S9: only a finalized one, until the node is caught up. */
   function find(at: unknown): Header | undefined {
@@ -179,10 +174,11 @@ export function methods(node: Node): Methods {
     tessera_justification(hash) {
       const header = held(asHash(hash));
       const justification = blocks.justification(header);
-      if (!justification && header.number > tree.finalized.header.number) return notYet();
-      const isOld = header.number > 0 && header.number < caughtUpAt;
-      if (!justification && isOld && blocks.isFinal(header)) throw new RpcError("pruned");
-      return justification && toHex(encode(Justification, justification));
+      if (justification) return toHex(encode(Justification, justification));
+      if (!blocks.isFinal(header))
+        return header.number > tree.finalized.header.number ? notYet() : null;
+      if (header.number === 0) return null;
+      throw new RpcError("pruned", "it is final, but this node holds no justification of it");
     },
     tessera_nonceFate: (account, nonce) => nonceFate(node, account, nonce),
     tessera_status: () => status(node),

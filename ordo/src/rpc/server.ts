@@ -312,7 +312,10 @@ class Listener {
 
   /** A batch's answers are held until its last, though they be made after a wait. */
   private *counting(request: unknown, caller: Caller, reply: Reply): Work<Answer> {
-    const answer = yield* this.calling(request, caller, reply);
+    const answer =
+      caller.batch && caller.batch.bytes > MAX_ANSWER_BYTES
+        ? failure(request, new RpcError("internal", "the batch is too large"))
+        : yield* this.calling(request, caller, reply);
     if (caller.batch && typeof answer === "string") {
       caller.batch.bytes += answer.length;
       reply.hold(answer);
@@ -334,9 +337,6 @@ class Listener {
       return id === undefined ? undefined : failure(request, known);
     };
     try {
-      if (caller.batch && caller.batch.bytes > MAX_ANSWER_BYTES) {
-        throw new RpcError("internal", "the batch is too large");
-      }
       const handler = this.handlers.get(method);
       if (!handler) throw new RpcError("method");
       const list = params ?? [];
