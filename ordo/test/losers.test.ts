@@ -133,6 +133,7 @@ test("a node says that a block is yet to come only while its F is recent (R3.3)"
   const { node, chain } = await start(context);
   const { chain_getBlockHash, tessera_justification } = methods(node);
   node.consensus.caughtUp = true;
+  context.mock.getter(node.consensus.clock, "slot", () => 0);
   const questions = [() => chain_getBlockHash(9), () => tessera_justification(chain[1].hash)];
   node.now = () => node.consensus.slots.start(4) - 1;
   for (const ask of questions) assert.equal(ask(), null);
