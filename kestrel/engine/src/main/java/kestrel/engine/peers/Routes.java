@@ -30,9 +30,10 @@ public final class Routes {
   private final Set<PeerId> owners = new HashSet<>();
 
   private Position position = Position.ZERO;
+  private boolean isInArrears;
 
   /** Since when it has had a use for votes, at this position. */
-  private long waitingSinceMillis;
+  private long waitingSinceMillis = Long.MAX_VALUE;
 
   public Routes(PeerContext context) {
     this.context = context;
@@ -68,6 +69,10 @@ public final class Routes {
   }
 
   public void advance() {
+    if (isInArrears != context.arrears.callForRest()) {
+      isInArrears = !isInArrears;
+      reconsider();
+    }
     if (!timer.fires()) {
       return;
     }
@@ -75,7 +80,8 @@ public final class Routes {
     boolean isAsked =
         context.peers().stream()
             .anyMatch(peer -> peer.route.asks() || !peer.understands(Feature.ROUTES));
-    boolean isOut = context.consensus.isDiverged() || context.consensus.expiry().hasExpired();
+    boolean isOut =
+        isInArrears || context.consensus.isDiverged() || context.consensus.expiry().hasExpired();
     boolean isStuck = isStuck(isAsked || context.hasNeed());
     int distance = isOut || isStuck ? Route.LOST : distance();
     if (isAsked || distance == Route.LOST) {
@@ -97,8 +103,9 @@ public final class Routes {
 
   /** It lasts though nobody asks any more, or the node would draw the same route again. */
   private boolean isStuck(boolean hasUseForVotes) {
-    if (!position.equals(context.consensus.position()) || context.slot() < 1) {
-      position = context.consensus.position();
+    Position before = position;
+    position = context.consensus.position();
+    if ((!position.equals(before) && position.round() > 1) || context.slot() < 1) {
       waitingSinceMillis = context.now();
     }
     if (waitingSinceMillis <= context.now() - context.units(PeerContext.RETRY_UNITS)) {

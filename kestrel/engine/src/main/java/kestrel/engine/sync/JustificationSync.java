@@ -136,9 +136,12 @@ public final class JustificationSync {
     }
   }
 
+  /** A node that works through old rounds' votes moves too often for its wait ever to end. */
   private boolean isDue(Peer peer, long proved) {
-    return peer.status().finalized().number() > proved
-        && fetcher.hasPassed(askMillis.computeIfAbsent(peer, this::firstAskMillis));
+    long lead = peer.status().finalized().number() - proved;
+    return lead > (context.arrears.isFarBehind() ? STRIDE : 0)
+        && (context.arrears.isFar(lead)
+            || fetcher.hasPassed(askMillis.computeIfAbsent(peer, this::firstAskMillis)));
   }
 
   /** A follower of votes is probably about to finalize the same block by itself. */
