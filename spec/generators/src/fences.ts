@@ -411,7 +411,8 @@ const SEALING: Stories = {
       voting: [],
       signed: s.asks([own], 1, { ...view, round: 1 }),
     });
-    s.tick(7, 3 * T, { signed: s.asks([own], 7, view) }).heartbeats(s.beats(others, 7));
+    s.tick(7, 3 * T, { signed: s.asks([own], 7, view) });
+    s.heartbeats(s.beats(others, 7, { round: 2 }));
     s.tick(7, 5 * T, { head });
     const block = s.child(head, 8, { echo: [view.challenge] });
     const signed = [{ header: block.bytes }, ...s.asks([own], 8, { ...view, head: block })];

@@ -117,8 +117,9 @@ function handingOver(round: 1 | 2): Stories[string] {
     }
     s.tick(17, 0, { signed: s.beats([own], 17, { head, round }) });
     // So t agree on the time, and only the lease holds the key back.
-    s.heartbeats([...s.beats([others[0]], 17), ...s.beats([others[2]], 17, { round: 9 })]);
-    return s.heartbeats(s.beats([others[1]], 17), authored(s.child(head, 17)));
+    const past = s.beats([others[2]], 17, { round: 9 });
+    s.heartbeats([...s.beats([others[0]], 17, { round }), ...past]);
+    return s.heartbeats(s.beats([others[1]], 17, { round }), authored(s.child(head, 17)));
   };
 }
 
@@ -191,6 +192,15 @@ export const SEALS: Stories = {
     s.tick(8, 0, { signed: s.beats([own], 8, { head: a, round: 2 }) });
     s.heartbeats(s.beats([others[0]], 8, { head: a }), { signed: [] });
     return s.heartbeats(s.beats([others[1]], 8, { head: a, round: 2 }), authored(s.child(a, 8)));
+  },
+  "S4: in a quorum, one that is a round behind counts only if it is informed": (s, _, a) => {
+    const own = s.author(8);
+    const [x, y, z] = othersThan(own);
+    s.start({ own: [own], log: { floor: 2, lastSlot: 7 } }).tick(1);
+    s.valid(a).votes(s.both([x, y, z], 1, a), { finalized: a, round: 2 });
+    s.tick(8, 0, { signed: s.beats([own], 8, { head: a, round: 2 }) });
+    s.heartbeats([...s.beats([x], 8, { head: a }), ...s.beats([y, z], 8)], { signed: [] });
+    return s.heartbeats(s.beats([y], 8, { head: a }), authored(s.child(a, 8)));
   },
   "S4: nor with one whose head is below F, or unknown": (s, _, a) => {
     const [x, z] = othersThan(s.author(8));
