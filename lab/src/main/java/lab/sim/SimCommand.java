@@ -52,8 +52,7 @@ public final class SimCommand implements Callable<Integer> {
 
   @Option(
       names = "--preset",
-      description =
-          "Only full, or only fast. Default: every fifth run is fast, but none with --pairs.")
+      description = "Only full, or only fast. Default: every fifth run is fast.")
   private @Nullable Preset preset;
 
   @Option(
@@ -134,7 +133,7 @@ public final class SimCommand implements Callable<Integer> {
 
   /** The full preset's runs are numbered up from 0, and the fast preset's down from -1. */
   private long numberOf(long index) {
-    if (preset != null || pairs) {
+    if (preset != null) {
       return preset == Preset.FAST ? -1 - index : index;
     }
     return index % 5 == 4 ? -1 - index / 5 : index - index / 5;

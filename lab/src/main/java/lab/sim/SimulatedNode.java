@@ -423,6 +423,7 @@ final class SimulatedNode {
           after(
               workMillis(),
               () -> show.answerFrom(machine.chain).ifPresent(shown -> remote.send(this, shown)));
+      case Effect.CheckBackers check -> after(workMillis(), () -> handle(check.run()));
       case Effect.CheckShown check -> after(workMillis(), () -> handle(check.run()));
       case Effect.FindBacklog asked -> after(1, asked.answerFrom(machine.chain::finalizedAt));
       case Effect.ListPool asked -> executor.list(asked);

@@ -151,6 +151,9 @@ final class SimulatedSigner {
       PairSigner rules =
           new PairSigner(
               world.genesis, opened, setFiles(), _ -> {}, failsOver, random, world.agenda::now);
+      if (world.claimLaunch(this)) {
+        rules.noteLaunch();
+      }
       Life born = new Life(opened, rules);
       life = born;
       isPaused = false;

@@ -50,7 +50,7 @@ final class World {
   long digest;
 
   /** The keys and machines that have used the operator's word that the network is new (S2). */
-  private final Set<Machine> launched = new HashSet<>();
+  private final Set<Object> launched = new HashSet<>();
 
   private final Map<Key, Object> launchedBy = new HashMap<>();
 
@@ -211,9 +211,18 @@ final class World {
   }
 
   boolean claimLaunch(Machine machine) {
-    boolean isFirst = launched.add(machine);
-    Object holder = machine.signer == null ? machine : machine.signer;
-    for (byte[] seed : machine.signer == null ? machine.seeds : machine.signer.seeds) {
+    return machine.signer == null
+        ? claimLaunch(machine, machine, machine.seeds)
+        : claimLaunch(machine, machine.signer, machine.signer.seeds);
+  }
+
+  boolean claimLaunch(SimulatedSigner signer) {
+    return claimLaunch(signer, signer, signer.seeds);
+  }
+
+  private boolean claimLaunch(Object starter, Object holder, List<byte[]> seeds) {
+    boolean isFirst = launched.add(starter);
+    for (byte[] seed : seeds) {
       isFirst &= launchedBy.computeIfAbsent(Signer.keyOf(seed), _ -> holder).equals(holder);
     }
     return isFirst && promises.chain().size() == 1;

@@ -42,6 +42,7 @@ class PairStoriesTest {
         case "half a pair on standby" -> story.restartAPairThatTookOverWithOneNode();
         case "keyless signer" -> story.giveASignerItsKeyBackInAStall();
         case "flapping links" -> story.restartASignerWhoseLinksFlappedInAStall();
+        case "deaf nodes" -> story.endAStallWhileOneNodeOfEachPairIsDeaf();
         case "restarted signer" -> story.restartASigner();
         case "restored signer" -> story.restartAll(true);
         default -> story.restartAll(false);
@@ -195,6 +196,16 @@ class PairStoriesTest {
       return slotsUntilFinality();
     }
 
+    long endAStallWhileOneNodeOfEachPairIsDeaf() {
+      List<Machine> deaf = world.signers.stream().map(each -> each.nodes.getLast()).toList();
+      world.wires.isolateOnly(deaf);
+      pass(4);
+      world.wires.isolateOnly(world.machines);
+      pass(world.dice.oneOf(13, 20, 40));
+      world.wires.isolateOnly(deaf);
+      return slotsUntilFinality();
+    }
+
     long restartASigner() {
       signer.stop(true);
       signer.start();
@@ -307,6 +318,11 @@ class PairStoriesTest {
   @Test
   void aSignerThatRanWithoutItsKeyLearnsOfTheStandby() {
     assertThat(tell("keyless signer", 4)).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void aStallEndsThoughOneNodeOfEachPairHasNoPeers() {
+    assertThat(tell("deaf nodes", 6)).allMatch(slots -> slots <= 10);
   }
 
   @Test

@@ -14,6 +14,8 @@ import java.util.stream.LongStream;
 import kestrel.crypto.KnownBug;
 import lab.sim.scale.Cluster;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SimulatorTest {
   @Test
@@ -66,14 +68,20 @@ class SimulatorTest {
 
   @Test
   @KnownBug(value = "pair-misses", failsWith = "a stall raises the alarm within two slots")
-  void aPairsAlarmIsOnTime() {
-    assertThat(replay(PairSimulator.class, 31008, 711).broken()).isNull();
+  void aPairsAlarmIsOnTimeOnTheFastPreset() {
+    assertThat(replay(PairSimulator.class, 771903, -156).broken()).isNull();
   }
 
   @Test
   @KnownBug(value = "pair-misses", failsWith = "payments go on despite one client's bug")
-  void paymentsAreOnTimeWhileOneClientOfThePairsHasABug() {
-    assertThat(replay(PairSimulator.class, 550905, 726).broken()).isNull();
+  void soArePaymentsWhileOneNodeOfEachPairIsDeaf() {
+    assertThat(replay(PairSimulator.class, 771903, -180).broken()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"550902, 357", "550905, 726", "550905, 891"})
+  void pairsThatAreSeatedJustAfterALaunchAuthorAtOnce(long seed, long run) {
+    assertThat(replay(PairSimulator.class, seed, run).broken()).isNull();
   }
 
   private static Outcome replay(Class<? extends LongFunction<Outcome>> kind, long seed, long run) {

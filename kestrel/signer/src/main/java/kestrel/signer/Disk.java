@@ -14,6 +14,18 @@ public interface Disk extends Closeable {
   /** Takes the folder until {@link #close}, and says whether it was free. */
   boolean lock() throws IOException;
 
+  /**
+   * Whether one machine mounts it at a time, so that no lock here lapses while its holder lives.
+   */
+  boolean isLocal() throws IOException;
+
+  /**
+   * Locks this file, which is made if it is missing, or gives null if another process has it.
+   *
+   * @param holder a folder that this process has locked, by which a simulated disk knows it
+   */
+  @Nullable Closeable hold(String name, Disk holder) throws IOException;
+
   List<String> names() throws IOException;
 
   /** Null if there is no such file. */

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.ByteArrayInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -29,10 +30,13 @@ import org.jspecify.annotations.Nullable;
 /** A real folder, made when it is first used. */
 public final class FileDisk implements Disk {
   /**
-   * The folders that this process has locked. Closing any channel on a file drops the process's
-   * POSIX lock on it, so a second attempt must not get as far as opening one.
+   * The files that this process has locked. Closing any channel on a file drops the process's POSIX
+   * lock on it, so a second attempt must not get as far as opening one.
    */
   private static final Set<Path> LOCKED = ConcurrentHashMap.newKeySet();
+
+  private static final Set<String> LOCAL_KINDS =
+      Set.of("apfs", "btrfs", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "xfs", "zfs");
 
   private static final Executor WRITERS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-writer").daemon().factory());
@@ -45,7 +49,7 @@ public final class FileDisk implements Disk {
    */
   private final Map<String, FileChannel> unsynced = new ConcurrentHashMap<>();
 
-  private @Nullable FileChannel lock;
+  private @Nullable Closeable lock;
 
   public FileDisk(Path folder) {
     this.folder = folder.toAbsolutePath().normalize();
@@ -53,21 +57,37 @@ public final class FileDisk implements Disk {
 
   @Override
   public boolean lock() throws IOException {
+    Closeable taken = hold("lock", this);
+    lock = taken == null ? lock : taken;
+    return taken != null;
+  }
+
+  @Override
+  public boolean isLocal() throws IOException {
     createDurably(folder);
-    FileChannel channel = null;
-    if (!LOCKED.add(folder)) {
-      return false;
+    return LOCAL_KINDS.contains(Files.getFileStore(folder).type());
+  }
+
+  @Override
+  public @Nullable Closeable hold(String name, Disk holder) throws IOException {
+    createDurably(folder);
+    Path file = folder.toRealPath().resolve(name);
+    if (!LOCKED.add(file)) {
+      return null;
     }
+    FileChannel channel = null;
+    boolean isHeld = false;
     try {
       // Whoever could read the file could hold a lock on it, and keep the node from starting.
       var ownerOnly =
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-      channel = FileChannel.open(folder.resolve("lock"), Set.of(CREATE, WRITE), ownerOnly);
-      lock = channel.tryLock() == null ? null : channel;
-      return lock != null;
+      FileChannel opened = FileChannel.open(file, Set.of(CREATE, WRITE), ownerOnly);
+      channel = opened;
+      isHeld = opened.tryLock() != null;
+      return isHeld ? () -> release(file, opened) : null;
     } finally {
-      if (lock == null) {
-        release(channel);
+      if (!isHeld) {
+        release(file, channel);
       }
     }
   }
@@ -150,10 +170,10 @@ public final class FileDisk implements Disk {
     for (String name : unsynced.keySet()) {
       forget(name);
     }
-    FileChannel held = lock;
+    Closeable held = lock;
     if (held != null) {
       lock = null;
-      release(held);
+      held.close();
     }
   }
 
@@ -182,11 +202,11 @@ public final class FileDisk implements Disk {
     new ByteArrayInputStream(bytes).transferTo(Channels.newOutputStream(channel));
   }
 
-  private void release(@Nullable FileChannel channel) throws IOException {
+  private static void release(Path file, @Nullable FileChannel channel) throws IOException {
     try (channel) {
       // Closing the channel is all there is to do.
     } finally {
-      LOCKED.remove(folder);
+      LOCKED.remove(file);
     }
   }
 

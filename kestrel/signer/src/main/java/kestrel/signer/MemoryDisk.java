@@ -1,14 +1,17 @@
 package kestrel.signer;
 
 import java.io.ByteArrayInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import kestrel.protocol.scale.ScaleWriter;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,12 @@ public final class MemoryDisk implements Disk {
   private Map<String, File> files = new TreeMap<>();
   private Map<String, File> syncedFiles = new TreeMap<>();
   private boolean locked;
+  private boolean isLocal = true;
+  private final Set<File> held = new HashSet<>();
+
+  /** Ends each hold, on any disk, of the process that has locked this one. */
+  private final Set<Runnable> releases = new HashSet<>();
+
   private long operationsLeft = Long.MAX_VALUE;
 
   private final Queue<Runnable> duringSyncs = new ArrayDeque<>();
@@ -50,8 +59,13 @@ public final class MemoryDisk implements Disk {
       }
       file.bytes = file.synced;
     }
-    locked = false;
+    close();
     operationsLeft = Long.MAX_VALUE;
+  }
+
+  /** From now on it is a volume that several machines mount. */
+  public void putOnNetwork() {
+    isLocal = false;
   }
 
   /** A backup of the files as they are now. */
@@ -72,6 +86,27 @@ public final class MemoryDisk implements Disk {
     boolean free = !locked;
     locked = true;
     return free;
+  }
+
+  @Override
+  public boolean isLocal() {
+    return isLocal;
+  }
+
+  @Override
+  public @Nullable Closeable hold(String name, Disk holder) {
+    File file = files.computeIfAbsent(name, _ -> new File());
+    if (!held.add(file)) {
+      return null;
+    }
+    Set<Runnable> holders = ((MemoryDisk) holder).releases;
+    Runnable release = () -> held.remove(file);
+    holders.add(release);
+    return () -> {
+      if (holders.remove(release)) {
+        release.run();
+      }
+    };
   }
 
   @Override
@@ -139,6 +174,8 @@ public final class MemoryDisk implements Disk {
   @Override
   public void close() {
     locked = false;
+    releases.forEach(Runnable::run);
+    releases.clear();
   }
 
   @Override

@@ -77,7 +77,11 @@ final class Mirror {
     read();
   }
 
-  private void read() throws IOException {
+  List<String> names() throws IOException {
+    return disk.names();
+  }
+
+  void read() throws IOException {
     copies.clear();
     unreadableFiles.clear();
     isDamaged = false;
@@ -200,7 +204,7 @@ final class Mirror {
     return new Change(generation, new SigningHistory(genesisHash, entries)).encode();
   }
 
-  private static String shortName(Hash hash) {
+  static String shortName(Hash hash) {
     return hash.toString().substring(2, 26);
   }
 }

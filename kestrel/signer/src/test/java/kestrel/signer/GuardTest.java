@@ -119,7 +119,7 @@ class GuardTest {
     machine.cutPower(0);
     Signer.open(GENESIS, seeds, machine.logDisk, machine.mirrorDisk, true).close();
     for (String name : machine.mirrorDisk.names()) {
-      if (!earlier.contains(name)) {
+      if (name.endsWith(".mirror") && !earlier.contains(name)) {
         damage(machine.mirrorDisk, name, 1);
       }
     }

@@ -135,6 +135,49 @@ class MirrorTest {
   }
 
   @Test
+  void norIfThatStandbyHoldsNoTermsAndSoMayStillRun() throws Exception {
+    Machine old = Machine.trusted();
+    sharingTheMirrorOf(old).start().carryOut(admission(20));
+    for (String name : old.mirrorDisk.names()) {
+      if (name.startsWith("term-")) {
+        old.mirrorDisk.delete(name);
+      }
+    }
+    old.mirrorDisk.syncFolder();
+
+    assertThat(old.logAtStart().trusted()).isFalse();
+  }
+
+  @Test
+  void norWhileAProcessOfAnEarlierTermRuns() throws SignerException {
+    Machine replaced = Machine.trusted();
+    Machine restored = sharingTheMirrorOf(replaced);
+    restored.logDisk = replaced.logDisk.copy();
+    Signer running = replaced.start();
+    try (Signer standby = sharingTheMirrorOf(replaced).start()) {
+      standby.carryOut(admission(20));
+    }
+    running.carryOut(List.of(new SigningRequest.LogClaim(KEY, claim(30))));
+
+    assertThat(restored.logAtStart().trusted()).isFalse();
+  }
+
+  @Test
+  void aFolderThatInheritsFromAStoppedStandbyGetsAllThatItSignedAndThenKeepsItOut()
+      throws SignerException {
+    Machine old = Machine.trusted();
+    Machine standby = sharingTheMirrorOf(old);
+    Signer signer = standby.start();
+    signer.carryOut(admission(20));
+    signer.carryOut(prevote(5, 1));
+    signer.carryOut(List.of(seal(100)));
+    signer.close();
+
+    assertThat(old.start().logs()).isEqualTo(signer.logs());
+    assertThat(standby.logAtStart().trusted()).isFalse();
+  }
+
+  @Test
   void norOnceACopyOfItsLogHasClaimedTheKeyAndVoted() throws SignerException {
     Machine old = Machine.trusted();
     Machine copy = sharingTheMirrorOf(old);

@@ -14,18 +14,21 @@ import lab.scenario.Step;
 
 /**
  * Gives the target's nodes and their signers another build, one process at a time and in an order
- * that the seed decides. Each keeps its folders and its configuration, and is given no command. A
- * pair goes over in the order that its guide gives: one node, the signer, and the other node.
+ * that the seed decides. Each keeps its folders and its configuration, and is given no command.
+ * With {@code pairs_in_order}, a pair goes over as one of 25bae47e must: one node, the signer, and
+ * the other node.
  */
 final class Swap implements Action {
   private final Build build;
   private final long withinMillis;
   private final long restMillis;
+  private final boolean arePairsInOrder;
 
   Swap(Step step) {
     build = Scenario.build(step.options());
     withinMillis = step.options().millis("within", "20 U + 20 s");
     restMillis = step.options().millis("rest", "4 U");
+    arePairsInOrder = step.options().flag("pairs_in_order", false);
   }
 
   @Override
@@ -39,14 +42,16 @@ final class Swap implements Action {
     var random = turn.host().site().plan().random("order of " + turn.step().name());
     List<Activities.Activity> swaps = new ArrayList<>();
     for (LiveNode node : turn.nodes()) {
-      if (signers.stream().noneMatch(signer -> signer.nodes().contains(node))) {
-        swaps.add(() -> swap(turn, node, !node.member().secrets().isEmpty()));
+      boolean isInPair = signers.stream().anyMatch(signer -> signer.nodes().contains(node));
+      if (!isInPair || !arePairsInOrder) {
+        swaps.add(() -> swap(turn, node, isInPair || !node.member().secrets().isEmpty()));
       }
     }
     for (LiveSigner signer : signers) {
       List<LiveNode> nodes = new ArrayList<>(signer.nodes());
       Collections.shuffle(nodes, random);
-      swaps.add(() -> swapPair(turn, signer, nodes));
+      swaps.add(
+          arePairsInOrder ? () -> swapPair(turn, signer, nodes) : () -> swap(turn, signer, nodes));
     }
     Collections.shuffle(swaps, random);
     for (Activities.Activity swap : swaps) {
@@ -60,7 +65,7 @@ final class Swap implements Action {
   private void swapPair(Turn turn, LiveSigner signer, List<LiveNode> nodes)
       throws IOException, InterruptedException {
     swap(turn, nodes.getFirst(), false);
-    swap(turn, signer, nodes.getFirst());
+    swap(turn, signer, List.of(nodes.getFirst()));
     for (LiveNode node : nodes.subList(1, nodes.size())) {
       swap(turn, node, true);
     }
@@ -77,13 +82,16 @@ final class Swap implements Action {
     rest(turn, sinceMillis);
   }
 
-  private void swap(Turn turn, LiveSigner signer, LiveNode swapped) throws InterruptedException {
+  private void swap(Turn turn, LiveSigner signer, List<LiveNode> mustVote)
+      throws InterruptedException {
     turn.host().say("%s goes over to %s".formatted(signer.folder().getFileName(), build));
     long sinceMillis = System.currentTimeMillis();
     signer.shutDown();
     signer.install(build);
     signer.start();
-    awaitReturn(turn, swapped, true);
+    for (LiveNode node : mustVote) {
+      awaitReturn(turn, node, true);
+    }
     new Turn(turn.host(), turn.step(), turn.number(), turn.members(), signer.nodes())
         .recordSignerFault(sinceMillis, List.of());
     rest(turn, sinceMillis);

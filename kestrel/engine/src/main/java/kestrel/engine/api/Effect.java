@@ -22,6 +22,7 @@ import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Equivocation;
+import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
@@ -219,6 +220,14 @@ public sealed interface Effect {
   record CheckShown(List<Vote> votes) implements ForPair {
     public Event.ShownChecked run() {
       return new Event.ShownChecked(votes.stream().takeWhile(Vote::isValidlySigned).toList());
+    }
+  }
+
+  /** Checks the heartbeats that came with the partner's draft (G13.1). */
+  record CheckBackers(Hash genesisHash, List<Heartbeat> heartbeats) implements ForPair {
+    public Event.BackersChecked run() {
+      return new Event.BackersChecked(
+          heartbeats.stream().takeWhile(each -> each.isValidlySigned(genesisHash)).toList());
     }
   }
 

@@ -16,6 +16,7 @@ import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.signing.SigningResult;
 import kestrel.protocol.stake.StakeRules;
+import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.Address;
@@ -224,6 +225,9 @@ public sealed interface Event {
 
   /** Answers {@link Effect.CheckShown}, with the votes before the first that was forged. */
   record ShownChecked(List<Vote> votes) implements OfPair {}
+
+  /** Likewise answers {@link Effect.CheckBackers}. */
+  record BackersChecked(List<Heartbeat> heartbeats) implements OfPair {}
 
   /** Answers {@link Effect.ListPool}: each transaction, in a block's order, with its sender. */
   record PoolListed(Hash head, SequencedMap<Transaction, Key> offered) implements OfPair {}

@@ -22,6 +22,7 @@ import kestrel.protocol.pair.SignerMessage.Ask;
 import kestrel.protocol.pair.SignerMessage.AskBlock;
 import kestrel.protocol.pair.SignerMessage.AskVotes;
 import kestrel.protocol.pair.SignerMessage.ShowVotes;
+import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class Asks {
   private final Map<Ask, Long> dueMillis = new LinkedHashMap<>();
   private boolean wasJustShown;
   private boolean isCheckingVotes;
+  private boolean isCheckingBackers;
 
   Asks(KeyHolder.Parts parts, SignerSession session) {
     this.parts = parts;
@@ -114,6 +116,20 @@ final class Asks {
   void checked() {
     isCheckingVotes = false;
     wasJustShown = true;
+  }
+
+  /** G13.1. */
+  void checkBackers(List<Heartbeat> shown) {
+    List<Heartbeat> wanted =
+        shown.stream().distinct().filter(parts.heartbeats()::wouldHold).toList();
+    if (!wanted.isEmpty() && !isCheckingBackers) {
+      isCheckingBackers = true;
+      parts.outbox().ask(new Effect.CheckBackers(parts.genesis().hash(), wanted));
+    }
+  }
+
+  void backersChecked() {
+    isCheckingBackers = false;
   }
 
   boolean isCheckingVotes() {

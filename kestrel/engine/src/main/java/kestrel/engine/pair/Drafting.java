@@ -122,6 +122,9 @@ final class Drafting {
       turn.open = draft;
     }
     unconceded = draft.header();
+    if (parts.keys().isPastLease(key, header.slot())) {
+      session.showBackers(parts.heartbeats().all());
+    }
     session.send(new Wish.ToSeal(key, draft));
   }
 

@@ -127,7 +127,7 @@ final class PartnerWishes {
     for (Asked asked : wishes.isEmpty() ? List.<Asked>of() : List.copyOf(wishes.values())) {
       Reply reply = judge(asked, voter);
       if (reply == Reply.Wait.VOTES) {
-        asks.lackVotes(hash -> isFaulty(hash) || old.contains(hash));
+        lackVotes();
       }
       if (isOwnDelay(reply)) {
         reply = Reply.Wait.WORK;
@@ -143,6 +143,10 @@ final class PartnerWishes {
         drafting.noteRefusing(refused);
       }
     }
+  }
+
+  private void lackVotes() {
+    asks.lackVotes(hash -> isFaulty(hash) || old.contains(hash));
   }
 
   private Reply judge(Asked asked, Voter voter) {
@@ -180,8 +184,13 @@ final class PartnerWishes {
   private Reply.@Nullable Wait objectionOfClaims(Wish wish, LiveBlock base) {
     return switch (wish) {
       case Wish.ToVote vote -> claims.objectionTo(vote.keys(), claims.estimate());
-      case Wish.ToSeal seal when !seals.mayPartnerSeal(seal.key(), seal.slot()) ->
-          Reply.Wait.BETTER;
+      case Wish.ToSeal seal when !seals.mayPartnerSeal(seal.key(), seal.slot()) -> {
+        // Those that are past it back nobody, and it may have no peer to catch up from.
+        if (parts.heartbeats().isAnyPast(votes.position())) {
+          lackVotes();
+        }
+        yield Reply.Wait.BETTER;
+      }
       case Wish.ToSeal seal -> claims.objectionTo(List.of(seal.key()), base);
     };
   }

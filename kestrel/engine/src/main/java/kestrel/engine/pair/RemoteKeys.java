@@ -140,6 +140,10 @@ public final class RemoteKeys implements KeyHolder {
         asks.checked();
         arrivals.votes().addAll(good);
       }
+      case Event.BackersChecked(List<Heartbeat> good) -> {
+        asks.backersChecked();
+        arrivals.heartbeats().addAll(good);
+      }
       case Event.BacklogFound page -> claims.found(page);
       case Event.PoolListed pool -> screen.listed(pool);
       case Event.RootsComputed roots -> screen.computed(roots);
@@ -170,6 +174,7 @@ public final class RemoteKeys implements KeyHolder {
         }
       }
       case Heard(Beat beat) -> disowned(beat);
+      case ClaimMessage.Backers(List<Heartbeat> shown) -> asks.checkBackers(shown);
       case ClaimMessage ofClaims -> claims.receive(ofClaims);
       case Ask ask -> asks.answer(ask);
       case ShowBlock(Block block) -> shown(block);
@@ -204,7 +209,7 @@ public final class RemoteKeys implements KeyHolder {
     }
     parts.keys().replace(keys.values());
     notedPosition = Position.ZERO;
-    boolean isNewConnection = session.open(connection);
+    boolean isNewConnection = session.open(connection, told);
     if (isNewConnection) {
       keys.values().forEach(SharedValidator::noteNewConnection);
       drafting.draftAgain();
@@ -216,6 +221,7 @@ public final class RemoteKeys implements KeyHolder {
     }
     if (isNewConnection || isNewRun) {
       claims.start(run);
+      session.showBackers(List.of());
     } else if (isAnyUnchecked) {
       claims.readBacklogAgain();
     }

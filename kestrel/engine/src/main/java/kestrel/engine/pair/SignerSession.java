@@ -4,11 +4,14 @@ import java.util.List;
 import kestrel.engine.api.Effect;
 import kestrel.engine.validator.KeyHolder;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.pair.ClaimMessage.Backers;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Ask;
+import kestrel.protocol.pair.SignerMessage.Keys;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Partner;
 import kestrel.protocol.pair.SignerMessage.Progress;
+import kestrel.protocol.vote.Heartbeat;
 import org.jspecify.annotations.Nullable;
 
 /** This node's connection to its signer (G1). Without one nothing is said, and nothing queues. */
@@ -23,6 +26,7 @@ final class SignerSession {
   private @Nullable Progress told;
   private long toldMillis;
   private boolean hasDiverged;
+  private boolean takesBackers;
 
   /** Whether F has been old ever since this node started, or was last told that it is absent. */
   private boolean isAway = true;
@@ -36,7 +40,8 @@ final class SignerSession {
   }
 
   /** Says whether the connection is a new one. */
-  boolean open(long id) {
+  boolean open(long id, Keys greeting) {
+    takesBackers = greeting.offersBackers();
     boolean isNew = id != connection;
     connection = id;
     told = isNew ? null : told;
@@ -79,6 +84,13 @@ final class SignerSession {
     if (isOpen() && !hasDiverged) {
       tellProgress();
       parts.outbox().ask(new Effect.TellSigner(connection, message));
+    }
+  }
+
+  /** G13.1. An older signer would close the connection. */
+  void showBackers(List<Heartbeat> held) {
+    if (takesBackers) {
+      send(new Backers(held.stream().limit(Backers.MAX_HEARTBEATS).toList()));
     }
   }
 

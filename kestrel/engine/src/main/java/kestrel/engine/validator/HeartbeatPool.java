@@ -236,6 +236,11 @@ public final class HeartbeatPool {
         .count();
   }
 
+  /** G13.1. */
+  public boolean isAnyPast(Position position) {
+    return beats().anyMatch(beat -> beat.position().isAfter(position));
+  }
+
   /** N12.1. */
   public boolean anyCarries(Challenge value) {
     return beats().anyMatch(beat -> beat.challenge().equals(value));

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where one of the node's own keys stands (S2, S6, S13).
  *
+ * @param passing it is a member that only passes in this round (S8.1)
  * @param contested it is not admitted, and has just heard a twin (S6.2)
  * @param claim the one that it is making
  */
@@ -15,9 +16,15 @@ public record KeyState(
     boolean member,
     boolean trusted,
     boolean voting,
+    boolean passing,
     boolean contested,
     Tenure tenure,
     @Nullable Claim claim) {
+
+  /** S8.1: whether its votes can finalize a block, so that an operator may count on it. */
+  public boolean votesInEarnest() {
+    return voting && trusted && !passing;
+  }
 
   /**
    * X12: whether it tells the program that it could take a seat. A candidate does not wait to be

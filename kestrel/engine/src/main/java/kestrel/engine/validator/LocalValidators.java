@@ -158,6 +158,12 @@ public final class LocalValidators {
         <= clock.confirmedMillis() + AHEAD_UNITS * params.unitMillis();
   }
 
+  /** S4: whether the key needs backers for this slot. */
+  public boolean isPastLease(Key key, long slot) {
+    return find(key) instanceof LocalValidator own
+        && slot > own.claimant.lease.lastSlot(finalizedSlot());
+  }
+
   void seal(Key key, UnsealedHeader header) {
     order(requireNonNull(keys.get(key)), new SigningRequest.Seal(key, header, finalizedSlot()));
   }
@@ -303,6 +309,7 @@ public final class LocalValidators {
                 isMember(own),
                 own.isTrusted(),
                 own.voting,
+                isMember(own) && own.passesAt(votes.position()),
                 !own.isAdmitted() && own.listening.hasProofOfTwin(clock.timerMillis()),
                 tenureOf(own),
                 own.claimant.claim()))

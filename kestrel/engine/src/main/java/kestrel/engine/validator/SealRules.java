@@ -58,20 +58,20 @@ public record SealRules(
             || LocalValidators.endsSet(estimate)
             || LocalValidators.endsSet(ghost);
     // One that is behind may be a process that has itself been replaced.
-    Predicate<Beat> isLevel =
-        beat ->
-            !votes.position().isAfter(beat.position())
-                && hasRead(beat, estimate)
-                && (ghost == null || hasRead(beat, ghost));
-    return isBackedByQuorum(own)
-        || (!needsQuorum && backers(own, isLevel) > votes.set().tolerated());
+    Predicate<Beat> isAbreast = beat -> !votes.position().isAfter(beat.position());
+    Predicate<Beat> isInformed =
+        beat -> hasRead(beat, estimate) && (ghost == null || hasRead(beat, ghost));
+    return isBackedByQuorum(own, isAbreast.or(isInformed))
+        || (!needsQuorum && backers(own, isAbreast.and(isInformed)) > votes.set().tolerated());
   }
 
   /** S5. */
   boolean beginWait(LocalValidator own) {
     Lease lease = own.claimant.lease;
     boolean begins =
-        !lease.hasBegunWait() && own.isTrusted() && (own.voting || isBackedByQuorum(own));
+        !lease.hasBegunWait()
+            && own.isTrusted()
+            && (own.voting || isBackedByQuorum(own, _ -> true));
     if (begins && own instanceof SharedValidator && tree.head().number() == 0) {
       lease.waitForAnswer(clock.timerMillis()); // A pair's node is not told of a launch.
     } else if (begins) {
@@ -89,8 +89,8 @@ public record SealRules(
   }
 
   /** It is asked of every silent key after every input, and there are seldom so many heartbeats. */
-  private boolean isBackedByQuorum(LocalValidator own) {
-    return heartbeats.hasQuorum(_ -> true) && backers(own, _ -> true) >= votes.set().threshold();
+  private boolean isBackedByQuorum(LocalValidator own, Predicate<Beat> isUpToDate) {
+    return heartbeats.hasQuorum(_ -> true) && backers(own, isUpToDate) >= votes.set().threshold();
   }
 
   /** Its sender would then say {@code untrusted}, had a claim up to this block replaced it (S7). */

@@ -124,11 +124,24 @@ public final class Voter {
   public boolean precommit(long nowMillis) {
     RoundState round = thisRound();
     LiveBlock ghost = round.ghost();
+    if (ghost != null && ghost.isValid() && !ghost.isEligible()) {
+      return passOverBannedGhost();
+    }
     if (ghost == null || !ghost.isEligible() || !ghost.isAtOrAbove(lastRound().estimate())) {
       return false;
     }
     VoteCause cause = whyPrecommit(round, nowMillis);
     return cause != null && cast(VoteKind.PRECOMMIT, ghost, cause, this::hasPrevoted);
+  }
+
+  /**
+   * G4: a quorum prevoted the block before the partner refused it, and the round must still end.
+   */
+  private boolean passOverBannedGhost() {
+    LiveBlock estimate = lastRound().estimate();
+    Ballot pass = ballotFor(VoteKind.PASSED_PRECOMMIT, estimate);
+    return estimate.isEligible()
+        && castByOwnKeys(VoteCause.TIMER, own -> hasPrevoted(own.log) ? pass : null);
   }
 
   private @Nullable VoteCause whyPrecommit(RoundState round, long nowMillis) {

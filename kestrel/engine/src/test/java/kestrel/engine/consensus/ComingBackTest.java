@@ -368,7 +368,8 @@ class ComingBackTest {
     story.precommit(block, 0);
     assertThat(story.node.status().keys().getFirst())
         .isEqualTo(
-            new KeyState(story.set.member(0), true, false, false, false, Tenure.UNADMITTED, null));
+            new KeyState(
+                story.set.member(0), true, false, false, false, false, Tenure.UNADMITTED, null));
   }
 
   @Test

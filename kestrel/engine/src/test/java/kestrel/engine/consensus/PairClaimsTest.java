@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
-import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.validator.Tenure;
@@ -294,7 +293,6 @@ class PairClaimsTest {
   }
 
   @Test
-  @KnownBug(value = "returning-node-bans-prevoted-block", failsWith = "to end the round")
   void aKeyEndsARoundWhoseGhostItsPartnerHasSinceRefused() {
     story.slowDown(Effect.Build.class::isInstance);
     beAdmitted();
@@ -309,8 +307,10 @@ class PairClaimsTest {
     assertThat(story.toSigner(Wish.ToVote.class))
         .map(Wish.ToVote::ballot)
         .as("a wish to end the round")
-        .anyMatch(vote ->
-            vote.position().equals(story.node.position()) && vote.kind().stage() == PRECOMMIT);
+        .filteredOn(vote ->
+            vote.position().equals(story.node.position()) && vote.kind().stage() == PRECOMMIT)
+        .containsOnly(
+            new Ballot(story.node.position(), PRECOMMIT.passed(), story.finalized().id()));
   }
 
   /** Member 3 prevotes a standby's claim, and precommits below it. */

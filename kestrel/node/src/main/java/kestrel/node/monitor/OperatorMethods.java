@@ -217,7 +217,7 @@ public record OperatorMethods(
             .map(key ->
                 new OwnKey(
                     key.key().toString(),
-                    key.voting()
+                    key.votesInEarnest()
                         && now.signing()
                         && !collector.hasLostSigner()
                         && !now.diverged()

@@ -290,7 +290,7 @@ public record StatusCollector(
                 key.key().toString(),
                 key.member(),
                 key.trusted(),
-                key.voting() && status.signing() && !hasLostSigner(),
+                key.votesInEarnest() && status.signing() && !hasLostSigner(),
                 key.contested(),
                 key.contested() ? null : nextSlots.get(key.key()),
                 stakeOf(key.key(), status.finalized().header(), stakes)))

@@ -86,6 +86,7 @@ public final class PairService {
           threads
               .executor(NodeThread.SERVE)
               .execute(() -> show.answerFrom(chain.blocks()).ifPresent(link::send));
+      case Effect.CheckBackers check -> answer(NodeThread.VERIFY, check::run);
       case Effect.CheckShown check -> answer(NodeThread.VERIFY, check::run);
       case Effect.ListPool asked -> answer(NodeThread.TRIALS, () -> list(asked));
       case Effect.FindBacklog asked ->

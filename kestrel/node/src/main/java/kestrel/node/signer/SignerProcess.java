@@ -149,6 +149,7 @@ public final class SignerProcess {
   private void launchIfDeclared() throws SignerException {
     if (launch.appliesTo(signer, config.data(), params, System.currentTimeMillis())) {
       launch.carryOut(signer, config.data());
+      rules.noteLaunch();
       status = rules.status();
     } else {
       launch.claim(signer.logs().stream().map(SigningLog::key).toList(), config.data());

@@ -4,6 +4,7 @@ import java.util.List;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.pair.ClaimMessage.Admitted;
+import kestrel.protocol.pair.ClaimMessage.Backers;
 import kestrel.protocol.pair.ClaimMessage.Counted;
 import kestrel.protocol.pair.ClaimMessage.Draw;
 import kestrel.protocol.pair.ClaimMessage.Drawn;
@@ -16,6 +17,7 @@ import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.Term;
+import kestrel.protocol.vote.Heartbeat;
 
 /** The bytes of G13's messages. */
 final class ClaimCodec {
@@ -33,6 +35,7 @@ final class ClaimCodec {
       case 22 -> new Counted(in.u32(), in.list(_ -> new Counted.OfKey(in.key(), Claim.read(in))));
       case 23 -> new Admitted(in.key(), Claim.read(in));
       case 24 -> new Overtaken(in.key(), Claim.read(in));
+      case 25 -> new Backers(in.list(Backers.MAX_HEARTBEATS, Heartbeat::read));
       default -> throw new DecodeException("no message of a signer's has tag " + tag);
     };
   }
@@ -67,6 +70,7 @@ final class ClaimCodec {
           out.u8(22).u32(id).list(claims, (_, each) -> out.key(each.key()).put(each.claim()));
       case Admitted(Key key, Claim claim) -> out.u8(23).key(key).put(claim);
       case Overtaken(Key key, Claim claim) -> out.u8(24).key(key).put(claim);
+      case Backers(List<Heartbeat> heartbeats) -> out.u8(25).list(heartbeats, ScaleWriter::put);
     }
   }
 

@@ -5,6 +5,7 @@ import kestrel.crypto.Key;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.Term;
+import kestrel.protocol.vote.Heartbeat;
 
 /** How a node makes and reads claims, whose secret only its signer has (G13). */
 public sealed interface ClaimMessage extends SignerMessage {
@@ -39,4 +40,11 @@ public sealed interface ClaimMessage extends SignerMessage {
 
   /** The node has finalized this claim, which the log does not know (S15). */
   record Overtaken(Key key, Claim claim) implements ClaimMessage {}
+
+  /**
+   * What lets a draft go past the lease (S4). An empty one says that the node knows the message.
+   */
+  record Backers(List<Heartbeat> heartbeats) implements ClaimMessage {
+    public static final int MAX_HEARTBEATS = 6000;
+  }
 }

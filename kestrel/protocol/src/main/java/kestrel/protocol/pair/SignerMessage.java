@@ -44,13 +44,19 @@ public sealed interface SignerMessage extends Encodable
 
     private static final long OFFER_MASK = 0xffffffffffff_01_00L;
 
-    /** A run that offers claims (G13). */
+    private static final long BACKERS = 0x02_00L;
+
+    /** A run that offers claims and Backers (G13). */
     public static Challenge drawRun(RandomGenerator random) {
-      return new Challenge(OFFER | random.nextInt(256), random.nextLong());
+      return new Challenge(OFFER | BACKERS | random.nextInt(256), random.nextLong());
     }
 
     public boolean offersClaims() {
       return (run.high() & OFFER_MASK) == OFFER;
+    }
+
+    public boolean offersBackers() {
+      return offersClaims() && (run.high() & BACKERS) != 0;
     }
   }
 

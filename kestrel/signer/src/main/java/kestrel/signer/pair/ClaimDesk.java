@@ -56,6 +56,10 @@ final class ClaimDesk {
   /** All that goes with one start of a node. */
   private static final class Session {
     final long run;
+
+    /** Whether the node reads every block, since its F was genesis at this start. */
+    final boolean readsAll;
+
     final Map<Key, Draw> draws = new TreeMap<>();
     final Map<Key, Admission> admissions = new HashMap<>();
 
@@ -68,10 +72,13 @@ final class ClaimDesk {
     /** The partner's, when Terms was last worked out. */
     long partnersSlot;
 
-    Session(long run) {
+    Session(long run, boolean readsAll) {
       this.run = run;
+      this.readsAll = readsAll;
     }
   }
+
+  final RunClaims drawn = new RunClaims();
 
   private final ChainParams params;
   private final Signer signer;
@@ -98,6 +105,8 @@ final class ClaimDesk {
   /** Terms has every key, and is too dear to work out on the way to each vote. */
   private boolean mayHaveChanged;
 
+  private boolean isLaunch;
+
   ClaimDesk(
       ChainParams params,
       Signer signer,
@@ -112,11 +121,15 @@ final class ClaimDesk {
     this.random = random;
   }
 
+  void noteLaunch() {
+    isLaunch = true;
+  }
+
   void start(Seat seat) {
     if (!sessions.containsKey(seat)) {
       long run = random.nextLong() >>> Short.SIZE;
       ownRuns.add(run);
-      sessions.put(seat, new Session(run));
+      sessions.put(seat, new Session(run, seat.finalizedSlot() == 0));
       mayHaveChanged = true;
     }
   }
@@ -167,6 +180,7 @@ final class ClaimDesk {
 
   /** A vote shows that another process has used the key, whatever is withdrawn. */
   void noteLackedVote(Key key) {
+    isLaunch = false;
     mayRegainTrust.remove(key);
   }
 
@@ -235,6 +249,7 @@ final class ClaimDesk {
     if (draw.withdraw()) {
       return new Drawn(draw.key(), secret.withdrawalOf(claim), true);
     }
+    drawn.add(claim);
     orders.add(new SigningRequest.LogClaim(draw.key(), claim));
     return new Drawn(draw.key(), claim.toChallenge(), false);
   }
@@ -325,12 +340,18 @@ final class ClaimDesk {
       Term told = shortened(termOf(seat, log.key()), log.key());
       Claim covered =
           session.admissions.get(log.key()) instanceof Admission own
-                  && isCovered(own, partnerOf(seat), log.key())
+                  && (isFirstHolder(session, log.key())
+                      || isCovered(own, partnerOf(seat), log.key()))
               ? own.claim
               : Claim.ZERO;
       keys.add(new Terms.OfKey(log.key(), told, covered));
     }
     return new Terms(session.run, keys);
+  }
+
+  /** No process came before a launch, and the node has met none since. */
+  private boolean isFirstHolder(Session session, Key key) {
+    return isLaunch && session.readsAll && !strangers.containsKey(key);
   }
 
   /** The partner has read every block since its own wait began, and found no other holder. */

@@ -293,7 +293,7 @@ final class Frontier {
     return signed == needed;
   }
 
-  private static @Nullable Ballot commonestPrecommit(List<Vote> votes, long ofSet) {
+  static @Nullable Ballot commonestPrecommit(List<Vote> votes, long ofSet) {
     return votes.stream()
         .map(Vote::ballot)
         .filter(vote -> vote.position().setId() == ofSet && vote.kind() == VoteKind.PRECOMMIT)

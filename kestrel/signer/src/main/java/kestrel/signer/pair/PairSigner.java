@@ -21,11 +21,14 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.pair.ClaimMessage;
 import kestrel.protocol.pair.SignerMessage;
+import kestrel.protocol.pair.SignerMessage.Ask;
 import kestrel.protocol.pair.SignerMessage.Heard;
 import kestrel.protocol.pair.SignerMessage.Keys;
 import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Rejoined;
 import kestrel.protocol.pair.SignerMessage.Sealed;
+import kestrel.protocol.pair.SignerMessage.ShowBlock;
+import kestrel.protocol.pair.SignerMessage.ShowVotes;
 import kestrel.protocol.pair.SignerMessage.Sign;
 import kestrel.protocol.pair.SignerMessage.Signed;
 import kestrel.protocol.pair.SignerMessage.Voted;
@@ -104,7 +107,7 @@ public final class PairSigner {
             failsOver,
             frontiers,
             wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
-    this.rejoining = new Rejoining(params, failsOver, wallMillis, scheduler::maySetFloors);
+    this.rejoining = new Rejoining(params, failsOver, scheduler::maySetFloors);
     this.claims = new ClaimDesk(params, signer, attendance, failsOver, random);
     this.height =
         new SavedHeight(
@@ -121,6 +124,11 @@ public final class PairSigner {
         .map(Ballot::position)
         .max(Comparator.naturalOrder())
         .orElse(Position.ZERO);
+  }
+
+  /** S2: this start launches a new network. It comes before any input. */
+  public void noteLaunch() {
+    claims.noteLaunch();
   }
 
   public void begin(long timerMillis) {
@@ -145,6 +153,10 @@ public final class PairSigner {
     switch (message) {
       case Voted(Vote vote) -> compareWithLog(vote);
       case Progress _ -> rejoining.progressed(seat(node));
+      case ShowVotes(List<Vote> votes) when onlyFollows(seat(node)) ->
+          rejoining.freshRoundOf(seat(node)).shown(votes, scheduler.setShownBy(seat(node)));
+      case ShowBlock(Block block) ->
+          rejoining.freshRoundOf(seat(node)).shown(block.header(), claims.drawn);
       case Rejoined(Challenge itsRun, Key key) when itsRun.equals(run) && isUntrusted(key) ->
           rejoining.rejoined(seat(node), key);
       case Sign(long id, Key key, byte[] statement) -> {
@@ -291,7 +303,8 @@ public final class PairSigner {
   private void distrust(SigningRequest.Distrust order) {
     distrusted.add(order);
     run = Keys.drawRun(random);
-    rejoining.beginRun(attendance.seats());
+    claims.drawn.clear();
+    attendance.seats().forEach(rejoining::forget);
     attendance.seats().forEach(claims::forget);
     haveKeysChanged = true;
   }
@@ -322,7 +335,19 @@ public final class PairSigner {
     orders.addAll(rejoining.takeDue(present().toList()));
     signer.carryOut(orders);
     haveKeysChanged |= !orders.isEmpty();
-    attendance.seats().forEach(seat -> seat.awaitsFloors = rejoining.isWaiting(seat));
+    for (Seat seat : attendance.seats()) {
+      seat.awaitsFloors = rejoining.isWaiting(seat);
+      if (onlyFollows(seat)
+          && seat.progress instanceof Progress told
+          && rejoining.freshRoundOf(seat).ask(told, scheduler.nowMillis()) instanceof Ask ask) {
+        replies.add(new Delivery(seat.index, ask));
+      }
+    }
+  }
+
+  /** Its partner has rejoined, and waits for it. */
+  private boolean onlyFollows(Seat seat) {
+    return rejoining.follows(seat) && rejoining.isWaiting(attendance.partnerOf(seat));
   }
 
   /**

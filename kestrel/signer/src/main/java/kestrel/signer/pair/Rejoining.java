@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
-import java.util.function.LongSupplier;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.pair.SignerMessage.Progress;
@@ -31,34 +30,30 @@ final class Rejoining {
   private final ChainParams params;
   private final long unheardMillis;
   private final boolean failsOver;
-  private final LongSupplier wallSlot;
   private final BiPredicate<Seat, Position> maySetFloors;
 
   /** Where each node has sent Rejoined for a key, in this run and on this connection. */
   private final List<Map<Key, Rejoins>> rejoined = List.of(new TreeMap<>(), new TreeMap<>());
 
-  /** Where each node has been since it had followed the chain for that long. */
+  /** Where each node has been since it followed the chain past a fresh round. */
   private final Map<Seat, Rejoins> followed = new HashMap<>();
 
-  /** A node that finalizes older blocks than this may be in rounds that the key has voted in. */
-  private long runSlot;
+  /**
+   * By seat. A partner could otherwise lead such a node through rounds that the key has voted in.
+   */
+  private final List<FreshRound> freshRounds;
 
-  Rejoining(
-      ChainParams params,
-      boolean failsOver,
-      LongSupplier wallMillis,
-      BiPredicate<Seat, Position> maySetFloors) {
+  Rejoining(ChainParams params, boolean failsOver, BiPredicate<Seat, Position> maySetFloors) {
     this.params = params;
     this.maySetFloors = maySetFloors;
     this.unheardMillis = UNHEARD_UNITS * params.unitMillis();
     this.failsOver = failsOver;
-    this.wallSlot = () -> params.slotAt(wallMillis.getAsLong());
-    this.runSlot = wallSlot.getAsLong();
+    this.freshRounds =
+        List.of(new FreshRound(params.unitMillis()), new FreshRound(params.unitMillis()));
   }
 
-  void beginRun(List<Seat> seats) {
-    runSlot = wallSlot.getAsLong();
-    seats.forEach(this::forget);
+  FreshRound freshRoundOf(Seat seat) {
+    return freshRounds.get(seat.index);
   }
 
   void rejoined(Seat seat, Key key) {
@@ -68,10 +63,7 @@ final class Rejoining {
   }
 
   void progressed(Seat seat) {
-    if (seat.finalizedSlot() <= runSlot) {
-      seat.followedMillis = 0;
-    }
-    if (seat.followedMillis >= unheardMillis && seat.progress instanceof Progress told) {
+    if (seat.progress instanceof Progress told && freshRoundOf(seat).isPassedBy(told)) {
       followed.merge(seat, Rejoins.at(told.position()), Rejoins::then);
     }
   }
@@ -80,12 +72,13 @@ final class Rejoining {
   void forget(Seat seat) {
     rejoined.get(seat.index).clear();
     followed.remove(seat);
+    freshRoundOf(seat).forget();
     seat.followedMillis = 0;
   }
 
   /** Whether the node's F has been rising for so long that its own claim should be final. */
   boolean follows(Seat seat) {
-    return followed.containsKey(seat);
+    return seat.followedMillis >= unheardMillis;
   }
 
   boolean isWaiting(Seat seat) {

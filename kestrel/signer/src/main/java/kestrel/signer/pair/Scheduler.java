@@ -28,6 +28,7 @@ import kestrel.protocol.pair.SignerMessage.Tried;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
+import kestrel.signer.FollowedSetFile.FollowedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,6 +140,8 @@ final class Scheduler {
       seat.noteProgress(progress);
       frontierOf(partner).partnerTells(progress, partner.progress);
       attendance.admit();
+    } else if (message instanceof ClaimMessage.Backers backers && backers.heartbeats().isEmpty()) {
+      seat.knowsBackers = true;
     } else if (seat.isRunning() && !attendance.isSetAside(seat)) {
       switch (message) {
         case Wish wish -> {
@@ -151,6 +154,8 @@ final class Scheduler {
         case Show show -> shown(seat, show);
         case Trial trial -> passOnTrial(seat, trial);
         case Tried tried -> tried(seat, tried);
+        case ClaimMessage.Backers _ when partner.knowsBackers && seat.backers.take(nowMillis) ->
+            send(partner, message);
         default -> {}
       }
     }
@@ -403,6 +408,10 @@ final class Scheduler {
   /** G13.2: a number that the chain has reached, by some other word than this node's. */
   long borneOutNumber(Seat seat) {
     return Math.max(attendance.partnerOf(seat).height, frontierOf(seat).provedNumber());
+  }
+
+  FollowedSet setShownBy(Seat seat) {
+    return frontierOf(attendance.partnerOf(seat)).followed();
   }
 
   private boolean hasFrontiers() {

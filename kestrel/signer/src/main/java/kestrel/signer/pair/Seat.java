@@ -74,6 +74,7 @@ final class Seat {
   final Allowance drafts;
   final Allowance asks;
   final Allowance draws;
+  final Allowance backers;
   final SignedBeats beats;
 
   /** For each block that it has asked for, until when lacking it is no fault of its own. */
@@ -104,6 +105,9 @@ final class Seat {
   private final Map<Hash, Key> draftKeys = new BoundedMap<>(64);
 
   boolean isConnected;
+
+  /** Whether it has sent Backers on this connection. An older node would close it on one. */
+  boolean knowsBackers;
 
   /** Whether its last message was over its share. */
   boolean isFlooding;
@@ -182,11 +186,13 @@ final class Seat {
     this.asks = new Allowance(16, 8, tickMillis);
     this.draws = new Allowance(1, 4, params.gossipMillis());
     this.drafts = new Allowance(8, 1, tickMillis);
+    this.backers = new Allowance(8, 1, tickMillis);
     this.beats = new SignedBeats(params, keys);
   }
 
   void disconnect() {
     isConnected = false;
+    knowsBackers = false;
     progress = null;
     head = null;
     height = NO_HEIGHT;

@@ -36,6 +36,8 @@ import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.Term;
 import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Beat;
+import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
@@ -87,7 +89,7 @@ class ClaimDeskTest {
     signer.connected(B);
     admit(A, 20);
 
-    assertThat(last(B, Keys.class).run().encode()).startsWith("signer\1".getBytes(US_ASCII));
+    assertThat(last(B, Keys.class).run().encode()).startsWith("signer\3".getBytes(US_ASCII));
     assertThat(heard.get(B)).noneMatch(ClaimMessage.class::isInstance);
   }
 
@@ -292,6 +294,52 @@ class ClaimDeskTest {
 
     assertThat(last(A, Terms.class).keys().getFirst().covered())
         .isEqualTo(partner == Partner.HELD_THE_KEY ? claim : Claim.ZERO);
+  }
+
+  enum SinceLaunch {
+    NOTHING,
+    A_STANDBY_CLAIMED,
+    THE_NODE_MISSED_BLOCKS
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLaunchedKeyNeedsNoWaitUnlessItMayHaveHadAnotherHolder(SinceLaunch since)
+      throws SignerException {
+    signer.noteLaunch();
+    finalizedSlots[A] = 0;
+    connect(A);
+    switch (since) {
+      case NOTHING -> {}
+      case A_STANDBY_CLAIMED -> read(A, SECRET.claim(10, 77).toChallenge());
+      case THE_NODE_MISSED_BLOCKS -> {
+        finalizedSlots[A] = 15;
+        connect(A);
+      }
+    }
+
+    Claim claim = admit(A, 20);
+
+    assertThat(last(A, Terms.class).keys().getFirst().covered())
+        .isEqualTo(since == SinceLaunch.NOTHING ? claim : Claim.ZERO);
+  }
+
+  @Test
+  void backersGoOnlyToAPartnerThatKnowsThemAndOnlySoOften() throws SignerException {
+    Beat beat =
+        new Beat(
+            Position.first(GENESIS.hash()), 1, Hash.ZERO, Challenge.NONE, Beat.Standing.VOTING);
+    var signature = SigningKey.fromSeed(SEED).sign(beat.message(GENESIS.hash()));
+    var backers = new ClaimMessage.Backers(List.of(new Heartbeat(beat, KEY, signature)));
+    say(A, backers);
+    assertThat(heard.get(B)).doesNotContain(backers);
+
+    say(B, new ClaimMessage.Backers(List.of()));
+    for (int copy = 0; copy < 20; copy++) {
+      say(A, backers);
+    }
+
+    assertThat(heard.get(B)).filteredOn(backers::equals).hasSize(8);
   }
 
   @Test

@@ -21,6 +21,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.pair.ClaimMessage;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Answer;
@@ -515,7 +516,7 @@ class PairSignerTest {
   @Test
   void aLostLogIsTrustedOnlyWhenBothNodesHaveRejoinedAtOnePlace() throws SignerException {
     agree(prevote(5, 1));
-    disk = new MemoryDisk();
+    loseTheLog();
     signer = restart();
     Challenge run = last(A, Keys.class).run();
     say(A, at(1L << 40, 10));
@@ -543,7 +544,7 @@ class PairSignerTest {
 
   @Test
   void aTwinsVotesAreReportedAlsoWhileTheLogIsUntrusted() throws SignerException {
-    disk = new MemoryDisk();
+    loseTheLog();
     signer = restart();
     showVoteOfRound(5);
     showVoteOfRound(6);
@@ -641,7 +642,9 @@ class PairSignerTest {
   @ValueSource(booleans = {true, false})
   void onlyAKeyWhoseLogWasLostLetsTheSlotsThatItMayHaveSealedGoBy(boolean isLost)
       throws SignerException {
-    disk = isLost ? new MemoryDisk() : disk;
+    if (isLost) {
+      loseTheLog();
+    }
     signer = restart();
     Challenge run = last(A, Keys.class).run();
     say(A, new Rejoined(run, KEY));
@@ -939,7 +942,7 @@ class PairSignerTest {
       throws SignerException {
     showEndOfSet(B, 6, 0, 1, 2);
     agree(prevote(5, 1));
-    disk = new MemoryDisk();
+    loseTheLog();
     restartWithoutB();
     signer.disconnected(B);
     Rejoined rejoined = new Rejoined(last(A, Keys.class).run(), KEY);
@@ -1056,7 +1059,7 @@ class PairSignerTest {
   void aLostLogThatALoneNodeCannotBringBackRaisesTheAlarm(long round, long slot, String why)
       throws SignerException {
     showEndOfSet(B, 6, 0, 1, 2);
-    disk = new MemoryDisk();
+    loseTheLog();
     restartWithoutB();
     signer.disconnected(B);
     progress[A] = at(round, slot);
@@ -1072,7 +1075,7 @@ class PairSignerTest {
   void aLostLogComesBackWithOneNodeThoughTheSignersClockIsSlow() throws SignerException {
     showEndOfSet(B, 6, 0, 1, 2);
     agree(prevote(5, 1));
-    disk = new MemoryDisk();
+    loseTheLog();
     restartWithoutB();
     signer.disconnected(B);
     say(A, at(6, 100));
@@ -1318,13 +1321,15 @@ class PairSignerTest {
   @ParameterizedTest
   @ValueSource(ints = {A, B})
   void aNodeThatFollowsTheChainUnheardKeepsNoLogUntrustedForLong(int sound) throws SignerException {
-    disk = new MemoryDisk();
+    loseTheLog();
     signer = restart();
+    Challenge claim = drawClaim(sound);
     for (int slot = 11; slot < 30; slot++) {
       progress[sound] = at(slot + 1, slot + 1);
       progress[1 - sound] = at(slot, slot);
       pass(6000, A, B);
       say(sound, new Rejoined(last(A, Keys.class).run(), KEY));
+      showRound(1 - sound, slot - 1, 3, claim);
       if (slot < 26) {
         assertThat(signer.status().untrustedKeys()).isOne();
       }
@@ -1361,7 +1366,7 @@ class PairSignerTest {
   @EnumSource
   void noWaitLetsOneNodeSetFloorsThatItsPartnerDoesNotBearOut(Rejoiner rejoiner)
       throws SignerException {
-    disk = new MemoryDisk();
+    loseTheLog();
     signer = restart();
     for (int slot = 11; slot < 60; slot++) {
       progress[B] = rejoiner == Rejoiner.ONE_IN_A_STALL ? at(5, 10) : at(slot, slot);
@@ -1376,14 +1381,6 @@ class PairSignerTest {
         say(A, new Rejoined(last(A, Keys.class).run(), KEY));
       }
     }
-
-    assertThat(signer.status().untrustedKeys()).isOne();
-  }
-
-  @Test
-  void aNodeThatFollowsBlocksFromBeforeTheRunBearsNoFloorOut() throws SignerException {
-    timerMillis = PARAMS.slotStartMillis(1000);
-    loseTheLogAndFollowSlots11To59();
 
     assertThat(signer.status().untrustedKeys()).isOne();
   }
@@ -1421,15 +1418,34 @@ class PairSignerTest {
     assertThat(votes()).isEmpty();
   }
 
-  @Test
-  @KnownBug(value = "slow-signer-clock-weakens-floors", failsWith = "untrusted keys")
-  void aNodeThatFollowsOldBlocksBearsNoFloorOutThoughTheSignersClockIsSlow()
-      throws SignerException {
+  enum Followed {
+    BLOCKS_FROM_BEFORE_THE_RUN,
+    A_FRESH_BLOCK_THAT_ONLY_A_LIAR_PRECOMMITS,
+    FRESH_BLOCKS_IN_AN_OLD_ROUND
+  }
+
+  /** The signer's clock is a thousand slots slow, so by that all these blocks are new. */
+  @ParameterizedTest
+  @EnumSource
+  void aNodeThatIsLedThroughOldRoundsBearsNoFloorOut(Followed followed) throws SignerException {
     for (int node : List.of(A, B)) {
       say(node, at(1000, 1000));
     }
     agree(prevote(1000, 2));
-    loseTheLogAndFollowSlots11To59();
+    loseTheLog();
+    signer = restart();
+    Challenge claim = drawClaim(A);
+    for (int slot = 11; slot < 60; slot++) {
+      progress[A] = at(followed == Followed.FRESH_BLOCKS_IN_AN_OLD_ROUND ? 5 : slot, slot);
+      progress[B] = progress[A];
+      pass(6000, A, B);
+      say(A, new Rejoined(last(A, Keys.class).run(), KEY));
+      switch (followed) {
+        case BLOCKS_FROM_BEFORE_THE_RUN -> showRound(B, slot - 1, 3, new Challenge(1, 2));
+        case A_FRESH_BLOCK_THAT_ONLY_A_LIAR_PRECOMMITS -> showRound(B, slot - 1, 1, claim);
+        case FRESH_BLOCKS_IN_AN_OLD_ROUND -> showRound(B, 1001, 3, claim);
+      }
+    }
 
     assertThat(signer.status().untrustedKeys()).as("untrusted keys").isOne();
   }
@@ -1447,7 +1463,7 @@ class PairSignerTest {
   @Test
   void failingOverALostLogIsTrustedOnTheWordOfEitherNode() throws SignerException {
     failsOver = true;
-    disk = new MemoryDisk();
+    loseTheLog();
     signer = restart();
     say(B, at(9, 14));
     say(B, new Rejoined(last(B, Keys.class).run(), KEY));
@@ -1750,14 +1766,32 @@ class PairSignerTest {
     return new Hash(0, 0, 0, value);
   }
 
-  private void loseTheLogAndFollowSlots11To59() throws SignerException {
+  private void loseTheLog() {
+    disk.close();
     disk = new MemoryDisk();
-    signer = restart();
-    for (int slot = 11; slot < 60; slot++) {
-      progress[A] = at(slot, slot);
-      progress[B] = at(slot, slot);
-      pass(6000, A, B);
-      say(A, new Rejoined(last(A, Keys.class).run(), KEY));
-    }
+  }
+
+  private Challenge drawClaim(int node) throws SignerException {
+    say(node, new ClaimMessage.Start(last(node, Keys.class).run()));
+    say(node, new ClaimMessage.Draw(KEY, 8, false));
+    return last(node, ClaimMessage.Drawn.class).value();
+  }
+
+  /** So many members have precommitted the child of a block that echoes the value. */
+  private void showRound(int node, long round, int members, Challenge echoed)
+      throws SignerException {
+    Signature seal = Signature.fromBytes(new byte[Signature.BYTES]);
+    Header echoing =
+        new UnsealedHeader(GENESIS, 9, hash(1), Body.EMPTY.root(), 9, 0, null)
+            .echoing(List.of(echoed))
+            .seal(seal);
+    Header child =
+        new UnsealedHeader(echoing.hash(), 10, hash(1), Body.EMPTY.root(), 10, 0, null).seal(seal);
+    showEndOfSet(node, 6, 0, 1, 2);
+    say(
+        node,
+        new ShowVotes(precommits(7, round, child.id(), IntStream.range(0, members).toArray())));
+    say(node, new ShowBlock(new Block(child, Body.EMPTY)));
+    say(node, new ShowBlock(new Block(echoing, Body.EMPTY)));
   }
 }

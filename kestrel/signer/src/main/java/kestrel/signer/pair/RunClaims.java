@@ -1,0 +1,32 @@
+package kestrel.signer.pair;
+
+import java.util.Set;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.signing.Claim;
+import kestrel.protocol.wire.BoundedMap;
+
+/** The claims that the signer has drawn in its present run, which no earlier block can echo. */
+final class RunClaims {
+  private static final int RUNS_KEPT = 4096;
+
+  private final Set<Long> nodesRuns = BoundedMap.newSet(RUNS_KEPT);
+  private long lowestBase = Long.MAX_VALUE;
+
+  void add(Claim drawn) {
+    nodesRuns.add(drawn.run());
+    lowestBase = Math.min(lowestBase, drawn.base());
+  }
+
+  void clear() {
+    nodesRuns.clear();
+    lowestBase = Long.MAX_VALUE;
+  }
+
+  boolean isAnyEchoedBy(Header block) {
+    return block.echo().stream().anyMatch(value -> nodesRuns.contains(Claim.of(value).run()));
+  }
+
+  boolean mayBeEchoedBelow(Header block) {
+    return block.number() - 1 > lowestBase;
+  }
+}
