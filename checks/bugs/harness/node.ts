@@ -15,6 +15,8 @@ export const Port = { Peers: 21333, Rpc: 21944, Status: 21615 };
 const KESTREL_OPTS = "-Xmx1g -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1";
 
 export interface NodeOptions {
+  /** What its client is to do. */
+  verb?: "run" | "signer";
   keys?: Signer[];
   peers?: Node[];
   /** Settings by their full names. */
@@ -27,14 +29,16 @@ export class Node {
   readonly url: string;
   readonly config: string;
   process?: ChildProcess;
+  private readonly verb: string;
   private readonly settings: Record<string, unknown>;
 
   constructor(
     readonly client: Client,
     readonly host: string,
     readonly home: string,
-    { keys = [], peers = [], settings = {} }: NodeOptions,
+    { verb = "run", keys = [], peers = [], settings = {} }: NodeOptions,
   ) {
+    this.verb = verb;
     this.endpoint = { host, port: Port.Peers };
     this.url = `http://${host}:${Port.Rpc}`;
     this.config = `${home}/node.toml`;
@@ -61,7 +65,7 @@ export class Node {
 
   start(): this {
     const log = fs.openSync(`${this.home}/node.log`, "a");
-    this.process = spawn(launcher(this.client), ["run", "--config", this.config], {
+    this.process = spawn(launcher(this.client), [this.verb, "--config", this.config], {
       stdio: ["ignore", log, log],
       env: { KESTREL_OPTS, ...process.env },
     });

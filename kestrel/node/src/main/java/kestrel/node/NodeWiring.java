@@ -189,7 +189,7 @@ final class NodeWiring {
             clock,
             activity,
             new Warnings(clock, genesis.params()),
-            new Participation(),
+            new Participation(pair == null ? ownKeys.missingKeys() : List.of()),
             new MissedBlocks(genesis, engine.consensus().checkpoint(), this::finalizedHeader),
             disk.waiting(),
             new DiskRoom(

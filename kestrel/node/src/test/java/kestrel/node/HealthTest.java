@@ -141,6 +141,22 @@ class HealthTest {
   }
 
   @Test
+  void soDoesOneThatFindsOnlySomeOfItsKeysUntilTheOthersVoteElsewhere() throws Exception {
+    try (TestNetwork network = new TestNetwork(folder, 4)) {
+      network.start(2, 3);
+      TestNode node = network.add(Map.of(), 1);
+      logsOfFirstKey(network, node).close();
+      node.start();
+      network.runSlots(15);
+      assertThat(node.overview().condition()).isEqualTo(Condition.NOT_VOTING);
+
+      network.start(0);
+      network.runSlots(15);
+      assertThat(node.overview().ready()).isTrue();
+    }
+  }
+
+  @Test
   void aWrongClockHidesNothingThatMakesANodeUnready() throws IOException {
     try (TestNetwork network = new TestNetwork(folder, 4)) {
       TestNode node = network.start(0);

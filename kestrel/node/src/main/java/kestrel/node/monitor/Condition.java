@@ -44,7 +44,7 @@ public enum Condition {
       "A quorum finalized a block that no peer gives in a form which this node can read. Check its peers and its bandwidth. If they are sound, the clients may disagree on what decodes: treat it as a divergence."),
   CATCHING_UP(
       false,
-      "No block made since this node started is final yet. If this lasts, check its peers and its clock. If finality has stopped for want of its keys, and their logs are untrusted, see kestrel history trust in docs/operating.md."),
+      "No block made since this node started is final yet. If this lasts, check its peers and its clock. If finality has stopped, see When finality stops in docs/operating.md: untrusted logs need kestrel history trust, exported keys need kestrel history import, and a round that cannot end needs kestrel history skip."),
   CONFLICT(
       true,
       "A quorum finalized a block that is not on this node's chain. Keep the proof, and tell other operators."),
@@ -60,7 +60,7 @@ public enum Condition {
       "Most peers have finalized blocks that this node has not. Check its disk, cores and bandwidth."),
   STALLED(
       true,
-      "The network has stopped finalizing. Do not restart: kestrel status lists the validators that are missing."),
+      "The network has stopped finalizing. Do not restart: kestrel status lists the validators that are missing. If they run, and it lasts, see When finality stops in docs/operating.md: untrusted logs need kestrel history trust, and a round that cannot end needs kestrel history skip."),
   NOT_VOTING(
       false,
       "Blocks are finalized without a vote from one of this node's keys. Check its signer, its disk, that the key is there and has not been exported, and that some of its peers follow votes."),

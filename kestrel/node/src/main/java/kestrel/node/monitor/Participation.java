@@ -1,6 +1,9 @@
 package kestrel.node.monitor;
 
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
 import kestrel.engine.consensus.Consensus;
 import kestrel.engine.grandpa.TargetVotes;
@@ -22,6 +25,9 @@ public final class Participation {
    */
   public record Report(int voted, int spare, long missedVotes, long blocksWithoutOwnVote) {}
 
+  /** They have a log here and were never exported, but the node has not found them. */
+  private final List<Key> lostKeys;
+
   private final BitSet voters = new BitSet();
   private Position position = Position.ZERO;
   private int voted;
@@ -32,6 +38,10 @@ public final class Participation {
   private volatile long countedMillis;
   private volatile long finalizedMillis;
   private volatile Report report = new Report(0, 0, 0, 0);
+
+  public Participation(List<Key> lostKeys) {
+    this.lostKeys = lostKeys;
+  }
 
   /** A round that was counted before this time says nothing of who votes now. */
   Report reportSince(long timerMillis) {
@@ -95,9 +105,8 @@ public final class Participation {
 
   private long missingKeys(Consensus consensus) {
     ValidatorSet set = consensus.checkpoint().set();
-    return consensus.keyStates().stream()
-        .filter(KeyState::member)
-        .filter(own -> !voters.get(set.indexOf(own.key())))
+    return Stream.concat(consensus.keyStates().stream().map(KeyState::key), lostKeys.stream())
+        .filter(key -> set.contains(key) && !voters.get(set.indexOf(key)))
         .count();
   }
 }
