@@ -99,18 +99,21 @@ const OF_LOGS: Stalls = {
 };
 
 const OF_THE_LIMITS: Stalls = {
+  // Kestrel ships with no setting for its clock. The next stall puts it in the same state.
   async "clocks are ahead by more than the lock"(scene) {
+    const ordos = scene.voters.filter((node) => node.client === "ordo");
     const setClocks = (offset?: number) =>
-      scene.restart(scene.voters, (node) => node.configure({ "test.clock_offset_millis": offset }));
+      scene.restart(ordos, (node) => node.configure({ "test.clock_offset_millis": offset }));
     await setClocks(10 * LOCK_SLOTS * 1000);
-    await scene.healthSays(/expired/, /Check the clock/);
+    for (const ordo of ordos)
+      await staged("it expires", async () => (await ordo.status())?.expired);
     await setClocks();
   },
 
   async "an outage lasts as long as the lock"(scene) {
     const [set, block, endSlot] = (await scene.kestrel.status()).checkpoint.split(":");
     await scene.restart(scene.all, () => sleep(LOCK_SLOTS * 1000));
-    await scene.healthSays(/expired/, /set checkpoint/);
+    await scene.healthSays(/expired/, /Check the clock. Then set checkpoint/);
     const checkpoint = [set, block, Number(endSlot) + 86_400].join(":");
     await scene.restart(scene.nodes, (node) => node.configure({ checkpoint }));
   },

@@ -110,6 +110,16 @@ class SimulatorTest {
             "signers cut from both nodes");
   }
 
+  /** Every third run has one bug and no other fault, and two of those miss their times. */
+  @Test
+  void everyPromiseHoldsWithPairsUnderFaultsOnTheFastPreset() {
+    LongFunction<Outcome> simulator =
+        CheapSignatures.create(PairSimulator.class, 1L, List.of(), List.of(), null, null);
+
+    assertThat(LongStream.range(-30, 0).filter(run -> run % 3 != 0).parallel().mapToObj(simulator))
+        .allMatch(run -> run.broken() == null);
+  }
+
   /** In this run the drafter hangs, and its key is the set's only member. */
   @Test
   void aPairReplacesADrafterThatHangsThoughASlotIsNoLongerThanT() {
@@ -149,6 +159,16 @@ class SimulatorTest {
         .isLessThanOrEqualTo(39.0 / 3);
     assertThat(validators.get("bodies fetched")).isNull();
     assertThat(report).containsEntry("transactions not finalized", 0);
+  }
+
+  @Test
+  void heartbeatChecksAreCountedInAStall() {
+    Supplier<Map<String, Object>> cluster =
+        CheapSignatures.create(Cluster.class, 1L, 10, 0, 4, 1, 5, 100L, 1, 4.0);
+
+    Map<?, ?> validators = (Map<?, ?>) requireNonNull(cluster.get().get("validators"));
+
+    assertThat((Double) validators.get("heartbeat checks")).isPositive();
   }
 
   @Test

@@ -7,8 +7,18 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import kestrel.crypto.Hash;
+import kestrel.crypto.SigningKey;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.monitor.Condition;
+import kestrel.node.service.DivergenceService;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.ValidJustification;
+import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Votes;
 import kestrel.signer.SignerException;
 import kestrel.signer.SlashingProtection;
@@ -153,6 +163,31 @@ class HealthTest {
       network.start(0);
       network.runSlots(15);
       assertThat(node.overview().ready()).isTrue();
+    }
+  }
+
+  @Test
+  void aNodeWhoseOwnSetHasFinalizedAnotherChainIsNotReady() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 1)) {
+      TestNode node = network.start(0);
+      network.runSlots(6);
+      Position first = Position.first(network.genesis.hash());
+      BlockId rival = new BlockId(Hash.ZERO, 1);
+      byte[] ballot = new Ballot(first, VoteKind.PRECOMMIT, rival).encode();
+      SigningKey member = SigningKey.fromSeed(TestNetwork.seed(0));
+      var precommit = new Justification.Precommit(rival, member.sign(ballot), member.key());
+      var proof = new Justification(1, rival, List.of(precommit), List.of());
+      new DivergenceService(node.chain(), node.config.data(), node.threads())
+          .keepConflict(
+              ValidJustification.check(
+                      proof, first.setId(), new ValidatorSet(List.of(member.key())))
+                  .orElseThrow());
+      node.kill();
+      node.start();
+      network.runUntil(() -> node.overview().condition() != Condition.CATCHING_UP);
+
+      assertThat(node.overview().condition()).isEqualTo(Condition.CONFLICT);
+      assertThat(node.overview().ready()).isFalse();
     }
   }
 

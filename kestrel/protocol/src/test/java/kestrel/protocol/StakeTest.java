@@ -1,6 +1,7 @@
 package kestrel.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
@@ -61,6 +62,13 @@ class StakeTest {
     assertThat(draw)
         .contains(new Draw(reveals ? secret(5) : Hash.ZERO, Hash.of(secret(9).toBytes())));
     assertThat(draws.at(9, _ -> null)).isEmpty();
+  }
+
+  @Test
+  void anAuthorThatGetsNoSecretDoesNotGoOnWithoutADraw() {
+    Draws draws = new Draws((_, _) -> Optional.empty(), AUTHOR.key());
+
+    assertThatThrownBy(() -> draws.at(9, _ -> RULES)).isInstanceOf(Draws.NoSecret.class);
   }
 
   @Test

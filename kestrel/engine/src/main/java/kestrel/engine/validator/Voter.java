@@ -124,11 +124,11 @@ public final class Voter {
   public boolean precommit(long nowMillis) {
     RoundState round = thisRound();
     LiveBlock ghost = round.ghost();
-    if (ghost != null && ghost.isValid() && !ghost.isEligible()) {
-      return passOverBannedGhost();
-    }
-    if (ghost == null || !ghost.isEligible() || !ghost.isAtOrAbove(lastRound().estimate())) {
+    if (ghost == null || !ghost.isValid() || !ghost.isAtOrAbove(lastRound().estimate())) {
       return false;
+    }
+    if (!ghost.isEligible()) {
+      return passOverBannedGhost();
     }
     VoteCause cause = whyPrecommit(round, nowMillis);
     return cause != null && cast(VoteKind.PRECOMMIT, ghost, cause, this::hasPrevoted);

@@ -2,6 +2,7 @@ package kestrel.engine.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.Header;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,25 @@ class EarlySplitTest {
     story.finalizeBy(first, 1, 2, 3);
 
     assertThat(lastSlotSealedBesideOneMember()).isGreaterThan(story.finalized().slot() + 50);
+  }
+
+  @Test
+  @KnownBug(value = "early-split", failsWith = "its last seal")
+  void soDoesOneWhoseFirstBlockIsNotYetFinal() {
+    story.atSlot(0);
+    story.beat(1, 2, 3);
+
+    assertThat(lastSlotSealedBesideOneMember()).as("its last seal").isGreaterThan(50);
+  }
+
+  @Test
+  @KnownBug(value = "early-split", failsWith = "its last seal")
+  void andOneWhoseKeysHaveNotVotedSinceTheyStarted() {
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+
+    story.restart();
+
+    assertThat(lastSlotSealedBesideOneMember()).as("its last seal").isGreaterThan(50);
   }
 
   private void freeze() {

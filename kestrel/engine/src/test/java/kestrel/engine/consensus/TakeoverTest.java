@@ -247,6 +247,58 @@ class TakeoverTest {
   }
 
   @Test
+  @KnownBug(value = "restart-misses-withdrawal", failsWith = "trusted again")
+  void soItDoesIfTheOldMachineHasRestartedSinceItFinalizedTheClaim() {
+    Claim claim = old.claimElsewhere();
+    old.finalizeBy(old.nextBlock(), 1, 2, 3);
+    old.restart();
+
+    Challenge withdrawal = old.secretOf(0).withdrawalOf(claim);
+    old.node.heartbeats(List.of(old.heartbeatOf(1, old.node.clock().slot(), withdrawal)));
+    old.idle(4, 1, 2);
+
+    assertThat(old.keyState().trusted()).as("trusted again").isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "lacked-vote-halts-the-chain", failsWith = "votes again")
+  void aKeyWhoseLogLacksAVoteThatPeersHoldComesBackInAStall() {
+    original.restart();
+    old.prevote(old.finalized(), 0);
+    assertThat(old.keyState().trusted()).isFalse();
+
+    old.idle(40, 1, 2);
+
+    assertThat(old.isVoting()).as("votes again").isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "backup-takes-working-key", failsWith = "the backup's claims")
+  void aCopyClaimsNothingThoughTheKeyHasMissedTheOneRoundThatItSees() {
+    Story copy = original.startAnother(Disk.COPY);
+    copy.finalizeNextSlot();
+    copy.at(copy.now + 2 * Story.T);
+
+    copy.prevote(copy.finalized(), 0);
+
+    assertThat(copy.logOf(0).term()).as("the backup's claims").isEqualTo(old.logOf(0).term());
+  }
+
+  @Test
+  @KnownBug(value = "backup-takes-working-key", failsWith = "the replaced process")
+  void aReplacedProcessDoesNotWinTheKeyBackByAClaimFromBeforeItKnew() {
+    Header base = old.finalized();
+    original.restart();
+    old.beat(1, 2, 3);
+    old.at(old.now + 2 * Story.T);
+    old.echoOnce(old.secretOf(0).claim(base.number(), 1).toChallenge());
+
+    old.work(3);
+
+    assertThat(old.keyState().tenure()).as("the replaced process").isNotEqualTo(Tenure.ADMITTED);
+  }
+
+  @Test
   void butNotOnceAVoteHasShownThatTheKeyWasUsed() {
     Claim claim = old.claimElsewhere();
     old.finalizeBy(old.nextBlock(), 1, 2, 3);

@@ -48,6 +48,9 @@ public enum Condition {
   CONFLICT(
       true,
       "A quorum finalized a block that is not on this node's chain. Keep the proof, and tell other operators."),
+  FORKED(
+      false,
+      "Validators that are seated, or whose stake is locked, have finalized another chain. Rely on no answer until you know which chain the network keeps. See docs/operating.md."),
   ALARM(
       true,
       "Others accept a block that this node rejects. One client has a bug: see the log and kestrel status."),

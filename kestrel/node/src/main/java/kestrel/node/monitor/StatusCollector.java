@@ -207,6 +207,7 @@ public record StatusCollector(
   private void noteProgress(
       ConsensusStatus status, List<PeerSummary> peers, Set<Condition> holding) {
     note(holding, Condition.CONFLICT, divergences.conflict() != null);
+    note(holding, Condition.FORKED, divergences.isConflictAtStake());
     note(holding, Condition.ALARM, divergences.isAlarmed());
     ClockReport ownClock = warnings.clockReport();
     boolean isClockWrong = ownClock.differsFromPeers() || ownClock.isSatOut();

@@ -37,6 +37,7 @@ import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.stake.Draws;
 import kestrel.protocol.stake.StatementSigner;
 import kestrel.store.Store;
 import kestrel.store.api.StateGone;
@@ -139,6 +140,9 @@ public final class BlockService {
         events.accept(draft(order));
       } catch (StateGone gone) {
         reasons.dropped(Drop.BUILD_ORPHANED, order);
+        events.accept(new Event.BuildFailed());
+      } catch (Draws.NoSecret _) {
+        log.warn("No block is built for slot {}, since the signer gave no secret", order.slot());
         events.accept(new Event.BuildFailed());
       }
     });

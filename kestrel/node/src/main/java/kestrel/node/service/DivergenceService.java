@@ -30,10 +30,12 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.vote.Equivocation;
 import kestrel.protocol.vote.ValidJustification;
+import kestrel.store.api.StateGone;
 import kestrel.store.disk.DurableFiles;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What the node does when it and other validators cannot both be right (D1 to D4). */
@@ -46,6 +48,7 @@ public final class DivergenceService {
   private volatile @Nullable Header suspected;
   private volatile Divergence.@Nullable Summary summary;
   private volatile @Nullable String conflict;
+  private volatile boolean isConflictAtStake;
   private volatile @Nullable Divergence proof;
 
   public DivergenceService(Blockchain chain, Path data, Threads threads) {
@@ -53,6 +56,7 @@ public final class DivergenceService {
     this.chain = chain;
     this.evidenceFolder = data.resolve("evidence");
     if (Files.exists(conflictFile())) {
+      isConflictAtStake = wasSavedAsAtStake();
       reportConflict();
     }
   }
@@ -60,6 +64,11 @@ public final class DivergenceService {
   /** D4: the file that proves conflicting finality. */
   public @Nullable String conflict() {
     return conflict;
+  }
+
+  /** Whether its signers had something to lose. Those who have left can sign one at no cost. */
+  public boolean isConflictAtStake() {
+    return isConflictAtStake;
   }
 
   /** D2's alarm lasts until finality has gone past the block by another way. */
@@ -222,9 +231,13 @@ public final class DivergenceService {
     save(file, json);
   }
 
-  /** D4. The first proof is enough, and the alarm lasts for as long as its file is there. */
+  /**
+   * D4. A proof gives way only to a graver one, and the alarm lasts for as long as its file is
+   * there.
+   */
   public synchronized void keepConflict(ValidJustification rival) {
-    if (conflict != null) {
+    boolean isAtStake = isAtStake(rival.setId());
+    if (conflict != null && (isConflictAtStake || !isAtStake)) {
       return;
     }
     BlockId target = rival.justification().target();
@@ -235,8 +248,31 @@ public final class DivergenceService {
     json.put("justification", Hex.encode(rival.justification().encode()));
     json.put("own_hash", own == null ? null : own.toString());
     json.put("own_finalized", Hex.encode(finalized.encode()));
-    save(conflictFile(), Json.pretty(json));
+    save(conflictFile(), Json.pretty(json.put("at_stake", isAtStake)));
+    isConflictAtStake = isAtStake;
     reportConflict();
+  }
+
+  /** The set is still seated, or its stake is still locked (X12). */
+  private boolean isAtStake(long setId) {
+    Header finalized = chain.store().finalized();
+    try {
+      return !(chain.store().blocks().endOfSet(setId) instanceof Header end)
+          || chain
+              .stakeRules(finalized)
+              .filter(rules -> rules.lockEnd(end.slot()) > finalized.slot())
+              .isPresent();
+    } catch (StateGone finalityHasLeapt) {
+      return isAtStake(setId);
+    }
+  }
+
+  private boolean wasSavedAsAtStake() {
+    try {
+      return Json.parse(Files.readString(conflictFile())).path("at_stake").asBoolean(false);
+    } catch (IOException | JacksonException unreadable) {
+      return true;
+    }
   }
 
   private Path conflictFile() {

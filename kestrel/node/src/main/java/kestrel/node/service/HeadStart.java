@@ -16,6 +16,7 @@ import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.stake.Draws;
 import kestrel.protocol.stake.StatementSigner;
 import kestrel.store.api.StateGone;
 import kestrel.txpool.TransactionPool;
@@ -148,6 +149,8 @@ final class HeadStart {
     } catch (StateGone gone) {
       Setback.STATE_GONE.note(gone);
       begun = null;
+    } catch (Draws.NoSecret _) {
+      begun = null; // It is asked for again in the slot itself.
     }
   }
 

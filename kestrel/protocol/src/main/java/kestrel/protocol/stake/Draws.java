@@ -14,21 +14,28 @@ import org.jspecify.annotations.Nullable;
  * the same after a restart or on another client.
  */
 public record Draws(StatementSigner signer, Key author) {
-  /** Empty if the parent's state asks for none, or the key cannot sign. No block needs one. */
+  /** The key cannot sign now, and so builds no block. */
+  public static final class NoSecret extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /**
+   * Empty if the parent's state asks for none.
+   *
+   * @throws NoSecret if the key cannot sign
+   */
   public Optional<Draw> at(long slot, Function<byte[], byte @Nullable []> parentState) {
     if (StakeRules.of(parentState.apply(StakeRules.KEY)).isEmpty()) {
       return Optional.empty();
     }
     byte[] last = parentState.apply(new ScaleWriter().ascii(":draw:").key(author).toBytes());
-    Optional<Hash> revealed =
-        last == null || last.length < Long.BYTES
-            ? Optional.of(Hash.ZERO)
-            : secret(new ScaleReader(last).u64());
-    return revealed.flatMap(
-        earlier -> secret(slot).map(next -> new Draw(earlier, Hash.of(next.toBytes()))));
+    Hash revealed =
+        last == null || last.length < Long.BYTES ? Hash.ZERO : secret(new ScaleReader(last).u64());
+    return Optional.of(new Draw(revealed, Hash.of(secret(slot).toBytes())));
   }
 
-  private Optional<Hash> secret(long slot) {
-    return signer.sign(author, new Statement.Secret(slot)).map(signed -> Hash.of(signed.toBytes()));
+  private Hash secret(long slot) {
+    return Hash.of(
+        signer.sign(author, new Statement.Secret(slot)).orElseThrow(NoSecret::new).toBytes());
   }
 }

@@ -79,6 +79,7 @@ final class ClaimDesk {
   }
 
   final RunClaims drawn = new RunClaims();
+  final KeysInUse inUse;
 
   private final ChainParams params;
   private final Signer signer;
@@ -119,6 +120,7 @@ final class ClaimDesk {
     this.attendance = attendance;
     this.failsOver = failsOver;
     this.random = random;
+    this.inUse = new KeysInUse(params.unitMillis());
   }
 
   void noteLaunch() {
@@ -213,11 +215,8 @@ final class ClaimDesk {
   /** Logs what is due, and only then gives what rests on it. */
   List<Delivery> finish(long nowMillis) throws SignerException {
     for (Seat seat : attendance.seats()) {
-      if (sessions.get(seat) instanceof Session session
-          && !session.draws.isEmpty()
-          && seat.draws.take(nowMillis)) {
-        session.draws.values().forEach(draw -> session.replies.add(draw(draw, session.run)));
-        session.draws.clear();
+      if (sessions.get(seat) instanceof Session session && !session.draws.isEmpty()) {
+        answerDraws(seat, session, nowMillis);
       }
     }
     mayHaveChanged |= !orders.isEmpty();
@@ -243,13 +242,32 @@ final class ClaimDesk {
     return deliveries;
   }
 
+  private void answerDraws(Seat seat, Session session, long nowMillis) {
+    List<Draw> due =
+        session.draws.values().stream()
+            .filter(draw ->
+                draw.withdraw()
+                    || inUse.mayBeClaimed(draw.key(), seat, isReplaced(draw.key()), nowMillis))
+            .toList();
+    if (!due.isEmpty() && seat.draws.take(nowMillis)) {
+      for (Draw draw : due) {
+        session.replies.add(draw(draw, session.run));
+        session.draws.remove(draw.key());
+      }
+    }
+  }
+
+  private boolean isReplaced(Key key) {
+    return overtakers.containsKey(key) && terms.stream().anyMatch(own -> own.containsKey(key));
+  }
+
   private Drawn draw(Draw draw, long run) {
     ClaimSecret secret = requireNonNull(secrets.get(draw.key()));
     Claim claim = secret.claim(draw.base(), run);
     if (draw.withdraw()) {
       return new Drawn(draw.key(), secret.withdrawalOf(claim), true);
     }
-    drawn.add(claim);
+    drawn.add(draw.key(), claim);
     orders.add(new SigningRequest.LogClaim(draw.key(), claim));
     return new Drawn(draw.key(), claim.toChallenge(), false);
   }

@@ -149,6 +149,9 @@ public final class PairSigner {
 
   /** What only a signer may say is ignored. */
   public void receive(int node, SignerMessage message) {
+    if (message instanceof Progress told && told.finalizedSlot() > seat(node).finalizedSlot()) {
+      claims.inUse.noteRise(seat(node));
+    }
     scheduler.receive(seat(node), withHeldKeysOnly(message));
     switch (message) {
       case Voted(Vote vote) -> compareWithLog(vote);
@@ -295,7 +298,12 @@ public final class PairSigner {
       var order = new SigningRequest.Distrust(log.key(), vote.ballot());
       if (!log.after(order).equals(log)) {
         lackedVotes++;
-        distrust(order);
+        claims.inUse.noteVote(log.key(), scheduler.nowMillis());
+        if (log.trusted() || claims.drawn.hasAnyOf(log.key()) || rejoining.isWaiting(log.key())) {
+          distrust(order);
+        } else {
+          distrusted.add(order); // The key is silent on both nodes already.
+        }
       }
     }
   }
@@ -334,6 +342,7 @@ public final class PairSigner {
     List<SigningRequest> orders = new ArrayList<>(claims.takeRegainedTrust());
     orders.addAll(rejoining.takeDue(present().toList()));
     signer.carryOut(orders);
+    orders.forEach(order -> claims.inUse.noteTrusted(order.key()));
     haveKeysChanged |= !orders.isEmpty();
     for (Seat seat : attendance.seats()) {
       seat.awaitsFloors = rejoining.isWaiting(seat);

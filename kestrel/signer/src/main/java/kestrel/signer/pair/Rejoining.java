@@ -85,6 +85,10 @@ final class Rejoining {
     return !rejoined.get(seat.index).isEmpty();
   }
 
+  boolean isWaiting(Key key) {
+    return rejoined.stream().anyMatch(told -> told.containsKey(key));
+  }
+
   /** Gives each order once. */
   List<SigningRequest> takeDue(List<Seat> present) {
     List<Seat> asked =

@@ -1,6 +1,8 @@
 package kestrel.signer.pair;
 
+import java.util.HashSet;
 import java.util.Set;
+import kestrel.crypto.Key;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.wire.BoundedMap;
@@ -10,14 +12,21 @@ final class RunClaims {
   private static final int RUNS_KEPT = 4096;
 
   private final Set<Long> nodesRuns = BoundedMap.newSet(RUNS_KEPT);
+  private final Set<Key> keys = new HashSet<>();
   private long lowestBase = Long.MAX_VALUE;
 
-  void add(Claim drawn) {
+  void add(Key key, Claim drawn) {
+    keys.add(key);
     nodesRuns.add(drawn.run());
     lowestBase = Math.min(lowestBase, drawn.base());
   }
 
+  boolean hasAnyOf(Key key) {
+    return keys.contains(key);
+  }
+
   void clear() {
+    keys.clear();
     nodesRuns.clear();
     lowestBase = Long.MAX_VALUE;
   }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -322,6 +324,30 @@ class ClaimDeskTest {
 
     assertThat(last(A, Terms.class).keys().getFirst().covered())
         .isEqualTo(since == SinceLaunch.NOTHING ? claim : Claim.ZERO);
+  }
+
+  @Test
+  void aStandbysVotesEndOnlyOneRunAndItsKeyIsClaimedOnceTheyStop() throws SignerException {
+    Set<Challenge> runs = new HashSet<>();
+    for (int round = 1; round <= 5; round++) {
+      Position position = new Position(Position.first(GENESIS.hash()).setId(), round);
+      say(A, new SignerMessage.Voted(signed(new Ballot(position, VoteKind.PREVOTE, GENESIS.id()))));
+      runs.add(last(A, Keys.class).run());
+      say(A, new Start(last(A, Keys.class).run()));
+      say(A, new Draw(KEY, 20, false));
+      finalizeForAUnit();
+    }
+    assertThat(runs).as("runs, each of which silences every key").hasSize(1);
+    pass(5 * PARAMS.unitMillis());
+    assertThat(heard.get(A)).as("in a stall").noneMatch(Drawn.class::isInstance);
+
+    finalizeForAUnit();
+    assertThat(heard.get(A)).anyMatch(Drawn.class::isInstance);
+  }
+
+  private void finalizeForAUnit() throws SignerException {
+    finalizedSlots[A]++;
+    pass(PARAMS.unitMillis());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package kestrel.signer.pair;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -8,6 +9,8 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.KnownBug;
@@ -43,6 +46,7 @@ import kestrel.protocol.pair.SignerMessage.Signed;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Voted;
 import kestrel.protocol.pair.Wish;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.stake.Statement;
 import kestrel.protocol.vote.Ballot;
@@ -57,8 +61,10 @@ import kestrel.signer.SignerException;
 import kestrel.signer.SlashingProtection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slots are of 6 s, so T is 1 s and a node's credit 3 s. */
@@ -194,12 +200,17 @@ class PairSignerTest {
     THE_VOTES_NAME_A_LONG_FORK
   }
 
-  /** With slots of 1 s, two are less than a node's credit, so nobody becomes absent. */
+  static Stream<Arguments> everyDelayAndSlot() {
+    return Stream.of(Delay.values())
+        .flatMap(delay -> Stream.of(1000, 6000).map(slot -> Arguments.of(delay, slot)));
+  }
+
+  /** Two slots of 1 s are less than a node's credit, and two of 6 s are more. */
   @ParameterizedTest
-  @EnumSource
-  void aNodeThatGetsTheVotesLateAndThenAgreesIsNotSaidToHaveABug(Delay delay)
+  @MethodSource("everyDelayAndSlot")
+  void aNodeThatGetsTheVotesLateAndThenAgreesIsNotSaidToHaveABug(Delay delay, int slotMillis)
       throws SignerException {
-    params = ChainParams.preset(0, 1000);
+    params = ChainParams.preset(0, slotMillis);
     restart();
     Wish wish = prevote(5, 1);
     say(A, wish);
@@ -208,15 +219,15 @@ class PairSignerTest {
     switch (delay) {
       case IT_IS_STARVED -> {
         say(A, new ShowVotes(List.of()));
-        pass(2 * 1000, A);
+        pass(2L * slotMillis, A);
       }
       case ITS_PARTNER_IS_SLOW_TO_SHOW -> {
-        pass(2 * 1000, A, B);
+        pass(2L * slotMillis, A, B);
         say(A, new ShowVotes(List.of()));
       }
       case THE_VOTES_NAME_A_LONG_FORK -> {
         say(A, new ShowVotes(List.of()));
-        for (int name = 0; name < 20; name++) {
+        for (int name = 0; name < 2 * slotMillis / 100; name++) {
           Block block = ((Wish.ToSeal) draft(11, name)).draft();
           say(B, new AskBlock(block.hash()));
           say(A, new ShowBlock(block));
@@ -1458,6 +1469,74 @@ class PairSignerTest {
     agree(prevote(5, 2));
 
     assertThat(votes()).containsExactly(prevote(5, 2).base());
+  }
+
+  @Test
+  @KnownBug(value = "liar-still-locks-the-key", failsWith = "votes in the true round")
+  void soIsOneOfAChainWhoseSetsHaveNearbyIds() throws SignerException {
+    showVoteOfRound(1L << 40);
+    for (int node : List.of(A, B)) {
+      say(node, new Rejoined(last(node, Keys.class).run(), KEY));
+    }
+
+    agree(prevote(5, 2));
+
+    assertThat(votes()).as("votes in the true round").contains(prevote(5, 2).base());
+  }
+
+  @Test
+  @KnownBug(value = "false-set-silences-lone-node", failsWith = "the sound node's votes")
+  void aNodeThatShowsAFalseSetAndLeavesDoesNotSilenceItsPartner() throws SignerException {
+    showEndOfSet(B, 6, 0, 1, 2);
+    say(B, new Progress("test", false, new Position(8, 1), GENESIS, 10));
+    Header change =
+        new UnsealedHeader(
+                GENESIS, 7, hash(1), Body.EMPTY.root(), 7, 0, new ValidatorSet(identities))
+            .seal(Signature.fromBytes(new byte[Signature.BYTES]));
+    say(B, new ShowVotes(precommits(7, 9, change.id(), 0)));
+    say(B, new ShowBlock(new Block(change, Body.EMPTY)));
+    signer.disconnected(B);
+
+    wishAloneAt(new Position(8, 2));
+    showEndOfSet(A, 7, 0, 1, 2);
+    say(A, new ShowVotes(precommits(8, 1, BLOCK, 0, 1, 2)));
+
+    assertThat(votes()).as("the sound node's votes").isNotEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "share-counts-messages", failsWith = "floods")
+  void aNodeThatOnlyReadsAFaultyAuthorsEchoesDoesNotFlood() {
+    List<Challenge> echo = LongStream.range(0, 2000).mapToObj(n -> new Challenge(0, n)).toList();
+
+    for (int block = 0; block < 7; block++) {
+      signer.receive(A, new ClaimMessage.Read(block, echo));
+    }
+
+    assertThat(signer.isFlooding(A)).as("it floods").isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "old-pair-upgrades-in-one-order", failsWith = "its first message")
+  void aNodeFromBeforeClaimsIsUnderstood() {
+    byte[] steady = new ScaleWriter().u8(16).u64(7).u64(5).u64(10).compact(0).toBytes();
+
+    assertThatCode(() -> SignerMessage.decode(steady))
+        .as("its first message")
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownBug(value = "liar-still-locks-the-key", failsWith = "far votes")
+  void aLoneNodeHasNoFarRoundSignedInASetThatHasEnded() throws SignerException {
+    signer.disconnected(B);
+
+    say(
+        A,
+        new Wish.ToVote(
+            new Ballot(new Position(6, 1L << 40), VoteKind.PREVOTE, BLOCK), List.of(KEY)));
+
+    assertThat(votes()).as("far votes").isEmpty();
   }
 
   @Test
