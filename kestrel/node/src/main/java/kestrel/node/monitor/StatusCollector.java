@@ -210,6 +210,7 @@ public record StatusCollector(
   private void noteProgress(
       ConsensusStatus status, List<PeerSummary> peers, Set<Condition> holding) {
     note(holding, Condition.CONFLICT, divergences.conflict() != null);
+    note(holding, Condition.FORKED, divergences.isConflictAtStake());
     note(holding, Condition.ALARM, divergences.isAlarmed());
     ClockReport ownClock = warnings.clockReport();
     boolean isClockWrong = ownClock.differsFromPeers() || ownClock.isSatOut();
@@ -293,7 +294,7 @@ public record StatusCollector(
                 key.key().toString(),
                 key.member(),
                 key.trusted(),
-                key.voting() && status.signing() && !hasLostSigner(),
+                key.votesInEarnest() && status.signing() && !hasLostSigner(),
                 key.contested(),
                 key.contested() ? null : nextSlots.get(key.key()),
                 stakeOf(key.key(), status.finalized().header(), stakes)))

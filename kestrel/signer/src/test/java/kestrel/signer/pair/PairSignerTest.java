@@ -1,6 +1,7 @@
 package kestrel.signer.pair;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -8,6 +9,8 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.KnownBug;
@@ -21,6 +24,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.pair.ClaimMessage;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Answer;
@@ -42,6 +46,7 @@ import kestrel.protocol.pair.SignerMessage.Signed;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Voted;
 import kestrel.protocol.pair.Wish;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.stake.Statement;
 import kestrel.protocol.vote.Ballot;
@@ -56,8 +61,10 @@ import kestrel.signer.SignerException;
 import kestrel.signer.SlashingProtection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slots are of 6 s, so T is 1 s and a node's credit 3 s. */
@@ -193,12 +200,17 @@ class PairSignerTest {
     THE_VOTES_NAME_A_LONG_FORK
   }
 
-  /** With slots of 1 s, two are less than a node's credit, so nobody becomes absent. */
+  static Stream<Arguments> everyDelayAndSlot() {
+    return Stream.of(Delay.values())
+        .flatMap(delay -> Stream.of(1000, 6000).map(slot -> Arguments.of(delay, slot)));
+  }
+
+  /** Two slots of 1 s are less than a node's credit, and two of 6 s are more. */
   @ParameterizedTest
-  @EnumSource
-  void aNodeThatGetsTheVotesLateAndThenAgreesIsNotSaidToHaveABug(Delay delay)
+  @MethodSource("everyDelayAndSlot")
+  void aNodeThatGetsTheVotesLateAndThenAgreesIsNotSaidToHaveABug(Delay delay, int slotMillis)
       throws SignerException {
-    params = ChainParams.preset(0, 1000);
+    params = ChainParams.preset(0, slotMillis);
     restart();
     Wish wish = prevote(5, 1);
     say(A, wish);
@@ -207,15 +219,15 @@ class PairSignerTest {
     switch (delay) {
       case IT_IS_STARVED -> {
         say(A, new ShowVotes(List.of()));
-        pass(2 * 1000, A);
+        pass(2L * slotMillis, A);
       }
       case ITS_PARTNER_IS_SLOW_TO_SHOW -> {
-        pass(2 * 1000, A, B);
+        pass(2L * slotMillis, A, B);
         say(A, new ShowVotes(List.of()));
       }
       case THE_VOTES_NAME_A_LONG_FORK -> {
         say(A, new ShowVotes(List.of()));
-        for (int name = 0; name < 20; name++) {
+        for (int name = 0; name < 2 * slotMillis / 100; name++) {
           Block block = ((Wish.ToSeal) draft(11, name)).draft();
           say(B, new AskBlock(block.hash()));
           say(A, new ShowBlock(block));
@@ -515,7 +527,7 @@ class PairSignerTest {
   @Test
   void aLostLogIsTrustedOnlyWhenBothNodesHaveRejoinedAtOnePlace() throws SignerException {
     agree(prevote(5, 1));
-    disk = new MemoryDisk();
+    loseTheLog();
     signer = restart();
     Challenge run = last(A, Keys.class).run();
     say(A, at(1L << 40, 10));
@@ -543,7 +555,7 @@ class PairSignerTest {
 
   @Test
   void aTwinsVotesAreReportedAlsoWhileTheLogIsUntrusted() throws SignerException {
-    disk = new MemoryDisk();
+    loseTheLog();
     signer = restart();
     showVoteOfRound(5);
     showVoteOfRound(6);
@@ -641,7 +653,9 @@ class PairSignerTest {
   @ValueSource(booleans = {true, false})
   void onlyAKeyWhoseLogWasLostLetsTheSlotsThatItMayHaveSealedGoBy(boolean isLost)
       throws SignerException {
-    disk = isLost ? new MemoryDisk() : disk;
+    if (isLost) {
+      loseTheLog();
+    }
     signer = restart();
     Challenge run = last(A, Keys.class).run();
     say(A, new Rejoined(run, KEY));
@@ -939,7 +953,7 @@ class PairSignerTest {
       throws SignerException {
     showEndOfSet(B, 6, 0, 1, 2);
     agree(prevote(5, 1));
-    disk = new MemoryDisk();
+    loseTheLog();
     restartWithoutB();
     signer.disconnected(B);
     Rejoined rejoined = new Rejoined(last(A, Keys.class).run(), KEY);
@@ -1056,7 +1070,7 @@ class PairSignerTest {
   void aLostLogThatALoneNodeCannotBringBackRaisesTheAlarm(long round, long slot, String why)
       throws SignerException {
     showEndOfSet(B, 6, 0, 1, 2);
-    disk = new MemoryDisk();
+    loseTheLog();
     restartWithoutB();
     signer.disconnected(B);
     progress[A] = at(round, slot);
@@ -1072,7 +1086,7 @@ class PairSignerTest {
   void aLostLogComesBackWithOneNodeThoughTheSignersClockIsSlow() throws SignerException {
     showEndOfSet(B, 6, 0, 1, 2);
     agree(prevote(5, 1));
-    disk = new MemoryDisk();
+    loseTheLog();
     restartWithoutB();
     signer.disconnected(B);
     say(A, at(6, 100));
@@ -1318,13 +1332,15 @@ class PairSignerTest {
   @ParameterizedTest
   @ValueSource(ints = {A, B})
   void aNodeThatFollowsTheChainUnheardKeepsNoLogUntrustedForLong(int sound) throws SignerException {
-    disk = new MemoryDisk();
+    loseTheLog();
     signer = restart();
+    Challenge claim = drawClaim(sound);
     for (int slot = 11; slot < 30; slot++) {
       progress[sound] = at(slot + 1, slot + 1);
       progress[1 - sound] = at(slot, slot);
       pass(6000, A, B);
       say(sound, new Rejoined(last(A, Keys.class).run(), KEY));
+      showRound(1 - sound, slot - 1, 3, claim);
       if (slot < 26) {
         assertThat(signer.status().untrustedKeys()).isOne();
       }
@@ -1361,7 +1377,7 @@ class PairSignerTest {
   @EnumSource
   void noWaitLetsOneNodeSetFloorsThatItsPartnerDoesNotBearOut(Rejoiner rejoiner)
       throws SignerException {
-    disk = new MemoryDisk();
+    loseTheLog();
     signer = restart();
     for (int slot = 11; slot < 60; slot++) {
       progress[B] = rejoiner == Rejoiner.ONE_IN_A_STALL ? at(5, 10) : at(slot, slot);
@@ -1376,14 +1392,6 @@ class PairSignerTest {
         say(A, new Rejoined(last(A, Keys.class).run(), KEY));
       }
     }
-
-    assertThat(signer.status().untrustedKeys()).isOne();
-  }
-
-  @Test
-  void aNodeThatFollowsBlocksFromBeforeTheRunBearsNoFloorOut() throws SignerException {
-    timerMillis = PARAMS.slotStartMillis(1000);
-    loseTheLogAndFollowSlots11To59();
 
     assertThat(signer.status().untrustedKeys()).isOne();
   }
@@ -1421,15 +1429,34 @@ class PairSignerTest {
     assertThat(votes()).isEmpty();
   }
 
-  @Test
-  @KnownBug(value = "slow-signer-clock-weakens-floors", failsWith = "untrusted keys")
-  void aNodeThatFollowsOldBlocksBearsNoFloorOutThoughTheSignersClockIsSlow()
-      throws SignerException {
+  enum Followed {
+    BLOCKS_FROM_BEFORE_THE_RUN,
+    A_FRESH_BLOCK_THAT_ONLY_A_LIAR_PRECOMMITS,
+    FRESH_BLOCKS_IN_AN_OLD_ROUND
+  }
+
+  /** The signer's clock is a thousand slots slow, so by that all these blocks are new. */
+  @ParameterizedTest
+  @EnumSource
+  void aNodeThatIsLedThroughOldRoundsBearsNoFloorOut(Followed followed) throws SignerException {
     for (int node : List.of(A, B)) {
       say(node, at(1000, 1000));
     }
     agree(prevote(1000, 2));
-    loseTheLogAndFollowSlots11To59();
+    loseTheLog();
+    signer = restart();
+    Challenge claim = drawClaim(A);
+    for (int slot = 11; slot < 60; slot++) {
+      progress[A] = at(followed == Followed.FRESH_BLOCKS_IN_AN_OLD_ROUND ? 5 : slot, slot);
+      progress[B] = progress[A];
+      pass(6000, A, B);
+      say(A, new Rejoined(last(A, Keys.class).run(), KEY));
+      switch (followed) {
+        case BLOCKS_FROM_BEFORE_THE_RUN -> showRound(B, slot - 1, 3, new Challenge(1, 2));
+        case A_FRESH_BLOCK_THAT_ONLY_A_LIAR_PRECOMMITS -> showRound(B, slot - 1, 1, claim);
+        case FRESH_BLOCKS_IN_AN_OLD_ROUND -> showRound(B, 1001, 3, claim);
+      }
+    }
 
     assertThat(signer.status().untrustedKeys()).as("untrusted keys").isOne();
   }
@@ -1445,9 +1472,77 @@ class PairSignerTest {
   }
 
   @Test
+  @KnownBug(value = "liar-still-locks-the-key", failsWith = "votes in the true round")
+  void soIsOneOfAChainWhoseSetsHaveNearbyIds() throws SignerException {
+    showVoteOfRound(1L << 40);
+    for (int node : List.of(A, B)) {
+      say(node, new Rejoined(last(node, Keys.class).run(), KEY));
+    }
+
+    agree(prevote(5, 2));
+
+    assertThat(votes()).as("votes in the true round").contains(prevote(5, 2).base());
+  }
+
+  @Test
+  @KnownBug(value = "false-set-silences-lone-node", failsWith = "the sound node's votes")
+  void aNodeThatShowsAFalseSetAndLeavesDoesNotSilenceItsPartner() throws SignerException {
+    showEndOfSet(B, 6, 0, 1, 2);
+    say(B, new Progress("test", false, new Position(8, 1), GENESIS, 10));
+    Header change =
+        new UnsealedHeader(
+                GENESIS, 7, hash(1), Body.EMPTY.root(), 7, 0, new ValidatorSet(identities))
+            .seal(Signature.fromBytes(new byte[Signature.BYTES]));
+    say(B, new ShowVotes(precommits(7, 9, change.id(), 0)));
+    say(B, new ShowBlock(new Block(change, Body.EMPTY)));
+    signer.disconnected(B);
+
+    wishAloneAt(new Position(8, 2));
+    showEndOfSet(A, 7, 0, 1, 2);
+    say(A, new ShowVotes(precommits(8, 1, BLOCK, 0, 1, 2)));
+
+    assertThat(votes()).as("the sound node's votes").isNotEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "share-counts-messages", failsWith = "floods")
+  void aNodeThatOnlyReadsAFaultyAuthorsEchoesDoesNotFlood() {
+    List<Challenge> echo = LongStream.range(0, 2000).mapToObj(n -> new Challenge(0, n)).toList();
+
+    for (int block = 0; block < 7; block++) {
+      signer.receive(A, new ClaimMessage.Read(block, echo));
+    }
+
+    assertThat(signer.isFlooding(A)).as("it floods").isFalse();
+  }
+
+  @Test
+  @KnownBug(value = "old-pair-upgrades-in-one-order", failsWith = "its first message")
+  void aNodeFromBeforeClaimsIsUnderstood() {
+    byte[] steady = new ScaleWriter().u8(16).u64(7).u64(5).u64(10).compact(0).toBytes();
+
+    assertThatCode(() -> SignerMessage.decode(steady))
+        .as("its first message")
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownBug(value = "liar-still-locks-the-key", failsWith = "far votes")
+  void aLoneNodeHasNoFarRoundSignedInASetThatHasEnded() throws SignerException {
+    signer.disconnected(B);
+
+    say(
+        A,
+        new Wish.ToVote(
+            new Ballot(new Position(6, 1L << 40), VoteKind.PREVOTE, BLOCK), List.of(KEY)));
+
+    assertThat(votes()).as("far votes").isEmpty();
+  }
+
+  @Test
   void failingOverALostLogIsTrustedOnTheWordOfEitherNode() throws SignerException {
     failsOver = true;
-    disk = new MemoryDisk();
+    loseTheLog();
     signer = restart();
     say(B, at(9, 14));
     say(B, new Rejoined(last(B, Keys.class).run(), KEY));
@@ -1750,14 +1845,32 @@ class PairSignerTest {
     return new Hash(0, 0, 0, value);
   }
 
-  private void loseTheLogAndFollowSlots11To59() throws SignerException {
+  private void loseTheLog() {
+    disk.close();
     disk = new MemoryDisk();
-    signer = restart();
-    for (int slot = 11; slot < 60; slot++) {
-      progress[A] = at(slot, slot);
-      progress[B] = at(slot, slot);
-      pass(6000, A, B);
-      say(A, new Rejoined(last(A, Keys.class).run(), KEY));
-    }
+  }
+
+  private Challenge drawClaim(int node) throws SignerException {
+    say(node, new ClaimMessage.Start(last(node, Keys.class).run()));
+    say(node, new ClaimMessage.Draw(KEY, 8, false));
+    return last(node, ClaimMessage.Drawn.class).value();
+  }
+
+  /** So many members have precommitted the child of a block that echoes the value. */
+  private void showRound(int node, long round, int members, Challenge echoed)
+      throws SignerException {
+    Signature seal = Signature.fromBytes(new byte[Signature.BYTES]);
+    Header echoing =
+        new UnsealedHeader(GENESIS, 9, hash(1), Body.EMPTY.root(), 9, 0, null)
+            .echoing(List.of(echoed))
+            .seal(seal);
+    Header child =
+        new UnsealedHeader(echoing.hash(), 10, hash(1), Body.EMPTY.root(), 10, 0, null).seal(seal);
+    showEndOfSet(node, 6, 0, 1, 2);
+    say(
+        node,
+        new ShowVotes(precommits(7, round, child.id(), IntStream.range(0, members).toArray())));
+    say(node, new ShowBlock(new Block(child, Body.EMPTY)));
+    say(node, new ShowBlock(new Block(echoing, Body.EMPTY)));
   }
 }
