@@ -121,6 +121,49 @@ test("a banned block gets no consent until the ban is lifted", async (context) =
   await node.reaches("the alarm ends", ({ alarm }) => !alarm);
 });
 
+test("a key passes its precommit once the ghost is banned", async (context) => {
+  const { signer, node } = await start(context, 300);
+  signer.isGranting = true;
+  await node.start().finalizesMore(3);
+  const { answer } = signer;
+  let round: number | undefined;
+  signer.answer = (message) => {
+    answer(message);
+    if (round || message.type !== "wishVote" || message.ballot.kind !== PRECOMMIT) return;
+    const { finalized } = signer.heard.findLast((it) => it.type === "progress")!;
+    if (message.ballot.targetHash === finalized) return;
+    round = message.ballot.round;
+    signer.grantsVotes = false;
+    signer.tell({ bans: [message.ballot.targetHash], dispute: "the partner refuses it" });
+  };
+  const { ballot } = await signer.hears(
+    "wishVote",
+    ({ ballot }) => ballot.round === round && ballot.kind === PASSED_PRECOMMIT,
+  );
+  assert.equal(ballot.targetHash, (await node.call("tessera_status")).finalized.hash);
+});
+
+test("a key is not called voting while it only passes", async (context) => {
+  const { signer, node } = await start(context, 300);
+  Object.assign(signer, { isGranting: true, grantsVotes: false });
+  node.start();
+  await signer.hears("wishVote", ({ ballot }) => ballot.kind === PASSED_PREVOTE);
+  assert.equal((await node.call("tessera_status")).keys[0].voting, false);
+  signer.grantsVotes = true;
+  await node.votes();
+});
+
+test("a draft past the lease follows its backers, if the signer knows that message", async (context) => {
+  const { signer, node } = await start(context, 300);
+  const run = toHex(Buffer.concat([Buffer.from("signer\x03"), randomBytes(9)]));
+  Object.assign(signer, { isGranting: true, grantsVotes: false, run });
+  node.start();
+  const backers = await signer.hears("backers", ({ heartbeats }) => heartbeats.length > 0);
+  const after = (message: SignerMessage) => signer.heard[signer.heard.indexOf(message) + 1];
+  assert.equal((await until("more comes", () => after(backers))).type, "wishSeal");
+  assert.deepEqual(after(await signer.hears("start")), { type: "backers", heartbeats: [] });
+});
+
 test("a pass gets consent only if it names the last round's estimate", async (context) => {
   const { net, signer, node, empty, ballotFor } = await inOneSlot(context);
   const header = sealHeader(empty, own);

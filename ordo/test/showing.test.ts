@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { EMPTY_BODY_ROOT, sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
 import type { Header } from "../src/codec/block.js";
+import { heartbeatMessage, VOTING } from "../src/codec/votes.js";
 import { Consensus, emptyChain } from "../src/consensus/consensus.js";
 import { Blocks } from "../src/node/blocks.js";
 import type { Node } from "../src/node/node.js";
@@ -45,4 +46,22 @@ test("a shown body above a change block is checked again only once it can be tak
   tree.place();
   showing.follow(next.hash);
   assert.equal(tree.live.get(next.hash)!.status, "whole");
+});
+
+test("shown backers are held, up to the first that is badly signed", () => {
+  const start = { wallMillis: 2 ** 42, challenge: ZERO_CHALLENGE, isLaunch: false };
+  const consensus = new Consensus(genesis, emptyChain(genesis), [], start);
+  const { position, slot } = consensus;
+  const heartbeats = [0, 1, 0].map((signedBy, index) => {
+    const place = { ...position, round: index + 1, slot, head: genesis.hash };
+    const beat = { ...place, challenge: ZERO_CHALLENGE, standing: VOTING };
+    const signature = member(signedBy).sign(heartbeatMessage(genesis.hash, beat));
+    return { ...beat, key: member(0).key, signature };
+  });
+  const showing = new Showing({ consensus, emit() {} } as unknown as Node, {} as SignerLine);
+  showing.takeBackers({ type: "backers", heartbeats });
+  assert.deepEqual(
+    consensus.heartbeats.all.map(({ round }) => round),
+    [1],
+  );
 });

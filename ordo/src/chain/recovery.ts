@@ -46,7 +46,7 @@ export function holdsData(folder: string): boolean {
  */
 export async function recoverAside(folder: string, recover: (trial: string) => Promise<void>) {
   const trial = fs.mkdtempSync(join(folder, TRIAL));
-  // An empty database holds the real one's lock meanwhile, since Node has no file locks.
+  // An empty database holds the real one's lock meanwhile.
   fs.mkdirSync(join(trial, "lock"));
   fs.symlinkSync("../../LOCK", join(trial, "lock", "LOCK"));
   const lock = new ClassicLevel(join(trial, "lock"));

@@ -228,10 +228,14 @@ function precommit(node: Consensus): Firing | undefined {
   const { rounds, tree } = node;
   const round = rounds.current;
   const ghost = rounds.ghost(round);
-  if (!ghost || !tree.isUsable(ghost) || !ghost.reaches(rounds.estimate(round - 1)))
-    return undefined;
+  const estimate = rounds.estimate(round - 1);
+  if (!ghost?.reaches(estimate)) return undefined;
+  // G4: a quorum has prevoted a block that the signer then banned, and the round must still end.
+  const mustPass = tree.isBanned(ghost);
+  if (!tree.isUsable(mustPass ? estimate : ghost)) return undefined;
   const signers = voters(node, PRECOMMIT).filter((signer) => hasPrevoted(node, signer));
   if (signers.length === 0) return undefined;
+  if (mustPass) return vote(node, signers, PRECOMMIT);
   const isAdvancing = tree.finalized.header.number > node.heights.h1;
   const isDue =
     rounds.isCompletable(round) ||
@@ -279,11 +283,11 @@ function ballotFor({ position }: Consensus, kind: number, { header }: TreeBlock)
   return { kind, targetHash: header.hash, targetNumber: header.number, ...position };
 }
 
-/** A key that passes here names the last round's estimate instead (S8.1). */
-function vote(node: Consensus, signers: Signer[], stage: number, target: TreeBlock) {
+/** A key that passes here names the last round's estimate instead (S8.1). With no target, all do. */
+function vote(node: Consensus, signers: Signer[], stage: number, target?: TreeBlock) {
   const { position, rounds } = node;
-  const ballot = ballotFor(node, stage, target);
   const pass = ballotFor(node, passOf(stage), rounds.estimate(position.round - 1));
+  const ballot = target ? ballotFor(node, stage, target) : pass;
   const casts = signers.map((signer) => ({
     signer,
     ballot: signer.passesAt(node.position) ? pass : ballot,

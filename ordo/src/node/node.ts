@@ -46,6 +46,7 @@ interface Pairing {
   stop(): Promise<void>;
   wishVote(ballot: Ballot, keys: Key[]): void;
   tellRejoined(): void;
+  trusts(key: Key): boolean;
 }
 
 /** Has a peer keep a copy of each transaction that the node accepts (R5.3). */
@@ -102,6 +103,14 @@ export class Node extends Core {
   /** G3: it has a block to execute, or its rules wait for the disk or the signer. */
   get isBusy(): boolean {
     return this.isInEffect || this.executor.ready.length > 0 || this.consensus.isReading();
+  }
+
+  /** S8.1: an operator may stop the next validator on this word. */
+  votesWith(key: Key): boolean {
+    const { position, set } = this.consensus;
+    const signer = this.consensus.signer(key);
+    if (!signer?.voting || this.pairing?.trusts(key) === false) return false;
+    return !(set.has(key) && signer.passesAt(position));
   }
 
   /** Until now it has signed nothing, and written nothing to its logs. */

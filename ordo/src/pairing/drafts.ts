@@ -6,6 +6,7 @@ import { draftHeader } from "../codec/block.js";
 import type { Block, Hash, Header, Key, UnsealedHeader } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
 import type { Duty } from "../consensus/consensus.js";
+import { isInLease } from "../consensus/seals.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { Recent } from "../recent.js";
@@ -47,6 +48,7 @@ export class Drafts {
     private readonly node: Node,
     private readonly line: SignerLine,
     private readonly pair: () => SignerMessage<"pair">,
+    private readonly showBackers = () => {},
   ) {}
 
   reconnect(): void {
@@ -209,6 +211,7 @@ export class Drafts {
     this.own = draft;
     this.drafted.obtain(place, () => true);
     this.kept.obtain(draft.header.hash, (): Kept => draft).verdict = built;
+    if (!isInLease(consensus, unsealed.slot)) this.showBackers();
     this.line.send({ type: "wishSeal", key, draft });
   }
 }

@@ -14,11 +14,12 @@ import {
   tagged,
 } from "../codec/scale.js";
 import { u32, u64, u8, vec, type Codec, type Decoded, type Tagged } from "../codec/scale.js";
-import { Ballot, Beat, Vote } from "../codec/votes.js";
+import { Ballot, Beat, Heartbeat, Vote } from "../codec/votes.js";
 
 const KEY_BYTES = 32;
 const VOTE_BYTES = 149;
 export const MAX_READ = 2000;
+const MAX_BACKERS = 6000;
 
 const Text = mapped(bytes(1024), String, (text) => Buffer.from(text));
 
@@ -115,6 +116,7 @@ const FIELDS = {
   counted: struct({ id: u32, counted: vec(KeysClaim) }),
   admitted: KeysClaim,
   overtaken: KeysClaim,
+  backers: struct({ heartbeats: vec(Heartbeat, MAX_BACKERS) }),
 };
 
 export type SignerMessage<T extends keyof typeof FIELDS = keyof typeof FIELDS> = Tagged<

@@ -14,7 +14,7 @@ import { Judge } from "./judge.js";
 import { SignerLine } from "./line.js";
 import type { SignerMessage } from "./messages.js";
 import { Showing } from "./showing.js";
-import { offersClaims, Terms } from "./terms.js";
+import { offers, Terms } from "./terms.js";
 import { tried } from "./trials.js";
 import { Twins } from "./twins.js";
 
@@ -60,7 +60,7 @@ export class Pairing {
   ) {
     this.line = new SignerLine(node, identity, this.take.bind(this), () => this.terms.end());
     this.terms = new Terms(node.consensus, this.line, (hash) => node.store.finalHeader(hash));
-    this.drafts = new Drafts(node, this.line, () => this.pair);
+    this.drafts = new Drafts(node, this.line, () => this.pair, this.showBackers.bind(this));
     this.showing = new Showing(node, this.line);
     this.judge = new Judge(node, this.line, this.drafts, this.showing, this.terms);
     this.twins = new Twins(node.consensus, this.line);
@@ -92,6 +92,17 @@ export class Pairing {
     this.line.send({ type: "wishVote", ballot, keys });
   }
 
+  /** G13.1 */
+  private showBackers(): void {
+    if (!offers(this.run, "backers")) return;
+    this.line.send({ type: "backers", heartbeats: this.node.consensus.heartbeats.all });
+  }
+
+  /** By the signer's last word. */
+  trusts(key: Key): boolean {
+    return !this.untrusted.has(key);
+  }
+
   /** A wish is answered here and now, since the rules may be waiting for the disk. */
   private take(message: SignerMessage, isFirst: boolean): void {
     this.node.now();
@@ -119,6 +130,8 @@ export class Pairing {
         return this.showing.takeAsk(message);
       case "show":
         return this.showing.takeShow(message);
+      case "backers":
+        return this.showing.takeBackers(message);
       case "heard":
         return this.twins.takeHeard(message.beat);
       case "terms":
@@ -140,7 +153,7 @@ export class Pairing {
   private takeKeys({ genesisHash, run, keys }: SignerMessage<"keys">, isFirst: boolean): void {
     const { consensus } = this.node;
     ensure(genesisHash === consensus.genesis.hash, "it serves another genesis");
-    ensure(offersClaims(run), "it is too old to make claims: upgrade the signer");
+    ensure(offers(run, "claims"), "it is too old to make claims: upgrade the signer");
     const isStart = isFirst || run !== this.run;
     if (run !== this.run) {
       report(`the signer has begun a run with ${keys.length} keys, which are silent for now`);

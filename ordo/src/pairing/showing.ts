@@ -132,6 +132,16 @@ export class Showing {
     }
   }
 
+  /** G13.1. Gossip will not bring them as new, so they are relayed from here. */
+  takeBackers({ heartbeats }: SignerMessage<"backers">): void {
+    const { consensus } = this.node;
+    for (const heartbeat of heartbeats) {
+      if (!consensus.heartbeats.wants(heartbeat)) continue;
+      if (!consensus.takeHeartbeat(heartbeat)) return;
+      this.node.emit("beat", heartbeat);
+    }
+  }
+
   private take(block: Block): void {
     const { header, body } = block;
     const flaw = this.check(block);

@@ -12,11 +12,14 @@ import type { SignerLine } from "./line.js";
 import type { SignerMessage } from "./messages.js";
 
 const OFFER = "signer";
+const OFFER_BITS = { claims: 1, backers: 2 };
 
 /** G1 */
-export function offersClaims(run: Hex): boolean {
+export function offers(run: Hex, feature: keyof typeof OFFER_BITS): boolean {
   const bytes = fromHex(run);
-  return bytes.toString("latin1").startsWith(OFFER) && (bytes[OFFER.length] & 1) === 1;
+  return (
+    bytes.toString("latin1").startsWith(OFFER) && (bytes[OFFER.length] & OFFER_BITS[feature]) > 0
+  );
 }
 
 export class Terms {
@@ -49,6 +52,7 @@ export class Terms {
     this.asked.clear();
     node.counting = new Counting(node.slots, this.answerFor.bind(this), node.tree.finalized);
     line.send({ type: "start", run });
+    if (offers(run, "backers")) line.send({ type: "backers", heartbeats: [] });
     for (const signer of node.signers) {
       const claimant =
         this.claimants.get(signer.key) ??

@@ -188,7 +188,8 @@ export function operatorMethods({ store, signing }: Node): Methods {
   return { tessera_signingHistory: () => history(store.genesis.hash, signing?.own ?? []) };
 }
 
-function status({ consensus, tree, signing, pairing, peers, divergence, records, store }: Node) {
+function status(node: Node) {
+  const { consensus, tree, signing, pairing, peers, divergence, records, store } = node;
   const { expiry, set } = consensus;
   const change = store.lastChange(tree.finalized.header.hash);
   const summary = ({ hash, number, stateRoot }: Header) => ({ hash, number, stateRoot });
@@ -206,8 +207,7 @@ function status({ consensus, tree, signing, pairing, peers, divergence, records,
     alarm: consensus.rounds.alarm || !!records.conflict || !!pairing?.pair.dispute,
     divergence: divergence ?? null,
     keys: (signing?.own ?? consensus.signers.map(({ log }) => log)).map(({ key, trusted }) => {
-      const voting = consensus.signers.some((signer) => signer.key === key && signer.voting);
-      return { key, voting, trusted };
+      return { key, voting: node.votesWith(key), trusted };
     }),
   };
 }

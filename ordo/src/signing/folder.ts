@@ -10,6 +10,7 @@ import { exportFile, replaceFile, withChecksum } from "../disk.js";
 import { migrateMirror } from "../migrate.js";
 import { report } from "../report.js";
 import { Bundle, bundled } from "./bundle.js";
+import { HeldTerms } from "./held-terms.js";
 import { SigningLog, type LogJson } from "./log.js";
 import { Mirrors, type FolderOptions, type Mirror } from "./mirrors.js";
 
@@ -36,16 +37,26 @@ function parseHistory(text: string, genesis: Hash, path: string): SigningLog[] {
   }
 }
 
+/** Why the mirror supersedes its log, if it does (S10). */
+function supersession(log: SigningLog, mirror: SigningLog): string | undefined {
+  if (log.exceedsTerm(mirror.term)) return "shows an admission that the log does not";
+  const hasOthersClaim = mirror.claims.some((it) => log.exceedsTerm(it) && !log.knows(it));
+  if (hasOthersClaim && log.lacksSignedOf(mirror)) {
+    return "has a claim and signatures that the log lacks";
+  }
+}
+
 /** What a mirror says against trusting its log, if anything (S10). */
-function doubtOf(log: SigningLog, mirror: Mirror | undefined): string | undefined {
+function doubtOf(log: SigningLog, mirror?: Mirror, terms?: HeldTerms): string | undefined {
   if (!mirror) return "is missing or unreadable";
-  if (!mirror.log.trusted) return "is untrusted, or lacks a part";
+  const { key, term, trusted } = mirror.log;
+  if (!trusted) return "is untrusted, or lacks a part";
   if (log.conflictWith(mirror.log)) return "has another vote in the place of one of its own";
-  if (log.exceedsTerm(mirror.log.term)) return "shows an admission that the log does not";
-  const isOld = log.lacksSignedOf(mirror.log);
-  const hasOthersClaim = mirror.log.claims.some((it) => log.exceedsTerm(it) && !log.knows(it));
-  if (isOld && hasOthersClaim) return "has a claim and signatures that the log lacks";
+  if (terms && !terms.has(key, term)) return "is that of another process, which still runs";
+  const superseded = supersession(log, mirror.log);
+  if (superseded && !terms?.mayInherit(key, term)) return superseded;
   // Damage looks like a torn write, so the change may have been sent.
+  const isOld = !!superseded || log.lacksSignedOf(mirror.log);
   const showsTornChange = !isOld && mirror.log.lacksAnyOf(log);
   if (mirror.isTorn && !showsTornChange) return "is damaged, and may have lost its last change";
 }
@@ -61,6 +72,7 @@ export class SigningFolder {
   /** Also those of keys that the node no longer has, which are kept as they are. */
   private readonly logs = new Map<Key, SigningLog>();
   private readonly mirrors: Mirrors;
+  private readonly terms?: HeldTerms;
   /** Only this says what is trusted or retired. What was signed since it was written is in the bundle. */
   private readonly file: string;
   private readonly bundle: Bundle;
@@ -76,13 +88,14 @@ export class SigningFolder {
     this.file = join(options.folder, "logs");
     this.bundle = new Bundle(join(options.folder, `${options.genesis.slice(2, 18)}-running`));
     this.mirrors = new Mirrors(options);
+    this.terms = HeldTerms.ifLocal(options);
   }
 
   /** Locks the folder, loads or creates each key's log, and applies S10. */
   static async open(options: FolderOptions): Promise<SigningFolder> {
     await makeFolder(options.folder);
     await makeFolder(options.mirror);
-    // Node has no file locks. LevelDB's dies with the process, which a file with a pid would not.
+    // LevelDB's lock dies with the process, and is the one that every release takes.
     const lock = new ClassicLevel(join(options.folder, "lock"));
     await openEmpty(lock).catch((error: Error) => {
       const advice = `${error.cause}`.includes("Corruption")
@@ -101,24 +114,41 @@ export class SigningFolder {
     const missing = keys.filter((key) => !this.logs.has(key));
     // A log whose bundle is lost or damaged is merely old, and its mirror has the rest (S10).
     for (const logs of this.bundle.read()) for (const [key, log] of logs) this.log(key).absorb(log);
+    for (const log of this.own) await migrateMirror(this.mirrors, log);
+    this.holdMirrorsTerms();
     const due = [];
     for (const key of keys) {
       const log = this.log(key);
-      await migrateMirror(this.mirrors, log);
       if (log.retired) continue;
       const mirror = this.mirrors.read(key);
-      const doubt = doubtOf(log, mirror);
+      const doubt = doubtOf(log, mirror, this.terms);
       if (doubt && log.trusted) {
         report(`the log of ${key} is now untrusted: ${this.mirrors.file(key)} ${doubt}`);
       }
       if (doubt || !autoResume) log.trusted = false;
-      if (mirror && log.trusted) log.absorbSigned(mirror.log);
+      if (mirror && log.trusted && !supersession(log, mirror.log)) log.absorbSigned(mirror.log);
       else if (mirror) log.absorb(mirror.log);
       if (mirror?.log.retired && !missing.includes(key)) log.retired = true;
+      if (!isAtWork(log)) this.terms?.letGo(key);
       if (!log.retired && !standsBack(log, mirror)) due.push(log.toJSON());
     }
     await this.saveLogs();
+    this.holdTermsOf(due);
     await Promise.all([this.bundle.remove(), this.mirrors.write(due, { isOpening: true })]);
+  }
+
+  /** S10.1: the last holder may have written more before it let go, so they are then read anew. */
+  private holdMirrorsTerms(): void {
+    for (const { key } of this.own.filter(isAtWork)) {
+      const mirror = this.mirrors.read(key);
+      if (mirror) this.terms?.tryToHold(key, mirror.log.term);
+    }
+    this.mirrors.forgetBundles();
+  }
+
+  /** S10.1, before any of these goes to the mirror. */
+  private holdTermsOf(logs: (LogJson | SigningLog)[]): void {
+    for (const { key, term } of logs.filter(isAtWork)) this.terms?.holdForWriting(key, term!);
   }
 
   private async readLogs(): Promise<SigningLog[]> {
@@ -140,6 +170,7 @@ export class SigningFolder {
 
   /** S1 */
   async save(): Promise<void> {
+    this.holdTermsOf(this.own);
     const isTrustSaved = this.own.every((log) => isAtWork(log) === this.keysAtWork.has(log.key));
     if (this.hasBundles && isTrustSaved && (await this.updateBundles())) return;
     this.hasBundles = true;
@@ -205,6 +236,7 @@ export class SigningFolder {
       if (!stoodBack || !this.standsBack(log)) due.push(log.toJSON());
     }
     await this.saveLogs();
+    this.holdTermsOf(due);
     await this.mirrors.write(due);
   }
 
@@ -222,6 +254,11 @@ export class SigningFolder {
       const copies = await this.saveLogs();
       await Promise.all([this.bundle.remove(), this.mirrors.unbundle(copies)]);
     }
-    await this.lock.close();
+    await this.unlock();
+  }
+
+  private unlock(): Promise<void> {
+    this.terms?.close();
+    return this.lock.close();
   }
 }
