@@ -11,3 +11,5 @@
 **Not chosen.** Counting only `Transfer` events would fail every rehearsal of the Rust template, which has none. Failing at any changed outcome would leave no way to pass an upgrade that means to end one call.
 
 **Tests.** `StakingTest` and `UpgradeRehearsalTest`.
+
+**A limit, `rehearse-fails-mend-after-long-refusal`.** Once a bad program has refused every payment for longer than a node keeps states, no rehearsal there can exercise one, so none passes. An archive can go further back.

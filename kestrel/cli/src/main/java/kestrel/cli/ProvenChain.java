@@ -73,7 +73,9 @@ record ProvenChain(RunningNode node, Header finalized, ChainParams params, Durat
 
   /** L5: a block's state was written by its parent's program. */
   ProvenLedger ledgerAt(Header block) throws InterruptedException {
-    Header writer = block.number() == 0 ? block : header(block.parentHash());
+    // A node's oldest state has no parent to ask. With no inherent, no mark is due (X2).
+    boolean mayUpgrade = block.number() > 0 && (block.upgrades() || block.inherent() == null);
+    Header writer = mayUpgrade ? header(block.parentHash()) : block;
     byte[] code =
         RemoteBlock.proven(node, writer)
             .read(StorageItem.CODE.key())
