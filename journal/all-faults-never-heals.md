@@ -1,26 +1,30 @@
-# `all-faults.toml` on crowded cores: the cut never heals
+# `all-faults-never-heals`: on crowded cores, the scenario's cut never ended
 
-An earlier run on crowded cores had 8,250 violations, and its cut never healed. The scenario was staged again with seed 1, on four cores, after the fixes to payments and to the mirror.
+**Found by** a run of `all-faults.toml` with seed 1, on four cores, at `b9e9e002`.
 
-**What happened.** The cut began at 126 s, and had not healed at 588 s, when the run was stopped. So the checker gave no verdict, and the earlier violations are still not traced one by one.
+**How it showed.** Finality stopped at #51 after 87 s. The cut began at 126 s, and ends only when every head is 66 blocks above F. One side made no block, and the run was stopped at 588 s.
 
-**Why the cut stayed.** It ends only when every node's head is 66 blocks above its F. One side went on to #352. The other stopped at #76 as the cut began, with F at #51.
-That side has at most 10 of the 21 keys. Three were untrusted, since the step `old-signer` had rolled their log back, and the mirror showed a later process. S4 needs 7 backers, so every other key had to back it. We think that one did not, but did not find which.
-So the scenario counts on both sides making blocks, which its own earlier faults can rule out.
+**Cause.** [`old-folders-halt-the-chain`](old-folders-halt-the-chain.md), which the mend of `shared-mirror-seals-twice` had brought back. The set has 21 keys, so finality takes 15, and a side needs 7 backers. From the recorded votes:
 
-**Not traced.** Finality had stood at #51 since 87 s, before the cut, while those keys were untrusted and other faults went on.
+| Time, s | What happened | Keys that could sign |
+|---|---|---|
+| 81 | A signer starts on a log from before its last admission, and distrusts its 3 keys. Its nodes connect at 85 s, too late to have a claim finalized | 18 |
+| 88 | The step `kills` takes 2 more, and goes on doing so in turns. A key that comes back passes for two rounds | |
+| 92 | Two machines are emptied, as the scenario means them to be | 16 |
+| 97 to 102 | Rounds 13 to 15 end with 14, 12 and 14 precommits, beside passes | |
+| 126 | The cut. Of one side's 10 keys, 4 are untrusted | 6 on that side |
+
+With the signer's three keys, each of those rounds would have had a quorum, and that side 9 backers.
+
+**Fix.** That of `old-folders-halt-the-chain`.
+
+**The same run afterwards,** at `9a50d39a`, with the mend in Kestrel alone, and two simulations at the lowest priority on the same four cores. Finality went on through those faults, the cut ended at 354 s, and the run came to its end. The checker found no second signature, no wrong answer and no lost payment.
+
+**It still fails on four cores,** in two ways:
+
+- After the step `everyone`, finality took 27 s to return, where 23 are allowed. The 14 nodes took 7 to 12 s to start.
+- The flood raised the price only to 1.25, where the scenario asks for 2. That is not traced.
+
+The 8,250 violations of an earlier run were not seen again.
 
 The runs behind `overload-never-drained` and `overloaded-short-slots-starve-accepted`, and seed 3 of `fast/mixed-rows.toml`, were not staged again. For the second, [a restart had shown](fast-preset.md#were-transactions-lost) that nothing was lost.
-
-## The run, at `b9e9e002`
-
-| Time, s | What happened |
-|---|---|
-| 19 | The signers' logs are backed up |
-| 67 | `old-signer`. That signer logs "is now untrusted: its mirror shows that a later process has had the key", and "serves 3 keys (3 untrusted)" |
-| 80 to 91 | `cut-signer` and `fast-clock` |
-| 87 | #51 is finalized, in round 12, and Kestrels log `no_margin` |
-| 90 to 108 | `empty-disk` and `slow-clock` |
-| 126 | The cut |
-| 170 | That signer restarts, still with 3 untrusted keys |
-| 588 | The Ordos of both sides are in round 16 |

@@ -24,3 +24,8 @@ And if a launch is split before block 1 is final, no side without a quorum seals
 **A later tester** split three launches of real processes of both clients, and each finalized within 1.3 s of its heal. In the two that were split before any block was final, both sides stopped sealing after slot 16, as S4's line for genesis says.
 
 **A later tester** split four real Ordo nodes two and two at block 4, and froze one side for five slots. Each side made over 160 blocks, and after the heal all 585 accepted payments were finalized.
+
+## Why the rest is left
+
+A side of over f keys that have not voted since they started has the inputs of as many replaced machines, or backups, that were started together while their keys work elsewhere. Those must not seal.
+While F is genesis, it has those of machines that were launched, lost, and restored to before that. `EarlySplitTest` has an expected failure for each.

@@ -18,8 +18,27 @@ A vote for a block that only the lost folders held still needs `history skip`.
 
 A second reader tried old folders and old mirrors in the runs of `restored-machine`, with no halt and no second vote, and found those four tests as strict as before.
 
-**It is back in part.** A folder from before its key's last admission is untrusted again, since [it cannot be told from a replaced machine's](shared-mirror-seals-twice.md).
-`TermsTest.aDataFolderFromBeforeTheLastAdmissionStaysTrusted` is expected to fail.
+## It came back, and is mended for local mirrors
+
+The mend of [`shared-mirror-seals-twice`](shared-mirror-seals-twice.md) distrusted every folder from before its key's last admission, since it has the same bytes as a replaced machine's. That [halted a scenario](all-faults-never-heals.md).
+We had taken the same bytes for a proof. But the two differ in whether the later process still runs, and on one machine a lock shows that.
+
+**Fix.** A process locks its key's term in the mirror (S10.1). An old folder that finds the lock's file, and no holder of any term, inherits the mirror's term and stays trusted. It then has all that was signed, and the later folder is the one that is kept out.
+
+| Objection to a lock | Answer |
+|---|---|
+| A frozen process would keep its standby out | A standby locks its own, new term |
+| An earlier version takes no lock | It leaves no file either, so nothing inherits from it |
+| A network volume drops the lock of a suspended machine | Nothing inherits there |
+
+We also weighed reading the mirror back after each signature, which needs no lock. A volume that caches reads would defeat it unseen, and every vote would pay for it.
+
+**Cost.** One empty file and one descriptor for each key, and one more sync of a folder at each admission. Earlier versions ignore the files.
+A copy of a working folder that is opened on the same local mirror is now untrusted. An old folder beside a later *copy* of its mirror is trusted, like a copy of the whole machine.
+
+**Test.** `OutageStoriesTest.norDoThoseFromBeforeTheirKeysLastAdmission`, three tests in `MirrorTest`, and on real nodes `checks/bugs/stalls/`.
+
+**What is left.** A mirror on a network volume. There a standby that is suspended, and will wake and seal, leaves the same files and the same free lock as one that has ended. `TermsTest.soItDoesBesideAMirrorOnANetworkVolume` is expected to fail.
 
 ## In Ordo
 

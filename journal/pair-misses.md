@@ -55,3 +55,10 @@ A node that is still listening now counts its 2T from each heartbeat of its part
 A lying partner can use each slot that agrees only once, so it can add a few such waits and no more. The test is `TwinsTest.aPairListensOnWhenThePartnerBeatsForALaterSlot`.
 
 **A later tester** saw no alarm in five storms of kills, pauses and cuts on real pairs, though only one had both nodes running. The hidden answer was only read.
+
+## On the fast preset
+
+`bin/lab sim --pairs` plays every fifth run on the fast preset again. Two misses remain there, each with an expected failure in `SimulatorTest`.
+
+- **A node that counts the votes wrongly raises the alarm after 3.5 s, and not 2** (771903/-156). Two sound nodes can differ on a precommit until the round's timer fires, after 4T. On this preset that is the whole 2U, so no shorter wait is free of false alarms. The signer would have to count both nodes' votes itself.
+- **Payments are late if one node of each pair is deaf** (771903/-180). It is shown one block, or one set's end, for each round trip. In that run the set changes every second, and finality fell 12 blocks behind the head.

@@ -10,8 +10,13 @@
 
 **What failed.** `4bf0222b` also had a quorum's heads be F or live blocks. One of 900 simulated runs then halted for good (`bin/lab sim --pairs --seed 550905 --replay 878`). All had restarted, on two rival heads, and no key had enough backers to make the block that would settle it.
 
-**What is left.** Until it gets the block with its standby's claim, a replaced machine still counts in a quorum of backers. It also counts for one that left in the round which finalized that claim, and heard none of that round.
+**The second fix.** A quorum's backer must be in the node's own round, *or* have a head with the estimate and the ghost. Members that restart on rival heads are in one round, so they still count. A machine that left before it was replaced is neither.
 
-**Cost.** A key with a standby's claim in its head resumes only once that is withdrawn. Six vectors named genesis as their backers' head, and now name F.
+**What is left,** and why no rule on these messages closes it. Over f machines are in one round, in which one of them, A, has precommitted a block with the claim of another's standby. The others have neither that block nor the round's prevotes, and only heartbeats pass between them.
+To the others, that is an honest split in which nobody has precommitted: a heartbeat does not say what its key has voted, so they get the same bytes in both. In the split they must seal. It takes links that carry heartbeats and no votes for six slots, and two failovers.
 
-**Test.** `FailoverTest.butNotOnTheWordOfMembersThatHaveYetToReadItsChain`, `aKeyWhoseHeadHasItsStandbysClaimBacksNobody`, and three vectors. `norIfTheyAreAQuorum` is expected to fail.
+**Cost.** A key with a standby's claim in its head resumes only once that is withdrawn. A member that is a round behind, and on another head, backs nobody until it has caught up with either. Six vectors now name F as their backers' head, and three put them in the node's round.
+
+**Test.** In `FailoverTest`: `butNotOnTheWordOfMembersThatHaveYetToReadItsChain`, `aKeyWhoseHeadHasItsStandbysClaimBacksNobody` and `norIfTheyAreAQuorumThatLeftInEarlierRounds`. Four vectors.
+The last of those tests replaces an expected failure whose backers were in the node's own round. That is the restart of all, in which the key must seal, and `aQuorumInItsOwnRoundBacksItFromAnyHead` now demands it.
+What is left has the inputs of `aFaultyMembersHeartbeatsDoNotKeepUpTheLease`, which is expected to fail.

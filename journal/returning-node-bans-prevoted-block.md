@@ -1,4 +1,4 @@
-# `returning-node-bans-prevoted-block`: a node that comes back can ban the round's ghost (open)
+# `returning-node-bans-prevoted-block`: a node that comes back can ban the round's ghost
 
 **Found by** a tester of the core, at `5d4a5efb`, on real processes.
 
@@ -6,8 +6,12 @@
 
 **Cause.** The spec's. A key precommits only the ghost, and never a banned block (G4).
 
-**What was done.** Nothing yet. The signer cannot tell a false refusal from a true one, so it must not precommit the block. It could sign a pass in that place (S8.1), which ends the round if at most f keys have precommitted the block. That is untried.
+**Fix.** The key signs a pass in that place (G4). It names the last estimate and finalizes nothing, so it is as safe as after a restart. Once t have passed, the next round goes on without the block.
+
+We first had it wait for the round's timer. The test still failed: with its only block banned, the node had never woken in that round.
 
 **Cost.** None.
 
-**Test.** `PairClaimsTest.aKeyEndsARoundWhoseGhostItsPartnerHasSinceRefused` is expected to fail.
+**What is left.** If fewer than t keys oppose the block, it stays the estimate, since it may be final somewhere. A refusal of that block still needs an operator's choice, as [the limits](../docs/limits.md#halts-that-need-an-operator) say.
+
+**Test.** `PairClaimsTest.aKeyEndsARoundWhoseGhostItsPartnerHasSinceRefused`, which now also names the ballot.

@@ -17,7 +17,7 @@ The starting process reads the same bytes in both. In the second it must not res
 | Lock the mirror | A network volume drops the lock of a suspended machine, which then wakes and seals. A frozen process would keep its standby out |
 | Distrust on any unknown claim | A copy that is started for a moment draws one, and would cost the working log its trust |
 
-**Cost.** [`old-folders-halt-the-chain`](old-folders-halt-the-chain.md) is back for folders from before their key's last admission. A claim or an admission waits for two syncs in a row. Votes and seals do not.
+**Cost.** [`old-folders-halt-the-chain`](old-folders-halt-the-chain.md) came back for folders from before their key's last admission. A lock has since mended that where the mirror is local. A claim or an admission waits for two syncs in a row. Votes and seals do not.
 
 **Test.** `MirrorTest.aReplacedMachineGetsNoTrustFromAMirrorThatItsStandbyShares` and the test after it, and `OutageStoriesTest.aReplacedMachineThatSharesItsStandbysMirrorStaysSilent`.
 

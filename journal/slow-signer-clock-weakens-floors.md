@@ -1,4 +1,4 @@
-# `slow-signer-clock-weakens-floors`: a slow clock lets a deaf node bear out old floors (open)
+# `slow-signer-clock-weakens-floors`: a slow clock lets a deaf node bear out old floors
 
 **Found by** the review that listed the bugs of `5d4a5efb`, by reading.
 
@@ -6,8 +6,11 @@
 
 **Cause.** Only blocks from after the signer's start should count (G8), and it judges that by its wall clock.
 
-**What was done.** Nothing yet. It takes a lost log, a fault in each node, and a clock that is over 16U slow. A cure could require the deaf node to finalize a claim of this run, which needs no clock. That is untried.
+Reading it again showed a second way, which needs no wrong clock. Precommits alone move F, and end no round. So the liar could show the newest blocks, and keep its partner in an old round.
 
-**Cost.** None.
+**Fix.** The signer reads no clock for this. It asks the deaf node for its votes, and follows a block that over f precommit down to an echo of a claim that it drew in this run. That round had not ended when the run began, and the node counts only once it is past it (G8).
+Neither client changed, since both answer such questions already. Having the node recognise its partner's claim would have changed both, and the form of a run.
 
-**Test.** `PairSignerTest.aNodeThatFollowsOldBlocksBearsNoFloorOutThoughTheSignersClockIsSlow` is expected to fail.
+**Cost.** Some dozens of blocks are sent to the signer, once, when a log is lost and a node is deaf.
+
+**Test.** `PairSignerTest.aNodeThatIsLedThroughOldRoundsBearsNoFloorOut`, in three forms. It replaces the expected failure, and the test of the same inputs with a right clock. The node in `aNodeThatFollowsTheChainUnheardKeepsNoLogUntrustedForLong` now answers the signer.

@@ -20,6 +20,9 @@ In those runs one node heard no votes but still reached the signer, and we first
 
 **What to do.** Bring back enough other validators to finalize a block. `history trust` is a last resort: the log may lack more of the standby's votes, so the key can then sign twice.
 
-**Why it is left.** Until a fresh block is final, nothing shows in which rounds the standby has voted, or that it has stopped. A key that came back after a mere wait could sign twice. We know of no safe cure, and have tried none.
+**Why no cure is safe.** Take two worlds. In the first, the standby has stopped for good. In the second it hears everything, but what it sends reaches only someone who keeps it. The pair gets the same messages in both, for ever.
+The standby is admitted, so in the second world it prevotes in each round whose estimate has no later claim. To end the stall in the first, the pair's key must prevote its own claim in such a round, since passes raise no estimate. It then does so in the second too, where the standby may not yet have that block. That is a double vote.
+
+So the way out is an operator's, and `/health` names it. `checks/bugs/stalls/` runs it on real nodes.
 
 **Test.** `PairSignerTest.aLogThatMissedAStandbysVoteComesBackInAStall` is expected to fail. It shows the signer's half, with scripted nodes. `ComingBackTest.anUntrustedKeyBeatsButNeitherSealsNorResumes` holds a node to S8.

@@ -22,6 +22,7 @@ enum Fault {
   // These are part of how a run is set up.
   CLOCK_SKEW,
   MANY_HOPS,
+  SENTRIES,
   FEW_PLACES,
   STRANGERS,
   LONG_SPELLS,

@@ -1,5 +1,6 @@
 package lab.sim;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -34,6 +35,9 @@ record Scenario(
 
   private static final List<Fault> LIARS =
       List.of(Fault.MANY_HOPS, Fault.STRANGERS, Fault.TRAITORS);
+
+  /** The last machines of a run that has them. */
+  static final int SENTRIES = 3;
 
   private static final List<Fault> CLOCKS = List.of(Fault.WRONG_CLOCKS, Fault.DRIFTING_CLOCKS);
 
@@ -90,6 +94,32 @@ record Scenario(
         encodes);
   }
 
+  /** Every tenth run, unless it is timed or has a layout of its own. It takes no throw of the dice. */
+  Scenario perhapsBehindSentries(long run, List<Fault> only, List<Fault> without) {
+    boolean isItsTurn =
+        Math.abs(run) % 10 == 7
+            && only.isEmpty()
+            && !without.contains(Fault.SENTRIES)
+            && faults.stream().anyMatch(Fault::strikes)
+            && !hasOnlyWrongClocks()
+            && Stream.of(Fault.MANY_HOPS, Fault.FEW_PLACES, Fault.STRANGERS).noneMatch(this::has);
+    if (!isItsTurn && !has(Fault.SENTRIES)) {
+      return this;
+    }
+    return new Scenario(
+        params,
+        Stream.concat(roles.stream(), Collections.nCopies(SENTRIES, Role.SOUND).stream()).toList(),
+        validators,
+        smallestSet,
+        changeEvery,
+        faultySlots,
+        Stream.concat(faults.stream(), Stream.of(Fault.SENTRIES)).distinct().toList(),
+        25,
+        10,
+        false,
+        encodes);
+  }
+
   boolean has(Fault fault) {
     return faults.contains(fault);
   }
@@ -143,7 +173,7 @@ record Scenario(
     }
     int percent = dice.oneOf(15, 30, 50, 50);
     return Arrays.stream(Fault.values())
-        .filter(fault -> dice.percent(fault.percent(percent)))
+        .filter(fault -> fault != Fault.SENTRIES && dice.percent(fault.percent(percent)))
         .toList();
   }
 

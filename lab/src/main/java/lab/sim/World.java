@@ -109,6 +109,15 @@ final class World {
 
   private void chooseBootNodes() {
     List<Machine> sound = machinesOf(Scenario.Role.SOUND);
+    if (scenario.has(Fault.SENTRIES)) {
+      List<Machine> sentries = machines.reversed().subList(0, Scenario.SENTRIES);
+      for (Machine machine : machines) {
+        Machine own = sentries.get(machine.index % sentries.size());
+        (sentries.contains(machine) ? sentries : List.of(own))
+            .forEach(each -> machine.bootNodes.add(each.address));
+      }
+      return;
+    }
     if (!scenario.has(Fault.MANY_HOPS)) {
       List<Machine> known = scenario.discovery() ? sound.stream().limit(2).toList() : machines;
       machines.forEach(machine -> known.forEach(each -> machine.bootNodes.add(each.address)));

@@ -35,7 +35,7 @@ final class HeldTerms implements Closeable {
   /** Holds the mirror's term at the opening, if it is free. */
   void tryToTake(Key key, Claim term) throws IOException {
     String name = nameOf(key, term);
-    if (isLocal && hold(name) instanceof Closeable lock) {
+    if (isLocal && mirrorDisk.hold(name, holder) instanceof Closeable lock) {
       holds.put(key, new Hold(term, name, lock));
     }
   }
@@ -88,7 +88,7 @@ final class HeldTerms implements Closeable {
 
   private void moveTo(Key key, Claim term) throws IOException {
     String name = nameOf(key, term);
-    Closeable lock = hold(name);
+    Closeable lock = mirrorDisk.hold(name, holder);
     if (lock == null) {
       mirrorDisk.delete(name); // Or the other's end would look like the end of both.
     }
@@ -118,16 +118,6 @@ final class HeldTerms implements Closeable {
       }
     }
     holds.clear();
-  }
-
-  /** A command that root has run must not leave a trace that keeps the service from starting. */
-  private @Nullable Closeable hold(String name) throws IOException {
-    try {
-      return mirrorDisk.hold(name, holder);
-    } catch (AccessDeniedException anotherUsers) {
-      mirrorDisk.delete(name);
-      return mirrorDisk.hold(name, holder);
-    }
   }
 
   private String nameOf(Key key, Claim term) {

@@ -299,6 +299,29 @@ class TakeoverTest {
   }
 
   @Test
+  void aKeyThatOnlyPassesIsNotReportedAsVoting() {
+    original.restart();
+    old.idle(10, 1, 2);
+    assertThat(old.cast.getLast().ballot().kind().isPass()).isTrue();
+    assertThat(old.keyState().votesInEarnest()).isFalse();
+
+    old.work(3);
+    assertThat(old.keyState().votesInEarnest()).isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "lost-logs-author-nothing", failsWith = "its seals")
+  void aKeyThatHasJustLostItsLogAuthorsIfNobodyElseDoes() {
+    Story standby = original.startAnother(Disk.EMPTY);
+    standby.work(5);
+    assertThat(standby.isVoting()).isTrue();
+
+    standby.idle(12, 1, 2, 3);
+
+    assertThat(standby.sealed).as("its seals").isNotEmpty();
+  }
+
+  @Test
   void butNotOnceAVoteHasShownThatTheKeyWasUsed() {
     Claim claim = old.claimElsewhere();
     old.finalizeBy(old.nextBlock(), 1, 2, 3);
