@@ -33,7 +33,8 @@ We had taken the same bytes for a proof. But the two differ in whether the later
 
 We also weighed reading the mirror back after each signature, which needs no lock. A volume that caches reads would defeat it unseen, and every vote would pay for it.
 
-**Cost.** One empty file and one descriptor for each key, and one more sync of a folder at each admission. Earlier versions ignore the files.
+**Cost.** Two empty files and one descriptor for each key, and one more sync of a folder at each claim and admission. Earlier versions ignore the files.
+It brought [a second seal](heir-seals-beside-living-holder.md), which is mended, and [a stall](replaced-folder-takes-standbys-trust.md), which is not.
 A copy of a working folder that is opened on the same local mirror is now untrusted. An old folder beside a later *copy* of its mirror is trusted, like a copy of the whole machine.
 
 **Test.** `OutageStoriesTest.norDoThoseFromBeforeTheirKeysLastAdmission`, three tests in `MirrorTest`, and on real nodes `checks/bugs/stalls/`.

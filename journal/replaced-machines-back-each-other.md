@@ -19,4 +19,4 @@ To the others, that is an honest split in which nobody has precommitted: a heart
 
 **Test.** In `FailoverTest`: `butNotOnTheWordOfMembersThatHaveYetToReadItsChain`, `aKeyWhoseHeadHasItsStandbysClaimBacksNobody` and `norIfTheyAreAQuorumThatLeftInEarlierRounds`. Four vectors.
 The last of those tests replaces an expected failure whose backers were in the node's own round. That is the restart of all, in which the key must seal, and `aQuorumInItsOwnRoundBacksItFromAnyHead` now demands it.
-What is left has the inputs of `aFaultyMembersHeartbeatsDoNotKeepUpTheLease`, which is expected to fail.
+`norOfOneThatLeftInTheVeryRoundWhichReplacedIt` is expected to fail. It has the inputs of `aSideWithMoreThanAThirdGoesOnSealing`.

@@ -61,7 +61,9 @@ record PairPlan(Scenario scenario, List<Shape> shapes, Quirk quirk, boolean isCa
                 dice, only, Stream.concat(without.stream(), Stream.of(Fault.ELECTIONS)).toList())
             .forRun(run, fastSlotMillis);
     Quirk quirk = Quirk.values()[Math.floorMod(run / 3, Quirk.values().length)];
-    return only.isEmpty() && run % 3 == 0 ? calm(dice, scenario, quirk) : stormy(dice, scenario.perhapsBehindSentries(run, only, without));
+    return only.isEmpty() && run % 3 == 0
+        ? calm(dice, scenario, quirk)
+        : stormy(dice, scenario.perhapsBehindSentries(run, only, without));
   }
 
   private static PairPlan calm(Dice dice, Scenario drawn, Quirk quirk) {

@@ -1,10 +1,10 @@
 package lab.sim;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import kestrel.protocol.block.ChainParams;
 import lab.Dice;
 import lab.ledger.Preset;
@@ -94,7 +94,9 @@ record Scenario(
         encodes);
   }
 
-  /** Every tenth run, unless it is timed or has a layout of its own. It takes no throw of the dice. */
+  /**
+   * Every tenth run, unless it is timed or has a layout of its own. It takes no throw of the dice.
+   */
   Scenario perhapsBehindSentries(long run, List<Fault> only, List<Fault> without) {
     boolean isItsTurn =
         Math.abs(run) % 10 == 7

@@ -38,7 +38,10 @@ public final class Simulator implements LongFunction<Outcome> {
   @Override
   public Outcome apply(long run) {
     Dice dice = new Dice(seed, run);
-    Scenario scenario = Scenario.draw(dice, only, without).forRun(run, fastSlotMillis).perhapsBehindSentries(run, only, without);
+    Scenario scenario =
+        Scenario.draw(dice, only, without)
+            .forRun(run, fastSlotMillis)
+            .perhapsBehindSentries(run, only, without);
     // Otherwise each call of the program would change threads.
     return SandboxThread.call(() -> new Run(new World(dice, scenario, trace), run).play());
   }

@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
  * to its last {@link #sync}, and the names as they were at the last {@link #syncFolder}.
  */
 public interface Disk extends Closeable {
+  /** A lock on one file. */
+  interface Lock extends Closeable {
+    /** Whether no other file has taken its name, as one has in a copy of the folder. */
+    boolean isInPlace() throws IOException;
+  }
+
   /** Takes the folder until {@link #close}, and says whether it was free. */
   boolean lock() throws IOException;
 
@@ -24,7 +30,7 @@ public interface Disk extends Closeable {
    *
    * @param holder a folder that this process has locked, by which a simulated disk knows it
    */
-  @Nullable Closeable hold(String name, Disk holder) throws IOException;
+  @Nullable Lock hold(String name, Disk holder) throws IOException;
 
   List<String> names() throws IOException;
 

@@ -17,6 +17,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,23 @@ public final class FileDisk implements Disk {
 
   private static final Executor WRITERS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-writer").daemon().factory());
+
+  private record LockedFile(Path named, Path real, Object identity, FileChannel channel)
+      implements Lock {
+    @Override
+    public boolean isInPlace() throws IOException {
+      try {
+        return identity.equals(identityOf(named));
+      } catch (NoSuchFileException noTraceToMislead) {
+        return true;
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      release(real, channel);
+    }
+  }
 
   private final Path folder;
 
@@ -69,7 +87,7 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public @Nullable Closeable hold(String name, Disk holder) throws IOException {
+  public @Nullable Lock hold(String name, Disk holder) throws IOException {
     createDurably(folder);
     Path file = folder.toRealPath().resolve(name);
     if (!LOCKED.add(file)) {
@@ -81,10 +99,10 @@ public final class FileDisk implements Disk {
       // Whoever could read the file could hold a lock on it, and keep the node from starting.
       var ownerOnly =
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-      FileChannel opened = FileChannel.open(file, Set.of(CREATE, WRITE), ownerOnly);
-      channel = opened;
-      isHeld = opened.tryLock() != null;
-      return isHeld ? () -> release(file, opened) : null;
+      channel = FileChannel.open(file, Set.of(CREATE, WRITE), ownerOnly);
+      Lock taken = new LockedFile(folder.resolve(name), file, identityOf(file), channel);
+      isHeld = channel.tryLock() != null;
+      return isHeld ? taken : null;
     } finally {
       if (!isHeld) {
         release(file, channel);
@@ -200,6 +218,10 @@ public final class FileDisk implements Disk {
   private static void writeAll(FileChannel channel, byte[] bytes) throws IOException {
     // In pieces, since the JDK copies what it writes into native memory, and keeps that.
     new ByteArrayInputStream(bytes).transferTo(Channels.newOutputStream(channel));
+  }
+
+  private static Object identityOf(Path file) throws IOException {
+    return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
   }
 
   private static void release(Path file, @Nullable FileChannel channel) throws IOException {

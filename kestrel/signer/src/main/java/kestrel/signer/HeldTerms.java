@@ -8,7 +8,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.Claim;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.Term;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +20,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeldTerms implements Closeable {
   /** The lock is null if another process had the term first. */
-  private record Hold(Claim term, String name, @Nullable Closeable lock) {}
+  private record Hold(Claim term, String name, Disk.@Nullable Lock lock) {}
+
+  private static final String NOTE = "noted-";
 
   private final Hash genesisHash;
   private final Disk mirrorDisk;
   private final Disk holder;
   private final boolean isLocal;
   private final Map<Key, Hold> holds = new TreeMap<>();
+
+  /** An empty file is named after each, so that a claim by an earlier version shows. */
+  private final Map<Key, Term> noted = new TreeMap<>();
 
   HeldTerms(Hash genesisHash, Disk mirrorDisk, Disk holder) throws IOException {
     this.genesisHash = genesisHash;
@@ -35,7 +43,7 @@ final class HeldTerms implements Closeable {
   /** Holds the mirror's term at the opening, if it is free. */
   void tryToTake(Key key, Claim term) throws IOException {
     String name = nameOf(key, term);
-    if (isLocal && mirrorDisk.hold(name, holder) instanceof Closeable lock) {
+    if (isLocal && mirrorDisk.hold(name, holder) instanceof Disk.Lock lock) {
       holds.put(key, new Hold(term, name, lock));
     }
   }
@@ -46,8 +54,9 @@ final class HeldTerms implements Closeable {
    *
    * @param names those in the mirror's folder
    */
-  boolean tryToInherit(Key key, Claim term, List<String> names) throws IOException {
-    if (!isLocal || !names.contains(nameOf(key, term))) {
+  boolean tryToInherit(Key key, Term mirrors, List<String> names) throws IOException {
+    Claim term = mirrors.claim();
+    if (!isLocal || !names.contains(nameOf(key, term)) || !names.contains(noteOf(key, mirrors))) {
       return false;
     }
     String prefix = prefixOf(key);
@@ -74,21 +83,52 @@ final class HeldTerms implements Closeable {
 
   /** These logs are about to be written to the mirror. */
   void follow(List<SigningHistory.Entry> logs) throws IOException {
-    boolean hasMoved = false;
+    List<SigningLog> changed =
+        logs.stream()
+            .filter(SigningHistory.Entry::isAtWork)
+            .map(SigningHistory.Entry::log)
+            .filter(log -> isLocal && !log.term().equals(noted.get(log.key())))
+            .toList();
+    if (changed.isEmpty()) {
+      return;
+    }
+    List<String> names = mirrorDisk.names();
+    for (SigningLog log : changed) {
+      if (lacks(log.key(), log.term().claim())) {
+        moveTo(log.key(), log.term().claim());
+      }
+      note(log.key(), log.term(), names);
+    }
+    mirrorDisk.syncFolder();
+  }
+
+  /** These logs have been written. In a copy of the mirror, another folder may have inherited. */
+  void confirm(List<SigningHistory.Entry> logs) throws IOException {
     for (SigningHistory.Entry entry : logs) {
-      if (entry.isAtWork() && lacks(entry.log().key(), entry.log().term().claim())) {
-        moveTo(entry.log().key(), entry.log().term().claim());
-        hasMoved = true;
+      if (holds.get(entry.log().key()) instanceof Hold hold
+          && hold.lock != null
+          && !hold.lock.isInPlace()) {
+        throw new IOException(mirrorDisk + " has been replaced while this process ran; restart it");
       }
     }
-    if (hasMoved) {
-      mirrorDisk.syncFolder();
+  }
+
+  private void note(Key key, Term term, List<String> names) throws IOException {
+    String prefix = NOTE + prefixOf(key);
+    String note = noteOf(key, term);
+    for (String name : names) {
+      if (name.startsWith(prefix) && !name.equals(note)) {
+        mirrorDisk.delete(name);
+      }
+    }
+    try (Closeable _ = mirrorDisk.hold(note, holder)) {
+      noted.put(key, term);
     }
   }
 
   private void moveTo(Key key, Claim term) throws IOException {
     String name = nameOf(key, term);
-    Closeable lock = mirrorDisk.hold(name, holder);
+    Disk.Lock lock = mirrorDisk.hold(name, holder);
     if (lock == null) {
       mirrorDisk.delete(name); // Or the other's end would look like the end of both.
     }
@@ -122,6 +162,12 @@ final class HeldTerms implements Closeable {
 
   private String nameOf(Key key, Claim term) {
     return prefixOf(key) + term.base() + "-" + Long.toHexString(term.run());
+  }
+
+  private String noteOf(Key key, Term term) {
+    byte[] claims =
+        new ScaleWriter().put(term.claim()).list(term.later(), ScaleWriter::put).toBytes();
+    return NOTE + prefixOf(key) + Mirror.shortName(Hash.of(claims));
   }
 
   private String prefixOf(Key key) {

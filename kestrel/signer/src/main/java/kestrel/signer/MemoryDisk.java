@@ -1,7 +1,6 @@
 package kestrel.signer;
 
 import java.io.ByteArrayInputStream;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
@@ -94,7 +93,7 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
-  public @Nullable Closeable hold(String name, Disk holder) {
+  public @Nullable Lock hold(String name, Disk holder) {
     File file = files.computeIfAbsent(name, _ -> new File());
     if (!held.add(file)) {
       return null;
@@ -102,9 +101,17 @@ public final class MemoryDisk implements Disk {
     Set<Runnable> holders = ((MemoryDisk) holder).releases;
     Runnable release = () -> held.remove(file);
     holders.add(release);
-    return () -> {
-      if (holders.remove(release)) {
-        release.run();
+    return new Lock() {
+      @Override
+      public boolean isInPlace() {
+        return files.getOrDefault(name, file).equals(file);
+      }
+
+      @Override
+      public void close() {
+        if (holders.remove(release)) {
+          release.run();
+        }
       }
     };
   }

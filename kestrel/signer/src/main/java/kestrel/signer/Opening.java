@@ -42,7 +42,7 @@ final class Opening {
         Claim term = copy.log().term().claim();
         if (!isSuperseded(entry.log(), copy)) {
           terms.tryToTake(key, term);
-        } else if (terms.tryToInherit(key, term, names)) {
+        } else if (terms.tryToInherit(key, copy.log().term(), names)) {
           heirs.add(key);
         }
       }

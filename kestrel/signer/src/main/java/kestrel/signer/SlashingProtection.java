@@ -224,6 +224,7 @@ public final class SlashingProtection implements AutoCloseable {
           () -> {
             terms.follow(mirrored);
             mirror.append(mirrored, this::atWork);
+            terms.confirm(mirrored);
           };
       both =
           isLogFirst
@@ -356,6 +357,7 @@ public final class SlashingProtection implements AutoCloseable {
     file.rewrite(snapshot());
     terms.follow(mirrored);
     mirror.rewrite(mirrored);
+    terms.confirm(mirrored);
   }
 
   private byte[] snapshot() {

@@ -1379,6 +1379,7 @@ class PairSignerTest {
       throws SignerException {
     loseTheLog();
     signer = restart();
+    Challenge claim = drawClaim(A);
     for (int slot = 11; slot < 60; slot++) {
       progress[B] = rejoiner == Rejoiner.ONE_IN_A_STALL ? at(5, 10) : at(slot, slot);
       progress[A] =
@@ -1388,6 +1389,7 @@ class PairSignerTest {
             case ONE_AT_A_FAR_SLOT -> at(slot, 1_000_000 + slot);
           };
       pass(6000, A, B);
+      showRound(B, progress[B].position().round() - 1, 3, claim);
       if (rejoiner != Rejoiner.NOBODY) {
         say(A, new Rejoined(last(A, Keys.class).run(), KEY));
       }
