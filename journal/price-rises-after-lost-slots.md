@@ -10,4 +10,4 @@
 
 **Cost.** Credit lasts up to 200 paces on a quiet chain, where it lasted 25 blocks. A flood that begins in that time stays at the base price until the credit is spent. More than two empty blocks after such an outage still leave a queue that outlasts it.
 
-**Test.** `runtime/test/fees.test.ts`, "nor does it if some of the blocks that drain it are short". The scenario on real nodes was not run again.
+**Test.** `runtime/test/fees.test.ts`, "nor does it if some of the blocks that drain it are short". In the model of floods the peak fell from 1.8 to 1. The scenario on real nodes was not run again.

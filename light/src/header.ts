@@ -68,6 +68,12 @@ export class Header {
     return item && Hex32.dec(item);
   }
 
+  /** Whether its state may hold another program than its parent's. With no inherent, no mark is due (X2). */
+  get mayUpgrade(): boolean {
+    const hasMark = this.fields.digest.some(({ tag }) => tag === "upgrade");
+    return this.number > 0 && (hasMark || !this.item("consensus", "TSRT"));
+  }
+
   /** Ask it of genesis. */
   slotStartMillis(slot: number): number {
     const [genesisMillis, slotMillis] = Tuple(u64, u32).dec(this.item("consensus", "TSRA")!);

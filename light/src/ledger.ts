@@ -24,7 +24,8 @@ export class Ledgers {
   private last?: { hash: string; metadata: Metadata };
 
   async at(rpc: Rpc, block: Header): Promise<Ledger> {
-    const writer = block.number === 0 ? block : await headerOf(rpc, block.fields.parent);
+    // A node's oldest state has no parent to ask.
+    const writer = block.mayUpgrade ? await headerOf(rpc, block.fields.parent) : block;
     const proof = await proofOf(rpc, writer, BELOW_CODE);
     let program = this.last;
     if (program?.hash !== provenHash(writer.fields.stateRoot, proof, CODE)) {

@@ -487,6 +487,7 @@ test("an import makes an heir only if both files have the same transactions", as
     return heirOf(disk);
   }
   assert.deepEqual(await heirsAfter("0x0461", kept), [keeper]);
+  assert.deepEqual(await heirsAfter("\ufeff0x0461 \r\n \n", kept), [keeper]);
   assert.deepEqual(await heirsAfter("", ""), [keeper]);
   assert.deepEqual(await heirsAfter("", kept), []);
   assert.deepEqual(await heirsAfter("0x0462", kept), []);

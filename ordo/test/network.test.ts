@@ -77,7 +77,7 @@ async function transfer(
   const transaction = net.transfer(alice, bob, nonce);
   assert.equal(
     await (mayBeAlone
-      ? from.submit(transaction)
+      ? from.submit(transaction, 1)
       : from.call("author_submitExtrinsic", transaction)),
     hashOf(fromHex(transaction)),
   );

@@ -91,6 +91,27 @@ test("an offer to upgrade to HTTP/2 is ignored", async () => {
   for (const _ of [1, 2]) assert.equal(await postText(call, offer), await postText(call));
 });
 
+/** Sends those at once, shuts its sending side, and gives the ids that are answered. */
+async function answeredIds(...calls: [method: string, params: unknown[], headers?: string][]) {
+  const requests = calls.map(([method, params, headers = ""], id) => {
+    const body = JSON.stringify({ jsonrpc: "2.0", id, method, params });
+    return `POST / HTTP/1.1\r\nHost: localhost\r\n${headers}Content-Length: ${body.length}\r\n\r\n${body}`;
+  });
+  const socket = createConnection(parseAddress(node.rpcAddress)!).end(requests.join(""));
+  return (await socket.toArray()).join("").match(/(?<="id":)\d+/g);
+}
+
+test("a client that has shut its sending side gets an answer that has to wait", async () => {
+  const ids = await answeredIds(["chain_getHeader", [ZERO_HASH]], ["system_name", []]);
+  assert.deepEqual(ids, ["0", "1"]);
+});
+
+test("a request that is sent along with an offer of HTTP/2 is answered", async () => {
+  const offer = "Connection: Upgrade\r\nUpgrade: h2c\r\n";
+  const ids = await answeredIds(["system_name", [], offer], ["system_name", []]);
+  assert.deepEqual(ids, ["0", "1"], "the second is lost");
+});
+
 test("a client follows a transfer to finality, and can prove its effect", async () => {
   const [alice, bob] = net.users;
   const key = "0x" + accountKey(bob);

@@ -138,11 +138,13 @@ export class TestNode {
   }
 
   /** As a wallet does: it sends the same bytes again while the node has no peer to copy them (R5.3). */
-  submit(transaction: string): Promise<string> {
+  submit(transaction: string, unconfirmedTries = 0): Promise<string> {
     return until("it accepts", async () => {
       const { result, error } = await this.answer("author_submitExtrinsic", transaction);
       if (!error) return result;
-      const mayPass = error.code === 4006 || (error.code === 1016 && /no peer/.test(error.data));
+      const mayPass =
+        (error.code === 4006 && unconfirmedTries-- > 0) ||
+        (error.code === 1016 && /no peer/.test(error.data));
       throw new (mayPass ? Error : Hopeless)(JSON.stringify(error));
     });
   }

@@ -66,7 +66,8 @@ export async function importAccepted(disk: Disk, path: string): Promise<number> 
   const { keepers, owners } = await readNames(namesBeside(path));
   const hashes = new Set<Hash>();
   let count = 0;
-  for await (const line of (await open(path)).readLines()) {
+  for await (const text of (await open(path)).readLines()) {
+    const line = text.trim();
     if (line === "") continue;
     count++;
     const [, hex, sender, nonce, lastBlock, priority = "0"] = LINE.exec(line) ?? [];

@@ -13,11 +13,13 @@ import type { Hash } from "../codec/block.js";
 
 const MAX_CONNECTIONS = 1024;
 const BUDGET_BYTES = 2 ** 27;
+/** Past this much of requests that wait their turns, the rest are left in their senders' sockets. */
+const READ_AHEAD_BYTES = 2 ** 23;
 const CHECK_EVERY_BYTES = 2 ** 22;
 const CHECK_EVERY_MILLIS = 100;
 const SUBSCRIPTION_BYTES = 2 ** 28;
 /** Roughly what a waiting job costs besides its text. */
-const JOB_BYTES = 512;
+const JOB_BYTES = 1024;
 /** And what each piece of an unfinished request costs, though it be one byte. */
 const PIECE_BYTES = 256;
 /** And each transaction that a connection remembers (R2.2). */
@@ -52,6 +54,8 @@ export class Client {
   turns = new FairQueue();
   /** Of its jobs, and of answers and notices that wait (R5). */
   keptBytes = 0;
+  /** The part of that which is requests not yet begun. */
+  aheadBytes = 0;
   /** Of HTTP answers that wait behind an unread one, where the socket cannot count them. */
   queuedBytes = 0;
   /** If it is a WebSocket's. */
@@ -124,14 +128,32 @@ export class Client {
     const job = { bytes: 0, work };
     queue.add(job);
     if (prepare) this.preparations.set(job, prepare);
+    if (queue === this.requests) this.readAhead(JOB_BYTES + bytes);
     this.charge(job, JOB_BYTES + bytes);
     this.clients.schedule(this);
+  }
+
+  private readAhead(bytes: number): void {
+    this.aheadBytes += bytes;
+    this.clients.aheadBytes += bytes;
+  }
+
+  /** One with no request waiting is always read, so that no flood can shut it out. */
+  private get mayRead(): boolean {
+    if (this.socket.destroyed) return false;
+    return this.requests.size === 0 || this.clients.aheadBytes < READ_AHEAD_BYTES;
+  }
+
+  private nextRequest(): Job | undefined {
+    const job = shift(this.requests);
+    if (job) this.readAhead(-job.bytes);
+    return job;
   }
 
   /** Does a little of its work. Returns false if there is none, or none that it is ready for. */
   step(): boolean {
     try {
-      const hasRead = !this.socket.destroyed && this.intake.feed();
+      const hasRead = this.mayRead && this.intake.feed();
       if (hasRead) this.notePiece();
       return this.work() || hasRead;
     } catch (error) {
@@ -145,7 +167,7 @@ export class Client {
 
   private work(): boolean {
     if (this.socket.destroyed || this.readByMillis) return false;
-    const job = (this.current ??= shift(this.notifications) ?? shift(this.requests));
+    const job = (this.current ??= shift(this.notifications) ?? this.nextRequest());
     if (!job) return false;
     this.preparations.delete(job);
     this.prepareOne();
@@ -187,6 +209,7 @@ function shift<T>(queue: Set<T>): T | undefined {
 
 export class Clients {
   readonly subscriptions = new Room(SUBSCRIPTION_BYTES);
+  aheadBytes = 0;
   private readonly all = new Map<Duplex, Client>();
   /** Those that may have work. Addresses share the time, and an address's clients share its part. */
   private readonly waiting = new Set<Client>();
@@ -200,7 +223,10 @@ export class Clients {
     const neighbour = [...this.all.values()].find(({ origin }) => origin === client.origin);
     if (neighbour) client.turns = neighbour.turns;
     this.all.set(client.intake, client);
-    socket.on("close", () => this.all.delete(client.intake));
+    socket.on("close", () => {
+      this.all.delete(client.intake);
+      this.aheadBytes -= client.aheadBytes;
+    });
     if (this.all.size > MAX_CONNECTIONS) {
       this.all.delete(largestCrowd(this.all.values()).at(-1)!.intake.destroy());
     }

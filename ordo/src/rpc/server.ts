@@ -26,6 +26,8 @@ const MAX_REQUEST_BYTES = 2 ** 24;
 const MAX_BATCH = 4096;
 /** Of one WebSocket message. Each is held apart until the last has come. */
 const MAX_FRAGMENTS = 4096;
+/** So many chunks of a body become one, since each costs far more than its bytes may. */
+const JOINED_CHUNKS = 256;
 /** Of the keys and values in a request, which is parsed in one step. A full batch has 64 a call. */
 const MAX_ITEMS = 2 ** 18;
 /** Roughly what it takes to hold one of those or an HTTP header, and an HTTP exchange. */
@@ -196,6 +198,8 @@ class Listener {
   ) {
     this.handlers = new Map(handlers);
     this.handlers.set("rpc_methods", () => ({ methods: [...this.handlers.keys()].sort() }));
+    // Otherwise a client that has shut its sending side loses any answer that takes a moment.
+    Object.assign(this.http, { httpAllowHalfOpen: true });
     // The server reads each connection through its intake, and not as fast as the bytes come.
     const [serve] = this.http.listeners("connection");
     this.http.removeAllListeners("connection");
@@ -251,12 +255,14 @@ class Listener {
     const client = this.clients.get(request.socket);
     if (!client) return;
     const chunks: Buffer[] = [];
-    let bytes = 0;
+    let [bytes, joined] = [0, 0];
     request.on("data", (chunk: Buffer) => {
       bytes += chunk.length;
       client.notePiece();
       if (bytes > MAX_REQUEST_BYTES) request.destroy();
       else chunks.push(chunk);
+      if (chunks.length === joined + JOINED_CHUNKS)
+        joined = chunks.push(Buffer.concat(chunks.splice(joined)));
     });
     request.on("end", () => {
       const { rawHeaders, url = "" } = request;

@@ -1,0 +1,48 @@
+/** What RPC clients can make a node hold (R4). */
+
+import assert from "node:assert/strict";
+import type { Socket } from "node:net";
+import { PassThrough } from "node:stream";
+import { test, type TestContext } from "node:test";
+import { Clients } from "../src/rpc/clients.js";
+import { until } from "./testnet.js";
+
+const REQUEST_BYTES = 8;
+
+/** Gives a way to connect, and send so many tiny requests at once. */
+function serving(context: TestContext) {
+  const clients = new Clients();
+  context.after(() => clients.stop());
+  return (count: number) => {
+    const socket = new PassThrough();
+    const client = clients.add(socket as unknown as Socket);
+    const seen = { client, answered: 0, mostBytes: 0 };
+    function* answering() {
+      seen.answered++;
+      seen.mostBytes = Math.max(seen.mostBytes, client.heldBytes);
+    }
+    client.intake.on("data", ({ length }: Buffer) => {
+      for (let at = 0; at < length; at += REQUEST_BYTES)
+        client.takeRequest(REQUEST_BYTES, answering());
+    });
+    socket.write(Buffer.alloc(count * REQUEST_BYTES));
+    return seen;
+  };
+}
+
+test("a flood of requests is read only as fast as it is answered", async (context) => {
+  const flood = serving(context)(50_000);
+  await until("all are answered", () => flood.answered === 50_000);
+  assert.ok(flood.mostBytes < 10 * 2 ** 20, `${flood.mostBytes} bytes were held`);
+});
+
+test("a flood that reads no answers shuts nobody out, and leaves nothing behind", async (context) => {
+  const connect = serving(context);
+  const { client } = connect(50_000);
+  client.readByMillis = Infinity;
+  await until("no more of it is read", () => client.aheadBytes >= 2 ** 23);
+  const other = connect(2000);
+  await until("the other is answered", () => other.answered === 2000);
+  client.socket.destroy();
+  await until("its room is free", () => client.clients.aheadBytes === 0);
+});
