@@ -31,7 +31,7 @@ Two small cures fail, on paper. Each lets one very rich offender, who loses litt
 While it keeps a seat, elections count it in later ones too, 32 at a time.
 
 **Cost.** Reports are sure to count together only within a quarter of a lock, which is a week in the full preset. It was two. Incidents twice as long would have kept that, and joined honest slips that version 4 kept apart.
-An offender that lost its seat before the upgrade does not count with those after it. `Slashed` can now come at a block's end.
+A second reader saw that our first form forgot version 4's open incident once its offenders had lost their seats. It now stays open for a quarter to half of a lock. `Slashed` can now come at a block's end.
 
 **Test.** `runtime/test/incidents.test.ts`, and `checks/clients/limits.test.ts` for the fuel.
 

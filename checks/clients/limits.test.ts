@@ -150,18 +150,19 @@ for (const client of CLIENTS) {
       assert.ok(used < 2_000_000, `it used ${used}`);
     });
 
-    test("so can one of two such incidents, and an election can count 32 more in them", async () => {
+    test("so can one of three such incidents, and an election can count 32 more in them", async () => {
       const [stake, offenders] = [10n ** 15n, 334];
       const incident = { offenders, seats: 1000, staked: BigInt(offenders) * stake };
       const ids = range(1000).map((index) => join(repeat(7, 28), u32(index)));
       const block = await newChain(
         [CODE, program(5)],
         [stringToHex(":stake"), join(u32(3), u64(4))],
-        ...[1, 2, 4, 5].flatMap((id) => [
+        ...[1, 2, 3, 5, 6].flatMap((id) => [
           stored("staking.incidents", incident, id),
           stored("staking.richest", Array(offenders).fill(stake), id),
         ]),
-        ...[alice.id, ...ids].map((id) => stored("staking.stakers", { stake, incident: 1 }, id)),
+        ...[alice.id, ...ids].map((id) => stored("staking.stakers", { stake, incident: 2 }, id)),
+        stored("staking.lastIncident", 1),
         ...ids.flatMap((id) => [
           account(id, stake, stake),
           stored("staking.keys", { owner: id, seen: 1 }, id),

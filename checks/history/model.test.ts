@@ -41,9 +41,9 @@ const TEMPERS: Temper[] = [
   { period: 1, epoch: 3, seated: 4, seats: 5, calm: 10, peace: 3 },
   { period: 1, epoch: 5, seated: 10, seats: 10, calm: 12, peace: 3 },
   { period: 2, epoch: 9, seated: 17, seats: 20, calm: 20, peace: 2 },
-  { version: 5, period: 4, seated: 7, seats: 7, calm: 6, peace: 1 },
+  { version: 4, period: 4, seated: 7, seats: 7, calm: 6, peace: 1 },
   { version: 5, period: 1, epoch: 5, seated: 10, seats: 10, calm: 12, peace: 3 },
-  { version: 5, period: 2, epoch: 9, seated: 17, seats: 20, calm: 20, peace: 1 },
+  { version: 4, period: 2, epoch: 9, seated: 17, seats: 20, calm: 20, peace: 1 },
 ];
 const ROUNDS = Number(process.env.MODEL_ROUNDS ?? 1);
 

@@ -123,15 +123,15 @@ test("what a bad program refuses is never invalid, and runs once the program is 
 test("a payment is kept if the program that took it fails later, with no block lost", async () => {
   const records = new Map<string, unknown>();
   const { node, watch, move, finalize, ready } = newPool(100, records);
-  const heard = watch("a 0 0 50");
+  const heard = [watch("a 0"), watch("b 0 0 50")];
   const { validate } = node.chain;
   node.chain.validate = () => ({ refused: "era" });
   for (const _ of [1, 2, 3]) await move({}, [], []);
   await finalize({}, []);
-  assert.ok(records.size === 1 && !heard.includes("invalid"), `it was let go, as ${heard.at(-1)}`);
+  assert.deepEqual([records.size, heard.flat().includes("invalid")], [2, false]);
   node.chain.validate = validate;
   await finalize({}, []);
-  assert.deepEqual(ready(), ["a 0 0 50"]);
+  assert.deepEqual(ready().sort(), ["a 0", "b 0 0 50"]);
 });
 
 test("what is set aside is let go when it expires, and for no length of time", async () => {

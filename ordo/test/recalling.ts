@@ -54,7 +54,7 @@ export async function assertWaitsThenKnows(scene: Awaited<ReturnType<typeof star
     await caughtUp(entry.start());
     for (const { error } of [await nextNonce(), await rival()] as Json[]) {
       assert.equal(error?.code, 4005);
-      assert.ok(!error.data.includes(keeper.address), error.data);
+      assert.doesNotMatch(error.data, /[\d/]/, "it may name an address, an identity or a path");
     }
     await until("its log names the keeper", () => awaitedBy(entry).includes(keeper.address));
   }

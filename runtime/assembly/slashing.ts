@@ -70,8 +70,11 @@ export function settlePenalty(account: Account, staker: Staker, events: Events):
   stake.add(staker.slashed);
   let owed = penalty(staker.incident, stake);
   if (PROGRAM_VERSION >= 5) {
-    const other = penalty(latestIncidentOf(staker), stake);
-    if (other.exceeds(owed)) owed = other;
+    const last = getU32(Keys.lastIncident());
+    if (staker.incident > last) {
+      owed = greater(owed, penalty(staker.incident + 1, stake));
+      if (overlapsLastIncident(staker.incident)) owed = greater(owed, penalty(last, stake));
+    }
   }
   if (!owed.exceeds(staker.slashed)) return;
 
@@ -140,14 +143,27 @@ function olderOpenIncident(now: u64, lock: u64): u32 {
   return u32(min<u64>(id, SETTLED - 2));
 }
 
-function latestIncidentOf(staker: Staker): u32 {
-  return staker.incident + u32(staker.incident > getU32(Keys.lastIncident()));
+/** An earlier program's last incident stays open for a while, so that the upgrade splits no group. */
+function overlapsLastIncident(id: u32): bool {
+  const last = getU32(Keys.lastIncident());
+  const lock = new Rules().lock;
+  return last != 0 && id < olderOpenIncident(Incident.read(last).lastSlot + lock / 2, lock);
+}
+
+function greater(first: Amount, second: Amount): Amount {
+  return second.exceeds(first) ? second : first;
 }
 
 function joinOpenIncidents(staker: Staker, older: u32, now: u64): void {
   const stake = staker.stake.clone();
   stake.add(staker.slashed);
-  for (let id = max(older, latestIncidentOf(staker) + 1); id <= older + 1; id++) {
+  const last = getU32(Keys.lastIncident());
+  if (staker.incident < last && overlapsLastIncident(older)) {
+    const incident = Incident.read(last);
+    addOffender(incident, last, incident.lastSlot, stake);
+  }
+  const latestJoined = staker.incident + u32(staker.incident > last);
+  for (let id = max(older, latestJoined + 1); id <= older + 1; id++) {
     const incident = Incident.read(id);
     if (incident.offenders == 0) incident.seats = seatsInForce();
     addOffender(incident, id, now, stake);

@@ -75,6 +75,24 @@ test("an incident of version 4 keeps its penalties, and its seated offenders cou
   }
 });
 
+test("it stays open for a while after its offenders have left, and nobody can prolong it", () => {
+  for (const wait of [0, LOCK / 2]) {
+    const network = new Network(10);
+    network.install(4);
+    const offenders = network.members.slice(0, 4);
+    network.block(offenders.slice(0, 2).map(({ voter }) => doubleSeal(voter)));
+    network.epochs(2);
+    network.install(LATEST);
+    network.block([doubleSeal(offenders[2].voter)]);
+    network.live(wait);
+    network.block([doubleSeal(offenders[3].voter)]);
+
+    const left = withdraw(network, offenders);
+    if (wait === 0) assert.deepEqual(left, [0n, 0n, 0n, 0n]);
+    else assert.equal(left[0], (51n * STAKE) / 100n);
+  }
+});
+
 test("an election counts at most 32 offenders again, and the next counts the rest", () => {
   const network = Network.latest(120, 120, 4);
   const offenders = network.members.slice(0, 40);

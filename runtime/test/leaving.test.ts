@@ -7,6 +7,7 @@ import { u8aToHex } from "@polkadot/util";
 import { alice, Person, RICH } from "./chain.js";
 import { doubleSeal } from "./evidence.js";
 import { Dice } from "./fuzz/dice.js";
+import { LATEST } from "./host.js";
 import { LOCK, Network, Operator, SERVING, STAKE } from "./network.js";
 
 const RUNS = Number(process.env.LEAVING_RUNS ?? 8);
@@ -20,9 +21,10 @@ class Crowd {
   /** By the events: what each account has bonded, less what it took back or was fined. */
   private readonly owed = new Map<string, bigint>();
 
-  constructor(private readonly dice: Dice) {
+  constructor(private readonly dice: Dice, version: number) {
     const size = dice.oneOf([1, 4, 9, 10, 17, 25]);
-    const network = Network.latest(size, size + dice.oneOf([0, 1, 3]), dice.oneOf([4, 6]));
+    const network = new Network(size, size + dice.oneOf([0, 1, 3]), dice.oneOf([4, 6]));
+    network.install(version);
     const outsiders = Array.from({ length: dice.oneOf([3, 6, 12]) }, (_, index) =>
       network.candidate(`outsider ${index}`, STAKE - BigInt(dice.from(0, 100))),
     );
@@ -140,9 +142,11 @@ class Crowd {
 
 for (let seed = 1; seed <= RUNS; seed++) {
   test(`every staker can leave with all that it was not fined, after random run ${seed}`, () => {
-    const crowd = new Crowd(new Dice(seed));
+    for (const version of [4, LATEST]) {
+    const crowd = new Crowd(new Dice(seed), version);
     crowd.play();
     crowd.leave();
+    }
   });
 }
 

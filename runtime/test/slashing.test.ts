@@ -5,6 +5,7 @@ import { blake2AsU8a } from "@polkadot/util-crypto";
 import { doubleSeal, header, item, offendWith, seals, vote, votes } from "./evidence.js";
 import { hashOf, Person, u64 } from "./chain.js";
 import { StorageFuel } from "./fuel.js";
+import { LATEST } from "./host.js";
 import { EPOCH, LOCK, Network, STAKE } from "./network.js";
 
 test("a lone offender loses little, at once, and its seat at the next handover", () => {
@@ -216,10 +217,12 @@ test("presence is refused from a key that has retired, and for a block that is y
   assert.equal(network.refusal(withoutHash), "signature");
 });
 
-test("no report runs out of fuel, though there is a branch at every nibble of its paths", () => {
+for (const version of [1, LATEST]) {
+test(`no report runs out of fuel in version ${version}, with a branch at every nibble of its paths`, () => {
   /** Far more than its instructions, with the hashing of the longest headers. */
   const SLACK = 4_000_000;
   const network = new Network(4);
+  network.install(version);
   const { id, voter } = network.members[0];
   network.runTo(EPOCH - 1);
   const paths = [
@@ -241,6 +244,7 @@ test("no report runs out of fuel, though there is a branch at every nibble of it
     assert.ok(meter.used > SLACK && meter.used + SLACK < limit, `${meter.used}`);
   }
 });
+}
 
 test("cheap offenders raise a lone offender's penalty by no more than they staked", () => {
   const network = new Network(10);

@@ -3,6 +3,7 @@
 
 import assert from "node:assert/strict";
 import { Network, STAKE } from "../network.js";
+import { LATEST } from "../host.js";
 import { Dice } from "./dice.js";
 import { Judge } from "./judge.js";
 import { tolerated, type Validator, World } from "./world.js";
@@ -27,12 +28,15 @@ export class Run {
   constructor(
     seed: number,
     private readonly size: Size,
+    version = LATEST,
   ) {
     const dice = (this.dice = new Dice(seed));
     const members = dice.oneOf(SIZES[size].members);
     const seats = Math.min(members + dice.oneOf([0, 0, 3]), 1000);
     const period = Math.ceil(seats / 100);
-    this.world = new World(Network.latest(members, seats, period + dice.oneOf([3, 7, 14]), period));
+    const network = new Network(members, seats, period + dice.oneOf([3, 7, 14]), period);
+    network.install(version);
+    this.world = new World(network);
     this.judge = new Judge(this.world);
   }
 

@@ -147,7 +147,10 @@ export class Stake {
   }
 
   private incidentsOf({ incident }: Staker): number[] {
-    return incident > this.state.uint(Key.LastIncident) ? [incident, incident + 1] : [incident];
+    const last = this.incident(Number(this.state.uint(Key.LastIncident)));
+    if (incident <= last.id) return [incident];
+    const overlaps = last.id !== 0 && incident < this.openIncident(last.lastSlot + this.lock / 2n);
+    return [incident, incident + 1, ...(overlaps ? [last.id] : [])];
   }
 
   /** Counts an offender in each open incident that lacks it, and gives its record after that. */
@@ -162,11 +165,12 @@ export class Stake {
 
   join(id: number, amount: bigint, time: bigint): void {
     const incident = this.incident(id);
+    const isInherited = this.state.version >= 5 && id <= this.state.uint(Key.LastIncident);
     const seats = incident.seats || Math.max(1, this.list(Key.Validators).length);
     this.saveIncident({
       id,
       seats,
-      lastSlot: time,
+      lastSlot: isInherited ? incident.lastSlot : time,
       offenders: incident.offenders + 1,
       staked: incident.staked + amount,
       richest: [...incident.richest, amount]
