@@ -11,3 +11,7 @@
 **Cost.** A client that has gone looks the same, so it keeps its place until its request is answered.
 
 **Test.** `HttpTurnsTest.aClientThatShutsItsSendingSideIsAnswered`, and the one after it.
+
+## In Ordo
+
+Ordo answered only a request that it could answer at once, since Node's server ends a connection with its input. It now keeps it until the last answer has gone. `ordo/test/rpc.test.ts` has the case.

@@ -58,7 +58,10 @@ test("one that has passed over a slow keeper gets back what each of the two kept
   rmSync(scene.data, { recursive: true });
   spare.start();
   await caughtUp(entry.start());
-  await until("the spare has answered", () => awaitedBy(entry) && !awaitedBy(entry).includes(spare.address));
+  await until(
+    "the spare has answered",
+    () => awaitedBy(entry) && !awaitedBy(entry).includes(spare.address),
+  );
   // 1014 if the pause outlasted the connection, so that the spare has both.
   assert.ok([4005, 1014].includes(await rivalsCode(1)));
   keeper.start();

@@ -8,9 +8,9 @@ import { LATEST } from "./host.js";
 for (const seed of [1, 4, 5, 30, 2032]) {
   test(`elections keep their promises through random run ${seed}`, () => {
     for (const version of [4, LATEST]) {
-    const run = new Run(seed, "small", version);
-    run.play();
-    assert.ok(run.judge.counts.handover > 0);
+      const run = new Run(seed, "small", version);
+      run.play();
+      assert.ok(run.judge.counts.handover > 0);
     }
   });
 }

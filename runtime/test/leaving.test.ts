@@ -21,7 +21,10 @@ class Crowd {
   /** By the events: what each account has bonded, less what it took back or was fined. */
   private readonly owed = new Map<string, bigint>();
 
-  constructor(private readonly dice: Dice, version: number) {
+  constructor(
+    private readonly dice: Dice,
+    version: number,
+  ) {
     const size = dice.oneOf([1, 4, 9, 10, 17, 25]);
     const network = new Network(size, size + dice.oneOf([0, 1, 3]), dice.oneOf([4, 6]));
     network.install(version);
@@ -143,9 +146,9 @@ class Crowd {
 for (let seed = 1; seed <= RUNS; seed++) {
   test(`every staker can leave with all that it was not fined, after random run ${seed}`, () => {
     for (const version of [4, LATEST]) {
-    const crowd = new Crowd(new Dice(seed), version);
-    crowd.play();
-    crowd.leave();
+      const crowd = new Crowd(new Dice(seed), version);
+      crowd.play();
+      crowd.leave();
     }
   });
 }

@@ -218,32 +218,32 @@ test("presence is refused from a key that has retired, and for a block that is y
 });
 
 for (const version of [1, LATEST]) {
-test(`no report runs out of fuel in version ${version}, with a branch at every nibble of its paths`, () => {
-  /** Far more than its instructions, with the hashing of the longest headers. */
-  const SLACK = 4_000_000;
-  const network = new Network(4);
-  network.install(version);
-  const { id, voter } = network.members[0];
-  network.runTo(EPOCH - 1);
-  const paths = [
-    network.key("system.account", id),
-    network.key("staking.stakers", id),
-    network.key("staking.keys", voter.id),
-  ];
-  for (const path of paths) {
-    for (let at = "0x".length + 64; at < path.length; at++) {
-      const neighbour = path.slice(0, at) + (path[at] === "0" ? "1" : "0") + path.slice(at + 1);
-      network.state.set(neighbour, new Uint8Array());
+  test(`no report runs out of fuel in version ${version}, with a branch at every nibble of its paths`, () => {
+    /** Far more than its instructions, with the hashing of the longest headers. */
+    const SLACK = 4_000_000;
+    const network = new Network(4);
+    network.install(version);
+    const { id, voter } = network.members[0];
+    network.runTo(EPOCH - 1);
+    const paths = [
+      network.key("system.account", id),
+      network.key("staking.stakers", id),
+      network.key("staking.keys", voter.id),
+    ];
+    for (const path of paths) {
+      for (let at = "0x".length + 64; at < path.length; at++) {
+        const neighbour = path.slice(0, at) + (path[at] === "0" ? "1" : "0") + path.slice(at + 1);
+        network.state.set(neighbour, new Uint8Array());
+      }
     }
-  }
-  for (const report of [network.presence(voter), doubleSeal(voter)]) {
-    const limit = Buffer.from(network.ask("admit", report)).readBigUInt64LE(1);
-    assert.equal(limit, 24_000_000n);
-    const meter = (network.dispatchMeter = new StorageFuel(network.state));
-    network.apply(report);
-    assert.ok(meter.used > SLACK && meter.used + SLACK < limit, `${meter.used}`);
-  }
-});
+    for (const report of [network.presence(voter), doubleSeal(voter)]) {
+      const limit = Buffer.from(network.ask("admit", report)).readBigUInt64LE(1);
+      assert.equal(limit, 24_000_000n);
+      const meter = (network.dispatchMeter = new StorageFuel(network.state));
+      network.apply(report);
+      assert.ok(meter.used > SLACK && meter.used + SLACK < limit, `${meter.used}`);
+    }
+  });
 }
 
 test("cheap offenders raise a lone offender's penalty by no more than they staked", () => {
