@@ -153,11 +153,14 @@ test("a mirror whose bundle is lost vouches for nothing, even at the next start"
   }
 });
 
-test("a mirror that is put back under a running node has that node's next vote", async (context) => {
+test("a remote mirror that is put back under a running node has that node's next vote", async (context) => {
   const { run, restore, mirror, file } = await machine(context);
   cpSync(mirror, file, { recursive: true });
   const latest = await run(async (logs) => {
     logs.close = () => logs["unlock"]();
+    // No term is held on such a mirror (S10.1).
+    logs["terms"]?.close();
+    Object.assign(logs, { terms: undefined });
     await logs.save();
     renameSync(mirror, `${file}-replaced`);
     renameSync(file, mirror);
@@ -370,6 +373,32 @@ test("none inherits a term that a process has written without holding it", async
   for (let starts = 0; starts < 2; starts++) {
     restore();
     assert.equal((await run()).trusted, false);
+  }
+});
+
+test("none inherits once a process that takes no locks has claimed the key", async (context) => {
+  const { run, restore } = await machine(context);
+  let mirrors!: Mirrors;
+  const latest = await run(async (logs) => {
+    await takeOver(logs);
+    mirrors = new Mirrors(logs["options"]);
+  });
+  latest.recordClaims([claim(30, 2)]);
+  await mirrors.write([latest.toJSON()]);
+  restore();
+  assert.equal((await run()).trusted, false);
+});
+
+test("a write fails once a copy has replaced the mirror that has its lock", async (context) => {
+  for (const term of [ZERO_CHALLENGE, claim(9, 1)]) {
+    const { run, mirror } = await machine(context);
+    await run(async (logs) => {
+      renameSync(mirror, `${mirror}-was`);
+      cpSync(`${mirror}-was`, mirror, { recursive: true });
+      logs.log(key).raiseTerm(term);
+      await assert.rejects(logs.save(), /moved or replaced/);
+    });
+    assert.equal((await run()).trusted, true);
   }
 });
 

@@ -54,7 +54,7 @@ function doubtOf(log: SigningLog, mirror?: Mirror, terms?: HeldTerms): string | 
   if (log.conflictWith(mirror.log)) return "has another vote in the place of one of its own";
   if (terms && !terms.has(key, term)) return "is that of another process, which still runs";
   const superseded = supersession(log, mirror.log);
-  if (superseded && !terms?.mayInherit(key, term)) return superseded;
+  if (superseded && !terms?.mayInherit(mirror.log)) return superseded;
   // Damage looks like a torn write, so the change may have been sent.
   const isOld = !!superseded || log.lacksSignedOf(mirror.log);
   const showsTornChange = !isOld && mirror.log.lacksAnyOf(log);
@@ -116,7 +116,7 @@ export class SigningFolder {
     for (const logs of this.bundle.read()) for (const [key, log] of logs) this.log(key).absorb(log);
     for (const log of this.own) await migrateMirror(this.mirrors, log);
     this.holdMirrorsTerms();
-    const due = [];
+    const due: LogJson[] = [];
     for (const key of keys) {
       const log = this.log(key);
       if (log.retired) continue;
@@ -133,8 +133,9 @@ export class SigningFolder {
       if (!log.retired && !standsBack(log, mirror)) due.push(log.toJSON());
     }
     await this.saveLogs();
-    this.holdTermsOf(due);
-    await Promise.all([this.bundle.remove(), this.mirrors.write(due, { isOpening: true })]);
+    await this.holding(due, () =>
+      Promise.all([this.bundle.remove(), this.mirrors.write(due, { isOpening: true })]),
+    );
   }
 
   /** S10.1: the last holder may have written more before it let go, so they are then read anew. */
@@ -146,9 +147,12 @@ export class SigningFolder {
     this.mirrors.forgetBundles();
   }
 
-  /** S10.1, before any of these goes to the mirror. */
-  private holdTermsOf(logs: (LogJson | SigningLog)[]): void {
-    for (const { key, term } of logs.filter(isAtWork)) this.terms?.holdForWriting(key, term!);
+  /** S10.1, around each write of these logs to the mirror. */
+  private async holding(logs: { key: Key }[], write: () => Promise<unknown>): Promise<void> {
+    const atWork = logs.map(({ key }) => this.log(key)).filter(isAtWork);
+    for (const log of atWork) this.terms?.holdForWriting(log);
+    await write();
+    for (const { key } of atWork) this.terms?.ensureInPlace(key);
   }
 
   private async readLogs(): Promise<SigningLog[]> {
@@ -169,8 +173,11 @@ export class SigningFolder {
   }
 
   /** S1 */
-  async save(): Promise<void> {
-    this.holdTermsOf(this.own);
+  save(): Promise<void> {
+    return this.holding(this.own, () => this.saveBoth());
+  }
+
+  private async saveBoth(): Promise<void> {
     const isTrustSaved = this.own.every((log) => isAtWork(log) === this.keysAtWork.has(log.key));
     if (this.hasBundles && isTrustSaved && (await this.updateBundles())) return;
     this.hasBundles = true;
@@ -216,7 +223,7 @@ export class SigningFolder {
   }
 
   async importFrom(path: string): Promise<void> {
-    const due = [];
+    const due: LogJson[] = [];
     for (const theirs of parseHistory(await readFile(path, "utf8"), this.options.genesis, path)) {
       const log = this.log(theirs.key);
       const conflict = log.conflictWith(theirs);
@@ -236,8 +243,7 @@ export class SigningFolder {
       if (!stoodBack || !this.standsBack(log)) due.push(log.toJSON());
     }
     await this.saveLogs();
-    this.holdTermsOf(due);
-    await this.mirrors.write(due);
+    await this.holding(due, () => this.mirrors.write(due));
   }
 
   private standsBack(log: SigningLog): boolean {
