@@ -63,7 +63,13 @@ class SimulatorTest {
       value = "split-rounds-on-short-slots",
       failsWith = "liars delay finality by at most 2 slots")
   void liarsDelayFinalityByAtMostTwoUnitsOnTheFastPreset() {
-    assertThat(replay(Simulator.class, 31011, -89).broken()).isNull();
+    LongFunction<Outcome> simulator =
+        CheapSignatures.create(
+            Simulator.class, 561033L, List.of("traitors"), List.of(), null, null);
+
+    assertThat(LongStream.of(-108, -226, -289).mapToObj(simulator))
+        .map(Outcome::broken)
+        .containsOnlyNulls();
   }
 
   @Test
@@ -110,17 +116,18 @@ class SimulatorTest {
             "signers cut from both nodes");
   }
 
-  /** The late alarm of a client that miscounts votes has an expected failure of its own. */
+  /** Two bugs of one client miss their times there, and each has an expected failure above. */
   @Test
-  void everyPromiseHoldsWithPairsOnTheFastPresetButThatOneAlarmIsLate() {
+  void everyPromiseButTwoOfTimeHoldsWithPairsOnTheFastPreset() {
     LongFunction<Outcome> simulator =
         CheapSignatures.create(PairSimulator.class, 1L, List.of(), List.of(), null, null);
 
     assertThat(LongStream.range(-30, 0).parallel().mapToObj(simulator))
         .filteredOn(run -> run.broken() != null)
-        .allMatch(run ->
-            "a stall raises the alarm within two slots".equals(run.broken())
-                && run.detail().startsWith("WRONG_GHOST"));
+        .map(run -> run.broken() + ": " + run.detail())
+        .allMatch(miss ->
+            miss.startsWith("a stall raises the alarm within two slots: WRONG_GHOST")
+                || miss.startsWith("payments go on despite one client's bug: DEAF"));
   }
 
   @Test
