@@ -46,8 +46,13 @@ export const badGhost: Case = {
     faulty.configure({ "test.plant": undefined });
     faulty.start();
     const stalledAt = await sound.finalized();
-    const isVoting = async () => (await faulty.status())?.keys.every((key: any) => key.voting);
-    await staged("the mended node votes", isVoting);
+    // In the round where it restarted a key only passes, which its status does not call voting.
+    const takesPart = async () => {
+      const [mended, other] = await Promise.all([faulty.status(), sound.status()]);
+      const maySign = mended?.keys.every((key: any) => key.trusted && !key.contested);
+      return maySign && mended.peers > 0 && mended.round === other.round;
+    };
+    await staged("the mended node is in the round, with its keys trusted", takesPart);
     const isBack = await within(SECONDS_TO_WAIT, () => sound.hasCaughtUpTo(stalledAt + 5));
     assert.ok(isBack, `six keys of seven vote, and finality stays at #${await sound.finalized()}`);
   },

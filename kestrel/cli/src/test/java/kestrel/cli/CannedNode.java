@@ -16,11 +16,15 @@ final class CannedNode implements AutoCloseable {
 
   CannedNode(Function<JsonNode, @Nullable Object> answer) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/", call -> {
-      Object result = answer.apply(JsonMapper.shared().readTree(call.getRequestBody()).path("params"));
-      call.sendResponseHeaders(200, 0);
-      JsonMapper.shared().writeValue(call.getResponseBody(), Collections.singletonMap("result", result));
-    });
+    server.createContext(
+        "/",
+        call -> {
+          Object result =
+              answer.apply(JsonMapper.shared().readTree(call.getRequestBody()).path("params"));
+          call.sendResponseHeaders(200, 0);
+          JsonMapper.shared()
+              .writeValue(call.getResponseBody(), Collections.singletonMap("result", result));
+        });
     server.start();
   }
 

@@ -19,11 +19,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ProvenChainTest {
   @ParameterizedTest
   @CsvSource({"true, false, false", "true, true, true", "false, false, true"})
-  void theParentIsNeededOnlyIfTheBlockMayUpgrade(boolean hasInherent, boolean hasMark, boolean needsParent)
-      throws IOException {
+  void theParentIsNeededOnlyIfTheBlockMayUpgrade(
+      boolean hasInherent, boolean hasMark, boolean needsParent) throws IOException {
     Transaction inherent = hasInherent ? Transaction.ofContent(new byte[1]) : null;
     Header block =
-        new UnsealedHeader(Hash.ZERO, 9, Hash.ZERO, Hash.ZERO, 9, 0, List.of(), null, null, inherent, null, hasMark)
+        new UnsealedHeader(
+                Hash.ZERO, 9, Hash.ZERO, Hash.ZERO, 9, 0, List.of(), null, null, inherent, null,
+                hasMark)
             .seal(Signature.fromBytes(new byte[Signature.BYTES]));
     List<String> named = new CopyOnWriteArrayList<>();
     try (var node = new CannedNode(asked -> named.add(asked.get(asked.size() - 1).asString()))) {
