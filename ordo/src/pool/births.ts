@@ -2,8 +2,7 @@
 
 import type { Header, Transaction } from "../codec/block.js";
 import type { Core } from "../node/core.js";
-
-export type Birth = Pick<Header, "hash" | "number"> & { lastBlock: number };
+import type { Birth } from "./kept.js";
 
 export class Births {
   /** The head, and as many of its ancestors as have been needed. */

@@ -14,15 +14,7 @@ import type { Config } from "../node/config.js";
 import { report } from "../report.js";
 import { STAMPS } from "./journal.js";
 import type { Disk } from "./kept.js";
-import {
-  formerLists,
-  isCurrent,
-  listPath,
-  markSettled,
-  readList,
-  Stamps,
-  writeList,
-} from "./lists.js";
+import { formerLists, isCurrent, listPath, readList, Stamps, writeList } from "./lists.js";
 import type { FormerList, Keeper } from "./lists.js";
 
 const REPORT_EVERY_MILLIS = 60_000;
@@ -63,8 +55,6 @@ export class KeeperList {
   private readonly counts = new Map<Keeper, number>();
   private listed: Keeper[];
   private past: Keeper[];
-  /** Other folders' lists that it recalled by, until it relies on no keeper. */
-  private readonly unsettled: FormerList[];
   private isOutdated: boolean;
   private hasFolder = false;
   private reportedMillis = -Infinity;
@@ -94,7 +84,6 @@ export class KeeperList {
     this.others = distinct([...this.past, ...this.listed], this.awaited);
     this.atStart = [...this.awaited, ...distinct(this.listed, this.awaited)];
     this.paths = [...new Set([path, ...newer.map((list) => list.path)])];
-    this.unsettled = former.filter((list) => !list.isSurelyOwn && newer.includes(list));
     this.isOutdated = !isUpToDate || own.name !== name || own.data !== owner.data;
 
     const isDamaged = !own && existsSync(path);
@@ -152,8 +141,6 @@ export class KeeperList {
       [this.stamp, this.listed, this.past, this.hasFolder] = [stamp, keepers, past, true];
       for (const { path, isSurelyOwn } of this.former.splice(0))
         if (isSurelyOwn) await removeFile(path);
-      if (keepers.length === 0)
-        for (const list of this.unsettled.splice(0)) await markSettled(list);
       return true;
     } catch (error) {
       this.hasFolder = false;

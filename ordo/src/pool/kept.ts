@@ -5,7 +5,6 @@ import { Key, type Hash, type Header, type Transaction } from "../codec/block.js
 import { bool, bytes, fixedHex, option, struct, text, u32, u64, u8, vec } from "../codec/scale.js";
 import type { Decoded } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
-import type { Birth } from "./births.js";
 import type { Journal } from "./journal.js";
 import { Priority } from "./priority.js";
 
@@ -38,6 +37,9 @@ export const Saved = struct({
   /** The nodes that it is kept for. */
   owners: vec(NodeName),
 });
+
+/** The block at which an era began, and where that ends. */
+export type Birth = Pick<Header, "hash" | "number"> & { lastBlock: number };
 
 /** An unbroken time for which the head has one program. */
 export type Reign = { readonly program: string };

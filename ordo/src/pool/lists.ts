@@ -1,6 +1,6 @@
 /** The files that list a node's keepers (R5.4), and which of them may be its own (R5.5). */
 
-import { existsSync, readFileSync, realpathSync } from "node:fs";
+import { readFileSync, realpathSync } from "node:fs";
 import { readdir } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { Hash, Key } from "../codec/block.js";
@@ -50,13 +50,6 @@ export function isCurrent({ stamp }: List, disk: Disk): boolean {
 /** A list that a node may have had under another path. */
 export type FormerList = List & { path: string; isSurelyOwn: boolean };
 
-/** An empty file, which says that all that relied on the list at this stamp has closed (R5.5). */
-const settledPath = (path: string, { stamp }: List) => `${path}.settled-${stamp}`;
-
-export function markSettled(list: FormerList): Promise<void> {
-  return replaceFile(settledPath(list.path, list), "");
-}
-
 export async function formerLists(
   ownPath: string,
   node: Pick<Required<List>, "name" | "genesis" | "data">,
@@ -65,7 +58,7 @@ export async function formerLists(
   return (await readdir(folder).catch(() => [])).flatMap((file) => {
     const path = join(folder, file);
     const list = /^0x[0-9a-f]{64}$/.test(file) && path !== ownPath && readList(path);
-    if (!list || list.genesis !== node.genesis || existsSync(settledPath(path, list))) return [];
+    if (!list || list.genesis !== node.genesis) return [];
     const hasName = list.name === node.name;
     const isGone = !hasJournal(join(list.data!, "accepted"));
     const isHere = !isGone && realpathSync(list.data!) === realpathSync(node.data);
