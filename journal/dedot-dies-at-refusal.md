@@ -9,3 +9,4 @@
 **Fix.** The guide and its example await both. The fault stays in the library.
 
 **Test.** `libraries.test.ts` runs the example, but not through a refusal.
+`library-faults.test.ts` shows the library's fault, and is expected to fail. A node could hide it only by not refusing.

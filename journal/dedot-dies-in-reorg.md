@@ -14,3 +14,6 @@ A wallet can still get the error if the node takes 16 more unfinalized blocks be
 **Test.** `NetworkedNodesTest.aWalletCanStillAskAboutTheBlockThatHeldItsTransactionOnceFinalityHasDeletedIt`.
 
 **A second reader** read the fix, and found nothing more. **A later tester** found [`late-watch-names-deleted-block`](late-watch-names-deleted-block.md), which is mended.
+
+**Still open: `dedot-dies-after-long-reorg`.** No bounded memory holds every block that has lost, and dedot throws at the error where nobody can catch it.
+**So is `dedot-calls-hang-at-node-death`.** It stops its calls' timer when its connection closes, and a dead node can do nothing about that. Both are expected failures in `library-faults.test.ts`.

@@ -6,4 +6,4 @@
 
 **Cause.** It passes over a head that has become final during its round trip.
 
-**It is open,** with no test. The fault is the library's, and only delaying finality's notices would hide it. The guide gives the way round, an `http://` address.
+**It is open,** and an expected failure in `library-faults.test.ts`. The fault is the library's, and only delaying finality's notices would hide it. The guide gives the way round, an `http://` address.

@@ -10,4 +10,4 @@
 
 **Cost.** An indexer needs one setting besides the address.
 
-**Test.** None of its own: the indexer's test runs with the setting, but not through such blocks.
+**Test.** The indexer's test runs with the setting, but not through such blocks. `HttpTurnsTest.aBatchOfTenFullBlocksEventsIsAnswered` is expected to fail.

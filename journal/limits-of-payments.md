@@ -29,3 +29,7 @@ dedot replaces a nonce of 0 by the account's next before it signs. The node gets
 ## polkadot-api's early `Stale`
 
 The library decides that from its own reads of a finalized block, whose answers may not be changed or told apart by who asks. It opens no watch that a node could delay. `Stale` is true: the nonce is used.
+
+## Peers that all run `25bae47e`
+
+That version keeps a copy, but has no message by which to give it back, and no later node can add one to it. Refusing to accept without a newer peer would shut the first node of an upgrade out. The payment still runs, since the old peer offers it.

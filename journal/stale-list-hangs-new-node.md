@@ -12,6 +12,4 @@
 
 **Test.** `KeeperListTest.aMovedFolderLeavesNoListBehindButAStrangerDeletesNone`.
 
-**Second fix.** A node that has recalled by a lost folder's list marks it as settled, once nothing that it keeps is open. Later nodes pass over it. The mark names the list's stamp, so it lapses if an owner on another machine writes the list again. Deleting the list would have raced with that write.
-The first node after the loss must still wait, since it may be the lost one under a new path. If it restarts before it has made the mark, so must the next.
-The test is `KeeperListTest.aLostFoldersListHoldsUpNoLaterNodeOnceAllThatItStoodForHasClosed`.
+**That is still open.** A mark on such a list [was tried, and gave out a nonce](keeper-settles-open-list.md). `KeeperListTest.aLostFoldersListHoldsUpNoNewNode` is expected to fail.

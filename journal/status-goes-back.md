@@ -33,3 +33,8 @@ Ordo now follows R3.1 too. The test is "a refusal that a missing block could cha
 **A later tester** cut off a real node of each client, and got only 4005 for an unknown era and a newly funded sender. After each had lost its chain, `finalized` was null until it was above its old value; a wrong clock was not tried.
 
 **A later tester** read Ordo's refusals against R3.1, with its third case, and found no difference. No script was aimed at it.
+
+## Still open: `status-progress-goes-back`
+
+`progress` is lower after a start on an old disk. The higher figure may have been lost with that disk, and hiding the field until the node has caught up would leave operators no way to follow it.
+`DurabilityTest.theProgressOfANodeThatLostItsChainDoesNotGoBack` is expected to fail.

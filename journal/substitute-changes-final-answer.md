@@ -14,4 +14,8 @@
 Meeting the first would have indexers misread a block with no sign of it, whenever the two programs' layouts differ. An empty block n + 1 would not help, since its inherent and events are still the substitute's. So the second is kept.
 State, bodies and proofs at n do not change. Where the chain still makes blocks, a `from` ahead of the head meets both.
 
+The only other way is to make the two answers equal, by refusing a substitute whose version or metadata differs from the stored program's. That cannot be a rule either.
+A node that replays the chain cannot tell whether n was final when the operators chose, so the rule would bind every substitute, and a chain that has used one would no longer replay. Judged by each node's own F, it would have some validators refuse what others run, in the middle of a halt.
+Operators who build their substitute with the same two sections do keep both answers.
+
 **Test.** `RpcMethodsTest.aSubstituteChangesNoAnswerAboutTheFinalBlockOnWhichItBegins` is expected to fail.

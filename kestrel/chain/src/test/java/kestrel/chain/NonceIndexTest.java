@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.crypto.KnownBug;
 import kestrel.execution.Scribe;
 import kestrel.execution.host.ProgramCache;
 import kestrel.execution.host.Substitutes;
@@ -74,6 +75,18 @@ class NonceIndexTest {
     add(NonceProgram.program());
     pruneStates();
     assertThat(useOf(3, Substitutes.NONE)).isEqualTo(new NonceIndex.Forgotten());
+  }
+
+  @Test
+  @KnownBug(value = "nonce-fate-unknown-before-upgrade", failsWith = "what used the nonce")
+  void aBlockIsNamedThoughEveryStateWithItsProgramIsGone() {
+    add(NonceProgram.program());
+    Header block = add(null, PAYMENT);
+    add(Scribe.program());
+    pruneStates();
+    assertThat(useOf(3, Substitutes.NONE))
+        .as("what used the nonce")
+        .isEqualTo(new NonceIndex.By(PAYMENT.hash(), block, 0));
   }
 
   @Test

@@ -205,6 +205,15 @@ class KeepersTest {
   }
 
   @Test
+  void whatAPeerThatIsInNoListGivesBackIsHearsay() {
+    begin(List.of(), List.of());
+    story.handle(new Event.KeepersKnown(List.of(), Long.MAX_VALUE));
+    story.hear(dialled(NEW, 1), ONLY_PAGE);
+    assertThat(story.take(Effect.ForCopies.class))
+        .containsExactly(new Effect.RestoreCopies(List.of(PAYMENT), true));
+  }
+
+  @Test
   void theNodeItselfAnswersOnlyForANamedKeeperThatWasNeverReached() {
     ListedKeeper named = new ListedKeeper(null, address(2), true, NAME);
     begin(List.of(), List.of(listed(1), named));

@@ -12,9 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import kestrel.crypto.Hex;
+import kestrel.crypto.KnownBug;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.monitor.Condition;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.vote.Vote;
@@ -178,6 +181,31 @@ class DurabilityTest {
     assertThat(status.requiredAt("/progress/finalized/number").asLong()).isZero();
     network.runUntil(() -> !peer.rpc().call("system_health").get("isSyncing").asBoolean());
     assertThat(peer.durable().number()).isGreaterThan(2);
+  }
+
+  @Test
+  @KnownBug(value = "restart-in-stall-accepts-nothing", failsWith = "a payment in a stall")
+  void aNodeThatRestartsInAStallAcceptsAPayment() {
+    validator.threads().stick(NodeThread.BUILD);
+    peer.kill();
+    network.runSlots(8);
+    peer.start();
+    network.runSlots(8);
+    String payment = Hex.encode(Transaction.ofContent(new byte[] {1}).encode());
+    var answer = peer.rpc().send("author_submitExtrinsic", payment);
+    assertThat(validator.pool().offer(Transaction.decode(Hex.decode(payment))).isTaken()).isTrue();
+    assertThat(answer.has("result")).as("a payment in a stall").isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "status-progress-goes-back", failsWith = "its progress")
+  void theProgressOfANodeThatLostItsChainDoesNotGoBack() {
+    peer.kill();
+    Store.delete(peer.config.chainFolder());
+    peer.start();
+    assertThat(peer.rpc().call("tessera_status").requiredAt("/progress/finalized/number").asLong())
+        .as("its progress")
+        .isGreaterThanOrEqualTo(2);
   }
 
   /** Every other thread has done all that it can before each check. */

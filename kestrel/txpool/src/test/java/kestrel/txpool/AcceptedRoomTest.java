@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
 import org.junit.jupiter.api.Test;
@@ -151,6 +152,15 @@ class AcceptedRoomTest extends PoolFixture {
       goBroke(sender);
     }
     assertThat(isAccepted(sentBy(WALLET, 50, 0))).isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "many-addresses-fill-room", failsWith = "a wallet's long run")
+  void aWalletsLongRunIsAcceptedThoughManyAddressesHaveSentWhatNeverPays() {
+    fillOrdinaryRoom();
+    assertThat(IntStream.range(0, 50).takeWhile(nonce -> isAccepted(sentBy(WALLET, nonce, 0))))
+        .as("a wallet's long run")
+        .hasSize(50);
   }
 
   /** Runs that are ready when they are accepted, each transaction from an address of its own. */

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import kestrel.crypto.KnownBug;
 import kestrel.execution.Validity;
 import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Block;
@@ -173,6 +174,31 @@ class FairnessTest extends PoolFixture {
     assertThat(large.offered(12, Set.of())).containsKey(sentBy(1, 0, 0));
     IntStream.range(18, 20).forEach(nonce -> large.offer(sentBy(2, nonce, 5)));
     assertThat(large.offered(12, Set.of())).doesNotContainKey(sentBy(1, 0, 0));
+  }
+
+  @Test
+  @KnownBug(value = "few-senders-take-half", failsWith = "the flood's places")
+  void aSenderThatCameFirstGetsNoMorePlacesThanEachWallet() {
+    offerRun(1, 20, 5);
+    IntStream.range(2, 22).forEach(wallet -> offer(sentBy(wallet, 0, 5)));
+    assertThat(pool.offered(10, Set.of()).values())
+        .as("the flood's places")
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  @KnownBug(value = "outranked-get-few-places", failsWith = "what the flood outranks")
+  void aFloodLeavesATenthOfABlockToWhatItOutranks() {
+    TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    chain.date = 9L << 32;
+    IntStream.range(0, 300).forEach(i -> large.offer(sentBy(1 + i / 100, i % 100, 1)));
+    chain.date = 1L << 32;
+    List<Transaction> heavy =
+        IntStream.range(10, 22).mapToObj(sender -> sentBy(sender, 0, 9)).toList();
+    heavy.forEach(large::offer);
+    assertThat(large.offered(128, Set.of()).keySet())
+        .as("what the flood outranks")
+        .containsAll(heavy);
   }
 
   @Test

@@ -65,9 +65,6 @@ public final class KeeperList {
   private final Queue<String> superseded = new ArrayDeque<>();
   private boolean isUpToDate;
 
-  /** To be written beside others' lists, once all that was recalled by those has closed. */
-  private final Queue<String> marks = new ArrayDeque<>();
-
   /** Of the last version: its listed keepers, and then its past ones. */
   private List<ListedKeeper> known = List.of();
 
@@ -174,7 +171,7 @@ public final class KeeperList {
       stamp = next.stamp();
       isFileWhole = true;
       hasFailed = false;
-      tidyFormerLists(next.listed().isEmpty());
+      deleteSuperseded();
     } catch (IOException e) {
       if (!hasFailed) {
         log.atLevel(next.listed().isEmpty() ? Level.WARN : Level.ERROR)
@@ -229,15 +226,11 @@ public final class KeeperList {
       boolean isGone = !JournalFile.isIn(Config.transactionsFolderIn(folder));
       boolean isHere = !isGone && Files.exists(data) && Files.isSameFile(folder, data);
       boolean hasName = other.name().equals(name);
-      String mark = "%s.%016x.settled".formatted(fileName, other.stamp());
-      if (!(isGone || isHere || hasName) || outside.read(mark) != null) {
-        return;
+      if (isGone || isHere || hasName) {
+        take(file, other, stampsInData);
       }
-      take(file, other, stampsInData);
       if (isHere || (isGone && hasName)) {
         superseded.add(fileName);
-      } else if (awaitedBy.contains(file)) {
-        marks.add(mark);
       }
     } catch (IOException | InvalidPathException e) {
       log.debug("Cannot read {}, which may be another client's", file, e);
@@ -245,18 +238,14 @@ public final class KeeperList {
   }
 
   /** Later nodes would otherwise await keepers on which nothing relies any more. */
-  private void tidyFormerLists(boolean isAllClosed) {
+  private void deleteSuperseded() {
     try {
       while (superseded.poll() instanceof String file) {
         outside.delete(file);
         outside.syncFolder();
       }
-      while (isAllClosed && marks.poll() instanceof String mark) {
-        outside.write(mark, new byte[0]);
-        outside.syncFolder();
-      }
     } catch (IOException e) {
-      log.warn("Cannot retire a former list of keepers in {}: {}", outside, e.toString());
+      log.warn("Cannot delete a former list of keepers in {}: {}", outside, e.toString());
     }
   }
 

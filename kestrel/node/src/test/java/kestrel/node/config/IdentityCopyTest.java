@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import kestrel.crypto.Key;
+import kestrel.crypto.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,17 @@ class IdentityCopyTest {
   void anIdentityOutlivesItsDataFolder() throws IOException {
     Files.move(config.data(), config.data().resolveSibling("lost"));
     assertThat(config.identity().key()).isEqualTo(first);
+  }
+
+  @Test
+  @KnownBug(value = "moved-folder-twins-identity", failsWith = "the second node's identity")
+  void aNewNodeThatStartsFirstAtAMovedFoldersPathIsNotItsTwin() throws IOException {
+    Files.move(config.data(), config.data().resolveSibling("moved"));
+    Config moved =
+        Config.read(config.data().resolveSibling("node.toml"), Map.of("data", "'moved'"));
+    assertThat(config.identity().key())
+        .as("the second node's identity")
+        .isNotEqualTo(moved.identity().key());
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.ListedKeeper;
 import kestrel.node.config.Config;
 import kestrel.protocol.scale.ScaleWriter;
@@ -91,20 +92,14 @@ class KeeperListTest {
   }
 
   @Test
-  void aLostFoldersListHoldsUpNoLaterNodeOnceAllThatItStoodForHasClosed() throws IOException {
-    Path third = second.resolveSibling("third");
-    CopyName thirdName = CopyName.of("third");
-    KeeperList successor = open(second, OTHER_NAME, List.of());
-    makeJournal(second);
-    assertThat(successor.draft(List.of(KEEPER)).write().getAsBoolean()).isTrue();
-    assertThat(open(third, thirdName, List.of()).toAwait()).containsExactly(KEEPER);
+  void aNeighbourThatGotNothingBackDoesNotEndALostFoldersList() throws IOException {
+    assertThat(awaitedAfterANeighboursRecall()).containsExactly(KEEPER);
+  }
 
-    assertThat(successor.draft(List.of()).write().getAsBoolean()).isTrue();
-    assertThat(open(third, thirdName, List.of()).toAwait()).isEmpty();
-
-    // Its owner was only out of sight, and accepts another.
-    assertThat(open(first, NAME, stamps).draft(List.of(KEEPER)).write().getAsBoolean()).isTrue();
-    assertThat(open(third, thirdName, List.of()).toAwait()).containsExactly(KEEPER);
+  @Test
+  @KnownBug(value = "stale-list-hangs-new-node", failsWith = "whom a new node awaits")
+  void aLostFoldersListHoldsUpNoNewNode() throws IOException {
+    assertThat(awaitedAfterANeighboursRecall()).as("whom a new node awaits").isEmpty();
   }
 
   @Test
@@ -121,6 +116,13 @@ class KeeperListTest {
         .rewrite(old.compact(6).ascii("peer:1").bool(true).put(NAME).toBytes());
     assertThat(open(first, OTHER_NAME, List.of()).toAwait()).containsExactly(KEEPER);
     assertThat(open(first, OTHER_NAME, List.of(7L)).toInquireOf()).containsExactly(KEEPER);
+  }
+
+  private List<ListedKeeper> awaitedAfterANeighboursRecall() throws IOException {
+    KeeperList neighbour = open(second, OTHER_NAME, List.of());
+    makeJournal(second);
+    assertThat(neighbour.draft(List.of()).write().getAsBoolean()).isTrue();
+    return open(second.resolveSibling("third"), CopyName.of("third"), List.of()).toAwait();
   }
 
   private KeeperList open(Path data, CopyName name, List<Long> stampsInData) {

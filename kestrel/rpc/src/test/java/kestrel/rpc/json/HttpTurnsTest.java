@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.wire.Address;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,7 @@ class HttpTurnsTest {
         });
     AtomicInteger calls = new AtomicInteger();
     AtomicInteger looks = new AtomicInteger();
+    methods.add("events", _ -> Encoded.hex(new byte[1_600_000]));
     methods.add("counted", _ -> String.valueOf(calls.incrementAndGet()));
     methods.add(
         "late",
@@ -147,6 +150,17 @@ class HttpTurnsTest {
   void theWaitForABlockEnds() throws IOException {
     try (Socket client = sending(post("absent", "Connection: close|"))) {
       assertThat(heardOn(client)).containsExactly("200", "none");
+    }
+  }
+
+  @Test
+  @KnownBug(value = "indexer-stuck-at-full-blocks", failsWith = "the blocks that were answered")
+  void aBatchOfTenFullBlocksEventsIsAnswered() throws IOException {
+    String batch = Collections.nCopies(10, call("events")).toString();
+    try (Socket client = sending(postOf(batch, "Connection: close|"))) {
+      assertThat(heardOn(client).stream().filter(each -> each.startsWith("0x")).count())
+          .as("the blocks that were answered")
+          .isEqualTo(10);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
+import kestrel.crypto.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Two of these answers are more than the server may hold. */
@@ -46,6 +47,17 @@ class SharedAnswersTest {
       }
     }
     assertThat(answers.tryHoldInShare(client(), "reader", Encoded.hex(new byte[1 << 20]))).isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "unread-large-answers", failsWith = "room for the reader")
+  void soDoManySuchAddresses() {
+    for (int i = 0; i < 32; i++) {
+      answers.tryHoldInShare(client(), "stranger " + i, Encoded.hex(new byte[1 << 20]));
+    }
+    assertThat(answers.tryHoldInShare(client(), "reader", Encoded.hex(new byte[1 << 20])))
+        .as("room for the reader")
+        .isTrue();
   }
 
   private Channel client() {
