@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
+import kestrel.crypto.KnownBug;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.engine.api.BlockStatus;
@@ -61,6 +62,44 @@ class FetchingTest {
   private final PeerId peer = story.greetedPeer();
   private final Block first = story.block(story.genesis, 1, new Body(story.transactions(2)));
   private final Block second = story.block(first.header(), 2, new Body(story.transactions(1)));
+
+  @Test
+  void theBodiesOfALongForkAreAskedForAWindowAtATime() {
+    story.sleep(100 * PeerStory.SLOT_MILLIS);
+    Header head = story.genesis;
+    for (long slot = 1; slot <= 30; slot++) {
+      head = story.block(head, slot, Body.EMPTY).header();
+      story.hear(peer, new Announce(head, List.of()));
+      story.handle(new Event.Executed(head.hash(), true));
+    }
+    Header fork = story.genesis;
+    for (long slot = 31; slot <= 70; slot++) {
+      fork = story.block(fork, slot, first.body()).header();
+      node.header(fork);
+    }
+
+    story.hear(peer, new Status(fork.id(), story.genesis.id(), story.firstRound));
+    story.hear(peer, new Announce(fork, null));
+    story.pass(10);
+
+    assertThat(asked(peer, true).stream().mapToInt(GetBlocks::count).sum()).isEqualTo(4);
+  }
+
+  @Test
+  @KnownBug(value = "wrong-clock-sentry-drops-heartbeats", failsWith = "what is relayed")
+  void aNodeWhoseClockIsWrongStillRelaysHeartbeats() {
+    SigningKey member = story.members.getFirst();
+    Beat beat =
+        new Beat(story.firstRound, 100, story.genesis.hash(), Challenge.NONE, Beat.Standing.VOTING);
+    Heartbeat heartbeat =
+        new Heartbeat(beat, member.key(), member.sign(beat.message(story.genesis.hash())));
+
+    story.hear(story.member(0), new Heartbeats(List.of(heartbeat)));
+    story.verify();
+    story.pass(1000);
+
+    assertThat(story.sentTo(peer, Heartbeats.class)).as("what is relayed").isNotEmpty();
+  }
 
   @Test
   void aHeaderThatManyVotesNameGoesAheadOfOlderMadeUpOnes() {

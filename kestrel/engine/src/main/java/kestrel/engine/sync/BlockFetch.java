@@ -133,10 +133,16 @@ final class BlockFetch {
     long horizon = executed - executed % window.bodiesPerRequest() + window.heights();
     List<Header> missing = new ArrayList<>();
     Map<Hash, Header> children = new HashMap<>();
-    for (Header header : bodiesInTurn(executed + BodyWindow.MOST_HEIGHTS)) {
+    List<Header> all = chain.missingBodies();
+    // A long fork lies wholly below the horizon, so its own depth must fit the window too.
+    Map<Hash, Integer> depths = new HashMap<>();
+    all.forEach(
+        header -> depths.put(header.hash(), depths.getOrDefault(header.parentHash(), 0) + 1));
+    for (Header header : bodiesInTurn(all, executed + BodyWindow.MOST_HEIGHTS)) {
       if (header.hasEmptyBody()) {
         intake.body(new Block(header, Body.EMPTY));
-      } else if (header.number() <= horizon) {
+      } else if (header.number() <= horizon
+          && depths.getOrDefault(header.hash(), 0) <= window.heights()) {
         missing.add(header);
         children.putIfAbsent(header.parentHash(), header);
       }
@@ -156,8 +162,8 @@ final class BlockFetch {
    * In a long stall faulty authors can pile up blocks whose bodies never come. Then the old ones
    * that nobody backs take turns, for U each, so that none is left out for good (N14).
    */
-  private List<Header> bodiesInTurn(long horizon) {
-    List<Header> all = new ArrayList<>(chain.missingBodies());
+  private List<Header> bodiesInTurn(List<Header> missing, long horizon) {
+    List<Header> all = new ArrayList<>(missing);
     all.removeIf(header -> header.number() > horizon);
     long turns = Math.ceilDiv(all.size(), BODIES_PER_TURN);
     long unit = context.unit();
