@@ -162,11 +162,15 @@ class LostDiskNonceTest {
     Transaction rival = Transaction.ofContent(NonceProgram.content(SENDER, 1, 1));
     JsonNode error = node.rpc().send(SUBMIT, Hex.encode(rival.encode())).get("error");
     assertThat(error.get("code").asInt()).isEqualTo(BEHIND);
-    assertThat(error.get("data").asString()).contains(keeper.address().toString());
+    assertThat(error.get("data").asString())
+        .contains("keepers")
+        .doesNotContain(keeper.address().host());
     assertThat(node.pool().toSave()).isEmpty();
+    assertThat(node.overview().ready()).isFalse();
 
     keeper.start();
     network.runSlots(12);
+    assertThat(node.overview().ready()).isTrue();
     assertThat(nextNonce()).isEqualTo(2);
   }
 

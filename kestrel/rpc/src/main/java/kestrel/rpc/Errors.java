@@ -4,11 +4,15 @@ import java.math.BigInteger;
 import java.util.function.Supplier;
 import kestrel.crypto.Hash;
 import kestrel.rpc.json.RpcError;
+import kestrel.rpc.json.RpcError.Wait;
 import org.jspecify.annotations.Nullable;
 
 /** The errors of R3. */
 final class Errors {
   private static final int CATCHING_UP = 4001;
+
+  /** Subsquid exits at an error, unless its message has these words (R3). */
+  private static final String RETRY = "; retry the request as if it had timed out";
 
   private Errors() {}
 
@@ -17,7 +21,7 @@ final class Errors {
     try {
       return answer.get();
     } catch (RpcError error) {
-      throw error.code() == CATCHING_UP ? error.worthWaitingOut() : error;
+      throw error.code() == CATCHING_UP ? error.after(Wait.UNTIL_CUT_OFF) : error;
     }
   }
 
@@ -47,7 +51,7 @@ final class Errors {
   static RpcError catchingUp() {
     return new RpcError(
         CATCHING_UP,
-        "catching up",
+        "catching up" + RETRY,
         "no block has been finalized since this node started, or by its clock the last has expired");
   }
 
@@ -55,18 +59,20 @@ final class Errors {
     return RpcError.internal("the program gives no nonce for that account");
   }
 
-  static RpcError nonceContested() {
+  static RpcError nonceContested(long nonce) {
     return new RpcError(
         4005,
         "behind",
-        "a payment of this account waits on a block that may yet win or lose; ask again once more is final");
+        "this account's payment with the nonce "
+            + Long.toUnsignedString(nonce)
+            + " cannot run now, but may on another fork or under another program; ask again later, or sign it again with that nonce");
   }
 
-  static RpcError recalling(String keepers) {
+  static RpcError recalling() {
     return new RpcError(
         4005,
         "behind",
-        "this node's data may be old, and it waits for its keepers " + keepers + "; ask again");
+        "this node's data may be old, and it waits for its keepers; ask again, or elsewhere");
   }
 
   static RpcError askingPeers() {
@@ -90,15 +96,16 @@ final class Errors {
 
   static RpcError notHeld() {
     return new RpcError(
-        4002,
-        "pruned",
-        "this node does not have that block: it may have lost, or be yet to arrive");
+            4002,
+            "pruned",
+            "this node does not have that block: it may have lost, or be yet to arrive")
+        .after(Wait.BRIEF);
   }
 
   static RpcError mayLackBlocks() {
     return new RpcError(
         4005,
-        "behind",
+        "behind" + RETRY,
         "this node has finalized nothing lately, so others may have that; ask again, or elsewhere");
   }
 
@@ -114,7 +121,7 @@ final class Errors {
   }
 
   static RpcError unknownBlock(Hash hash) {
-    return new RpcError(4003, "unknown block", hash.toString());
+    return new RpcError(4003, "block not found", hash.toString()).after(Wait.BRIEF);
   }
 
   static RpcError diverged() {

@@ -22,6 +22,7 @@ import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Equivocation;
+import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
@@ -175,8 +176,12 @@ public sealed interface Effect {
    */
   record NoteKeepers(List<ListedKeeper> keepers, List<Hash> copied) implements ForCopies {}
 
-  /** R5.5. A keeper has given these back: keep them as the node's own. Needs no answer. */
-  record RestoreCopies(List<Transaction> transactions) implements ForCopies {}
+  /**
+   * R5.5. A keeper has given these back: keep them as the node's own. Needs no answer.
+   *
+   * @param isHearsay whether that peer is in no list, and so may have made them up (R5.7)
+   */
+  record RestoreCopies(List<Transaction> transactions, boolean isHearsay) implements ForCopies {}
 
   /** R5.5. It has given all back. After the last one's, answer that the copies are restored. */
   record Recalled(ListedKeeper keeper) implements ForCopies {}
@@ -219,6 +224,14 @@ public sealed interface Effect {
   record CheckShown(List<Vote> votes) implements ForPair {
     public Event.ShownChecked run() {
       return new Event.ShownChecked(votes.stream().takeWhile(Vote::isValidlySigned).toList());
+    }
+  }
+
+  /** Checks the heartbeats that came with the partner's draft (G13.1). */
+  record CheckBackers(Hash genesisHash, List<Heartbeat> heartbeats) implements ForPair {
+    public Event.BackersChecked run() {
+      return new Event.BackersChecked(
+          heartbeats.stream().takeWhile(each -> each.isValidlySigned(genesisHash)).toList());
     }
   }
 
