@@ -14,6 +14,19 @@
 
 **A second reader** read the fix, found no fault in it, and staged no new attack on it.
 
+## Still open: many subnets
+
+We weighed three other choices of victim, on paper. Each loses to some attacker that today's rule withstands.
+
+| Close the one that | Loses to |
+|---|---|
+| Has held its bytes longest | One quick subnet, against any slow honest peer |
+| Has most bytes × time | Five quick subnets, against an honest peer that takes 30 s over a megabyte. Today that takes 64 |
+| Was not asked for anything | Strangers that claim a head, and so are asked |
+
+A fixed share for each connection cannot hold the largest message. So it is left: memory is bounded, and the victim is of the attackers' own kind and may call again.
+The expected failure is `BuffersTest.bytesThatAreSpreadOverManySubnetsCloseNoFullerConnection`.
+
 ## In Ordo
 
 Ordo already had separate budgets for strangers and vetted peers, and withstood this: it caught up in 0.9 s.

@@ -10,6 +10,6 @@
 
 **Fix.** It reports what is true in both (spec D3.3). If a justification, or t precommits, name a block whose chain it lacks, and it gets no nearer for 30 s, it logs `UNREADABLE BLOCK`. Its condition is `unreadable_block`, and `/health` gives 503. It no longer says `must_join` if a peer has meanwhile sent what does not decode.
 
-**Cost.** None to the protocol. A node that takes over 30 s for one block reports the same. A node that gets neither votes nor a justification that decodes knows of no such block: it drops those peers, and says `cut_off` or `stalled`.
+**Cost.** None to the protocol. A node that takes over 30 s to fetch or execute one block reports the same. Time in which it was paused, or its events queued, [no longer counts](bad-disk-on-crowded-cores.md). A node that gets neither votes nor a justification that decodes knows of no such block: it drops those peers, and says `cut_off` or `stalled`.
 
 **Test.** `HiddenDivergenceTest.aFinalizedBlockThatNeverComesInAReadableFormIsReportedAndStillFetched`.

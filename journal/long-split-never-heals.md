@@ -26,3 +26,4 @@ A block took only milliseconds to execute. By reading, the rest goes to passes o
 **Cost.** One more chain may be held, of at most one block a slot. A faulty author that feeds a longer losing fork can take the place for as long as it goes on.
 
 **Test.** `LongStallTest.aForkWhoseTopIsTooFarToBeLiveIsKeptWhileItGrows`. No split of that length was run on real Kestrels.
+Two whose budget was patched to a sixteenth, 256 KiB, were split for 3,500 blocks, which stands for 56,000. Each imported the other's fork, and finality was back within a minute of the heal, in one run.

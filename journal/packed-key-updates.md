@@ -11,6 +11,10 @@ A member that calls is a stranger until its Hello. The node's own dials are not 
 **Fix.** Among subnets with equal balances, the one whose dear records lie furthest back goes first. A record counts against its subnet for a thousand times what it cost: two minutes for one of these, and a fraction of a second for an honest one.
 Costs are not added up, since that would put honest, busy subnets behind the attackers.
 
-**What is left.** No record's cost is known before it is read. So a subnet that has been quiet for two minutes can again hold callers up for one record, and 32 that strike together for about ten seconds.
+**Subnets that strike together.** That left those that had been quiet: 32 of them held callers up for about ten seconds. We had thought that no record's cost is known before it is read. But its length bounds it, at 8 µs a byte.
+So a record now ranks as if it were all key updates, and a newcomer's short ones go first. By arithmetic, 32 subnets whose records are as short as a handshake's delay it by under a second.
 
-**Tests.** `InflowTest.aQuietStrangerGoesFirstThoughManySubnetsEachSendACostlyRecordNowAndThen`, and `aBusyStrangerOfCheapRecordsIsNotLeftBehindThoseSubnets`. What is left is an expected failure between them.
+**What is left.** A stranger whose own record is as long as theirs, such as a Hello with 170 keys or part of a block, still waits for one of each subnet. That is the expected failure `InflowTest.soDoesOneWhoseRecordIsAsLongAsTheirs`.
+
+**Tests.** `InflowTest.aQuietStrangerGoesFirstThoughManySubnetsEachSendACostlyRecordNowAndThen`, `soDoesOneThatComesJustAsTheyAllSendTheirFirst` and `aBusyStrangerOfCheapRecordsIsNotLeftBehindThoseSubnets`.
+The second was an expected failure in which six bytes cost 130 ms, which no record can. Its costs now follow the length. The attack was not run again on real nodes.

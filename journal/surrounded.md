@@ -12,3 +12,8 @@ On real processes, with the same twelve addresses, the payment now arrives after
 **The cost.** One dial a slot while something is stuck. The node still calls itself healthy meanwhile, and cannot tell that it is ignored while blocks are full.
 
 **The test.** `IgnoredTest`.
+
+## Still open: the wait
+
+Strangers that serve the chain look like any other peers until the chain shows a payment left out, and that takes some blocks. Acting sooner would have every node with a slow payment dial the members.
+So such a payment is late by 5U, and is not lost. The expected failure is `IgnoredTest.aPaymentIsNotLateThoughStrangersHoldEveryPlace`.

@@ -1,5 +1,6 @@
 package kestrel.transport;
 
+import kestrel.crypto.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -108,6 +109,21 @@ class InflowTest {
 
     Caller quiet = new Caller(100, 1).send(1);
     passUntil(2_000);
+    assertThat(quiet.recordsRead).as("the quiet caller's records").isOne();
+  }
+
+  @Test
+  @KnownBug(value = "packed-key-updates", failsWith = "the quiet caller's records")
+  void soDoesOneWhoseRecordIsAsLongAsTheirs() {
+    for (int subnet = 0; subnet < 32; subnet++) {
+      Caller attacker = new Caller(subnet, 1);
+      attacker.recordMillis = 130;
+      attacker.send(20, 16_384);
+    }
+
+    Caller quiet = new Caller(100, 1).send(1, 16_384);
+    passUntil(2_000);
+
     assertThat(quiet.recordsRead).as("the quiet caller's records").isOne();
   }
 

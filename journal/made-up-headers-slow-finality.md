@@ -1,0 +1,19 @@
+# `made-up-headers-slow-finality`: what faulty members' votes make a node fetch
+
+**Found by** runs with many faulty members. [Known-faults](known-faults.md) has their figures. Neither run was repeated.
+
+## Votes for blocks that do not exist
+
+**Cause.** Each missing target had an equal turn at the requests, and 199 members can name 2,388. A real block that few peers had was found after 80 to 90 s.
+
+**Fix,** in Kestrel. A lookup's wait is weighed by the votes that name its block. Faulty members can name many blocks, or a few with many votes, so their share of the requests is at most their share of the votes whose blocks are missing.
+A real block with one vote waits as before.
+
+**Test.** `FetchingTest.aHeaderThatManyVotesNameGoesAheadOfOlderMadeUpOnes`.
+
+## Made-up headers: open
+
+One member's vote makes every node fetch, keep and save the headers within its reach. That is left as it is: a vote that one honest node counts and another cannot may stop a round for good, as [reach](reach.md) shows.
+So any lower bound must be one on what a vote may name, which changes which votes count, and cannot be taken up one node at a time.
+
+**Expected failure.** `LongStallTest.bareHeadersThatOneMemberVotesForStayWithinTheBudget`.
