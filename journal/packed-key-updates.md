@@ -12,7 +12,8 @@ A member that calls is a stranger until its Hello. The node's own dials are not 
 Costs are not added up, since that would put honest, busy subnets behind the attackers.
 
 **Subnets that strike together.** That left those that had been quiet: 32 of them held callers up for about ten seconds. We had thought that no record's cost is known before it is read. But its length bounds it, at 8 µs a byte.
-So a record now ranks as if it were all key updates, and a newcomer's short ones go first. By arithmetic, 32 subnets whose records are as short as a handshake's delay it by under a second.
+So among subnets with nothing against them, short records now go first, and a newcomer's are short.
+Our first mend (`ff6b0829`) ranked every record by its worst cost. A second reader saw that a long honest one would then wait for good behind shorter dear ones. `aLongRecordDoesNotWaitBehindShorterOnesOfSubnetsThatHaveBeenCostly` guards that.
 
 **What is left.** A stranger whose own record is as long as theirs, such as a Hello with 170 keys or part of a block, still waits for one of each subnet. That is the expected failure `InflowTest.soDoesOneWhoseRecordIsAsLongAsTheirs`.
 

@@ -44,12 +44,15 @@ final class ReadTime {
     }
   }
 
+  /**
+   * A record's length bounds its cost. So among payers with nothing against them, it is due a
+   * millisecond later for each byte.
+   */
+  private record Wait(Payer payer, long dueMillis) {}
+
   private static final long BURST_MICROS = 250_000;
   private static final long MICROS_PER_PERCENT = 10_000;
   private static final int MAX_PAYERS = 1024;
-
-  /** That of a record full of key updates. Until a record is read, it ranks as if it were one. */
-  private static final long WORST_MICROS_PER_BYTE = 8;
 
   private final EventExecutor loop;
   private final int percentEach;
@@ -57,7 +60,7 @@ final class ReadTime {
   private final Map<String, Payer> byPayer = new BoundedMap<>(MAX_PAYERS);
 
   /** Longest waiting first, each with its payer. */
-  private final Map<Reader, Payer> waiting = new LinkedHashMap<>();
+  private final Map<Reader, Wait> waiting = new LinkedHashMap<>();
 
   private @Nullable Future<?> timer;
 
@@ -69,8 +72,7 @@ final class ReadTime {
 
   /** The reader has its turn before this returns, unless there is a debt. */
   void ask(Reader reader, String payer) {
-    waiting.putIfAbsent(
-        reader, byPayer.computeIfAbsent(payer, _ -> new Payer(newBalance(percentEach))));
+    enqueue(reader, byPayer.computeIfAbsent(payer, _ -> new Payer(newBalance(percentEach))));
     serve();
   }
 
@@ -86,9 +88,9 @@ final class ReadTime {
     while (!waiting.isEmpty()) {
       long beganNanos = loop.ticker().nanoTime();
       long nowMillis = TimeUnit.NANOSECONDS.toMillis(beganNanos);
-      Map.Entry<Reader, Payer> next = leastSpent(nowMillis);
+      Map.Entry<Reader, Wait> next = leastSpent(nowMillis);
       Reader reader = next.getKey();
-      Payer own = next.getValue();
+      Payer own = next.getValue().payer;
       long debtMillis = Math.max(own.time.debtMillis(nowMillis), together.debtMillis(nowMillis));
       if (debtMillis > 0) {
         timer = loop.schedule(this::serve, debtMillis, TimeUnit.MILLISECONDS);
@@ -96,7 +98,7 @@ final class ReadTime {
       }
       waiting.remove(reader);
       if (reader.readNext()) {
-        waiting.put(reader, own);
+        enqueue(reader, own);
       }
       // Anything longer was a pause of the whole process, which is nobody's doing.
       long micros =
@@ -106,15 +108,17 @@ final class ReadTime {
     }
   }
 
-  private Map.Entry<Reader, Payer> leastSpent(long nowMillis) {
-    return Collections.min(
-        waiting.entrySet(),
-        Comparator.<Map.Entry<Reader, Payer>>comparingLong(
-                each -> -each.getValue().time.balance(nowMillis))
-            .thenComparingLong(each ->
-                Math.max(
-                    each.getValue().dearUntilMillis,
-                    nowMillis + WORST_MICROS_PER_BYTE * each.getKey().nextRecordBytes())));
+  private void enqueue(Reader reader, Payer payer) {
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(loop.ticker().nanoTime());
+    waiting.putIfAbsent(reader, new Wait(payer, nowMillis + reader.nextRecordBytes()));
+  }
+
+  private Map.Entry<Reader, Wait> leastSpent(long nowMillis) {
+    Comparator<Wait> byTurn =
+        Comparator.<Wait>comparingLong(each -> -each.payer.time.balance(nowMillis))
+            .thenComparingLong(each -> Math.max(each.payer.dearUntilMillis, nowMillis))
+            .thenComparingLong(Wait::dueMillis);
+    return Collections.min(waiting.entrySet(), Map.Entry.comparingByValue(byTurn));
   }
 
   private TokenBucket newBalance(int percent) {

@@ -1,6 +1,5 @@
 package kestrel.transport;
 
-import kestrel.crypto.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.wire.Origin;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,7 +104,7 @@ class InflowTest {
     for (int subnet = 0; subnet < 32; subnet++) {
       Caller attacker = new Caller(subnet, 1);
       attacker.recordMillis = Math.ceilDiv(130 * length, 16_384);
-      attacker.send(20, length);
+      attacker.send(length < 16_384 ? 500 : 20, length);
     }
 
     Caller quiet = new Caller(100, 1).send(1);
@@ -125,6 +125,21 @@ class InflowTest {
     passUntil(2_000);
 
     assertThat(quiet.recordsRead).as("the quiet caller's records").isOne();
+  }
+
+  @Test
+  void aLongRecordDoesNotWaitBehindShorterOnesOfSubnetsThatHaveBeenCostly() {
+    for (int subnet = 0; subnet < 32; subnet++) {
+      Caller attacker = new Caller(subnet, 1);
+      attacker.recordMillis = 65;
+      attacker.send(50, 8192);
+    }
+    passUntil(30_000);
+
+    Caller quiet = new Caller(100, 1).send(1, 16_384);
+    passUntil(32_000);
+
+    assertThat(quiet.recordsRead).isOne();
   }
 
   @Test
