@@ -23,7 +23,7 @@ public final class SystemThreads implements Threads {
   private static final int IDLE_SECONDS = 30;
   private static final int CALL_SECONDS = 10;
   private static final int STOP_SECONDS = 5;
-  private static final long LATE_NANOS = MILLISECONDS.toNanos(50);
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(500);
   private static final int REST_FACTOR = 15;
   private static final long MAX_REST_NANOS = MILLISECONDS.toNanos(500);
   private static final ThreadLocal<NodeThread> CURRENT = new ThreadLocal<>();

@@ -33,7 +33,7 @@ class SystemThreadsTest {
     CompletableFuture<Boolean> freed = new CompletableFuture<>();
     threads.executor(NodeThread.CONSENSUS).execute(freed::join);
     threads.executor(NodeThread.CONSENSUS).execute(() -> {});
-    Thread.sleep(100);
+    Thread.sleep(600);
     long beganNanos = System.nanoTime();
 
     for (int i = 0; i < NodeThread.RPC.count(2); i++) {
