@@ -2,10 +2,13 @@ package kestrel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Status;
 import org.junit.jupiter.api.Test;
@@ -16,6 +19,26 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BootAddressTest {
   private static final Address FIRST = new Address("first", 1);
   private static final Address SECOND = new Address("second", 1);
+
+  @Test
+  void inAStallANameIsNotDialledAgainWhileItsPeerLacksAnOldBlock() {
+    Address boot = new Address("pool.example", 1);
+    PeerStory stalled = new PeerStory(boot);
+    stalled.pass(100);
+    PeerId slow = stalled.peer("test", PeerStory.identity(1), boot);
+    Header lacked = stalled.blockOfSlotOne().header();
+    stalled.hear(stalled.greetedPeer(), new Announce(lacked, List.of()));
+    stalled.handle(new Event.Executed(lacked.hash(), true));
+    stalled.sleep(6 * PeerStory.SLOT_MILLIS);
+    stalled.take(Effect.Dial.class);
+
+    for (int slot = 0; slot < 12; slot++) {
+      stalled.hear(slow, stalled.atGenesis);
+      stalled.pass(PeerStory.SLOT_MILLIS);
+    }
+
+    assertThat(stalled.take(Effect.Dial.class)).isEmpty();
+  }
 
   @ParameterizedTest
   @CsvSource({"pool.example, 0, true", "pool.example, 9, false", "10.0.0.1, 0, false"})

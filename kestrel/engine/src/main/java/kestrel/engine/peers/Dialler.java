@@ -9,9 +9,9 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
 import kestrel.crypto.Key;
-import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.GetPeers;
@@ -129,14 +129,17 @@ final class Dialler {
         && context.now() - entry.reachedMillis >= LAPSE_MILLIS
         && room.isStalled()
         && context.peers().stream()
-            .anyMatch(peer -> book.leadsTo(boot, peer.identity) && !isAhead(peer));
+            .anyMatch(peer -> book.leadsTo(boot, peer.identity) && isLevelWith(peer));
   }
 
-  private boolean isAhead(Peer peer) {
+  /** Neither lacks a block that the other has, but for the newest, which a Status may not show. */
+  private boolean isLevelWith(Peer peer) {
     BlockId head = peer.status().head();
-    return peer.status().finalized().number() > context.finalizedNumber()
-        || (head.number() > context.finalizedNumber()
-            && context.chain.statusOf(head.hash()).compareTo(BlockStatus.WHOLE) < 0);
+    return peer.status().finalized().number() == context.finalizedNumber()
+        && context.chain.headChainAt(head.number()) instanceof Header shared
+        && shared.id().equals(head)
+        && !(context.chain.headChainAt(head.number() + 1) instanceof Header next
+            && context.isOld(next));
   }
 
   /**

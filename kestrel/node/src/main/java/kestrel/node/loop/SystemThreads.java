@@ -2,18 +2,14 @@ package kestrel.node.loop;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Delayed;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import kestrel.sandbox.SandboxThread;
@@ -23,9 +19,6 @@ public final class SystemThreads implements Threads {
   private static final int IDLE_SECONDS = 30;
   private static final int CALL_SECONDS = 10;
   private static final int STOP_SECONDS = 5;
-  private static final long LATE_NANOS = MILLISECONDS.toNanos(500);
-  private static final int REST_FACTOR = 15;
-  private static final long MAX_REST_NANOS = MILLISECONDS.toNanos(500);
   private static final ThreadLocal<NodeThread> CURRENT = new ThreadLocal<>();
 
   private final Consumer<Throwable> fail;
@@ -49,7 +42,7 @@ public final class SystemThreads implements Threads {
 
   @Override
   public void after(NodeThread thread, long millis, Runnable task) {
-    requireNonNull(pools.get(thread)).schedule(() -> run(thread, task), millis, MILLISECONDS);
+    requireNonNull(pools.get(thread)).schedule(() -> run(task), millis, MILLISECONDS);
   }
 
   @Override
@@ -83,24 +76,7 @@ public final class SystemThreads implements Threads {
     return true;
   }
 
-  /**
-   * The system shares a short core equally among threads, and each payment makes more work for the
-   * one that votes. So clients wait for it (N13), but only so long that they are still answered.
-   */
-  private void giveWayToConsensus(long workedNanos) {
-    long endNanos = System.nanoTime() + Math.min(REST_FACTOR * workedNanos, MAX_REST_NANOS);
-    while (isConsensusLate() && endNanos - System.nanoTime() > 0) {
-      LockSupport.parkNanos(Math.min(endNanos - System.nanoTime(), LATE_NANOS));
-    }
-  }
-
-  private boolean isConsensusLate() {
-    Queue<Runnable> waiting = requireNonNull(pools.get(NodeThread.CONSENSUS)).getQueue();
-    return waiting.peek() instanceof Delayed first && -first.getDelay(NANOSECONDS) > LATE_NANOS;
-  }
-
-  private void run(NodeThread thread, Runnable task) {
-    long beganNanos = System.nanoTime();
+  private void run(Runnable task) {
     try {
       if (!stopping) {
         task.run();
@@ -108,9 +84,6 @@ public final class SystemThreads implements Threads {
     } catch (RuntimeException | Error failure) {
       stopping = true;
       fail.accept(failure);
-    }
-    if (thread == NodeThread.RPC) {
-      giveWayToConsensus(System.nanoTime() - beganNanos);
     }
   }
 

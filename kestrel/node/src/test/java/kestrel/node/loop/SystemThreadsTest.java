@@ -29,26 +29,6 @@ class SystemThreadsTest {
   }
 
   @Test
-  void clientsWaitWhileConsensusIsLateButAreStillAnswered() throws InterruptedException {
-    CompletableFuture<Boolean> freed = new CompletableFuture<>();
-    threads.executor(NodeThread.CONSENSUS).execute(freed::join);
-    threads.executor(NodeThread.CONSENSUS).execute(() -> {});
-    Thread.sleep(600);
-    long beganNanos = System.nanoTime();
-
-    for (int i = 0; i < NodeThread.RPC.count(2); i++) {
-      threads
-          .executor(NodeThread.RPC)
-          .execute(() ->
-              new CompletableFuture<>().completeOnTimeout(true, 30, TimeUnit.MILLISECONDS).join());
-    }
-    long answeredNanos = threads.call(NodeThread.RPC, System::nanoTime);
-    freed.complete(true);
-
-    assertThat(Duration.ofNanos(answeredNanos - beganNanos)).isGreaterThan(Duration.ofMillis(450));
-  }
-
-  @Test
   void theThreadThatSignsMayWaitOnlyForTheDisk() {
     assertThat(NodeThread.DISK.waits()).containsExactly(NodeThread.Wait.DISK);
     threads.executor(NodeThread.DISK).execute(() -> threads.call(NodeThread.POOL_FOLLOW, () -> 1));
