@@ -63,7 +63,13 @@ class SimulatorTest {
       value = "split-rounds-on-short-slots",
       failsWith = "liars delay finality by at most 2 slots")
   void liarsDelayFinalityByAtMostTwoUnitsOnTheFastPreset() {
-    assertThat(replay(Simulator.class, 31011, -89).broken()).isNull();
+    LongFunction<Outcome> simulator =
+        CheapSignatures.create(
+            Simulator.class, 561033L, List.of("traitors"), List.of(), null, null);
+
+    assertThat(LongStream.of(-108, -226, -289).mapToObj(simulator))
+        .map(Outcome::broken)
+        .containsOnlyNulls();
   }
 
   @Test
@@ -110,14 +116,23 @@ class SimulatorTest {
             "signers cut from both nodes");
   }
 
-  /** Every third run has one bug and no other fault, and two of those miss their times. */
+  /** Two bugs of one client miss their times there, and each has an expected failure above. */
   @Test
-  void everyPromiseHoldsWithPairsUnderFaultsOnTheFastPreset() {
+  void everyPromiseButTwoOfTimeHoldsWithPairsOnTheFastPreset() {
     LongFunction<Outcome> simulator =
         CheapSignatures.create(PairSimulator.class, 1L, List.of(), List.of(), null, null);
 
-    assertThat(LongStream.range(-30, 0).filter(run -> run % 3 != 0).parallel().mapToObj(simulator))
-        .allMatch(run -> run.broken() == null);
+    assertThat(LongStream.range(-30, 0).parallel().mapToObj(simulator))
+        .filteredOn(run -> run.broken() != null)
+        .map(run -> run.broken() + ": " + run.detail())
+        .allMatch(miss ->
+            miss.startsWith("a stall raises the alarm within two slots: WRONG_GHOST")
+                || miss.startsWith("payments go on despite one client's bug: DEAF"));
+  }
+
+  @Test
+  void aPairsAlarmIsOnTime() {
+    assertThat(replay(PairSimulator.class, 31008, 711).broken()).isNull();
   }
 
   /** In this run the drafter hangs, and its key is the set's only member. */
