@@ -13,4 +13,22 @@
 
 While starved, that node also went 30 s without an import, and logged [`UNREADABLE BLOCK`](garbled-final-block-unreported.md) for a sound chain. The condition ended by itself.
 
-**Not done.** `old-disk.toml` was not run again, nor `bad-disk.toml` on free cores.
+That was the node's fault: it counted its own lateness as its peers' silence. Time in which it is paused, or its events queue, now counts toward neither that report nor `must_join`.
+The test is `HiddenDivergenceTest.timeInWhichANodeDidNotRunIsNotBlamedOnItsPeers`.
+
+## Again, once [importing came first](starved-node-falls-behind.md)
+
+The same seed on three cores, at `85f18e04`, still failed. Nine returns took over 40 s, three of them Kestrels'. Finality paused four times in the first two minutes, for up to 33 s, and two Ordos left most questions unanswered.
+No node reported an unreadable block, no check of safety was violated, and none of 21,390 transactions was lost.
+
+## `old-disk`
+
+Its seed was not kept either. With seed 1, at `5d4a5efb`, its 26 nodes and the lab had three cores. Agreement, signatures, finalized heights and all 23,431 roots and answers held.
+
+| What failed | Who was wrong |
+|---|---|
+| Finality paused for up to 73 s, and nodes missed their returns | The nodes were late. Of the 18 that were never restarted, the Kestrels were at block 218 or 219, and the Ordos at 33 to 137 |
+| Thousands of transactions were "never finalized" | The nodes were late, and the report's word "lost" misleads. Their nodes still kept 8,388, did not say of 21, and were shown to have lost none |
+| Nine nodes left most questions unanswered | The nodes were late. All nine were Ordos |
+
+The run was void, since it never reached its stall. So **the old disks in a stall have still not been judged on crowded cores.**

@@ -7,6 +7,7 @@
 **Fix.** It then executes the witness in its report, which needs no database. If that is valid it resumes, and fetches and executes the chain as usual.
 
 **What is left.** It still waits for its operator, and names the file to delete, if the report is lost too, or it diverged on a header and has lost the parent.
-Resuming unasked would be `forgotten-divergence` again.
+So it does if the mended execution reads more than the failed one did, which a tester showed with a substitute, in two runs of two.
+Resuming unasked would be `forgotten-divergence` again. Fetching the chain anew while still refusing to sign would cure all three, and was not written.
 
-**Test.** `TrustTest.aNodeThatHasLostTheRejectedBlockJudgesItAgainByItsReport`.
+**Test.** `TrustTest.aNodeThatHasLostTheRejectedBlockJudgesItAgainByItsReport`, and the expected failure after it.

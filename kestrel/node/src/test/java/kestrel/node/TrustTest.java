@@ -8,8 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.crypto.KnownBug;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.engine.api.Effect;
@@ -45,6 +47,17 @@ class TrustTest {
 
   @Test
   void aNodeThatHasLostTheRejectedBlockJudgesItAgainByItsReport() throws IOException {
+    assertResumesByReport(whole -> whole);
+  }
+
+  @Test
+  @KnownBug(value = "divergence-outlasts-lost-block", failsWith = "its condition")
+  void soDoesOneWhoseWitnessLacksWhatTheMendedExecutionReads() throws IOException {
+    assertResumesByReport(whole ->
+        new Witness(whole.genesis(), whole.parent(), whole.block(), whole.author(), List.of()));
+  }
+
+  private void assertResumesByReport(UnaryOperator<Witness> asReported) throws IOException {
     try (TestNetwork network = new TestNetwork(folder, 1)) {
       TestNode validator = network.start(0);
       network.runUntil(() -> validator.durable().number() == 2);
@@ -62,11 +75,11 @@ class TrustTest {
       Path evidence = Files.createDirectories(node.config.data().resolve("evidence"));
       Files.writeString(
           evidence.resolve("divergence-" + lost.hash().brief() + ".json"),
-          "{\"witness\": \"%s\"}".formatted(Hex.encode(witness.encode())));
+          "{\"witness\": \"%s\"}".formatted(Hex.encode(asReported.apply(witness).encode())));
 
       node.start();
 
-      assertThat(node.overview().condition()).isNotEqualTo(Condition.DIVERGED);
+      assertThat(node.overview().condition()).as("its condition").isNotEqualTo(Condition.DIVERGED);
       network.runUntil(() -> node.durable().number() > 2);
     }
   }

@@ -53,6 +53,9 @@ final class SyncLinks implements SyncPeers {
   /** There is no end of strangers, so they share this much of the join's time. */
   private static final int SECONDS_FOR_STRANGERS = 60;
 
+  /** They earn it back with the state that they bring. */
+  private static final int BYTES_WORTH_A_SECOND = 4096;
+
   /** What one still gets after that, to show a rival chain. */
   private static final int SECONDS_FOR_LATE_STRANGER = 3;
 
@@ -230,6 +233,9 @@ final class SyncLinks implements SyncPeers {
         failures.put(link.address, new Failure(get.block(), second + SECONDS_PASSED_OVER));
       } else {
         failures.remove(link.address);
+        long bytes = ((StateNodes) answer).nodes().stream().mapToLong(node -> node.length).sum();
+        long earnedSeconds = isNamed(link) ? 0 : bytes / BYTES_WORTH_A_SECOND;
+        strangersSeconds = Math.max(0, strangersSeconds - earnedSeconds);
       }
     }
     link.hasAnsweredNothing = answer.equals(asked.request().emptyAnswer());

@@ -55,6 +55,22 @@ class SyncLinksTest {
   private SyncLinks links = linksTo(2);
 
   @Test
+  void aStrangerThatBringsStateIsStillAskedAfterAMinute() throws Exception {
+    links = linksTo(1);
+    greet(2);
+    for (int i = 0; i < 8; i++) {
+      Future<SyncPeers.Reply> pending = ask(links);
+      pass(10);
+      answer(List.of(new byte[64 << 10]));
+      pending.get();
+    }
+    greet(1);
+
+    assertThat(List.of(askAndAnswer(List.of()), askAndAnswer(SOME_STATE)))
+        .containsExactly(peer(1), peer(2));
+  }
+
+  @Test
   void strangersTogetherMayKeepTheJoinWaitingForAMinute() throws Exception {
     links = linksTo(1);
     for (int stranger = 2; stranger <= 5; stranger++) {

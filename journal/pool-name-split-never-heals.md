@@ -1,0 +1,15 @@
+# `pool-name-split-never-heals`: each side kept to its own node of a shared name
+
+**Found by** a tester of the core, at `a0af39e1`.
+
+**How it showed.** Four validators had one boot name, with all four addresses. In a split each reached its neighbour by that name, and after the heal finality stayed stopped.
+
+**Cause.** A name that had led to a peer was never dialled again while that peer stayed.
+
+**Fix.** In a stall a boot name is dialled again every 25 s (N5). If that reaches the same peer it replaces the connection, so it is done only while the two have the same blocks.
+
+**`redial-starves-slow-peer`.** Our first mend (`e9280797`) spared only a peer that was ahead. A tester showed that one which needed over 30 s to fetch a block then never got it.
+
+**Cost.** A handshake for each name every 25 s of a stall. A name whose peer stays behind for good is not dialled again.
+
+**Tests.** The two of `BootAddressTest` that begin `inAStallAName`. [Ordo's side](ordo-pool-name.md) has its own entry.
