@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.wire.Origin;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,12 +104,42 @@ class InflowTest {
     for (int subnet = 0; subnet < 32; subnet++) {
       Caller attacker = new Caller(subnet, 1);
       attacker.recordMillis = Math.ceilDiv(130 * length, 16_384);
-      attacker.send(20, length);
+      attacker.send(length < 16_384 ? 500 : 20, length);
     }
 
     Caller quiet = new Caller(100, 1).send(1);
     passUntil(2_000);
     assertThat(quiet.recordsRead).as("the quiet caller's records").isOne();
+  }
+
+  @Test
+  @KnownBug(value = "packed-key-updates", failsWith = "the quiet caller's records")
+  void soDoesOneWhoseRecordIsAsLongAsTheirs() {
+    for (int subnet = 0; subnet < 32; subnet++) {
+      Caller attacker = new Caller(subnet, 1);
+      attacker.recordMillis = 130;
+      attacker.send(20, 16_384);
+    }
+
+    Caller quiet = new Caller(100, 1).send(1, 16_384);
+    passUntil(2_000);
+
+    assertThat(quiet.recordsRead).as("the quiet caller's records").isOne();
+  }
+
+  @Test
+  void aLongRecordDoesNotWaitBehindShorterOnesOfSubnetsThatHaveBeenCostly() {
+    for (int subnet = 0; subnet < 32; subnet++) {
+      Caller attacker = new Caller(subnet, 1);
+      attacker.recordMillis = 65;
+      attacker.send(50, 8192);
+    }
+    passUntil(30_000);
+
+    Caller quiet = new Caller(100, 1).send(1, 16_384);
+    passUntil(32_000);
+
+    assertThat(quiet.recordsRead).isOne();
   }
 
   @Test
