@@ -31,4 +31,7 @@ Its seed was not kept either. With seed 1, at `5d4a5efb`, its 26 nodes and the l
 | Thousands of transactions were "never finalized" | The nodes were late, and the report's word "lost" misleads. Their nodes still kept 8,388, did not say of 21, and were shown to have lost none |
 | Nine nodes left most questions unanswered | The nodes were late. All nine were Ordos |
 
-The run was void, since it never reached its stall. So **the old disks in a stall have still not been judged on crowded cores.**
+The run was void, since it never reached its stall.
+
+On six cores, with the mends, seed 1 took every step, and failed only on time. The two emptied nodes took over 30 s to return, and finality came back 26 s after the quorum, against 17.
+No other check was violated, and none of 6,905 transactions was lost.

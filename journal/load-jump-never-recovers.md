@@ -14,7 +14,7 @@ A node's consensus thread and its compiler each had about a quarter of its time.
 | And RPC threads rest while events have queued for 50 ms | 28 | 17 s | 21,787 |
 | The same, at 500 ms | 15 to 18 | 32 s | 23,985 |
 
-**What failed.** Slowing the RPC threads (`1bd77909`) kept finality going under the load, but the backlog drained later, and reads timed out. With the threshold of 50 ms the lab could not even record the blocks, in three runs.
+**What failed.** Slowing the RPC threads (`1bd77909`) kept finality going under the load, but the backlog drained later, and reads timed out. In four runs the lab could not even record the blocks.
 The checker then reported finality with no justification, which came from that gap in the record. We removed it. Refusing new payments before they are validated was not tried.
 
 **Payments counted as lost.** In one collapsed run the checker said that nodes had lost accepted payments. We traced one: its node still kept it, and it had missed three blocks while the node shed load. No node was seen to have forgotten one.

@@ -12,4 +12,4 @@
 
 **Cost.** A handshake for each name every 25 s of a stall. A name whose peer stays behind for good is not dialled again.
 
-**Tests.** The two of `BootAddressTest` that begin `inAStallAName`. [Ordo's side](ordo-pool-name.md) has its own entry.
+**Tests.** The two of `BootAddressTest` that begin `inAStallAName`. Both testers' scripts passed once with Kestrels. [Ordo's side](ordo-pool-name.md) has its own entry.
