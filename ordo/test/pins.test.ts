@@ -99,6 +99,18 @@ test("so is one whose first address is the node's own", async (context) => {
   assert.match(node.output, /it is this node/);
 });
 
+test("in a stall, a boot name that has led to one peer leads to the next", async (context) => {
+  const net = testnet(context);
+  const { host, port } = parseAddress(net.add([], { discovery: false }).start().address)!;
+  const other = host.replace(/^127\.(\d+)/, (_, second) => `127.${second - 64}`);
+  net.add([], { listen: `${other}:${port}`, boot_nodes: [], discovery: false }).start();
+  const node = net.add([], { boot_nodes: [`boot.test:${port}`], discovery: false });
+  const preload = new URL("./two-addresses.js", import.meta.url);
+  node.environment = { BOOT_HOSTS: `${host},${other}`, NODE_OPTIONS: `--import ${preload}` };
+  node.start();
+  await Promise.all(net.nodes.slice(0, 2).map((it) => it.reaches("it is called", ({ peers }) => peers > 0)));
+});
+
 test("a node finds its peers again with no boot node", async (context) => {
   const net = testnet(context);
   net.add([0], { discovery: false }).command("history", "trust");

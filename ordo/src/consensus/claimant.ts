@@ -287,7 +287,7 @@ export abstract class Claimant {
     this.beginQuiet();
   }
 
-  private beginQuiet(): void {
+  beginQuiet(): void {
     this.quiet = { sinceTimer: this.node.clock.timer, moves: 0 };
   }
 }

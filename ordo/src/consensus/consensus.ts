@@ -109,6 +109,8 @@ export class Consensus {
   /** It is on a real network, and is no script. */
   isRunning = false;
   caughtUp = false;
+  /** N13: it rests until it has imported what a quorum has decided. */
+  isInArrears = false;
   /** It was caught up by a launch, so its challenge need never be echoed. */
   private isLaunched = false;
   diverged = false;
@@ -326,6 +328,15 @@ export class Consensus {
     if (this.heardAtTimer !== undefined) return;
     const heard = set.keys.filter((key) => voters.has(key) || heartbeats.everHeld.has(key));
     if (heard.length >= set.t) this.heardAtTimer = clock.timer;
+  }
+
+  /** N13: it could hear no twin while it rested. */
+  listenAnew(): void {
+    this.heardAtTimer &&= this.clock.timer;
+    for (const signer of this.signers.filter(({ admitted }) => !admitted)) {
+      signer.shownAtTimer = undefined;
+      signer.claimant?.beginQuiet();
+    }
   }
 
   /** F6 */

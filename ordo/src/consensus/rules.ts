@@ -30,8 +30,8 @@ const FIRED: Firing = [];
 const FINALITY: Rule[] = [confirm, mark, diverge, finalize];
 const COMING_BACK: Rule[] = [claim, tellRejoined, beat, resume, clear];
 const RULES = [...FINALITY, jump, ...COMING_BACK, author, wake, propose, prevote, precommit, leave];
-/** Rules 6 to 13 wait while the signer reads the chain (G13.1). */
-const WHILE_READING = [...FINALITY, jump, leave];
+/** Rules 6 to 13 wait while the signer reads the chain (G13.1), and in arrears (N13). */
+const FOLLOWING = [...FINALITY, jump, leave];
 
 /** Fires the first rule that applies, again and again, until none does. */
 export function* fire(node: Consensus): Generator<Effect> {
@@ -42,7 +42,8 @@ export function* fire(node: Consensus): Generator<Effect> {
     node.tree.keepTime();
     if (node.heartbeats.keepTime()) continue;
     let firing: Firing | undefined;
-    const rules = node.expiry.hasExpired ? FINALITY : node.isReading() ? WHILE_READING : RULES;
+    const onlyFollows = () => node.isReading() || node.isInArrears;
+    const rules = node.expiry.hasExpired ? FINALITY : onlyFollows() ? FOLLOWING : RULES;
     for (const rule of rules) firing ??= rule(node);
     if (!firing) return;
     yield* firing;

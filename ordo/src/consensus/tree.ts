@@ -123,7 +123,7 @@ export class BlockTree {
   provenNumber = 0;
   /** F10: the bodies that are off the head's chain have used up their budget. */
   hasManyLosers = false;
-  /** F10: what is left of each author's best chain, where its top was dropped for want of room. */
+  /** F10: what is left of each author's best chain, where its top was dropped, and of each peer's long fork. */
   readonly stumps = new Map<string, TreeBlock>();
   /** A running node may discard a header that passes, and fetch it again if it matters (N4). */
   admits = (_block: TreeBlock, _parent: TreeBlock) => true;

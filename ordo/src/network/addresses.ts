@@ -97,6 +97,7 @@ export class Contact {
   mayLeadElsewhere = false;
   isDialling = false;
   dials = 0;
+  dialledMillis = -Infinity;
   /** The reasons that the operator has been told, since it last led to a peer. */
   readonly failures = new Set<string>();
   notBeforeMillis = 0;

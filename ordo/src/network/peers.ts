@@ -1,7 +1,7 @@
 /** Making connections (N1, N3), and choosing which to keep (N5). */
 
 import { EventEmitter, once } from "node:events";
-import { createServer as createTcpServer, type Socket } from "node:net";
+import { createServer as createTcpServer, isIP, type Socket } from "node:net";
 import { connect, createSecureContext, TLSSocket } from "node:tls";
 import { largestCrowd, overBudget } from "../budget.js";
 import type { Header, Key } from "../codec/block.js";
@@ -14,7 +14,7 @@ import { inTurns } from "../intake.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { report } from "../report.js";
 import { attentiveMillis, SHARES } from "../steps.js";
-import { AddressBook, formatAddress, GROUPINGS, originOf } from "./addresses.js";
+import { AddressBook, formatAddress, GROUPINGS, originOf, parseAddress } from "./addresses.js";
 import { fairSample, sample, type Contact } from "./addresses.js";
 import { call, noteFailure } from "./dialling.js";
 import { featuresIn, withFeatures } from "./features.js";
@@ -45,6 +45,8 @@ const TAKEN_WITHOUT_ROOM: MessageType[] = ["transactions", "challenge", "getKept
 const DUPLICATE_MILLIS = 5000;
 /** For how long a boot name that led to this node is left alone. It may be a pool's, or be moving. */
 const SELF_MILLIS = 10_000;
+/** N5: in a stall, a boot name that has led to a peer is dialled again after this long. */
+const POOL_MILLIS = 15_000;
 
 const isAny = (_: Contact) => true;
 const isHinted = ({ validator }: Contact) => !!validator;
@@ -317,11 +319,26 @@ export class Peers extends EventEmitter<Events> {
     const { position, clock } = this.node.consensus;
     const hasMoved = comparePositions(position, this.lastPosition) !== 0;
     if (hasMoved) this.lastPosition = { ...position, unit: clock.timerUnit };
+    if (this.node.consensus.isStalled) this.redialNames();
     if (!this.isCutOff && !this.isIgnored) return;
     const unconnected = this.unconnected();
     const draw = this.isIgnored ? DRAWS_WHEN_IGNORED[clock.timerUnit % 4] : isAny;
     const drawn = unconnected.some(draw) ? unconnected.filter(draw) : unconnected;
     for (const contact of fairSample(drawn, 1)) this.dial(contact);
+  }
+
+  /** That may replace a connection (N1), so one that has something to give is left alone. */
+  private redialNames(): void {
+    const { config, tree } = this.node;
+    const isAhead = ({ status: { head, headNumber, finalizedNumber } }: Peer) =>
+      finalizedNumber > tree.finalized.header.number ||
+      (headNumber >= tree.head.header.number && tree.get(head)?.status !== "valid");
+    for (const address of config.bootNodes.filter((it) => !isIP(parseAddress(it)!.host))) {
+      const contact = this.book.contacts.get(address)!;
+      const peers = [...this.connected].filter(({ identity }) => identity === contact.identity);
+      const isDue = performance.now() >= contact.dialledMillis + POOL_MILLIS;
+      if (isDue && !peers.some(isAhead)) this.dial(contact);
+    }
   }
 
   /** N5: F is old, or this node is a member whose position has stood still. */
@@ -352,7 +369,7 @@ export class Peers extends EventEmitter<Events> {
     contact.isDialling = true;
     contact.mayLeadElsewhere = false;
     const socket = call(contact, this.node.config.listen.host);
-    const startMillis = performance.now();
+    const startMillis = (contact.dialledMillis = performance.now());
     socket.on("close", () => {
       contact.isDialling = false;
       contact.backOff(performance.now() - startMillis > 3 * HANDSHAKE_MILLIS);

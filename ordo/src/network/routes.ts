@@ -63,7 +63,7 @@ export class Routes {
 
   review(): void {
     const { node, peers } = this;
-    const { clock, diverged, expiry, signers } = node.consensus;
+    const { clock, diverged, expiry, isInArrears, signers } = node.consensus;
     for (const peer of this.owners) if (peer.closedBy && this.owners.delete(peer)) this.noteNeed();
     const all = [...peers.connected];
     const wasAsked = (peer: Peer) => Number(!!this.told.get(peer)?.asks);
@@ -75,13 +75,13 @@ export class Routes {
     const hasNeed = hasKey || clock.timerUnit <= this.neededAtUnit + NEED_UNITS;
     const isAsked = all.some((peer) => peer.route.asks || !peer.knows("routes"));
     this.noteProgress(hasNeed || isAsked);
-    const isOut = diverged || expiry.hasExpired;
+    const isOut = diverged || expiry.hasExpired || isInArrears;
     const byPeers = Math.min((nearest.at(0)?.route.distance ?? NO_WAY) + 1, NO_WAY);
     const distance = isOut || this.isStuck ? NO_WAY : this.isCentral(all) ? 0 : byPeers;
     const isLost = distance === NO_WAY || peers.isIgnored;
     const chosen = hasKey || isLost ? all : nearest;
     if (!node.relays) node.restedMillis = performance.now();
-    node.relays = hasNeed || isAsked || distance === NO_WAY;
+    node.relays = !isInArrears && (hasNeed || isAsked || distance === NO_WAY);
     for (const peer of all.filter((it) => it.knows("routes"))) {
       const isOnTheWay = hasNeed || (isAsked && peer.route.distance < distance);
       const isChosen = distance > 0 && isOnTheWay && chosen.includes(peer);
@@ -97,9 +97,11 @@ export class Routes {
     const { clock, position } = this.node.consensus;
     const hasMoved = comparePositions(position, this.moved) !== 0;
     if (hasMoved) this.moved = { ...position, unit: clock.timerUnit };
-    if (hasMoved || !wantsVotes) this.contentAtTimer = clock.timer;
+    // A node that is catching up enters each set's first round too.
+    const hasFollowed = hasMoved && position.round > 1;
+    if (hasFollowed || !wantsVotes) this.contentAtTimer = clock.timer;
     const hasWaited = clock.timer >= this.contentAtTimer + STALE_UNITS * clock.slots.U;
-    this.isStuck = !hasMoved && (this.isStuck || hasWaited);
+    this.isStuck = !hasFollowed && (this.isStuck || hasWaited);
   }
 
   private isCentral(peers: Peer[]): boolean {

@@ -12,17 +12,17 @@ import type { Justification } from "../codec/votes.js";
 import { isValidJustification } from "../consensus/justification.js";
 import { giveTurns, noteBacking, noteLosers, wantsBody } from "../consensus/rationing.js";
 import { STALE_UNITS } from "../consensus/slots.js";
-import { REACH_BYTES, upToBytes, type TreeBlock } from "../consensus/tree.js";
+import { REACH_BYTES, upToBytes, type BlockTree, type TreeBlock } from "../consensus/tree.js";
 import type { Node } from "../node/node.js";
 import { attentiveMillis } from "../steps.js";
 import { sample } from "./addresses.js";
+import { Climbs, HEADERS_AHEAD } from "./climbs.js";
 import { Descents } from "./descents.js";
 import { Inquiry, type Need } from "./inquiry.js";
 import { JUSTIFIED_SPAN, MAX_BLOCKS } from "./messages.js";
 import type { Peer } from "./peer.js";
 
-/** How far headers, and then bodies, may run ahead of execution. */
-const HEADERS_AHEAD = 1024;
+/** How far bodies may run ahead of execution. */
 const BODIES_AHEAD = 128;
 const BODIES_PER_REQUEST = 16;
 /** Of the needs that no peer says it can meet. A faulty member's votes can make any number. */
@@ -66,6 +66,20 @@ function targetOf({ targetHash: hash, targetNumber: number }: Justification): Pl
   return { hash, number };
 }
 
+/** The lowest unexecuted blocks of each fork, in whole spans. Parents come first. */
+function* soonExecuted({ unexecuted }: BlockTree, span: number): Generator<TreeBlock> {
+  const ends = new Map<TreeBlock, number>();
+  for (const block of unexecuted) {
+    const parent = block.parent!;
+    const end = !unexecuted.has(parent)
+      ? span * (Math.floor(parent.header.number / span) + 1) + BODIES_AHEAD
+      : ends.get(parent);
+    if (!end || block.header.number >= end) continue;
+    ends.set(block, end);
+    yield block;
+  }
+}
+
 function keepsPace(peer: Peer, inquiry: Inquiry): boolean {
   return !peer.pace.isOverdue && !inquiry.isCoveredFor(peer);
 }
@@ -77,6 +91,7 @@ export class Sync {
   /** When a third block last could have its turn (F10). */
   private turnTimer = 0;
   private readonly descents: Descents;
+  private readonly climbs: Climbs;
   /** In the order in which they are next asked for a justification that they do not claim. */
   private readonly unasked = new Set<Peer>();
 
@@ -86,6 +101,10 @@ export class Sync {
   ) {
     this.tip = node.tree.head;
     this.descents = new Descents(node);
+    this.climbs = new Climbs(node.tree, async (peer, from) => {
+      const answer = await this.getBlocks(peer, from, MAX_BLOCKS, false);
+      return answer?.blocks.map(({ header }) => header) ?? [];
+    });
   }
 
   /** Its last pass found something lacking. */
@@ -185,6 +204,7 @@ export class Sync {
     yield* this.bodyNeeds();
     yield* this.forwardNeeds();
     for (const path of this.paths()) if (!path.isCut) yield* this.headerNeeds(path);
+    yield* this.climbs.needs();
   }
 
   /** What is held of each named block's chain. All other waiting and dead headers are dropped. */
@@ -203,6 +223,11 @@ export class Sync {
     for (const path of [...optional.filter(isOnlyVoted), ...overBudget(claimed, UNPLACED_BYTES)]) {
       path.headers = [...upToBytes(path.headers, path.named.neededBytes)];
       path.isCut = true;
+    }
+    for (const path of claimed.filter(({ headers }) => headers.length >= HEADERS_AHEAD)) {
+      path.headers.length = HEADERS_AHEAD;
+      path.isCut = true;
+      for (const peer of path.named.peers) this.climbs.begin(peer);
     }
     const unplaced = [...tree.dead.values(), ...[...tree.waiting.values()].map((it) => it.header)];
     if (bytesOf(unplaced) > SPARE_BYTES) {
@@ -308,10 +333,8 @@ export class Sync {
     const span = tree.unexecuted.size > BODIES_PER_REQUEST ? BODIES_PER_REQUEST : 1;
     const spanOf = ({ header }: TreeBlock) => Math.floor(header.number / span);
     const lengths = new Map<TreeBlock, number>();
-    for (const block of tree.unexecuted) {
-      if (spanOf(block) > spanOf(tree.head) + BODIES_AHEAD / span || !wantsBody(consensus, block)) {
-        continue;
-      }
+    for (const block of soonExecuted(tree, span)) {
+      if (!wantsBody(consensus, block)) continue;
       const below = spanOf(block.parent!) === spanOf(block) ? lengths.get(block.parent!) : 0;
       lengths.set(block, (below ?? 0) + 1);
     }

@@ -140,13 +140,13 @@ export class VoteGossip {
   }
 
   takeVotes(peer: Peer, message: Message<"votes">): void {
-    const { set, rounds } = this.node.consensus;
+    const { set, rounds, isInArrears } = this.node.consensus;
     const { setId, round, have, included, signatures } = message;
     if (setId !== set.id) return;
     const has = fromBitmap(have, set.keys.length) | fromBitmap(included, set.keys.length);
     const members = indices(included);
     ensure(members.length === signatures.length, "a bitmap does not match its signatures");
-    if (!this.isKept(round)) return;
+    if (!this.isKept(round) || isInArrears) return;
     // A member can sign for any round, and a peer's Status can name any.
     const opensFarRound = round > rounds.current + 1 && !rounds.polls.has(round);
     if (opensFarRound && members.length > 0 && peer.allowance.farRounds-- <= 0) return;

@@ -36,6 +36,7 @@ export class Executor {
   readonly rejections = new WeakMap<TreeBlock, Divergence>();
   /** Settles when the block in hand is done. */
   job?: Promise<void>;
+  importing?: TreeBlock;
   /** For how long, and since when, every job has been too slow. */
   private lateMillis = 0;
   private lateSince?: number;
@@ -158,7 +159,7 @@ export class Executor {
       const isLate = performance.now() - startMillis > this.node.consensus.slots.blockMillis;
       this.lateSince = isLate ? (this.lateSince ?? startMillis) : undefined;
       this.lateMillis = isLate ? performance.now() - this.lateSince! : 0;
-      this.job = undefined;
+      this.job = this.importing = undefined;
       this.mayDrop = true;
       this.node.wake();
     });
@@ -184,14 +185,16 @@ export class Executor {
     return { hash, number, rule: verdict.rule, headerRoot, computedRoot: verdict.root ?? null };
   }
 
-  /** How much time a block gets for each millisecond of all else. No faulty author can raise it. */
+  /** How much time a block gets for each millisecond of all else. Rivals and losers get no more. */
   private weightOf(block?: TreeBlock): number {
-    if (!block?.isBacked) return 0;
-    const { slot, slots } = this.node.consensus;
-    return block.header.slot < slot - slots.inSlots(LAGGING_UNITS) ? BEHIND_WEIGHT : 1;
+    const { slot, slots, tree } = this.node.consensus;
+    if (!block || !(block.isBacked || (isUndoubted(block) && block.parent === tree.head))) return 0;
+    const isOld = block.header.slot < slot - slots.inSlots(LAGGING_UNITS);
+    return isOld ? BEHIND_WEIGHT : Number(block.isBacked);
   }
 
   private async import(block: TreeBlock): Promise<void> {
+    this.importing = block;
     const startMillis = performance.now();
     // F11: this may be a final block's last copy, so it counts as valid only once it is on disk.
     const saved = this.node.store.flushBody(block.header.hash);

@@ -17,6 +17,7 @@ import type { KeeperList } from "../pool/keepers.js";
 import type { SigningFolder } from "../signing/folder.js";
 import type { RoundsStore } from "../signing/rounds.js";
 import { SHARES } from "../steps.js";
+import { Arrears } from "./arrears.js";
 import { Blocks } from "./blocks.js";
 import type { Config } from "./config.js";
 import { Core } from "./core.js";
@@ -63,6 +64,7 @@ export class Node extends Core {
   readonly executor: Executor = new Executor(this);
   readonly failures: Failures = new Failures(this);
   private readonly reports: Reports = new Reports(this);
+  private readonly arrears: Arrears = new Arrears(this.consensus);
   divergence?: Divergence;
   /** Set if a signer holds the keys. */
   pairing?: Pairing;
@@ -102,7 +104,8 @@ export class Node extends Core {
 
   /** G3: it has a block to execute, or its rules wait for the disk or the signer. */
   get isBusy(): boolean {
-    return this.isInEffect || this.executor.ready.length > 0 || this.consensus.isReading();
+    const { consensus, executor, isInEffect } = this;
+    return isInEffect || consensus.isInArrears || executor.ready.length > 0 || consensus.isReading();
   }
 
   /** S8.1: an operator may stop the next validator on this word. */
@@ -166,6 +169,7 @@ export class Node extends Core {
         this.giveWay(true);
         await this.publishAround(effect);
         this.now();
+        this.arrears.review(this.executor.importing);
       }
       this.isInEffect = false;
       clearTimeout(this.timer);
@@ -180,6 +184,7 @@ export class Node extends Core {
       this.publish();
       this.emit("settled");
       this.executor.startNext();
+      this.arrears.review(this.executor.importing);
       this.giveWay(this.executor.isPressed);
     } while (this.hasInput);
     this.firing = undefined;
