@@ -23,7 +23,10 @@ function childOf(parent: Header, slot: number) {
 const finalized = childOf(genesis, 1).header;
 
 /** To its partner's valid draft of that slot, while it holds members' heartbeats with those heads. */
-function consents(slot: number, ...heads: Header[]): boolean {
+const consents = (slot: number, ...heads: Header[]) => consentsIn(1, slot, ...heads);
+
+/** The heartbeats are of round 1. */
+function consentsIn(round: number, slot: number, ...heads: Header[]): boolean {
   const wallMillis = FULL_PRESET.genesisMillis + slot * FULL_PRESET.slotMillis;
   const start = { wallMillis, challenge: ZERO_CHALLENGE, isLaunch: false };
   const consensus = new Consensus(genesis, { ...emptyChain(genesis), finalized }, [], start);
@@ -31,6 +34,7 @@ function consents(slot: number, ...heads: Header[]): boolean {
     const beat = { ...consensus.position, slot, head, challenge: ZERO_CHALLENGE, standing: VOTING };
     consensus.takeHeartbeat({ ...beat, key: keys[index], signature: Buffer.alloc(64) }, true);
   }
+  consensus.enterRound(round);
   const drafts = { ownGoesFirst() {}, verdictOn: () => ({ verdict: "valid" }) };
   const unused = undefined as never;
   const judge = new Judge({ consensus } as never, unused, drafts as never, unused, unused);
@@ -49,5 +53,16 @@ test("a member whose head is unknown counts towards t backers, and not towards m
   assert.deepEqual(
     [consents(8, genesis, finalized), consents(8, genesis, genesis, finalized)],
     [false, true],
+  );
+});
+
+test("one that is also a round behind may have been replaced, and counts towards neither", () => {
+  assert.deepEqual(
+    [
+      consentsIn(2, 8, genesis, genesis, genesis, finalized),
+      consentsIn(2, 8, genesis, genesis, finalized, finalized),
+      consentsIn(2, 8, genesis, finalized, finalized, finalized),
+    ],
+    [false, false, true],
   );
 });

@@ -153,19 +153,19 @@ test("a long fork is kept while an author's best block is on it, and then the ch
   const { node, store, chain, build, give, fork, valid, entriesOf } = await start(context);
   for (let tip = 1; tip <= 40; tip++) await fork(chain[1], tip);
   while (chain.length <= 100) chain.push(await give(build(chain.at(-1)!, 0)));
-  const rival = [build(chain[1], 1000)];
-  while (rival.length < 100) rival.push(build(rival.at(-1)!.header, 0));
-  for (const { header } of rival) node.blocks.add(header);
-  for (const block of rival) await give(block);
-  assert.equal(node.tree.head.header, rival.at(-1)!.header);
-
   const reading = unlessDropped(
     (function* (state) {
       yield;
       return [...state.keys(Buffer.of())];
     })(store.state(chain[100])),
   );
-  while (node.blocks.dropLoser());
+  const rival = [build(chain[1], 1000)];
+  while (rival.length < 100) rival.push(build(rival.at(-1)!.header, 0));
+  for (const { header } of rival) node.blocks.add(header);
+  for (const block of rival) await give(block);
+  assert.equal(node.tree.head.header, rival.at(-1)!.header);
+
+  while (node.blocks.dropLosers());
   assert.ok(valid().length <= 101 + 34 + 64, `${valid().length} blocks are held`);
   entriesOf(valid());
   // Someone who was still reading a dropped state must not take that for damage.

@@ -108,7 +108,9 @@ test("in a stall, a boot name that has led to one peer leads to the next", async
   const preload = new URL("./two-addresses.js", import.meta.url);
   node.environment = { BOOT_HOSTS: `${host},${other}`, NODE_OPTIONS: `--import ${preload}` };
   node.start();
-  await Promise.all(net.nodes.slice(0, 2).map((it) => it.reaches("it is called", ({ peers }) => peers > 0)));
+  await Promise.all(
+    net.nodes.slice(0, 2).map((it) => it.reaches("it is called", ({ peers }) => peers > 0)),
+  );
 });
 
 test("a node finds its peers again with no boot node", async (context) => {

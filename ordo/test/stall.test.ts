@@ -6,7 +6,7 @@ import { bodyRoot, sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/bl
 import type { Header } from "../src/codec/block.js";
 import { PRECOMMIT, voteMessage } from "../src/codec/votes.js";
 import { Consensus, emptyChain, type Duty } from "../src/consensus/consensus.js";
-import { nextLoser } from "../src/consensus/losers.js";
+import { surplusLosers } from "../src/consensus/losers.js";
 import { back, wantsBody } from "../src/consensus/rationing.js";
 import { surplus } from "../src/consensus/surplus.js";
 import type { Status } from "../src/consensus/tree.js";
@@ -96,7 +96,8 @@ test("a valid block that a vote names, or that a key builds on, is never the one
   };
   consensus.takeVote({ ...ballot, key: author.key, signature: author.sign(voteMessage(ballot)) });
   consensus.duty = { parent: tree.get(builtOn.hash) } as Duty;
-  assert.equal(nextLoser(consensus, ({ header }) => header.slot >= 100)?.header, next);
+  const [first] = surplusLosers(consensus, ({ header }) => header.slot >= 100);
+  assert.equal(first.header, next);
 });
 
 test("bodies above a block whose own is withheld count toward the budget", () => {

@@ -40,18 +40,28 @@ function syncing(headers: Header[], head: Header, answer: (it: Message<"getBlock
   tree.place();
   const peer = {
     status: { head: head.hash, headNumber: head.number, setId: 0 },
-    async request(request: Message<"getBlocks">) {
+    async request(request: Message<"getBlocks">, take: (answer: object) => void) {
       peer.room--;
       await sleep(10);
-      await answer(request);
+      const given = await answer(request);
       peer.room++;
+      if (!Array.isArray(given)) return undefined;
+      const blocks = given.map((header) => ({ header, body: request.bodies ? [] : null }));
+      take({ blocks });
+      return { blocks };
     },
     ...{ justifications: [], announced: [], credit: 0, room: 16, pace: new Pace(), noteMiss() {} },
   };
-  const node = { consensus, tree, blocks: { isFinal: () => true, trim() {} }, wake() {} };
+  function add(header: Header, body: unknown): boolean {
+    tree.add(header, body ? "valid" : "header");
+    tree.place();
+    return true;
+  }
+  const node = { consensus, tree, blocks: { isFinal: () => true, trim() {}, add }, wake() {} };
   const sync = new Sync(node as unknown as Node, new Set([peer as unknown as Peer]));
   const passUntil = (what: string, isDone: () => boolean) =>
     until(what, () => {
+      consensus.clock.advance(consensus.clock.wall + 50, consensus.clock.timer + 50);
       sync.pass();
       return isDone();
     });
@@ -104,4 +114,21 @@ test("bodies that are still on a slow link are not asked of that peer again", as
   let passes = 0;
   await passUntil("the first answer is long overdue", () => ++passes > 60);
   assert.equal(asked.length, new Set(asked).size);
+});
+
+test("a long fork is fetched from its foot, so that few of its headers ever wait", async () => {
+  const [own, theirs] = [chainOf(2000), [genesis, childOf(genesis, 2)]];
+  while (theirs.length < 2010) theirs.push(childOf(theirs.at(-1)!));
+  const { tree, passUntil } = syncing(own, theirs.at(-1)!, ({ from, count }) => {
+    if (typeof from === "number") return theirs.slice(from, from + count);
+    const end = theirs.findIndex(({ hash }) => hash === from) + 1;
+    return theirs.slice(Math.max(end - count, 0), end).reverse();
+  });
+  for (const header of own) tree.add(header, "valid");
+  let waiting = 0;
+  await passUntil("it has changed forks", () => {
+    waiting = Math.max(waiting, tree.waiting.size);
+    return tree.head.header === theirs.at(-1);
+  });
+  assert.ok(waiting < 1400, `${waiting} headers waited`);
 });

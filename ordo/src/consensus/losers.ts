@@ -14,22 +14,29 @@ function mayNeedDropping({ live, unexecuted, head, finalized }: BlockTree): bool
   return live.size - unexecuted.size - onHeadsChain >= KEPT_LOSERS;
 }
 
-/** The valid block that should be dropped next, if any. It has no valid child. */
-export function nextLoser(node: Consensus, canGo: (block: TreeBlock) => boolean) {
+/** The valid blocks that should be dropped. The caller drops each, which has no valid child, in turn. */
+export function* surplusLosers(node: Consensus, canGo: (block: TreeBlock) => boolean) {
   const { tree, duty } = node;
-  if (!mayNeedDropping(tree)) return undefined;
+  if (!mayNeedDropping(tree)) return;
   const valid = [...tree.live.values()].filter(({ status }) => status === "valid");
   const leading = [...leaders(node).values(), ...tree.stumps.values()];
   const kept = new Set([...neededBlocks(node), ...leading, tree.head, duty?.parent]);
   for (const block of valid) if (!canGo(block)) kept.add(block);
   for (const block of kept) kept.add(block?.parent);
   const losers = valid.filter((block) => !kept.has(block));
-  if (losers.length <= KEPT_LOSERS) return undefined;
   const totals = new Map<string, number>();
   for (const { author } of losers) totals.set(author, (totals.get(author) ?? 0) + 1);
-  return losers
-    .filter(({ children }) => children.every(({ status }) => status !== "valid"))
-    .reduce((a, b) => (totals.get(b.author)! > totals.get(a.author)! ? b : a));
+  const isTip = ({ children }: TreeBlock) => children.every(({ status }) => status !== "valid");
+  const tips = new Set(losers.filter(isTip));
+  for (let left = losers.length; left > KEPT_LOSERS; left--) {
+    const loser = [...tips].reduce((a, b) =>
+      totals.get(b.author)! > totals.get(a.author)! ? b : a,
+    );
+    yield loser;
+    tips.delete(loser);
+    totals.set(loser.author, totals.get(loser.author)! - 1);
+    if (!kept.has(loser.parent) && isTip(loser.parent!)) tips.add(loser.parent!);
+  }
 }
 
 /**

@@ -3,7 +3,7 @@
 import { isWithinLimits } from "../chain/execution.js";
 import { isBodyOf, type Body, type Hash, type Header } from "../codec/block.js";
 import type { Justification } from "../codec/votes.js";
-import { dropSurplus, nextLoser } from "../consensus/losers.js";
+import { dropSurplus, surplusLosers } from "../consensus/losers.js";
 import { back, wantsBody } from "../consensus/rationing.js";
 import { STALE_UNITS } from "../consensus/slots.js";
 import type { TreeBlock } from "../consensus/tree.js";
@@ -20,6 +20,7 @@ const MAX_FAR_AHEAD_WHEN_BEHIND = 256;
 /** A header of at most this size uses up none of its author's places once it is dropped. */
 const SMALL_HEADER_BYTES = 4096;
 const MAX_TIMED_BLOCKS = 4096;
+const DROPPED_AT_ONCE = 64;
 
 export type Moment = "buildStarted" | "built" | "received" | "imported" | "finalized";
 
@@ -147,16 +148,18 @@ export class Blocks {
   }
 
   /**
-   * F10: drops one valid block, if too many have lost, and says whether it did. No block may be in
-   * execution, and listeners must have been told of the head.
+   * F10: drops some valid blocks, if too many have lost, and says whether there may be more. No block
+   * may be in execution, and listeners must have been told of the head.
    */
-  dropLoser(): boolean {
+  dropLosers(): boolean {
     const { consensus, records, store, tree } = this.node;
-    const loser = nextLoser(consensus, ({ header }) => store.states.canDrop(header.hash));
-    if (!loser) return false;
-    for (const { header } of tree.drop([loser])) store.forget(header.hash);
+    let count = 0;
+    for (const loser of surplusLosers(consensus, (it) => store.states.canDrop(it.header.hash))) {
+      for (const { header } of tree.drop([loser])) store.forget(header.hash);
+      if (++count === DROPPED_AT_ONCE) break;
+    }
     records.saveTips(tree);
-    return true;
+    return count === DROPPED_AT_ONCE;
   }
 
   /** Once for each live block, also those that a start finds. */

@@ -15,6 +15,8 @@ import { describe, report } from "../report.js";
 
 const LAGGING_UNITS = 2;
 const BEHIND_WEIGHT = 4;
+/** The search for losers visits every live block, so in a long stall many jobs share one. */
+const SEARCHED_PER_JOB = 256;
 /** B7: higher above F than this, a block gets no transactions, so that a stall fills no disk. */
 const LOADED_BLOCKS = 1024;
 /** V8 compiles only what has run, so a first block takes four times as long as a later one. */
@@ -40,8 +42,8 @@ export class Executor {
   /** For how long, and since when, every job has been too slow. */
   private lateMillis = 0;
   private lateSince?: number;
-  /** Since the last job, too many valid blocks may have lost. */
-  private mayDrop = true;
+  /** Since it last found that no more valid blocks have to be dropped. */
+  private jobsSinceSearch = Infinity;
   /** How many transactions it has run, and when it may next do so only to warm up. */
   private readonly warmth = { transactions: 0, atMillis: 0 };
   private readonly draws = new WeakMap<Duty, Draw | undefined>();
@@ -55,8 +57,8 @@ export class Executor {
 
   /** The blocks that could be executed now. */
   get ready(): TreeBlock[] {
-    return [...this.node.tree.unexecuted].filter(({ status, parent, isWithheld }) => {
-      return status === "whole" && !isWithheld && parent!.status === "valid";
+    return [...this.node.tree.unexecuted].filter((block) => {
+      return block.status === "whole" && !block.isWithheld && block.parent!.status === "valid";
     });
   }
 
@@ -64,7 +66,8 @@ export class Executor {
   startNext(): void {
     const { blocks, tree, consensus } = this.node;
     if (this.job || consensus.diverged) return;
-    this.mayDrop &&= blocks.dropLoser();
+    const isSearchDue = this.jobsSinceSearch > tree.live.size / SEARCHED_PER_JOB;
+    if (isSearchDue && !blocks.dropLosers()) this.jobsSinceSearch = 0;
     const next = nextToExecute(consensus, this.ready);
     const { duty } = consensus;
     const mayBuild = duty && duty.built === undefined && this.draws.has(duty);
@@ -160,7 +163,7 @@ export class Executor {
       this.lateSince = isLate ? (this.lateSince ?? startMillis) : undefined;
       this.lateMillis = isLate ? performance.now() - this.lateSince! : 0;
       this.job = this.importing = undefined;
-      this.mayDrop = true;
+      this.jobsSinceSearch++;
       this.node.wake();
     });
   }

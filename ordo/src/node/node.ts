@@ -105,7 +105,9 @@ export class Node extends Core {
   /** G3: it has a block to execute, or its rules wait for the disk or the signer. */
   get isBusy(): boolean {
     const { consensus, executor, isInEffect } = this;
-    return isInEffect || consensus.isInArrears || executor.ready.length > 0 || consensus.isReading();
+    return (
+      isInEffect || consensus.isInArrears || executor.ready.length > 0 || consensus.isReading()
+    );
   }
 
   /** S8.1: an operator may stop the next validator on this word. */

@@ -1,0 +1,79 @@
+/** A node that a quorum has left behind rests while it imports, and no longer (N13). */
+
+import assert from "node:assert/strict";
+import { EventEmitter } from "node:events";
+import { test } from "node:test";
+import { ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
+import { Consensus, emptyChain } from "../src/consensus/consensus.js";
+import { Rounds } from "../src/consensus/rounds.js";
+import { fire } from "../src/consensus/rules.js";
+import { ValidatorSet } from "../src/consensus/set.js";
+import type { TreeBlock } from "../src/consensus/tree.js";
+import { NO_WAY, type Message } from "../src/network/messages.js";
+import { Routes } from "../src/network/routes.js";
+import { Arrears } from "../src/node/arrears.js";
+import { SigningLog } from "../src/signing/log.js";
+import { Signer } from "../src/signing/signer.js";
+import { FULL_PRESET, genesisHeader } from "./program.js";
+import { member } from "./testnet.js";
+
+const keys = [0, 1, 2, 3].map((index) => member(index).key);
+const genesis = genesisHeader(FULL_PRESET, ZERO_HASH, keys);
+const BACKED = { isBacked: true } as TreeBlock;
+
+/** A member that has just started, with one peer that is central. */
+function start() {
+  const signer = new Signer(member(0), Object.assign(new SigningLog(keys[0]), { trusted: true }));
+  const begun = { wallMillis: 2 ** 42, challenge: ZERO_CHALLENGE, isLaunch: false };
+  const consensus = new Consensus(genesis, emptyChain(genesis), [signer], begun);
+  const emitter = <T>(fields: T) => Object.assign(new EventEmitter(), fields);
+  const node = emitter({ consensus, relays: true, accepted: emitter({ table: { byHash: [] } }) });
+  const told: Message<"route">[] = [];
+  const route = { distance: 0, asks: false };
+  const peer = { isVetted: true, route, knows: () => true, send: told.push.bind(told) };
+  const routes = new Routes(
+    Object.assign(node, { config: {} }) as never,
+    emitter({ connected: [peer] }) as never,
+    () => false,
+  );
+  const arrears = new Arrears(consensus);
+  function pass(units: number, importing?: TreeBlock) {
+    const { clock, slots } = consensus;
+    clock.advance(clock.wall + units * slots.U, clock.timer + units * slots.U);
+    arrears.review(importing);
+    routes.review();
+    const signs = [...fire(consensus)].length > 0;
+    return { relays: node.relays, distance: told.at(-1)!.distance, signs };
+  }
+  return { consensus, signer, pass };
+}
+
+test("it rests only while it imports blocks far below a decided one", () => {
+  const { consensus, pass } = start();
+  consensus.tree.provenNumber = 2;
+  assert.equal(pass(1, BACKED).relays, true);
+  consensus.tree.provenNumber = 3;
+  assert.equal(pass(1).relays, true);
+  assert.deepEqual(pass(1, BACKED), { relays: false, distance: NO_WAY, signs: false });
+  assert.deepEqual([pass(1).relays, pass(1).relays], [false, true]);
+});
+
+test("a key that is not admitted listens for a twin anew, once the rest is over", () => {
+  const { consensus, signer, pass } = start();
+  pass(0);
+  consensus.tree.provenNumber = 100;
+  pass(0, BACKED);
+  pass(2);
+  assert.equal(signer.isListening(consensus), true);
+  pass(1);
+  assert.equal(signer.isListening(consensus), false);
+});
+
+test("a stuck node that only enters a new set still knows no way (N13.1)", () => {
+  const { consensus, pass } = start();
+  assert.deepEqual([pass(0).distance, pass(5).distance], [1, NO_WAY]);
+  consensus.rounds = new Rounds(consensus.tree, new ValidatorSet(consensus.set.id + 1, keys), 1);
+  assert.equal(pass(1).distance, NO_WAY);
+  consensus.enterRound(2);
+  assert.equal(pass(1).distance, 1);
+});
