@@ -66,6 +66,7 @@ async function restThenPay(): Promise<void> {
   start(fullNodes);
   await caughtUp(fullNodes);
   await slots(8);
+  await Promise.all(fullNodes.map(mustRest));
   for (const node of fullNodes) node.isAway = node.hasNoWallets = false;
   await Promise.all(fullNodes.map((it) => next(it, "onAccepted").then(() => stop([it]))));
   await slots(4);

@@ -52,7 +52,8 @@ public final class UpgradeRehearsal {
   private final List<Witness> witnesses = new ArrayList<>();
   private final List<String> faults = new ArrayList<>();
   private final Map<String, Integer> changes = new TreeMap<>();
-  private int payments;
+  private final List<Key> payers = new ArrayList<>();
+  private final List<Key> spoiled = new ArrayList<>();
 
   /** The code must be a valid program. */
   public UpgradeRehearsal(Blockchain chain, Block block, byte[] code) {
@@ -76,10 +77,11 @@ public final class UpgradeRehearsal {
             new Authorship(header.slot(), header.rank(), author, header.draw()),
             block.body().transactions());
     if (first != null) {
-      compare(block, real, first);
+      Map<Transaction, Receipt.Outcome> before = outcomes(block, real);
+      compare(before, first);
       List<Validity> answers = executor.validate(context, first.body().transactions());
       askAsAPoolWould(context, answers);
-      countPayments(answers, first.verdict().receipts());
+      countPayments(before, first, answers);
       build(
           new BlockContext(genesis, first.header().seal(NO_SEAL), first.state()),
           new Authorship(header.slot() + 1, 0, author, null),
@@ -97,9 +99,14 @@ public final class UpgradeRehearsal {
     return replaces;
   }
 
-  /** The transactions, reports aside, that a pool would take and that succeed. */
-  public int payments() {
-    return payments;
+  /** The sender of each transaction, reports aside, that a pool would take and that succeeds. */
+  public List<Key> payers() {
+    return payers;
+  }
+
+  /** The same, of each that fails only under the new program. */
+  public List<Key> spoiled() {
+    return spoiled;
   }
 
   /** What could stop the chain, or aborts where the running program did not. */
@@ -129,13 +136,17 @@ public final class UpgradeRehearsal {
     };
   }
 
-  private void compare(Block block, Verdict real, BuildResult.Draft draft) {
+  private static Map<Transaction, Receipt.Outcome> outcomes(Block block, Verdict real) {
     Map<Transaction, Receipt.Outcome> before = new HashMap<>();
     if (real instanceof Verdict.Valid valid) {
       for (int i = 0; i < block.body().size(); i++) {
         before.put(block.body().transactions().get(i), valid.receipts().get(i).outcome());
       }
     }
+    return before;
+  }
+
+  private void compare(Map<Transaction, Receipt.Outcome> before, BuildResult.Draft draft) {
     for (int i = 0; i < draft.body().size(); i++) {
       Transaction transaction = draft.body().transactions().get(i);
       Receipt.Outcome now = draft.verdict().receipts().get(i).outcome();
@@ -177,12 +188,16 @@ public final class UpgradeRehearsal {
     }
   }
 
-  private void countPayments(List<Validity> answers, List<Receipt> receipts) {
+  private void countPayments(
+      Map<Transaction, Receipt.Outcome> before, BuildResult.Draft draft, List<Validity> answers) {
     for (int i = 0; i < answers.size(); i++) {
-      if (answers.get(i) instanceof Validity.Valid valid
-          && !Wants.isReport(valid.priority())
-          && receipts.get(i).outcome() == Receipt.Outcome.SUCCEEDED) {
-        payments++;
+      if (!(answers.get(i) instanceof Validity.Valid valid) || Wants.isReport(valid.priority())) {
+        continue;
+      }
+      if (draft.verdict().receipts().get(i).outcome() == Receipt.Outcome.SUCCEEDED) {
+        payers.add(valid.sender());
+      } else if (before.get(draft.body().transactions().get(i)) == Receipt.Outcome.SUCCEEDED) {
+        spoiled.add(valid.sender());
       }
     }
   }

@@ -46,7 +46,7 @@ public final class KeysCommand {
               names = "--file",
               required = true,
               paramLabel = "FILE",
-              description = "0x seeds, one a line, or an encrypted PEM key; - for standard input.")
+              description = "0x seeds, one a line, or encrypted PEM keys; - for standard input.")
           String file)
       throws IOException {
     Config config = options.read();
@@ -63,7 +63,7 @@ public final class KeysCommand {
 
   @Command(name = "list", description = "Lists the public keys. It needs no password.")
   void list(@Mixin ConfigOptions options) {
-    Keystore secrets = new Keystore(options.read());
+    Keystore secrets = new Keystore(options.readAsAnyUser());
     for (Key key : secrets.keys()) {
       System.out.println(key + (secrets.isEncrypted(key) ? "  encrypted" : "  NOT encrypted"));
     }

@@ -40,6 +40,9 @@ final class FunctionCompiler {
   private static final int ENTRY_FUEL = 10;
   private static final int BASE_FRAME = 32;
 
+  /** Even straight code has a label after so many instructions, at which it can be split. */
+  private static final int LABEL_SPACING = 100;
+
   private final ModuleCompiler linker;
   private final WasmModule module;
   private final Body body;
@@ -59,7 +62,8 @@ final class FunctionCompiler {
     instanceSlot = code.parameterSlot(parameters);
     localSlots = new int[body.locals().size()];
     for (int i = 0; i < localSlots.length; i++) {
-      localSlots[i] = i < parameters ? code.parameterSlot(i) : zeroedLocal(body.locals().get(i));
+      localSlots[i] =
+          i < parameters ? code.parameterSlot(i) : code.allocateLocal(body.locals().get(i).kind);
     }
     int carrySlot = code.allocateLocal(TypeKind.LONG);
     operands = new Operands(code, carrySlot + 2, body.maxOperands());
@@ -70,6 +74,8 @@ final class FunctionCompiler {
    * @param extension what runs in place of the body, if the function is a stub (H7)
    */
   void compile(@Nullable HostFunction extension) {
+    code.newBoundLabel();
+    zeroLocals();
     int frame = BASE_FRAME + localSlots.length + body.sizeBytes() / 8;
     account("enter", frame);
     unchargedFuel = ENTRY_FUEL + localSlots.length;
@@ -82,7 +88,13 @@ final class FunctionCompiler {
     }
     ValueType result = body.type().result();
     flow.block(result);
+    int sinceLabel = 0;
     for (Instruction instruction : body.instructions()) {
+      if (flow.reachable() && ++sinceLabel > LABEL_SPACING) {
+        operands.spill();
+        code.newBoundLabel();
+        sinceLabel = 0;
+      }
       if (!flow.skips(instruction.op())) {
         unchargedFuel += instruction.op().fuel();
         emit(instruction);
@@ -247,10 +259,11 @@ final class FunctionCompiler {
     operands.push(type);
   }
 
-  private int zeroedLocal(ValueType type) {
-    int slot = code.allocateLocal(type.kind);
-    (type == I64 ? code.lconst_0() : code.iconst_0()).storeLocal(type.kind, slot);
-    return slot;
+  private void zeroLocals() {
+    for (int i = body.type().parameters().size(); i < localSlots.length; i++) {
+      ValueType type = body.locals().get(i);
+      (type == I64 ? code.lconst_0() : code.iconst_0()).storeLocal(type.kind, localSlots[i]);
+    }
   }
 
   private void pushResult(FunctionType type) {

@@ -27,13 +27,17 @@ import kestrel.protocol.block.BlockFault;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Witness;
+import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.vote.Equivocation;
 import kestrel.protocol.vote.ValidJustification;
+import kestrel.store.api.StateGone;
 import kestrel.store.disk.DurableFiles;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What the node does when it and other validators cannot both be right (D1 to D4). */
@@ -46,6 +50,7 @@ public final class DivergenceService {
   private volatile @Nullable Header suspected;
   private volatile Divergence.@Nullable Summary summary;
   private volatile @Nullable String conflict;
+  private volatile boolean isConflictAtStake;
   private volatile @Nullable Divergence proof;
 
   public DivergenceService(Blockchain chain, Path data, Threads threads) {
@@ -53,6 +58,7 @@ public final class DivergenceService {
     this.chain = chain;
     this.evidenceFolder = data.resolve("evidence");
     if (Files.exists(conflictFile())) {
+      isConflictAtStake = wasSavedAsAtStake();
       reportConflict();
     }
   }
@@ -60,6 +66,11 @@ public final class DivergenceService {
   /** D4: the file that proves conflicting finality. */
   public @Nullable String conflict() {
     return conflict;
+  }
+
+  /** Whether its signers had something to lose. Those who have left can sign one at no cost. */
+  public boolean isConflictAtStake() {
+    return isConflictAtStake;
   }
 
   /** D2's alarm lasts until finality has gone past the block by another way. */
@@ -159,10 +170,40 @@ public final class DivergenceService {
       return false;
     }
     proof = earlier;
-    if (!canTryAgain(earlier)) {
+    if (canTryAgain(earlier)) {
+      if (reportIfRejected(earlier)) {
+        return true;
+      }
+    } else if (!isValidByWitness(earlier.rejected())) {
       reportLost(earlier);
       return true;
     }
+    log.warn("{}, on which this node diverged, is valid now. Resuming.", earlier.rejected());
+    chain.store().clearDivergence();
+    proof = null;
+    return false;
+  }
+
+  /** The report has all that executing the block takes, and the block's hash vouches for it. */
+  private boolean isValidByWitness(Header header) {
+    Path file = reportFile(header);
+    try {
+      Witness witness =
+          Witness.decode(
+              Hex.decode(Json.parse(Files.readString(file)).required("witness").asString()));
+      return witness.block().header().equals(header)
+          && chain.importer().replay(witness) instanceof Verdict.Valid;
+    } catch (IOException
+        | JacksonException
+        | IllegalArgumentException
+        | DecodeException
+        | LocalFault e) {
+      log.warn("{} holds no witness that can be replayed: {}", file, e.toString());
+      return false;
+    }
+  }
+
+  private boolean reportIfRejected(Divergence earlier) {
     boolean isOfHeader = earlier.rule().equals(Divergence.HEADER);
     if (isOfHeader && faultOf(earlier.rejected()) != null) {
       reportHeader(earlier);
@@ -176,9 +217,6 @@ public final class DivergenceService {
       report(earlier);
       return true;
     }
-    log.warn("{}, on which this node diverged, is valid now. Resuming.", earlier.rejected());
-    chain.store().clearDivergence();
-    proof = null;
     return false;
   }
 
@@ -222,9 +260,13 @@ public final class DivergenceService {
     save(file, json);
   }
 
-  /** D4. The first proof is enough, and the alarm lasts for as long as its file is there. */
+  /**
+   * D4. A proof gives way only to a graver one, and the alarm lasts for as long as its file is
+   * there.
+   */
   public synchronized void keepConflict(ValidJustification rival) {
-    if (conflict != null) {
+    boolean isAtStake = isAtStake(rival.setId());
+    if (conflict != null && (isConflictAtStake || !isAtStake)) {
       return;
     }
     BlockId target = rival.justification().target();
@@ -235,8 +277,31 @@ public final class DivergenceService {
     json.put("justification", Hex.encode(rival.justification().encode()));
     json.put("own_hash", own == null ? null : own.toString());
     json.put("own_finalized", Hex.encode(finalized.encode()));
-    save(conflictFile(), Json.pretty(json));
+    save(conflictFile(), Json.pretty(json.put("at_stake", isAtStake)));
+    isConflictAtStake = isAtStake;
     reportConflict();
+  }
+
+  /** The set is still seated, or its stake is still locked (X12). */
+  private boolean isAtStake(long setId) {
+    Header finalized = chain.store().finalized();
+    try {
+      return !(chain.store().blocks().endOfSet(setId) instanceof Header end)
+          || chain
+              .stakeRules(finalized)
+              .filter(rules -> rules.lockEnd(end.slot()) > finalized.slot())
+              .isPresent();
+    } catch (StateGone finalityHasLeapt) {
+      return isAtStake(setId);
+    }
+  }
+
+  private boolean wasSavedAsAtStake() {
+    try {
+      return Json.parse(Files.readString(conflictFile())).path("at_stake").asBoolean(false);
+    } catch (IOException | JacksonException unreadable) {
+      return true;
+    }
   }
 
   private Path conflictFile() {

@@ -21,11 +21,14 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.pair.ClaimMessage;
 import kestrel.protocol.pair.SignerMessage;
+import kestrel.protocol.pair.SignerMessage.Ask;
 import kestrel.protocol.pair.SignerMessage.Heard;
 import kestrel.protocol.pair.SignerMessage.Keys;
 import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Rejoined;
 import kestrel.protocol.pair.SignerMessage.Sealed;
+import kestrel.protocol.pair.SignerMessage.ShowBlock;
+import kestrel.protocol.pair.SignerMessage.ShowVotes;
 import kestrel.protocol.pair.SignerMessage.Sign;
 import kestrel.protocol.pair.SignerMessage.Signed;
 import kestrel.protocol.pair.SignerMessage.Voted;
@@ -104,7 +107,7 @@ public final class PairSigner {
             failsOver,
             frontiers,
             wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
-    this.rejoining = new Rejoining(params, failsOver, wallMillis, scheduler::maySetFloors);
+    this.rejoining = new Rejoining(params, failsOver, scheduler::maySetFloors);
     this.claims = new ClaimDesk(params, signer, attendance, failsOver, random);
     this.height =
         new SavedHeight(
@@ -121,6 +124,11 @@ public final class PairSigner {
         .map(Ballot::position)
         .max(Comparator.naturalOrder())
         .orElse(Position.ZERO);
+  }
+
+  /** S2: this start launches a new network. It comes before any input. */
+  public void noteLaunch() {
+    claims.noteLaunch();
   }
 
   public void begin(long timerMillis) {
@@ -141,10 +149,17 @@ public final class PairSigner {
 
   /** What only a signer may say is ignored. */
   public void receive(int node, SignerMessage message) {
+    if (message instanceof Progress told && told.finalizedSlot() > seat(node).finalizedSlot()) {
+      claims.inUse.noteRise(seat(node));
+    }
     scheduler.receive(seat(node), withHeldKeysOnly(message));
     switch (message) {
       case Voted(Vote vote) -> compareWithLog(vote);
       case Progress _ -> rejoining.progressed(seat(node));
+      case ShowVotes(List<Vote> votes) when onlyFollows(seat(node)) ->
+          rejoining.freshRoundOf(seat(node)).shown(votes, scheduler.setShownBy(seat(node)));
+      case ShowBlock(Block block) ->
+          rejoining.freshRoundOf(seat(node)).shown(block.header(), claims.drawn);
       case Rejoined(Challenge itsRun, Key key) when itsRun.equals(run) && isUntrusted(key) ->
           rejoining.rejoined(seat(node), key);
       case Sign(long id, Key key, byte[] statement) -> {
@@ -283,7 +298,12 @@ public final class PairSigner {
       var order = new SigningRequest.Distrust(log.key(), vote.ballot());
       if (!log.after(order).equals(log)) {
         lackedVotes++;
-        distrust(order);
+        claims.inUse.noteVote(log.key(), scheduler.nowMillis());
+        if (log.trusted() || claims.drawn.hasAnyOf(log.key()) || rejoining.isWaiting(log.key())) {
+          distrust(order);
+        } else {
+          distrusted.add(order); // The key is silent on both nodes already.
+        }
       }
     }
   }
@@ -291,7 +311,8 @@ public final class PairSigner {
   private void distrust(SigningRequest.Distrust order) {
     distrusted.add(order);
     run = Keys.drawRun(random);
-    rejoining.beginRun(attendance.seats());
+    claims.drawn.clear();
+    attendance.seats().forEach(rejoining::forget);
     attendance.seats().forEach(claims::forget);
     haveKeysChanged = true;
   }
@@ -321,8 +342,21 @@ public final class PairSigner {
     List<SigningRequest> orders = new ArrayList<>(claims.takeRegainedTrust());
     orders.addAll(rejoining.takeDue(present().toList()));
     signer.carryOut(orders);
+    orders.forEach(order -> claims.inUse.noteTrusted(order.key()));
     haveKeysChanged |= !orders.isEmpty();
-    attendance.seats().forEach(seat -> seat.awaitsFloors = rejoining.isWaiting(seat));
+    for (Seat seat : attendance.seats()) {
+      seat.awaitsFloors = rejoining.isWaiting(seat);
+      if (onlyFollows(seat)
+          && seat.progress instanceof Progress told
+          && rejoining.freshRoundOf(seat).ask(told, scheduler.nowMillis()) instanceof Ask ask) {
+        replies.add(new Delivery(seat.index, ask));
+      }
+    }
+  }
+
+  /** Its partner has rejoined, and waits for it. */
+  private boolean onlyFollows(Seat seat) {
+    return rejoining.follows(seat) && rejoining.isWaiting(attendance.partnerOf(seat));
   }
 
   /**
