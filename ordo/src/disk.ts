@@ -8,6 +8,7 @@ import {
   linkSync,
   lstatSync,
   openSync,
+  readFileSync,
   renameSync,
   writeFileSync,
 } from "node:fs";
@@ -40,6 +41,11 @@ export function readIfPresent(path: string): Promise<Buffer | undefined> {
     if (error.code !== "ENOENT") throw new DiskFault(`cannot read ${path}: ${error.message}`);
     return undefined;
   });
+}
+
+/** For a file that an operator may have edited. A byte order mark is left out. */
+export function readText(path: string): string {
+  return new TextDecoder().decode(readFileSync(path));
 }
 
 /** Parts are for what may not fit in memory. */

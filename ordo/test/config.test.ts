@@ -90,3 +90,13 @@ test("a seed file that others can read is refused", () => {
     assert.throws(() => read('validator.seed_file = "open.txt"'), /others can read .*open.txt/);
   }
 });
+
+test("settings and seeds may have a byte order mark, CRLF, comments and any name", () => {
+  const [first, second] = ["ab", "CD"].map((byte) => `0x${byte.repeat(32)}`);
+  const file = join(folder, "nœud.toml");
+  const write = (path: string, ...lines: string[]) =>
+    writeFileSync(path, `\ufeff${lines.join("\r\n")}`, { mode: 0o600 });
+  write(join(folder, "clés.txt"), "# Ours", `${first} # the first`, "", second);
+  write(file, 'genesis = "g"', 'data = "data"', 'validator.seed_file = "clés.txt"');
+  assert.equal(readConfig(file).pairs.length, 2);
+});

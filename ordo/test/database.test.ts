@@ -1,6 +1,7 @@
 /** Opening a database gives all that it had, or changes nothing and says why. */
 
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import fs from "node:fs";
 import { syncBuiltinESMExports } from "node:module";
 import { tmpdir } from "node:os";
@@ -87,13 +88,29 @@ test("each zeroed sector of a table is named as damage", async (context) => {
   }
 });
 
+async function withOldTableDamaged(context: TestContext) {
+  const database = await stored(context);
+  await database.write(40, undefined, Buffer.alloc(2 ** 22, 7));
+  const table = database.named(/\.ldb$/).find((path) => fs.statSync(path).size > 2 ** 22)!;
+  fs.writeFileSync(table, fs.readFileSync(table).fill(0, 2 ** 20, 2 ** 20 + 512));
+  return database;
+}
+
 const todo = "known bug damaged-table-aborts-ordo: Missing expected rejection";
 test("so is one of an old table, in a large database", { todo }, async (context) => {
-  const { write, named, assertRefused } = await stored(context);
-  await write(40, undefined, Buffer.alloc(2 ** 22, 7));
-  const table = named(/\.ldb$/).find((path) => fs.statSync(path).size > 2 ** 22)!;
-  fs.writeFileSync(table, fs.readFileSync(table).fill(0, 2 ** 20, 2 ** 20 + 512));
-  await assertRefused(/is corrupt/);
+  await (await withOldTableDamaged(context)).assertRefused(/is corrupt/);
+});
+
+test("that one is named once two starts have died early", async (context) => {
+  const { folder, assertRefused } = await withOldTableDamaged(context);
+  const module = new URL("../src/chain/database.js", import.meta.url);
+  const dying = `import("${module}")
+    .then(({ Database }) => Database.open(process.argv[1], true, ""))
+    .then(() => process.kill(process.pid, "SIGKILL"))`;
+  for (const _ of [1, 2]) {
+    assert.equal(spawnSync(process.execPath, ["-e", dying, folder]).signal, "SIGKILL");
+  }
+  for (const _ of [1, 2]) await assertRefused(/is corrupt.*\.ldb/);
 });
 
 test("a start that ends before it replaces CURRENT loses nothing", async (context) => {

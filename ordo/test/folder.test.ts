@@ -622,3 +622,11 @@ test("an export to a link is refused, and retires nothing", async (context) => {
   await assert.rejects(exporting, /not a plain file/);
   assert.equal((await run()).retired, false);
 });
+
+test("a history may begin with a byte order mark", async (context) => {
+  const { run, folder, file } = await machine(context);
+  await run((logs) => logs.exportTo(file));
+  writeFileSync(file, `\ufeff${readFileSync(file, "utf8").replaceAll("\n", "\r\n")}`);
+  const heir = await run((logs) => logs.importFrom(file), { folder: `${folder}-heir` });
+  assert.equal(heir.trusted, true);
+});

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { Chain } from "../src/chain/chain.js";
-import { pageKey, unlessDropped } from "../src/chain/states.js";
+import { pageKey, States, unlessDropped } from "../src/chain/states.js";
 import { ChainStore } from "../src/chain/store.js";
 import { sealHeader, ZERO_HASH, type Block, type Header } from "../src/codec/block.js";
 import { fromHex, toHex } from "../src/codec/scale.js";
@@ -217,6 +217,16 @@ test("a better fork is executed, though its headers do not fit in their budget",
   }
   assert.deepEqual([node.tree.head.header.hash, fetches], [rival.at(-1)!.header.hash, 2]);
 });
+
+test(
+  "a block that has lost can be dropped after a restart too",
+  { todo: "known bug stall-grows-without-bound: stays for good" },
+  async (context) => {
+    const { store, chain, fork } = await start(context);
+    const { hash } = await fork(chain[1], 1);
+    assert.ok(new States(store.database, () => true).canDrop(hash), "its state stays for good");
+  },
+);
 
 const todo = "known bug ordo-disk-grows-for-ever: is still stored";
 test("a finalized state goes once no peer may ask for it (N11)", { todo }, async (context) => {

@@ -341,7 +341,7 @@ describe("a network of four", { concurrency }, () => {
     // With the other gone its fork becomes the longest, which it would never leave.
     const { finalized } = await faulty.reaches(
       "it has a fork of its own",
-      (it) => it.head.number > 14,
+      (it) => it.head.number > 14 && it.finalized.number >= 10,
     );
     assert.ok(finalized.number <= 11);
     await sound.stop();

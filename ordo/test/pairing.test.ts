@@ -345,6 +345,28 @@ test("a node drafts if the drafter is late, or leaves out what is pooled", async
   await signer.answers(short, waitFor("better"));
 });
 
+test("in a dispute with another Ordo, a node drafts empty blocks", async (context) => {
+  const { net, signer, node } = await start(context, 300);
+  signer.isGranting = true;
+  await node.start().reaches("it is caught up", ({ caughtUp }) => caughtUp);
+  signer.isGranting = false;
+  const { peer } = await dialler(net.genesis, own)(node);
+  const transactions = [fromHex(net.transfer(net.users[0], net.users[1], 0))];
+  peer.send({ type: "transactions", transactions });
+  for (const presence of ["both", "oneClient"] as const) {
+    signer.tell({ presence, dispute: "the partner refuses it" });
+    signer.heard = [];
+    await until(`three drafts in a row suit ${presence}`, () => {
+      const sizes = signer.heard.flatMap((it) =>
+        it.type === "wishSeal" ? it.draft.body.length : [],
+      );
+      return (
+        sizes.length >= 3 && sizes.slice(-3).every((size) => size > 0 === (presence === "both"))
+      );
+    });
+  }
+});
+
 /** A node of one member in four, which was present when a stall of 40 slots began. */
 async function inLongStall(context: TestContext) {
   const { net, signer, node } = await start(context, 600_000, { members: 4 });

@@ -1,7 +1,9 @@
 /** Pinned peers, places for members, and dialling (N5, N5.1). */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:net";
 import { test, type TestContext } from "node:test";
 import { parse, stringify } from "smol-toml";
 import { ZERO_HASH } from "../src/codec/block.js";
@@ -123,6 +125,46 @@ test("a node finds its peers again with no boot node", async (context) => {
   await node.stop("SIGTERM");
   writeFileSync(node.config, readFileSync(node.config, "utf8").replace(/^boot_nodes.*/m, ""));
   await node.start().reaches("it has a peer", ({ peers }) => peers === 1);
+});
+
+test("a remembered peer is not dialled once it is pinned with no address", async (context) => {
+  const net = testnet(context);
+  const [hidden, other] = [0, 1].map(() =>
+    net.add([], { discovery: false, boot_nodes: [] }).start(),
+  );
+  const node = net.add([], { boot_nodes: [hidden.address, other.address] }).start();
+  await node.reaches("it has both", ({ peers }) => peers === 2);
+  // It sends a Status in each U, and saves its peers as often.
+  await (await dialler(net.genesis)(node)).hears("status", 4);
+  await Promise.all([node.stop("SIGTERM"), hidden.stop()]);
+  let calls = 0;
+  const server = createServer((socket) => (calls++, socket.destroy()));
+  await once(server.listen(parseAddress(hidden.address)), "listening");
+  context.after(() => server.close());
+  configure(node, { boot_nodes: [], pinned: [identityOf(hidden)] });
+  await node.start().reaches("it has the other", ({ peers }) => peers === 1);
+  assert.equal(calls, 0);
+});
+
+test("an offender at a private address is barred, unless that is this machine's", async (context) => {
+  const net = testnet(context);
+  const node = net.add([]);
+  node.environment = {
+    NODE_OPTIONS: `--import ${new URL("./private-caller.js", import.meta.url)}`,
+  };
+  await node.start().reaches("it answers", () => true);
+  async function comesBack(host: string): Promise<boolean> {
+    const offender = await dialler(net.genesis)(node, {}, host);
+    const drops = () => node.output.split("a bad frame").length;
+    const before = drops();
+    offender.socket.write(Buffer.alloc(3, 255));
+    await until("it is dropped", () => drops() > before);
+    return dialler(net.genesis)(node, {}, host).then(
+      ({ isKept }) => isKept(),
+      () => false,
+    );
+  }
+  assert.deepEqual([await comesBack("127.0.0.8"), await comesBack("127.0.0.9")], [true, false]);
 });
 
 test("pins that cannot work are refused", (context) => {

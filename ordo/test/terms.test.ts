@@ -84,11 +84,17 @@ test("a full node passes values on with a hop fewer, taking its peers in turn", 
     modest.peer.send({ type: "claims", values: [spent, wanted] });
     greedy.peer.send({ type: "claims", values: Array.from({ length: 16 }, () => value(4)) });
   }
+  send();
+  await modest.isRead();
+  await greedy.isRead();
+  const earlier = greedy.all("claims").length;
   const found = await until("it is passed on", () => {
     send();
     return passed().find(({ challenge }) => challenge === wanted.challenge);
   });
   assert.equal(found.hops, 1);
+  const place = greedy.all("claims").findIndex(({ values }) => values.includes(found));
+  assert.ok(place < earlier + 2, "the greedy peer's values crowded it out");
   const { length } = greedy.all("claims");
   await until("it passes on more", () => {
     send();

@@ -18,6 +18,7 @@ import {
 } from "../disk.js";
 import { fromBinary, HASH_BYTES, type Binary } from "../trie/node.js";
 import { holdsData, openEmpty, recoverAside } from "./recovery.js";
+import { Start } from "./starts.js";
 
 const FLUSH_DELAY_MILLIS = 50;
 const BACKLOG_BYTES = 4_000_000;
@@ -65,6 +66,7 @@ export class Database {
   /** The log that has the last batch, and whose name is durable. */
   private log?: { path: string; bytes: number };
   private hasVitalFile = false;
+  private counted?: Start;
 
   private constructor(
     private readonly folder: string,
@@ -84,12 +86,20 @@ export class Database {
       const options = { ...TUNING, writeBufferSize, createIfMissing };
       return new Database(directory, new ClassicLevel(location, options), durable, advice);
     };
+    let counted: Start | undefined;
     try {
       mkdirSync(directory, { recursive: true });
       if (!holdsData(directory)) return await at(directory, true).start(openEmpty);
-      await recoverAside(directory, async (trial) => (await at(trial).start()).close());
-      return await at(directory).start();
+      const { followsEarlyEnds } = (counted = new Start(directory));
+      await recoverAside(directory, followsEarlyEnds, async (trial) =>
+        (await at(trial).start()).close(),
+      );
+      if (followsEarlyEnds) await counted.forgetEarlier();
+      const database = at(directory);
+      database.counted = counted;
+      return await database.start();
     } catch (error) {
+      await counted?.withdraw();
       throw faultOf(directory, advice, error);
     }
   }
@@ -207,6 +217,7 @@ export class Database {
 
   async close(): Promise<void> {
     await this.flush().finally(() => this.level.close());
+    await this.counted?.noteSuccess();
   }
 
   private flushInBackground(): void {

@@ -44,7 +44,11 @@ export function holdsData(folder: string): boolean {
  * Leaves the folder with an empty log, so that opening it can lose nothing.
  * `recover` opens and closes the database in the folder that it is given, and throws if it is not whole.
  */
-export async function recoverAside(folder: string, recover: (trial: string) => Promise<void>) {
+export async function recoverAside(
+  folder: string,
+  checksAll: boolean,
+  recover: (trial: string) => Promise<void>,
+) {
   const trial = fs.mkdtempSync(join(folder, TRIAL));
   // An empty database holds the real one's lock meanwhile.
   fs.mkdirSync(join(trial, "lock"));
@@ -56,7 +60,8 @@ export async function recoverAside(folder: string, recover: (trial: string) => P
       const path = join(folder, name);
       if (name.startsWith(TRIAL) && path !== trial) fs.rmSync(path, { recursive: true });
     }
-    for (const name of checkedFiles(folder)) fs.symlinkSync(`../${name}`, join(trial, name));
+    for (const name of checkedFiles(folder, checksAll))
+      fs.symlinkSync(`../${name}`, join(trial, name));
     // LevelDB tells only its own log what it has passed over. A failed read is no damage.
     const told = () => fs.readFileSync(join(trial, "LOG"), "utf8").replaceAll(trial, folder);
     await recover(trial).finally(() => {
@@ -74,7 +79,7 @@ export async function recoverAside(folder: string, recover: (trial: string) => P
 }
 
 /** Those that recovery reads. It writes to none of them. */
-function checkedFiles(folder: string): string[] {
+function checkedFiles(folder: string, checksAll: boolean): string[] {
   function parsed<T>(name: string, parse: (file: Buffer) => T): T {
     const file = readNamed(join(folder, name));
     try {
@@ -91,10 +96,11 @@ function checkedFiles(folder: string): string[] {
     throw corruption(`${fileName(log, "log")} is missing, or the end of ${manifest} is`);
   }
   const newestFirst = tables.sort((a, b) => b - a).map((number) => fileName(number, "ldb"));
+  if (checksAll) console.error(`${folder}: the last starts ended early, so every table is checked`);
   let bytes = 0;
   for (const name of newestFirst) {
     parsed(name, checkTable);
-    if ((bytes += fs.statSync(join(folder, name)).size) >= CHECKED_BYTES) break;
+    if ((bytes += fs.statSync(join(folder, name)).size) >= CHECKED_BYTES && !checksAll) break;
   }
   return ["CURRENT", manifest, ...logs, ...newestFirst];
 }

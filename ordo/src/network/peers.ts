@@ -14,7 +14,14 @@ import { inTurns } from "../intake.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { report } from "../report.js";
 import { attentiveMillis, SHARES } from "../steps.js";
-import { AddressBook, formatAddress, GROUPINGS, originOf, parseAddress } from "./addresses.js";
+import {
+  AddressBook,
+  formatAddress,
+  GROUPINGS,
+  isLoopback,
+  originOf,
+  parseAddress,
+} from "./addresses.js";
 import { fairSample, sample, type Contact } from "./addresses.js";
 import { call, noteFailure } from "./dialling.js";
 import { featuresIn, withFeatures } from "./features.js";
@@ -37,7 +44,7 @@ const BUDGET_BYTES = 2 ** 28;
 const MAX_CALLERS = 256;
 const PLACES_PER_ORIGIN = 4;
 const PLACES_PER_SUBNET = 8;
-/** After an offence. A private address is never barred, since many nodes may share it. */
+/** After an offence. This machine's addresses are never barred, since many nodes may share them. */
 const BARRED_MILLIS = 60_000;
 const REFUSAL_MILLIS = 1000;
 /** N5: strangers may hold every place, so a node with no room still takes these from a newcomer. */
@@ -143,10 +150,16 @@ export class Peers extends EventEmitter<Events> {
   }
 
   private rememberPeers(): void {
-    const remembered = new RememberedPeers(this.node.store, this.book);
+    const pinned = this.node.config.pinned.map(({ identity }) => identity);
+    const remembered = new RememberedPeers(this.node.store, this.book, pinned);
     this.on("unit", () => {
       const peers = [...this.connected].filter(({ isPinned }) => !isPinned);
-      remembered.note(peers.map(({ dialled, greeting }) => dialled ?? greeting!.address));
+      remembered.note(
+        peers.map(({ dialled, greeting, identity }) => ({
+          address: dialled ?? greeting!.address,
+          identity,
+        })),
+      );
     });
   }
 
@@ -445,7 +458,8 @@ export class Peers extends EventEmitter<Events> {
       if (this.connected.delete(peer) && peer.hasKeptUs) this.noteBootNode(peer, true);
       this.classify();
       if (peer.closedBy?.startsWith("it ")) this.reportDrop(peer);
-      if (peer.remote.isPrivate || !/^it (broke|sent)/.test(peer.closedBy ?? "")) return;
+      const isOnThisMachine = peer.remote.isHere || isLoopback(peer.remote.host);
+      if (isOnThisMachine || !/^it (broke|sent)/.test(peer.closedBy ?? "")) return;
       this.barred.add(peer.origin);
       setTimeout(() => this.barred.delete(peer.origin), BARRED_MILLIS);
     });

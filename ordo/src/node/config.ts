@@ -7,6 +7,7 @@ import { parse, TomlError } from "smol-toml";
 import { fromHex } from "../codec/scale.js";
 import { parseCheckpoint } from "../consensus/expiry.js";
 import { KeyPair } from "../crypto.js";
+import { readText } from "../disk.js";
 import { parseAddress } from "../network/addresses.js";
 import { readSubstitutes } from "../chain/substitutes.js";
 
@@ -27,7 +28,7 @@ const KEY = /^0x[0-9a-f]{64}$/;
 
 function readToml(file: string): Record<string, any> {
   try {
-    return parse(readFileSync(file, "utf8"));
+    return parse(readText(file));
   } catch (error) {
     // The parser quotes the line, which is a secret if this is the seed file by mistake.
     throw error instanceof TomlError ? new Error(`${file}: line ${error.line} is not TOML`) : error;
@@ -172,7 +173,9 @@ function defaultMirror(): string {
 
 function readSeeds(file: string): KeyPair[] {
   if (statSync(file).mode & 0o044) throw new Error(`others can read ${file}: chmod 600 it`);
-  const lines = readFileSync(file, "utf8").toLowerCase().split("\n");
+  const lines = readText(file)
+    .toLowerCase()
+    .split(/[\r\n]/);
   const seeds = new Set(lines.map((line) => line.replace(/#.*/, "").trim()).filter(Boolean));
   return [...seeds].map((seed) => {
     if (!KEY.test(seed)) throw new Error(`${file}: a seed is 0x and 64 hex digits`);

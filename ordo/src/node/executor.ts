@@ -24,7 +24,12 @@ const [WARM_TRANSACTIONS, WARMING_TRANSACTIONS] = [4000, 400];
 
 type Host = Core & {
   blocks: Blocks;
-  pairing?: { drafts: { verdictFor(sealed: Header): Promise<Verdict | undefined> } };
+  pairing?: {
+    drafts: {
+      mustBeEmpty(slot: number): boolean;
+      verdictFor(sealed: Header): Promise<Verdict | undefined>;
+    };
+  };
 };
 
 /** Gives the part of that time that is used. */
@@ -222,7 +227,8 @@ export class Executor {
     const startMillis = this.node.now();
     const { parent, slot, rank, signer } = duty;
     const isLoaded = parent.header.number < tree.finalized.header.number + LOADED_BLOCKS;
-    const most = isLoaded ? Math.ceil(this.mostTransactions()) : 0;
+    const mayFill = isLoaded && !this.node.pairing?.drafts.mustBeEmpty(slot);
+    const most = mayFill ? Math.ceil(this.mostTransactions()) : 0;
     const builder = this.early.takeFor(duty, most);
     const candidates = pool.candidates(most, timer(this.fillingMillis), builder?.body);
     const order = {

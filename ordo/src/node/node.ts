@@ -41,6 +41,7 @@ interface Pairing {
   readonly twins: { noteAsked(beat: Beat): void };
   readonly drafts: {
     wish(key: Key, header: UnsealedHeader, built: Draft): void;
+    mustBeEmpty(slot: number): boolean;
     verdictFor(sealed: Header): Promise<Verdict | undefined>;
   };
   start(): void;

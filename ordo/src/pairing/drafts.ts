@@ -82,6 +82,12 @@ export class Drafts {
     this.node.wake();
   }
 
+  /** With no Kestrel to screen them (G7), any transaction may be the one that is disputed. */
+  mustBeEmpty(slot: number): boolean {
+    const { dispute, presence } = this.pair();
+    return presence === "oneClient" && (!!dispute || this.refusedInSlot === slot);
+  }
+
   takeRefusal(id: Hash): void {
     if (this.own?.header.hash === id) this.own = undefined;
   }

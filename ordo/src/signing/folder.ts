@@ -1,12 +1,11 @@
 /** The logs on disk: their lock (S1), their mirror (S10), and moving them (S11). */
 
 import { ClassicLevel } from "classic-level";
-import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { openEmpty } from "../chain/recovery.js";
 import type { Hash, Key } from "../codec/block.js";
 import { ensurePlainFile, ifIntact, makeFolder, readIfPresent } from "../disk.js";
-import { exportFile, replaceFile, withChecksum } from "../disk.js";
+import { exportFile, readText, replaceFile, withChecksum } from "../disk.js";
 import { migrateMirror } from "../migrate.js";
 import { report } from "../report.js";
 import { Bundle, bundled } from "./bundle.js";
@@ -217,7 +216,7 @@ export class SigningFolder {
 
   async importFrom(path: string): Promise<void> {
     const due = [];
-    for (const theirs of parseHistory(await readFile(path, "utf8"), this.options.genesis, path)) {
+    for (const theirs of parseHistory(readText(path), this.options.genesis, path)) {
       const log = this.log(theirs.key);
       const conflict = log.conflictWith(theirs);
       if (conflict) {
