@@ -8,14 +8,18 @@
 
 **Fix, in part.** Before LevelDB opens, Ordo checks every block of the newest 128 MiB of tables against LevelDB's own checksums (`chain/level-files.ts`). It names a damaged table, and does not start.
 
-**Still open.** Damage to an older table of a larger database, or damage while the node runs, can still end it so. It gives no wrong answer.
+Damage to an older table could still end every start so. Each start now leaves an empty file in the folder, until it closes the database or has run for ten minutes (`chain/starts.ts`).
+One that finds two checks every table. A supervised node that keeps aborting therefore comes to name the table, and stops.
+
+**Still open.** The first aborts, from an old table or from damage while the node runs, name no cause. They give no wrong answer.
 
 | Option | Why not |
 |---|---|
 | Check every table at each start | Ordo prunes nothing, so a start would read the whole chain |
+| Check them after any unclean end | Every power cut would then keep a large node away for minutes |
 | Handle SIGABRT | `abort` ends the process before Node runs a handler |
 | Build the binding with `verify_checksums` | The whole cure, but every install would need a C++ compiler and a patch |
 
-**Tests.** `database.test.ts`, "each zeroed sector of a table is named as damage". The one after it, on a large database, is expected to fail.
+**Tests.** `database.test.ts`, "each zeroed sector of a table is named as damage". The one after it, on a large database, is expected to fail. The next is "that one is named once two starts have died early".
 
-**Cost.** A start reads up to 128 MiB. Damage to a record that the node would never have read now stops it too.
+**Cost.** A start reads up to 128 MiB, or the whole database if the last two were each killed within ten minutes. Damage to a record that the node would never have read now stops it too.

@@ -6,7 +6,7 @@
 
 **Result.** Both causes were found, and mends were written. They were too late for the day's full tests, so **they were not merged that day.** None has run beside Kestrel.
 
-Both mends have since been written again, and merged. See [the end](#as-merged).
+Both mends have since been written again, and merged. See [as merged](#as-merged). The slices were not enough, so it now [rests too](#resting-after-all).
 
 ## Falling behind
 
@@ -64,3 +64,29 @@ We saw no simple gain. Not checking precommits past a quorum would save a sixth 
 The builds took turns on a busy machine, and each run ended half a second after its last block. The last row may be noise, or a small loss. So `starved-node-falls-behind` is open until a large scenario passes.
 
 **Memory.** Headers kept as evidence go when F reaches their slot, which `reports.test.ts` checks. The counts of rivals keep their fixed bound. The long run was not repeated.
+
+## Resting, after all
+
+**How it showed.** The feed had no fault to show, but real Kestrels did. Two held 598 keys on the fast preset, at 300 transactions a second.
+An Ordo with two keys shared one core with four busy loops, and was killed for 15 s. Each row is one run of 110 s, with seed 1.
+
+| Build of both clients | Its last import | The chain's F | The history checker |
+|---|---|---|---|
+| `5d4a5efb` | 60 | 189 | A violation |
+| With resting | 206 or later | 210 | Passed |
+
+**Cause.** Votes cost as much as blocks. Even in the second run, checking votes took 37% of the thread, and executing 29%.
+
+**Fix.** A node that imports a block more than 2U below a decided one rests (N13): its peers send it no votes or transactions, and it checks none of the votes that still come.
+Where finality waits for the node there is no such block. So an old block that extends the head, and has no rival, now gets the long slices too, backed or not.
+
+**Two holes in the first wording of the rule** were found by reading:
+
+- A node that rests hears no twin, while the waits of S6.2 and S13.2 run on its timer. So it signs nothing meanwhile, and those waits begin anew.
+- One justification of a block that was given up (S12) would have made every node rest for good. So Ordo rests only within 2U of its own importing.
+
+**Cost.** A validator with the CPU for blocks, but not for votes as well, votes only part of the time. In that run it rested eight times in 70 s.
+
+**Tests.** The first two of `arrears.test.ts`.
+
+**Not traced.** A restarted Ordo once imported nothing for 83 s (`catch-up-misses-deadline`). No record of that run is left, and the restart above did not show it.

@@ -11,3 +11,6 @@
 **Test.** `pins.test.ts`, "a node finds its peers again with no boot node".
 
 **Cost.** One new record, which earlier releases ignore.
+
+**A peer that was pinned later** was still dialled at its remembered address, though a pin with no address says that the peer will call. This was found by reading.
+A second record now has each one's identity, and a start leaves out those that are pinned. The test is "a remembered peer is not dialled once it is pinned with no address".

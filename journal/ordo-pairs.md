@@ -60,4 +60,4 @@ With it, both short scenarios of mixed pairs passed at the first attempt.
   with Shows of 25,000 forged votes, and again with wishes of 120,000 keys. Closing the connection is no answer, since that
   makes the node absent too.
 
-Ordo does not screen. Two Ordos that disagree on a transaction author nothing while it is pooled.
+Ordo does not screen. Two Ordos that disagree on a transaction [author empty blocks](two-ordo-pair-no-screening.md).
