@@ -70,10 +70,10 @@ The builds took turns on a busy machine, and each run ended half a second after 
 **How it showed.** The feed had no fault to show, but real Kestrels did. Two held 598 keys on the fast preset, at 300 transactions a second.
 An Ordo with two keys shared one core with four busy loops, and was killed for 15 s. Each row is one run of 110 s, with seed 1.
 
-| Build of both clients | Its last import | The chain's F | The history checker |
+| Build of both clients | Its last import | Blocks that the record shows final | The history checker |
 |---|---|---|---|
 | `5d4a5efb` | 60 | 189 | A violation |
-| With resting | 206 or later | 210 | Passed |
+| With resting | 215 | 210 | Passed |
 
 **Cause.** Votes cost as much as blocks. Even in the second run, checking votes took 37% of the thread, and executing 29%.
 
@@ -85,8 +85,8 @@ Where finality waits for the node there is no such block. So an old block that e
 - A node that rests hears no twin, while the waits of S6.2 and S13.2 run on its timer. So it signs nothing meanwhile, and those waits begin anew.
 - One justification of a block that was given up (S12) would have made every node rest for good. So Ordo rests only within 2U of its own importing.
 
-**Cost.** A validator with the CPU for blocks, but not for votes as well, votes only part of the time. In that run it rested eight times in 70 s.
+**Cost.** A validator with the CPU for blocks, but not for votes as well, votes only part of the time. In that run it rested eight times in 70 s. While it rests, it answers 4005 for a nonce.
 
-**Tests.** The first two of `arrears.test.ts`.
+**Tests.** The first three of `arrears.test.ts`.
 
 **Not traced.** A restarted Ordo once imported nothing for 83 s (`catch-up-misses-deadline`). No record of that run is left, and the restart above did not show it.

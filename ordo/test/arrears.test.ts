@@ -12,6 +12,7 @@ import type { TreeBlock } from "../src/consensus/tree.js";
 import { NO_WAY, type Message } from "../src/network/messages.js";
 import { Routes } from "../src/network/routes.js";
 import { Arrears } from "../src/node/arrears.js";
+import { nextNonce } from "../src/rpc/payments.js";
 import { SigningLog } from "../src/signing/log.js";
 import { Signer } from "../src/signing/signer.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
@@ -45,7 +46,7 @@ function start() {
     const signs = [...fire(consensus)].length > 0;
     return { relays: node.relays, distance: told.at(-1)!.distance, signs };
   }
-  return { consensus, signer, pass };
+  return { consensus, node, signer, pass };
 }
 
 test("it rests only while it imports blocks far below a decided one", () => {
@@ -67,6 +68,15 @@ test("a key that is not admitted listens for a twin anew, once the rest is over"
   assert.equal(signer.isListening(consensus), true);
   pass(1);
   assert.equal(signer.isListening(consensus), false);
+});
+
+test("meanwhile a client that asks for a nonce is told so, and does not wait out the rest", () => {
+  const { consensus, node, pass } = start();
+  consensus.caughtUp = true;
+  consensus.tree.provenNumber = 100;
+  pass(0, BACKED);
+  const work = nextNonce(Object.assign(node, { recall: {} }) as never, keys[0]);
+  assert.throws(() => work.next(), /Behind/);
 });
 
 test("a stuck node that only enters a new set still knows no way (N13.1)", () => {

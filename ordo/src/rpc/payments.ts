@@ -150,6 +150,7 @@ const noNonce = () => new RpcError("internal", "the program gives no nonce");
 export function* nextNonce(node: Node, account: unknown): Work<number> {
   requireRecalled(node);
   node.emit("needed");
+  if (node.consensus.isInArrears) throw new RpcError("behind", "this node is catching up");
   // While it rested, it pooled nothing that other nodes accepted.
   const leftMillis = node.restedMillis + node.consensus.slots.T - performance.now();
   if (leftMillis > 0) throw new Postponed(sleep(leftMillis, undefined, { ref: false }));
