@@ -15,6 +15,8 @@ import { describe, report } from "../report.js";
 
 const LAGGING_UNITS = 2;
 const BEHIND_WEIGHT = 4;
+/** The search for losers visits every live block, so in a long stall many jobs share one. */
+const SEARCHED_PER_JOB = 256;
 /** B7: higher above F than this, a block gets no transactions, so that a stall fills no disk. */
 const LOADED_BLOCKS = 1024;
 /** V8 compiles only what has run, so a first block takes four times as long as a later one. */
@@ -22,7 +24,12 @@ const [WARM_TRANSACTIONS, WARMING_TRANSACTIONS] = [4000, 400];
 
 type Host = Core & {
   blocks: Blocks;
-  pairing?: { drafts: { verdictFor(sealed: Header): Promise<Verdict | undefined> } };
+  pairing?: {
+    drafts: {
+      mustBeEmpty(slot: number): boolean;
+      verdictFor(sealed: Header): Promise<Verdict | undefined>;
+    };
+  };
 };
 
 /** Gives the part of that time that is used. */
@@ -36,11 +43,12 @@ export class Executor {
   readonly rejections = new WeakMap<TreeBlock, Divergence>();
   /** Settles when the block in hand is done. */
   job?: Promise<void>;
+  importing?: TreeBlock;
   /** For how long, and since when, every job has been too slow. */
   private lateMillis = 0;
   private lateSince?: number;
-  /** Since the last job, too many valid blocks may have lost. */
-  private mayDrop = true;
+  /** Since it last found that no more valid blocks have to be dropped. */
+  private jobsSinceSearch = Infinity;
   /** How many transactions it has run, and when it may next do so only to warm up. */
   private readonly warmth = { transactions: 0, atMillis: 0 };
   private readonly draws = new WeakMap<Duty, Draw | undefined>();
@@ -54,8 +62,8 @@ export class Executor {
 
   /** The blocks that could be executed now. */
   get ready(): TreeBlock[] {
-    return [...this.node.tree.unexecuted].filter(({ status, parent, isWithheld }) => {
-      return status === "whole" && !isWithheld && parent!.status === "valid";
+    return [...this.node.tree.unexecuted].filter((block) => {
+      return block.status === "whole" && !block.isWithheld && block.parent!.status === "valid";
     });
   }
 
@@ -63,7 +71,8 @@ export class Executor {
   startNext(): void {
     const { blocks, tree, consensus } = this.node;
     if (this.job || consensus.diverged) return;
-    this.mayDrop &&= blocks.dropLoser();
+    const isSearchDue = this.jobsSinceSearch > tree.live.size / SEARCHED_PER_JOB;
+    if (isSearchDue && !blocks.dropLosers()) this.jobsSinceSearch = 0;
     const next = nextToExecute(consensus, this.ready);
     const { duty } = consensus;
     const mayBuild = duty && duty.built === undefined && this.draws.has(duty);
@@ -158,8 +167,8 @@ export class Executor {
       const isLate = performance.now() - startMillis > this.node.consensus.slots.blockMillis;
       this.lateSince = isLate ? (this.lateSince ?? startMillis) : undefined;
       this.lateMillis = isLate ? performance.now() - this.lateSince! : 0;
-      this.job = undefined;
-      this.mayDrop = true;
+      this.job = this.importing = undefined;
+      this.jobsSinceSearch++;
       this.node.wake();
     });
   }
@@ -184,14 +193,16 @@ export class Executor {
     return { hash, number, rule: verdict.rule, headerRoot, computedRoot: verdict.root ?? null };
   }
 
-  /** How much time a block gets for each millisecond of all else. No faulty author can raise it. */
+  /** How much time a block gets for each millisecond of all else. Rivals and losers get no more. */
   private weightOf(block?: TreeBlock): number {
-    if (!block?.isBacked) return 0;
-    const { slot, slots } = this.node.consensus;
-    return block.header.slot < slot - slots.inSlots(LAGGING_UNITS) ? BEHIND_WEIGHT : 1;
+    const { slot, slots, tree } = this.node.consensus;
+    if (!block || !(block.isBacked || (isUndoubted(block) && block.parent === tree.head))) return 0;
+    const isOld = block.header.slot < slot - slots.inSlots(LAGGING_UNITS);
+    return isOld ? BEHIND_WEIGHT : Number(block.isBacked);
   }
 
   private async import(block: TreeBlock): Promise<void> {
+    this.importing = block;
     const startMillis = performance.now();
     // F11: this may be a final block's last copy, so it counts as valid only once it is on disk.
     const saved = this.node.store.flushBody(block.header.hash);
@@ -216,7 +227,8 @@ export class Executor {
     const startMillis = this.node.now();
     const { parent, slot, rank, signer } = duty;
     const isLoaded = parent.header.number < tree.finalized.header.number + LOADED_BLOCKS;
-    const most = isLoaded ? Math.ceil(this.mostTransactions()) : 0;
+    const mayFill = isLoaded && !this.node.pairing?.drafts.mustBeEmpty(slot);
+    const most = mayFill ? Math.ceil(this.mostTransactions()) : 0;
     const builder = this.early.takeFor(duty, most);
     const candidates = pool.candidates(most, timer(this.fillingMillis), builder?.body);
     const order = {
