@@ -62,3 +62,7 @@ A lying partner can use each slot that agrees only once, so it can add a few suc
 
 - **A node that counts the votes wrongly raises the alarm after 3.5 s, and not 2** (771903/-156). Two sound nodes can differ on a precommit until the round's timer fires, after 4T. On this preset that is the whole 2U, so no shorter wait is free of false alarms. The signer would have to count both nodes' votes itself.
 - **Payments are late if one node of each pair is deaf** (771903/-180). It is shown one block, or one set's end, for each round trip. In that run the set changes every second, and finality fell 12 blocks behind the head.
+
+## Late payments on the full preset
+
+Three such runs were [one bug](new-pair-alone-makes-no-blocks.md), which is mended. One more came in 1,350 runs: 561022/21, at `2cfddb82`. A pair was seated just as its slow node became absent. The set needed its key, and the sound node had to resume, which took four slots. We did not trace why that node had not been admitted, and the run has no test.
