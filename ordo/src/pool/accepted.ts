@@ -131,12 +131,9 @@ export class Accepted extends EventEmitter<KeptEvents> {
     this.review.settle(table.record(name));
     const depth = validation ? validation.nonce - validation.accountNonce : block ? 0 : Infinity;
     const isLasting = (validation?.lastBlock ?? Infinity) > told.head.number + LIFETIME_BLOCKS;
-    const isUnfunded = !validation && !block;
-    const needsCredit = !isUnfunded && isLasting && depth > 0 && table.rooms.areOverdrawn;
+    const needsCredit = isLasting && depth > 0 && table.rooms.areOverdrawn;
     const hasLeader = !!this.review.leaderOf(table.record(name));
-    const room = isUnfunded
-      ? table.rooms.findUnfunded(transaction, origin)
-      : table.rooms.find(transaction, origin, hasLeader ? Infinity : depth, needsCredit);
+    const room = table.rooms.find(transaction, origin, hasLeader ? Infinity : depth, needsCredit);
     if (room === undefined) return needsCredit ? TOO_MANY_LASTING : NO_ROOM;
     const isNew = !block && !pool.entry(hash);
     if (isNew) {

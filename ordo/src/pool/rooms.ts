@@ -15,8 +15,6 @@ export const NO_PLACE = 255;
 const CREDIT_ROOM = 2;
 /** The other reserves are for small ones. */
 const LARGE_ROOM = 4;
-/** For copies of what nobody can pay for, which cost nothing to make (N15.2). */
-const UNFUNDED_ROOM = 5;
 const CREDIT_GAINED = 2;
 const MAX_CREDIT = 4096;
 const MAX_CREDITORS = 4096;
@@ -26,8 +24,7 @@ const BURST_MILLIS = 4000;
 
 export class Rooms {
   private readonly all: Room[];
-  private readonly unfunded: Room;
-  /** What all but that room hold together. */
+  /** What all the rooms hold together. */
   readonly capacity: number;
   /** That, less all that is kept, with a place or without. */
   private spareWeight: number;
@@ -39,13 +36,11 @@ export class Rooms {
   constructor(capacity = CAPACITY) {
     const capacities = DEPTHS.map((_, room) => (room === 0 ? capacity : capacity / 8));
     this.all = capacities.map((it) => new Room(it));
-    this.unfunded = new Room(capacity / 8);
     this.capacity = this.spareWeight = capacities.reduce((sum, it) => sum + it);
   }
 
   /** A negative weight gives room back. */
   take(room: number, origin: string, weight: number): void {
-    if (room === UNFUNDED_ROOM) return this.unfunded.take(origin, weight);
     if (room !== NO_PLACE) this.all[room].take(origin, weight);
     this.spareWeight -= weight;
   }
@@ -68,10 +63,6 @@ export class Rooms {
       (room === CREDIT_ROOM ? !!this.credits.get(origin) : !needsCredit);
     const room = this.all.findIndex((it, index) => mayUse(index) && hasSpace(it));
     return room < 0 ? undefined : room;
-  }
-
-  findUnfunded(transaction: Transaction, origin: string) {
-    return this.unfunded.fits(origin, weightOf(transaction)) ? UNFUNDED_ROOM : undefined;
   }
 
   /** For each write, with the room if it takes a place. */
