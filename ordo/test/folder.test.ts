@@ -60,7 +60,7 @@ async function machine(context: TestContext) {
   /** A process that prevotes in each of those rounds, and is killed. */
   const crash = (...rounds: number[]) =>
     run(async (logs) => {
-      logs.close = () => logs["unlock"]();
+      logs.close = () => logs["lock"].close();
       for (const round of rounds) {
         logs.log(key).record(ballot(PREVOTE, round));
         await logs.save();
@@ -105,7 +105,7 @@ test("after a kill, either of the log and its mirror has each key's own last vot
       void signed.push(own.map((log) => ({ ...log.toJSON(), trusted: false })));
     await run(
       async (logs) => {
-        logs.close = () => logs["unlock"]();
+        logs.close = () => logs["lock"].close();
         await logs.setTrust(true);
         for (const [index, log] of logs.own.entries()) {
           log.record(ballot(PREVOTE, 9, index >> 1));
@@ -153,14 +153,11 @@ test("a mirror whose bundle is lost vouches for nothing, even at the next start"
   }
 });
 
-test("a remote mirror that is put back under a running node has that node's next vote", async (context) => {
+test("a mirror that is put back under a running node has that node's next vote", async (context) => {
   const { run, restore, mirror, file } = await machine(context);
   cpSync(mirror, file, { recursive: true });
   const latest = await run(async (logs) => {
-    logs.close = () => logs["unlock"]();
-    // No term is held on such a mirror (S10.1).
-    logs["terms"]?.close();
-    Object.assign(logs, { terms: undefined });
+    logs.close = () => logs["lock"].close();
     await logs.save();
     renameSync(mirror, `${file}-replaced`);
     renameSync(file, mirror);
@@ -174,7 +171,7 @@ test("a remote mirror that is put back under a running node has that node's next
 test("so does one whose bundle another process has removed", async (context) => {
   const { run, restore, mirror } = await machine(context);
   const latest = await run(async (logs) => {
-    logs.close = () => logs["unlock"]();
+    logs.close = () => logs["lock"].close();
     await logs.save();
     for (const file of bundleIn(mirror)) rmSync(file);
     logs.log(key).record(ballot(PREVOTE, 8));
@@ -331,89 +328,10 @@ async function takeOver(logs: SigningFolder): Promise<void> {
   await logs.save();
 }
 
-/** As on a mirror that is not local, or that an earlier release has written (S10.1). */
-const removeTraces = (mirror: string) =>
-  rmSync(join(mirror, "terms"), { recursive: true, force: true });
-
-test("a folder from before the last admission inherits its term, once nobody holds that", async (context) => {
-  const { run, restore } = await machine(context);
-  const latest = await run(takeOver);
-  restore();
-  assert.deepEqual((await run()).toJSON(), latest.toJSON());
-});
-
-test("no folder is trusted while another process holds the term, and that one stays so", async (context) => {
-  for (const act of [takeOver, async () => {}]) {
-    const { run, folder } = await machine(context);
-    const copy = { folder: `${folder}-copy` };
-    cpSync(folder, copy.folder, { recursive: true });
-    await run(async (logs) => {
-      await act(logs);
-      assert.equal((await run(undefined, copy)).trusted, false);
-    });
-    assert.deepEqual([(await run(undefined, copy)).trusted, (await run()).trusted], [false, true]);
-  }
-});
-
-test("none inherits while a process holds an earlier term", async (context) => {
-  const { run, folder } = await machine(context);
-  cpSync(folder, `${folder}-copy`, { recursive: true });
-  await run(async () => {
-    await run(takeOver, { folder: `${folder}-standby` });
-    assert.equal((await run(undefined, { folder: `${folder}-copy` })).trusted, false);
-  });
-});
-
-test("none inherits a term that a process has written without holding it", async (context) => {
-  const { run, restore, folder } = await machine(context);
-  await run(async (logs) => {
-    await takeOver(logs);
-    await run((twin) => twin.setTrust(true), { folder: `${folder}-twin` });
-  });
-  for (let starts = 0; starts < 2; starts++) {
-    restore();
-    assert.equal((await run()).trusted, false);
-  }
-});
-
-test("none inherits once a process that takes no locks has claimed the key", async (context) => {
-  const { run, restore } = await machine(context);
-  let mirrors!: Mirrors;
-  const latest = await run(async (logs) => {
-    await takeOver(logs);
-    mirrors = new Mirrors(logs["options"]);
-  });
-  latest.recordClaims([claim(30, 2)]);
-  await mirrors.write([latest.toJSON()]);
-  restore();
-  assert.equal((await run()).trusted, false);
-});
-
-test("a write fails once a copy has replaced the mirror that has its lock", async (context) => {
-  for (const term of [ZERO_CHALLENGE, claim(9, 1)]) {
-    const { run, mirror } = await machine(context);
-    await run(async (logs) => {
-      renameSync(mirror, `${mirror}-was`);
-      cpSync(`${mirror}-was`, mirror, { recursive: true });
-      logs.log(key).raiseTerm(term);
-      await assert.rejects(logs.save(), /moved or replaced/);
-    });
-    assert.equal((await run()).trusted, true);
-  }
-});
-
-test("the files of past terms do not pile up", async (context) => {
-  const { change, mirror } = await machine(context);
-  for (const base of [1, 2, 3, 4]) await change((log) => log.raiseTerm(claim(base, 1)));
-  const [ofKey] = readdirSync(join(mirror, "terms"));
-  assert.equal(readdirSync(join(mirror, "terms", ofKey)).length, 2);
-});
-
 test("a replaced folder gets no trust from a shared mirror, and takes none from its standby", async (context) => {
-  const { run, folder, mirror, file } = await machine(context);
+  const { run, folder, file } = await machine(context);
   const standby = { folder: `${folder}-standby` };
   await run(takeOver, standby);
-  removeTraces(mirror);
   const replaced = await run(async (logs) => {
     logs.log(key).recordClaims([claim(30, 2)]);
     await logs.save();
@@ -435,12 +353,11 @@ test("a machine that gives way leaves the bundle of a standby with the same sett
 
 test("a copy that has claimed and voted does not leave the original trusted", async (context) => {
   for (const hasVoted of [false, true]) {
-    const { run, change, restore, mirror } = await machine(context);
+    const { run, change, restore } = await machine(context);
     await change((log) => {
       log.recordClaims([claim(9, 1)]);
       if (hasVoted) log.record(ballot(PREVOTE, 8));
     });
-    removeTraces(mirror);
     restore();
     const log = await run();
     assert.deepEqual([log.trusted, log.knows(claim(9, 1))], [!hasVoted, hasVoted]);
@@ -477,7 +394,7 @@ test("a mirror keeps what another process writes while it is being replaced", as
 test("a term that does not reach the log does not reach the mirror", async (context) => {
   const { run, folder } = await machine(context);
   await run(async (logs) => {
-    logs.close = () => logs["unlock"]();
+    logs.close = () => logs["lock"].close();
     await logs.save();
     for (const file of bundleIn(folder)) rmSync(file);
     logs.log(key).raiseTerm(claim(9, 1));

@@ -13,6 +13,7 @@ import { isValidJustification } from "../consensus/justification.js";
 import { giveTurns, noteBacking, noteLosers, wantsBody } from "../consensus/rationing.js";
 import { STALE_UNITS } from "../consensus/slots.js";
 import { REACH_BYTES, upToBytes, type BlockTree, type TreeBlock } from "../consensus/tree.js";
+import { BEHIND_UNITS } from "../node/arrears.js";
 import type { Node } from "../node/node.js";
 import { attentiveMillis } from "../steps.js";
 import { sample } from "./addresses.js";
@@ -359,9 +360,14 @@ export class Sync {
   }
 
   private *justificationNeed(): Generator<Need> {
-    const { marked, set, slots, tree } = this.node.consensus;
+    const { isInArrears, marked, set, slots, tree } = this.node.consensus;
     const peers = [...this.peers];
-    if (marked.length > 0 || peers.some((peer) => this.provesFinality(peer))) return;
+    // Old votes can keep F creeping, and only a justification shows how far behind the node is (N13).
+    const near =
+      Math.max(...[tree.head, ...marked].map(({ header }) => header.number)) +
+      slots.inSlots(BEHIND_UNITS);
+    const isFar = !isInArrears && peers.some(({ status }) => status.finalizedNumber > near);
+    if ((marked.length > 0 && !isFar) || peers.some((peer) => this.provesFinality(peer))) return;
     const ask = (peer: Peer) => this.getJustifications(peer);
     const hasEnded = ({ status }: Peer) => status.setId > set.id;
     const isAhead = ({ status: { setId, finalized: hash, finalizedNumber: number } }: Peer) =>
@@ -369,7 +375,7 @@ export class Sync {
     yield { key: `end/${set.id}`, claims: hasEnded, ask };
     if (peers.some(isAhead)) {
       const key = `justification/${tree.finalized.header.number}`;
-      yield { key, claims: isAhead, ask, graceMillis: this.node.relays ? slots.T : 0 };
+      yield { key, claims: isAhead, ask, graceMillis: this.node.relays && !isFar ? slots.T : 0 };
     }
   }
 

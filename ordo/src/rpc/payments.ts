@@ -4,6 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { hasThreads } from "../checks.js";
 import { Transaction, type Hash, type Header } from "../codec/block.js";
 import { toHex, tryDecode } from "../codec/scale.js";
+import { isFarInArrears } from "../node/arrears.js";
 import type { Node } from "../node/node.js";
 import { asWork, type Work } from "./clients.js";
 import { asAccount, asBytes, asNumber, RpcError } from "./params.js";
@@ -150,7 +151,7 @@ const noNonce = () => new RpcError("internal", "the program gives no nonce");
 export function* nextNonce(node: Node, account: unknown): Work<number> {
   requireRecalled(node);
   node.emit("needed");
-  if (node.consensus.isInArrears) throw new RpcError("behind", "this node is catching up");
+  if (isFarInArrears(node.consensus)) throw new RpcError("behind", "this node is catching up");
   // While it rested, it pooled nothing that other nodes accepted.
   const leftMillis = node.restedMillis + node.consensus.slots.T - performance.now();
   if (leftMillis > 0) throw new Postponed(sleep(leftMillis, undefined, { ref: false }));

@@ -9,7 +9,6 @@ import { exportFile, readText, replaceFile, withChecksum } from "../disk.js";
 import { migrateMirror } from "../migrate.js";
 import { report } from "../report.js";
 import { Bundle, bundled } from "./bundle.js";
-import { HeldTerms } from "./held-terms.js";
 import { SigningLog, type LogJson } from "./log.js";
 import { Mirrors, type FolderOptions, type Mirror } from "./mirrors.js";
 
@@ -36,26 +35,16 @@ function parseHistory(text: string, genesis: Hash, path: string): SigningLog[] {
   }
 }
 
-/** Why the mirror supersedes its log, if it does (S10). */
-function supersession(log: SigningLog, mirror: SigningLog): string | undefined {
-  if (log.exceedsTerm(mirror.term)) return "shows an admission that the log does not";
-  const hasOthersClaim = mirror.claims.some((it) => log.exceedsTerm(it) && !log.knows(it));
-  if (hasOthersClaim && log.lacksSignedOf(mirror)) {
-    return "has a claim and signatures that the log lacks";
-  }
-}
-
 /** What a mirror says against trusting its log, if anything (S10). */
-function doubtOf(log: SigningLog, mirror?: Mirror, terms?: HeldTerms): string | undefined {
+function doubtOf(log: SigningLog, mirror: Mirror | undefined): string | undefined {
   if (!mirror) return "is missing or unreadable";
-  const { key, term, trusted } = mirror.log;
-  if (!trusted) return "is untrusted, or lacks a part";
+  if (!mirror.log.trusted) return "is untrusted, or lacks a part";
   if (log.conflictWith(mirror.log)) return "has another vote in the place of one of its own";
-  if (terms && !terms.has(key, term)) return "is that of another process, which still runs";
-  const superseded = supersession(log, mirror.log);
-  if (superseded && !terms?.mayInherit(mirror.log)) return superseded;
+  if (log.exceedsTerm(mirror.log.term)) return "shows an admission that the log does not";
+  const isOld = log.lacksSignedOf(mirror.log);
+  const hasOthersClaim = mirror.log.claims.some((it) => log.exceedsTerm(it) && !log.knows(it));
+  if (isOld && hasOthersClaim) return "has a claim and signatures that the log lacks";
   // Damage looks like a torn write, so the change may have been sent.
-  const isOld = !!superseded || log.lacksSignedOf(mirror.log);
   const showsTornChange = !isOld && mirror.log.lacksAnyOf(log);
   if (mirror.isTorn && !showsTornChange) return "is damaged, and may have lost its last change";
 }
@@ -71,7 +60,6 @@ export class SigningFolder {
   /** Also those of keys that the node no longer has, which are kept as they are. */
   private readonly logs = new Map<Key, SigningLog>();
   private readonly mirrors: Mirrors;
-  private readonly terms?: HeldTerms;
   /** Only this says what is trusted or retired. What was signed since it was written is in the bundle. */
   private readonly file: string;
   private readonly bundle: Bundle;
@@ -87,14 +75,13 @@ export class SigningFolder {
     this.file = join(options.folder, "logs");
     this.bundle = new Bundle(join(options.folder, `${options.genesis.slice(2, 18)}-running`));
     this.mirrors = new Mirrors(options);
-    this.terms = HeldTerms.ifLocal(options);
   }
 
   /** Locks the folder, loads or creates each key's log, and applies S10. */
   static async open(options: FolderOptions): Promise<SigningFolder> {
     await makeFolder(options.folder);
     await makeFolder(options.mirror);
-    // LevelDB's lock dies with the process, and is the one that every release takes.
+    // Node has no file locks. LevelDB's dies with the process, which a file with a pid would not.
     const lock = new ClassicLevel(join(options.folder, "lock"));
     await openEmpty(lock).catch((error: Error) => {
       const advice = `${error.cause}`.includes("Corruption")
@@ -113,45 +100,24 @@ export class SigningFolder {
     const missing = keys.filter((key) => !this.logs.has(key));
     // A log whose bundle is lost or damaged is merely old, and its mirror has the rest (S10).
     for (const logs of this.bundle.read()) for (const [key, log] of logs) this.log(key).absorb(log);
-    for (const log of this.own) await migrateMirror(this.mirrors, log);
-    this.holdMirrorsTerms();
-    const due: LogJson[] = [];
+    const due = [];
     for (const key of keys) {
       const log = this.log(key);
+      await migrateMirror(this.mirrors, log);
       if (log.retired) continue;
       const mirror = this.mirrors.read(key);
-      const doubt = doubtOf(log, mirror, this.terms);
+      const doubt = doubtOf(log, mirror);
       if (doubt && log.trusted) {
         report(`the log of ${key} is now untrusted: ${this.mirrors.file(key)} ${doubt}`);
       }
       if (doubt || !autoResume) log.trusted = false;
-      if (mirror && log.trusted && !supersession(log, mirror.log)) log.absorbSigned(mirror.log);
+      if (mirror && log.trusted) log.absorbSigned(mirror.log);
       else if (mirror) log.absorb(mirror.log);
       if (mirror?.log.retired && !missing.includes(key)) log.retired = true;
-      if (!isAtWork(log)) this.terms?.letGo(key);
       if (!log.retired && !standsBack(log, mirror)) due.push(log.toJSON());
     }
     await this.saveLogs();
-    await this.holding(due, () =>
-      Promise.all([this.bundle.remove(), this.mirrors.write(due, { isOpening: true })]),
-    );
-  }
-
-  /** S10.1: the last holder may have written more before it let go, so they are then read anew. */
-  private holdMirrorsTerms(): void {
-    for (const { key } of this.own.filter(isAtWork)) {
-      const mirror = this.mirrors.read(key);
-      if (mirror) this.terms?.tryToHold(key, mirror.log.term);
-    }
-    this.mirrors.forgetBundles();
-  }
-
-  /** S10.1, around each write of these logs to the mirror. */
-  private async holding(logs: { key: Key }[], write: () => Promise<unknown>): Promise<void> {
-    const atWork = logs.map(({ key }) => this.log(key)).filter(isAtWork);
-    for (const log of atWork) this.terms?.holdForWriting(log);
-    await write();
-    for (const { key } of atWork) this.terms?.ensureInPlace(key);
+    await Promise.all([this.bundle.remove(), this.mirrors.write(due, { isOpening: true })]);
   }
 
   private async readLogs(): Promise<SigningLog[]> {
@@ -172,11 +138,7 @@ export class SigningFolder {
   }
 
   /** S1 */
-  save(): Promise<void> {
-    return this.holding(this.own, () => this.saveBoth());
-  }
-
-  private async saveBoth(): Promise<void> {
+  async save(): Promise<void> {
     const isTrustSaved = this.own.every((log) => isAtWork(log) === this.keysAtWork.has(log.key));
     if (this.hasBundles && isTrustSaved && (await this.updateBundles())) return;
     this.hasBundles = true;
@@ -222,7 +184,7 @@ export class SigningFolder {
   }
 
   async importFrom(path: string): Promise<void> {
-    const due: LogJson[] = [];
+    const due = [];
     for (const theirs of parseHistory(readText(path), this.options.genesis, path)) {
       const log = this.log(theirs.key);
       const conflict = log.conflictWith(theirs);
@@ -242,7 +204,7 @@ export class SigningFolder {
       if (!stoodBack || !this.standsBack(log)) due.push(log.toJSON());
     }
     await this.saveLogs();
-    await this.holding(due, () => this.mirrors.write(due));
+    await this.mirrors.write(due);
   }
 
   private standsBack(log: SigningLog): boolean {
@@ -259,11 +221,6 @@ export class SigningFolder {
       const copies = await this.saveLogs();
       await Promise.all([this.bundle.remove(), this.mirrors.unbundle(copies)]);
     }
-    await this.unlock();
-  }
-
-  private unlock(): Promise<void> {
-    this.terms?.close();
-    return this.lock.close();
+    await this.lock.close();
   }
 }

@@ -98,10 +98,6 @@ export class Mirrors {
     return mirror;
   }
 
-  forgetBundles(): void {
-    this.readBundles.clear();
-  }
-
   /**
    * Writes the bundle. Returns false if that may not be enough, since another process has removed
    * it, or replaced a file that named it.
@@ -145,7 +141,7 @@ export class Mirrors {
   async write(logs: LogJson[], writing: Writing = {}): Promise<void> {
     const named = () => new Set(this.options.keys.flatMap((it) => this.stored(it)?.bundles ?? []));
     const before = named();
-    this.forgetBundles();
+    this.readBundles.clear();
     await Promise.all(logs.map((log) => this.writeFile(log, writing)));
     const after = named().add(this.bundleName);
     for (const name of before) {
