@@ -11,11 +11,18 @@ Each author has one such block, so a faulty one can now keep two forks where it 
 
 **Test.** `losers.test.ts`, "a better fork is executed, though its headers do not fit in their budget".
 
-**The tester's case still fails.** It allows 150 s after the heal, and finality had not returned by then, on three cores that other tests shared.
-In a second run, two Ordos with no keys started on prepared forks of 14,600 and 14,700 blocks. One imported 1,298 blocks of the other's fork in its first minute, at a steady 24 a second. At that rate it needs ten minutes, and no run has gone that far.
-A block took only milliseconds to execute. By reading, the rest goes to passes over all 25,000 live blocks, several for each import. That was not profiled.
+**That was not enough.** Two Ordos with no keys started on prepared forks of 14,600 and 14,700 blocks, and one imported only 24 of the other's a second. There were two more causes:
 
-**Still a limit.** A fork is fetched from its top, and all headers that wait for a parent may have 32 MiB. That is over 100,000 ordinary headers, or about seven hours of the fast preset. By reading, a longer split does not heal by itself.
+| Cause | Fix |
+|---|---|
+| The search for blocks to drop visited every live block after each import | Imports share it: one search for every 256th of the live blocks, which drops up to 64 |
+| A fork was fetched from its top, and headers that wait may have only 32 MiB. So one of over about 100,000 blocks could never be reached | Once 1,024 wait, Ordo fetches that peer's chain upward from F, at most 1,024 ahead of execution. Its top so far counts as leading |
+
+The same run now changes forks within 30 s. The tester's own case takes 20 minutes, and was not run again.
+
+**Cost.** Each peer can make a node hold one more fork while it is connected.
+
+**Test.** `sync.test.ts`, "a long fork is fetched from its foot".
 
 ## In Kestrel
 

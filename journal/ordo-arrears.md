@@ -78,6 +78,7 @@ An Ordo with two keys shared one core with four busy loops, and was killed for 1
 **Cause.** Votes cost as much as blocks. Even in the second run, checking votes took 37% of the thread, and executing 29%.
 
 **Fix.** A node that imports a block more than 2U below a decided one rests (N13): its peers send it no votes or transactions, and it checks none of the votes that still come.
+It asks for a justification at once if a peer claims an F that far ahead, since old votes can keep its own F creeping.
 Where finality waits for the node there is no such block. So an old block that extends the head, and has no rival, now gets the long slices too, backed or not.
 
 **Two holes in the first wording of the rule** were found by reading:
@@ -85,7 +86,8 @@ Where finality waits for the node there is no such block. So an old block that e
 - A node that rests hears no twin, while the waits of S6.2 and S13.2 run on its timer. So it signs nothing meanwhile, and those waits begin anew.
 - One justification of a block that was given up (S12) would have made every node rest for good. So Ordo rests only within 2U of its own importing.
 
-**Cost.** A validator with the CPU for blocks, but not for votes as well, votes only part of the time. In that run it rested eight times in 70 s. While it rests, it answers 4005 for a nonce.
+**Cost.** A validator with the CPU for blocks, but not for votes as well, votes only part of the time. In that run it rested eight times in 70 s. A call for a nonce waits out the rest, or gets 4005 if F is older than 5U and 10 s.
+Refusing at once failed the test of a late joiner, which had just caught up.
 
 **Tests.** The first three of `arrears.test.ts`.
 

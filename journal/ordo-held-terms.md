@@ -4,15 +4,18 @@ Each of these bugs has an entry of its own, with the rule that mends it. This sa
 
 | Bug | Ordo's test |
 |---|---|
-| [`old-folders-halt-the-chain`](old-folders-halt-the-chain.md) | `folder.test.ts`, "a folder from before the last admission inherits its term", and the three after it. `network.test.ts` has it on real nodes |
 | [`replaced-machines-back-each-other`](replaced-machines-back-each-other.md) | The last of `lease.test.ts`, and the vector |
 | [`deaf-nodes-halt-pairs-for-good`](deaf-nodes-halt-pairs-for-good.md) | `pairing.test.ts`, "a draft past the lease follows its backers", and the last of `showing.test.ts` |
 | [`returning-node-bans-prevoted-block`](returning-node-bans-prevoted-block.md) | `pairing.test.ts`, "a key passes its precommit once the ghost is banned" |
 | `voting-while-passing` | `pairing.test.ts`, "a key is not called voting while it only passes" |
 
-## The lock
+## Held terms, which were undone
 
-S10.1 needs a lock for each key and term that ends with the process, and lasts while it is frozen. Node has no file locks.
+For [`old-folders-halt-the-chain`](old-folders-halt-the-chain.md), an old log was to inherit its mirror's term while no process held that. Ordo did so in `0c591d1f`.
+A tester of signing then had a key seal twice, by moving the mirror, and by taking the standby back a release. `0f5d5a24` closed those two ways. A third had no cure, so all of it was removed.
+"Does so with a log from before its last admission", in `network.test.ts`, is again expected to fail.
+
+The rule needed a lock for each key and term that ends with the process, and lasts while it is frozen. Node has no file locks.
 
 | Option | Verdict |
 |---|---|
@@ -21,11 +24,7 @@ S10.1 needs a lock for each key and term that ends with the process, and lasts w
 | `fs-native-extensions` 1.6.0 | Tried. Every command ended with SIGSEGV under Node 20 |
 | **Its version 1.5.1** | Chosen. It is one call, and needs no compiler |
 
-The trace is the contents of the locked file, and not the file. If removing a trace deleted the file, a third process could lock a new one beside the holder.
-
-**Cost.** One dependency, and one open file for each key. Ordo knows the kinds of file system only as Linux numbers them, so elsewhere no log inherits.
-
 ## What reading the rules found
 
 - The first wording of G4 let a key pass for an estimate that the ghost did not reach. No quorum of prevotes stands behind such a vote, so the condition was put back.
-- A trace is copied with its mirror. An old data folder beside a later copy of the mirror therefore inherits on another machine. That is no worse than restoring both from one moment, which no node can see.
+- A trace is copied with its mirror. An old data folder beside a later copy of the mirror therefore inherits on another machine. We wrongly took that for no worse than restoring both from one moment, and let it pass.

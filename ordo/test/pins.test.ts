@@ -3,7 +3,8 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
-import { createServer } from "node:net";
+import { connect, createServer, type Socket } from "node:net";
+import { pipeline } from "node:stream";
 import { test, type TestContext } from "node:test";
 import { parse, stringify } from "smol-toml";
 import { ZERO_HASH } from "../src/codec/block.js";
@@ -113,6 +114,27 @@ test("in a stall, a boot name that has led to one peer leads to the next", async
   await Promise.all(
     net.nodes.slice(0, 2).map((it) => it.reaches("it is called", ({ peers }) => peers > 0)),
   );
+});
+
+test("if it leads to the same peer again, the old connection stays", async (context) => {
+  const net = testnet(context);
+  const target = parseAddress(net.add([], { discovery: false }).address)!;
+  await net.nodes[0].start().reaches("it answers", () => true);
+  const calls: Socket[] = [];
+  const relay = createServer((socket) => {
+    calls.push(socket);
+    pipeline(socket, connect(target), socket, () => {});
+  });
+  await once(relay.listen(0, target.host), "listening");
+  context.after(() => relay.close());
+  const { port } = relay.address() as { port: number };
+  const node = net.add([], { boot_nodes: [`boot.test:${port}`], discovery: false });
+  const preload = new URL("./two-addresses.js", import.meta.url);
+  node.environment = { BOOT_HOSTS: target.host, NODE_OPTIONS: `--import ${preload}` };
+  await node.start().reaches("it has a peer", ({ peers }) => peers === 1);
+  const first = calls.length - 1;
+  await until("a call has ended", () => calls.slice(first).some(({ destroyed }) => destroyed));
+  assert.equal(calls[first].destroyed, false);
 });
 
 test("a node finds its peers again with no boot node", async (context) => {

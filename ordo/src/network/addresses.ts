@@ -96,6 +96,8 @@ export class Contact {
   /** It is dialled once more, though it has led to a node that is connected (R5.5). */
   mayLeadElsewhere = false;
   isDialling = false;
+  /** This dial is only for finding another node behind the name (N5). */
+  seeksOther = false;
   dials = 0;
   dialledMillis = -Infinity;
   /** The reasons that the operator has been told, since it last led to a peer. */

@@ -340,17 +340,12 @@ export class Peers extends EventEmitter<Events> {
     for (const contact of fairSample(drawn, 1)) this.dial(contact);
   }
 
-  /** That may replace a connection (N1), so one that has something to give is left alone. */
   private redialNames(): void {
-    const { config, tree } = this.node;
-    const isAhead = ({ status: { head, headNumber, finalizedNumber } }: Peer) =>
-      finalizedNumber > tree.finalized.header.number ||
-      (headNumber >= tree.head.header.number && tree.get(head)?.status !== "valid");
-    for (const address of config.bootNodes.filter((it) => !isIP(parseAddress(it)!.host))) {
+    for (const address of this.node.config.bootNodes.filter(
+      (it) => !isIP(parseAddress(it)!.host),
+    )) {
       const contact = this.book.contacts.get(address)!;
-      const peers = [...this.connected].filter(({ identity }) => identity === contact.identity);
-      const isDue = performance.now() >= contact.dialledMillis + POOL_MILLIS;
-      if (isDue && !peers.some(isAhead)) this.dial(contact);
+      if (performance.now() >= contact.dialledMillis + POOL_MILLIS) this.dial(contact, true);
     }
   }
 
@@ -377,9 +372,10 @@ export class Peers extends EventEmitter<Events> {
     );
   }
 
-  private dial(contact: Contact): void {
+  private dial(contact: Contact, seeksOther = false): void {
     if (contact.isDialling) return;
     contact.isDialling = true;
+    contact.seeksOther = seeksOther;
     contact.mayLeadElsewhere = false;
     const socket = call(contact, this.node.config.listen.host);
     const startMillis = (contact.dialledMillis = performance.now());
@@ -439,7 +435,10 @@ export class Peers extends EventEmitter<Events> {
     if (dialled && identity === this.identity.key) {
       noteFailure(dialled, "it has the same identity, so it is this node or a copy of its data");
     }
-    if (!identity || identity === this.identity.key || !this.server.listening) {
+    // It would replace a connection that may be in the middle of a large block (N1).
+    const isInVain =
+      dialled?.seeksOther && [...this.connected].some((it) => it.identity === identity);
+    if (!identity || identity === this.identity.key || isInVain || !this.server.listening) {
       return void socket.destroy();
     }
     const peer = new Peer(socket, identity, dialled?.address, this.take.bind(this), plain);
