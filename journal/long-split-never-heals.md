@@ -18,7 +18,7 @@ Each author has one such block, so a faulty one can now keep two forks where it 
 | The search for blocks to drop visited every live block after each import | Imports share it: one search for every 256th of the live blocks, which drops up to 64 |
 | A fork was fetched from its top, and headers that wait may have only 32 MiB. So one of over about 100,000 blocks could never be reached | Once 1,024 wait, Ordo fetches that peer's chain upward from F, at most 1,024 ahead of execution. Its top so far counts as leading |
 
-The same run now changes forks within 30 s. The tester's own case takes 20 minutes, and was not run again.
+The same run now changes forks within 30 s. With forks of 150,000, on crowded cores, it had imported 8,221 blocks at about 70 a second when it was stopped. The tester's own case takes 20 minutes, and was not run again.
 
 **Cost.** Each peer can make a node hold one more fork while it is connected.
 
