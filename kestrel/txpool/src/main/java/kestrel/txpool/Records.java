@@ -54,6 +54,10 @@ final class Records {
   private long doubtFrom = Long.MAX_VALUE;
 
   private final Set<KeptTransaction> unsaved = new LinkedHashSet<>();
+
+  /** These are saved though their records may have closed. */
+  private final List<SavedTransaction> endedEarly = new ArrayList<>();
+
   private long bytes;
 
   Records(SenderQueues queues, TransactionPool.Listener listener) {
@@ -110,11 +114,13 @@ final class Records {
   }
 
   boolean hasUnsaved() {
-    return !unsaved.isEmpty();
+    return !unsaved.isEmpty() || !endedEarly.isEmpty();
   }
 
   List<SavedTransaction> takeUnsaved() {
-    List<SavedTransaction> saved = unsaved.stream().map(KeptTransaction::saved).toList();
+    List<SavedTransaction> saved =
+        Stream.concat(unsaved.stream().map(KeptTransaction::saved), endedEarly.stream()).toList();
+    endedEarly.clear();
     unsaved.clear();
     return saved;
   }
@@ -148,6 +154,12 @@ final class Records {
         && TransactionEra.of(kept.transaction) instanceof TransactionEra era) {
       learnExpiry(kept, lastBlock.applyAsLong(era));
     }
+  }
+
+  /** Its birth block has lost. A restart forgets that, but not a last block. */
+  void endAt(KeptTransaction kept, Header finalized) {
+    learnExpiry(kept, finalized.number());
+    endedEarly.add(kept.saved());
   }
 
   /** It could run at this head, and is doubted again if that block is retracted. */

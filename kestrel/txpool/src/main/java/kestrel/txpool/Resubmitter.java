@@ -189,6 +189,9 @@ public final class Resubmitter {
     for (KeptTransaction kept : record.rivals) {
       if (kept.death == null && isOutsideItsEra(kept, finalized)) {
         kept.death = never;
+        if (!kept.hasExpiredAt(finalized.number())) {
+          records.endAt(kept, finalized);
+        }
         pool.remove(kept.transaction);
       }
     }

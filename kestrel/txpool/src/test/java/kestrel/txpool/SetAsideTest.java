@@ -4,6 +4,7 @@ import static kestrel.txpool.ToyChain.bornAt;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
@@ -50,6 +51,23 @@ class SetAsideTest extends PoolFixture {
 
     assertThat(watch(sentBy(1, 0, 0, 4))).containsExactly(new TransactionStatus.Ready());
     assertThat(nextNonceOf(1)).isOne();
+  }
+
+  @Test
+  void whatWasCalledInvalidHoldsNoNonceAfterARestart() {
+    chain.lastBlock = 64;
+    Block birth = extend();
+    watch(mortal);
+    List<SavedTransaction> journal = new ArrayList<>(pool.takeUnsaved());
+    pool.retract(birth, chain.genesis);
+    chain.orphaned.add(mortal);
+    finalizeEmptyBlocks(1);
+    journal.addAll(pool.takeUnsaved());
+
+    TransactionPool restarted = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    restarted.restore(List.of(journal.getLast()));
+    new Resubmitter(restarted, chain::use).run();
+    assertThat(restarted.nextNonce(ToyChain.account(1), 0)).isEqualTo(new NextNonce(0, true));
   }
 
   @Test
