@@ -13,3 +13,5 @@
 **Cost.** A question about a block that never comes takes 2 s, as can a poll for the next number. Nodes that are further apart still end the indexer.
 
 **Test.** `HttpTurnsTest.aBatchWaitsForABlockAndRepeatsNoOtherCall`, and `RpcMethodsTest.aQuestionAboutABlockThatMayBeOnItsWayWaits`.
+
+**Still open.** With the fix, on Kestrel, no call got an error or a null. But 1 of 12 indexers still exited, at an assertion of Subsquid's own. A run that printed the stack did not show it again, so it is not traced, and has no test.

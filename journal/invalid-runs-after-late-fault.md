@@ -16,6 +16,6 @@ The node reads that place from the transaction's own bytes (X7), when the progra
 | Letting go after 8,192 blocks of refusal | That was the old rule. It lost the payment, and freed its nonce |
 | Taking a refused payment's last block from its phase | That was the first draft. Ordo's writer showed that one born just above the head would die a block later. It gets the head's number plus its period |
 
-**Cost.** A refused payment with no era is kept until its nonce is used. The birth block is not saved, so after a restart a payment from a lost fork dies only at its last block. No format or message changed.
+**Cost.** A refused payment with no era is kept until its nonce is used. The birth block is not saved, so a payment whose fork loses while its node is down dies only at its last block. No format or message changed.
 
 **Test.** The first three of `SetAsideTest`, and `itRunsIfTheSameProgramAllowsItAgain`.

@@ -7,7 +7,6 @@
 **Cause.** R5.1 then took only those that are next to run.
 
 **Fix.** They may also use the room for payers. An address gets two places there for each of its payments that is finalized, so a wallet's runs grow as it pays, and all further growth is paid for.
-Reaching the limit [now takes funded accounts](unfunded-copies-fill-gap-room.md).
 
 **Cost.** A new address still begins with one at a time.
 

@@ -1,13 +1,13 @@
-# `unfunded-copies-fill-gap-room`: a stranger filled a keeper's room for nothing
+# `unfunded-copies-fill-gap-room`: a stranger fills a keeper's room for nothing (open)
 
 **Found by** reading N15.2. Rank 2.
 
 **How it showed.** In the pool's tests, peers sent copies from accounts with no funds. A wallet's payment behind a nonce gap then got 1016.
 
-**Cause.** A keeper must take a copy that waits for funds, and counted it as behind a gap. With no era it also gave up its place after 8,192 blocks, so more could follow, until the node kept too many.
+**Cause.** A keeper must take a copy that waits for funds, and counts it as behind a gap. With no era it also gives up its place after 8,192 blocks, so more can follow, until the node keeps too many.
 
-**Fix.** Such copies have a room of their own, and keep their places there, across a restart too.
+**An attempt that failed.** At `78727535` such copies had a room of their own. A tester showed on real nodes that it was smaller than what a node can accept, so accepted payments lost their second copy (`unfunded-copies-not-made-again`). That is worse, and it was undone.
 
-**Cost.** Up to 16 MiB more are kept. Strangers can still fill that room. A payment that waits for funds, and whose keeper has gone, must then find its second copy at another node.
+**Left to try.** A room of their own that is as large as the ordinary one. By reading, Kestrel's room behind gaps is no larger than the one that failed, so one peer gets at most 14,336 such copies kept there, as it did before the attempt.
 
-**Test.** `AcceptedRoomTest.copiesOfUnfundedAccountsTakeNoRoomFromOthersAndDoNotGrowWithTime`.
+**Test.** `AcceptedRoomTest.copiesOfUnfundedAccountsTakeNoRoomFromOthers` is expected to fail.

@@ -106,7 +106,11 @@ final class Acceptance {
 
   /** A payment that waits for funds could otherwise never be copied again (N15.2). */
   private SubmitResult takeUnfundedCopy(Request request, SavedTransaction saved, long tip) {
-    AcceptedRoom.Place place = room.findForUnfundedCopy(request.transaction, request.address);
+    // It has cost nothing, and so counts as behind a gap.
+    AcceptedRoom.Place place =
+        room.needsCredit(saved.lastBlock(), AcceptedRoom.NO_RESERVE, pool.head())
+            ? null
+            : room.find(request.transaction, request.address, AcceptedRoom.NO_RESERVE, true);
     if (place == null) {
       return new SubmitResult.Full("this node keeps no more copies that wait for funds");
     }
@@ -127,7 +131,7 @@ final class Acceptance {
               new SavedTransaction(
                   transaction, claim, saved.lastBlock(), saved.priority(), saved.owners()),
               name == null ? 0 : name.tip(),
-              room.forRestored(saved));
+              room.forRestored(transaction));
       kept.isHearsay = saved.owners().isEmpty() && !pool.knows(transaction.hash());
       if (saved.owners().isEmpty() && !kept.isHearsay) {
         pool.records.addOwner(kept, CopyName.SELF);

@@ -5,7 +5,6 @@ import kestrel.protocol.Shares;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.BoundedMap;
-import kestrel.protocol.wire.CopyName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +49,7 @@ final class AcceptedRoom {
     }
 
     void take() {
-      keptWeight += countedWeight();
+      keptWeight += weight;
       shares.take(address, weight);
       if (isBehindGap) {
         behindGaps.take(address, weight);
@@ -83,18 +82,13 @@ final class AcceptedRoom {
       }
     }
 
-    /** Whether it is to be vacated after {@link #LIFETIME_BLOCKS}. */
-    boolean mustBeGivenUp() {
-      return !isVacated && shares != forUnfundedCopies;
+    boolean isVacated() {
+      return isVacated;
     }
 
     void release() {
       vacate();
-      keptWeight -= countedWeight();
-    }
-
-    private long countedWeight() {
-      return shares == forUnfundedCopies ? 0 : weight;
+      keptWeight -= weight;
     }
   }
 
@@ -104,9 +98,6 @@ final class AcceptedRoom {
   private final Shares forPayers;
   private final Shares forNextToRun;
   private final Shares forLargeNextToRun;
-
-  /** Anyone can sign these for nothing, so they share no room with the rest (N15.2). */
-  private final Shares forUnfundedCopies;
 
   /** By address, the one that gained last at the end. */
   private final Map<String, Integer> credits = new BoundedMap<>(MAX_PAYERS);
@@ -128,7 +119,6 @@ final class AcceptedRoom {
     this.forPayers = new Shares(reserveBytes);
     this.forNextToRun = new Shares(reserveBytes);
     this.forLargeNextToRun = new Shares(reserveBytes);
-    this.forUnfundedCopies = new Shares(2 * limits.futureWeight());
   }
 
   /**
@@ -167,13 +157,6 @@ final class AcceptedRoom {
         : null;
   }
 
-  @Nullable Place findForUnfundedCopy(Transaction transaction, String address) {
-    long weight = limits.weightOf(transaction);
-    return forUnfundedCopies.hasRoom(address, weight)
-        ? new Place(forUnfundedCopies, address, weight, false)
-        : null;
-  }
-
   /** Those that may wait for ever would otherwise grow without end, as they vacate. */
   boolean needsCredit(long lastBlock, long depth, Header head) {
     return keptWeight >= (ORDINARY_POOLS + 1) * limits.bytes()
@@ -182,10 +165,7 @@ final class AcceptedRoom {
   }
 
   /** For what an earlier process accepted, which cannot be refused. */
-  Place forRestored(SavedTransaction saved) {
-    // Only what the program has accepted has a priority.
-    boolean isUnfundedCopy = saved.priority() == 0 && !saved.owners().contains(CopyName.SELF);
-    Shares shares = isUnfundedCopy ? forUnfundedCopies : ordinary;
-    return new Place(shares, EARLIER_CLIENTS, limits.weightOf(saved.transaction()), false);
+  Place forRestored(Transaction transaction) {
+    return new Place(ordinary, EARLIER_CLIENTS, limits.weightOf(transaction), false);
   }
 }

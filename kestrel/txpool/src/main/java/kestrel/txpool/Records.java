@@ -314,7 +314,7 @@ final class Records {
 
   private static long deadlineOf(KeptTransaction kept) {
     long overdue =
-        kept.place.mustBeGivenUp() ? kept.takenAt + AcceptedRoom.LIFETIME_BLOCKS : Long.MAX_VALUE;
+        kept.place.isVacated() ? Long.MAX_VALUE : kept.takenAt + AcceptedRoom.LIFETIME_BLOCKS;
     return kept.hasExpiredAt(overdue) ? kept.lastBlock : overdue;
   }
 
