@@ -4,7 +4,7 @@ These were listed from the model of floods, and from reading. Each has a test th
 
 ## `many-addresses-fill-room`
 
-About 130 addresses with funded accounts can fill the ordinary room with transactions that never pay. A wallet is then held to a short run, to its credit, or at worst to one at a time (R5.1).
+About 130 addresses can fill the ordinary room with transactions that never pay. A wallet is then held to a short run, to its credit, or at worst to one at a time (R5.1).
 What was accepted may not be evicted, the room is finite, and a gap that will be filled looks just like one that never will. So enough addresses fill any room that takes gaps, and smaller shares only raise their number. The test is in `AcceptedRoomTest`.
 
 ## `few-senders-take-half`

@@ -106,11 +106,11 @@ final class Acceptance {
 
   /** A payment that waits for funds could otherwise never be copied again (N15.2). */
   private SubmitResult takeUnfundedCopy(Request request, SavedTransaction saved, long tip) {
-    // It has cost nothing, and so counts as behind a gap.
+    // The room behind gaps is smaller than what its node may have accepted.
     AcceptedRoom.Place place =
         room.needsCredit(saved.lastBlock(), AcceptedRoom.NO_RESERVE, pool.head())
             ? null
-            : room.find(request.transaction, request.address, AcceptedRoom.NO_RESERVE, true);
+            : room.find(request.transaction, request.address, AcceptedRoom.NO_RESERVE, false);
     if (place == null) {
       return new SubmitResult.Full("this node keeps no more copies that wait for funds");
     }

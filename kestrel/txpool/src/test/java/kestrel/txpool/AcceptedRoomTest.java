@@ -84,6 +84,16 @@ class AcceptedRoomTest extends PoolFixture {
   }
 
   @Test
+  void aPeerHasAsMuchRoomForCopiesThatWaitForFundsAsForOthers() {
+    for (int i = 0; i < 800; i++) {
+      chain.broke.add(1 + i / 100);
+      assertThat(
+              pool.acceptCopy(sentBy(1 + i / 100, i % 100, 0), "peer", CopyName.NOBODY).isTaken())
+          .isTrue();
+    }
+  }
+
+  @Test
   void aPayerMaySendSeveralWithNoEraThoughTheNodeKeepsTooManyOfThose() {
     restore(
         IntStream.range(0, 5 * 512)
@@ -167,7 +177,7 @@ class AcceptedRoomTest extends PoolFixture {
   private void offerUnfundedCopies() {
     for (int sender = 1; sender <= 100; sender++) {
       chain.broke.add(sender);
-      for (int nonce = 0; nonce < 4; nonce++) {
+      for (int nonce = 0; nonce < 30; nonce++) {
         pool.acceptCopy(sentBy(sender, nonce, 0), "peer " + addresses++, CopyName.NOBODY);
       }
     }
