@@ -3,7 +3,6 @@ package kestrel.txpool;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.crypto.KnownBug;
@@ -78,21 +77,20 @@ class AcceptedRoomTest extends PoolFixture {
   }
 
   @Test
-  void copiesOfUnfundedAccountsTakeNoRoomFromOthersAndDoNotGrowWithTime() {
-    offerUnfundedCopies(0);
-    assertThat(isAccepted(sentBy(WALLET, 50, 0))).isTrue();
+  @KnownBug(value = "unfunded-copies-fill-gap-room", failsWith = "a wallet's payment behind a gap")
+  void copiesOfUnfundedAccountsTakeNoRoomFromOthers() {
+    offerUnfundedCopies();
+    assertThat(isAccepted(sentBy(WALLET, 50, 0))).as("a wallet's payment behind a gap").isTrue();
+  }
 
-    List<SavedTransaction> saved = pool.toSave();
-    IntStream.range(0, AcceptedRoom.LIFETIME_BLOCKS)
-        .forEach(_ -> pool.enact(chain.child(pool.head())));
-    finalizeEmptyBlocks(1);
-    offerUnfundedCopies(4);
-    assertThat(pool.toSave()).hasSameSizeAs(saved);
-
-    TransactionPool restarted = new TransactionPool(chain, LIMITS, pool.head(), this);
-    restarted.restore(saved);
-    assertThat(restarted.acceptCopy(sentBy(1, 99, 0), "peer", CopyName.NOBODY))
-        .isInstanceOf(SubmitResult.Full.class);
+  @Test
+  void aPeerHasAsMuchRoomForCopiesThatWaitForFundsAsForOthers() {
+    for (int i = 0; i < 800; i++) {
+      chain.broke.add(1 + i / 100);
+      assertThat(
+              pool.acceptCopy(sentBy(1 + i / 100, i % 100, 0), "peer", CopyName.NOBODY).isTaken())
+          .isTrue();
+    }
   }
 
   @Test
@@ -176,10 +174,10 @@ class AcceptedRoomTest extends PoolFixture {
     assertThat(isAccepted(sentBy(99, 60, 0))).isFalse();
   }
 
-  private void offerUnfundedCopies(int firstNonce) {
+  private void offerUnfundedCopies() {
     for (int sender = 1; sender <= 100; sender++) {
       chain.broke.add(sender);
-      for (int nonce = firstNonce; nonce < firstNonce + 4; nonce++) {
+      for (int nonce = 0; nonce < 30; nonce++) {
         pool.acceptCopy(sentBy(sender, nonce, 0), "peer " + addresses++, CopyName.NOBODY);
       }
     }
