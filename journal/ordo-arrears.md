@@ -91,4 +91,8 @@ Refusing at once failed the test of a late joiner, which had just caught up.
 
 **Tests.** The first three of `arrears.test.ts`.
 
-**Not traced.** A restarted Ordo once imported nothing for 83 s (`catch-up-misses-deadline`). No record of that run is left, and the restart above did not show it.
+**With less CPU it still falls behind.** In one more run, at the same load, an Ordo shared a core with four Kestrels, and got 6% of it. Its F was 82 when the chain's was 260.
+Even while it rested it imported about one block a second, of the two that were made. It also imported nothing for 30 s between two rests.
+Our guess is that the rest lapsed while old messages still lay before the next justification. No cure was tried, and no test shows it.
+
+**Not traced.** A restarted Ordo once imported nothing for 83 s (`catch-up-misses-deadline`). No record of that run is left, and it may be the same fault as those 30 s.
