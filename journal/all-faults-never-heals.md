@@ -28,3 +28,5 @@ With the signer's three keys, each of those rounds would have had a quorum, and 
 The 8,250 violations of an earlier run were not seen again.
 
 The runs behind `overload-never-drained` and `overloaded-short-slots-starve-accepted`, and seed 3 of `fast/mixed-rows.toml`, were not staged again. For the second, [a restart had shown](fast-preset.md#were-transactions-lost) that nothing was lost.
+
+**Afterwards.** The stall can come again, since the fix above [was undone](old-folders-halt-the-chain.md#that-fix-was-undone).

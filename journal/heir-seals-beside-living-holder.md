@@ -10,3 +10,5 @@ Taking the lock again would keep the process at work, but an heir may have signe
 **Cost.** One `stat` for each key and write, and a sync of the folder for each claim. A node whose mirror is moved while it runs must be restarted.
 
 **Test.** `MirrorTest.aProcessWhoseMirrorIsReplacedByACopySignsNothingMore` and `norIfItHasSinceClaimedTheKeyUnderAVersionThatNotesNothing`.
+
+**Afterwards.** A third way was left: the holder runs `a0af39e1`, and a backup of it is opened once by the later release. The key was slashed in 2 of 2 runs before the cure, which by reading does not close it. So S10.1 [was undone](old-folders-halt-the-chain.md#that-fix-was-undone).

@@ -45,3 +45,8 @@ A copy of a working folder that is opened on the same local mirror is now untrus
 
 An old log now takes up its mirror and stays trusted, unless the two have different votes in one place. `ordo/test/folder.test.ts` shows both. Two tests that expected such a log to be untrusted now expect all that it had signed to be back.
 `ordo/test/network.test.ts` ends a stall with such a log. Its older test, in which a rolled-back log must not end one, now loses the mirror too.
+
+## That fix was undone
+
+A tester found a third way to [the second seal](heir-seals-beside-living-holder.md), which the cure did not close. A halt is the lesser bug, so S10.1 is gone from the spec and both clients, and this bug is open. Kestrel's attempt is in `d1b7ac16` and `e28db4e9`, and [Ordo's](ordo-held-terms.md) has its own entry.
+`TermsTest.aDataFolderFromBeforeTheLastAdmissionStaysTrusted` is again expected to fail. The step of `stalls.test.ts` that restored every folder went with the rule.

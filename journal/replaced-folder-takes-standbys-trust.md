@@ -1,4 +1,4 @@
-# `replaced-folder-takes-standbys-trust`: a replaced node that starts first on a shared local mirror gets the key (open)
+# `replaced-folder-takes-standbys-trust`: a replaced node that starts first on a shared local mirror gets the key
 
 **Found by** a tester of [the mend of `old-folders-halt-the-chain`](old-folders-halt-the-chain.md), which brought it.
 
@@ -10,3 +10,5 @@
 The old bug took only a restore, and this takes two nodes with one key on one machine, so the mend stays.
 
 **Test.** `MirrorTest.aStandbyKeepsItsTrustThoughTheFolderThatItReplacedWasStartedFirst` is expected to fail.
+
+**Afterwards.** This bug and its test are gone, since S10.1 [was undone](old-folders-halt-the-chain.md#that-fix-was-undone).

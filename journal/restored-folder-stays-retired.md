@@ -7,7 +7,6 @@
 **Cause.** An old log takes up its mirror's retirement, but not the import that ended it.
 
 **What was done.** Such a folder has the same bytes as one whose key has moved to a copy of it on the same mirror, and that one must never sign again. So the key stays retired.
-The lock of S10.1 does not tell the two apart, since that copy may be stopped for a moment. Taking the key then would sign nothing twice, but would undo the operator's move and break the export's promise.
 `/health` names `history import`. Kestrel's `history trust` now fails, and names the way out: export the history and import that file.
 
 **Cost.** None.

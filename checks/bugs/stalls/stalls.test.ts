@@ -1,7 +1,7 @@
 // Stages the stalls of docs/operating.md ("When finality stops") and docs/limits.md, one after
 // another. In each, /health must name the way out, and that way must bring finality back.
 
-import { appendFileSync, cpSync, rmSync } from "node:fs";
+import { appendFileSync, rmSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { TSR } from "../../attacks/protocol/transactions.js";
@@ -26,8 +26,6 @@ const TERMS = { period: 50, epoch: 10_000, lock: LOCK_SLOTS, seats: 4, minStake:
 const COUNCILLOR = person("payer 0");
 
 const remove = (node: Node, path: string) => rmSync(`${node.home}/${path}`, { recursive: true });
-const copy = (node: Node, from: string, to: string) =>
-  cpSync(`${node.home}/${from}`, `${node.home}/${to}`, { recursive: true });
 
 const OF_THE_GUIDE: Stalls = {
   async "a node has no peers"(scene) {
@@ -63,18 +61,6 @@ const OF_THE_GUIDE: Stalls = {
 };
 
 const OF_LOGS: Stalls = {
-  async "all are restored to before their last restart"(scene) {
-    await scene.restart(scene.holders, (node) => copy(node, "data", "backup"));
-    await scene.finalityReturns();
-    for (const holder of scene.holders) {
-      await scene.restart([holder], () => {
-        remove(holder, "data");
-        copy(holder, "backup", "data");
-      });
-      await scene.finalityReturns();
-    }
-  },
-
   async "the logs are untrusted"(scene) {
     await scene.restart(scene.holders, (node) => remove(node, "mirror"));
     await scene.healthSays(/stalled|catching_up/, /history trust/);

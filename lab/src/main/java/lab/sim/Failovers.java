@@ -154,9 +154,6 @@ final class Failovers {
     }
     world.note(other, "shared mirrors");
     world.sharedMirrors.add(mirrorOf(other));
-    if (other.index % 2 == 0) {
-      mirrorOf(other).putOnNetwork();
-    }
     return mirrorOf(other);
   }
 

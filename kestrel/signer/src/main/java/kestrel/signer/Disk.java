@@ -11,26 +11,8 @@ import org.jspecify.annotations.Nullable;
  * to its last {@link #sync}, and the names as they were at the last {@link #syncFolder}.
  */
 public interface Disk extends Closeable {
-  /** A lock on one file. */
-  interface Lock extends Closeable {
-    /** Whether no other file has taken its name, as one has in a copy of the folder. */
-    boolean isInPlace() throws IOException;
-  }
-
   /** Takes the folder until {@link #close}, and says whether it was free. */
   boolean lock() throws IOException;
-
-  /**
-   * Whether one machine mounts it at a time, so that no lock here lapses while its holder lives.
-   */
-  boolean isLocal() throws IOException;
-
-  /**
-   * Locks this file, which is made if it is missing, or gives null if another process has it.
-   *
-   * @param holder a folder that this process has locked, by which a simulated disk knows it
-   */
-  @Nullable Lock hold(String name, Disk holder) throws IOException;
 
   List<String> names() throws IOException;
 

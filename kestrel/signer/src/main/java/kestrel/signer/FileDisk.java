@@ -7,7 +7,6 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.ByteArrayInputStream;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -17,7 +16,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
@@ -31,33 +29,13 @@ import org.jspecify.annotations.Nullable;
 /** A real folder, made when it is first used. */
 public final class FileDisk implements Disk {
   /**
-   * The files that this process has locked. Closing any channel on a file drops the process's POSIX
-   * lock on it, so a second attempt must not get as far as opening one.
+   * The folders that this process has locked. Closing any channel on a file drops the process's
+   * POSIX lock on it, so a second attempt must not get as far as opening one.
    */
   private static final Set<Path> LOCKED = ConcurrentHashMap.newKeySet();
 
-  private static final Set<String> LOCAL_KINDS =
-      Set.of("apfs", "btrfs", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "xfs", "zfs");
-
   private static final Executor WRITERS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-writer").daemon().factory());
-
-  private record LockedFile(Path named, Path real, Object identity, FileChannel channel)
-      implements Lock {
-    @Override
-    public boolean isInPlace() throws IOException {
-      try {
-        return identity.equals(identityOf(named));
-      } catch (NoSuchFileException noTraceToMislead) {
-        return true;
-      }
-    }
-
-    @Override
-    public void close() throws IOException {
-      release(real, channel);
-    }
-  }
 
   private final Path folder;
 
@@ -67,7 +45,7 @@ public final class FileDisk implements Disk {
    */
   private final Map<String, FileChannel> unsynced = new ConcurrentHashMap<>();
 
-  private @Nullable Closeable lock;
+  private @Nullable FileChannel lock;
 
   public FileDisk(Path folder) {
     this.folder = folder.toAbsolutePath().normalize();
@@ -75,37 +53,21 @@ public final class FileDisk implements Disk {
 
   @Override
   public boolean lock() throws IOException {
-    Closeable taken = hold("lock", this);
-    lock = taken == null ? lock : taken;
-    return taken != null;
-  }
-
-  @Override
-  public boolean isLocal() throws IOException {
     createDurably(folder);
-    return LOCAL_KINDS.contains(Files.getFileStore(folder).type());
-  }
-
-  @Override
-  public @Nullable Lock hold(String name, Disk holder) throws IOException {
-    createDurably(folder);
-    Path file = folder.toRealPath().resolve(name);
-    if (!LOCKED.add(file)) {
-      return null;
-    }
     FileChannel channel = null;
-    boolean isHeld = false;
+    if (!LOCKED.add(folder)) {
+      return false;
+    }
     try {
       // Whoever could read the file could hold a lock on it, and keep the node from starting.
       var ownerOnly =
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-      channel = FileChannel.open(file, Set.of(CREATE, WRITE), ownerOnly);
-      Lock taken = new LockedFile(folder.resolve(name), file, identityOf(file), channel);
-      isHeld = channel.tryLock() != null;
-      return isHeld ? taken : null;
+      channel = FileChannel.open(folder.resolve("lock"), Set.of(CREATE, WRITE), ownerOnly);
+      lock = channel.tryLock() == null ? null : channel;
+      return lock != null;
     } finally {
-      if (!isHeld) {
-        release(file, channel);
+      if (lock == null) {
+        release(channel);
       }
     }
   }
@@ -188,10 +150,10 @@ public final class FileDisk implements Disk {
     for (String name : unsynced.keySet()) {
       forget(name);
     }
-    Closeable held = lock;
+    FileChannel held = lock;
     if (held != null) {
       lock = null;
-      held.close();
+      release(held);
     }
   }
 
@@ -220,15 +182,11 @@ public final class FileDisk implements Disk {
     new ByteArrayInputStream(bytes).transferTo(Channels.newOutputStream(channel));
   }
 
-  private static Object identityOf(Path file) throws IOException {
-    return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
-  }
-
-  private static void release(Path file, @Nullable FileChannel channel) throws IOException {
+  private void release(@Nullable FileChannel channel) throws IOException {
     try (channel) {
       // Closing the channel is all there is to do.
     } finally {
-      LOCKED.remove(file);
+      LOCKED.remove(folder);
     }
   }
 

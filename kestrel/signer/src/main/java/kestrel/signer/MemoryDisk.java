@@ -6,11 +6,9 @@ import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeMap;
 import kestrel.protocol.scale.ScaleWriter;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +23,6 @@ public final class MemoryDisk implements Disk {
   private Map<String, File> files = new TreeMap<>();
   private Map<String, File> syncedFiles = new TreeMap<>();
   private boolean locked;
-  private boolean isLocal = true;
-  private final Set<File> held = new HashSet<>();
-
-  /** Ends each hold, on any disk, of the process that has locked this one. */
-  private final Set<Runnable> releases = new HashSet<>();
-
   private long operationsLeft = Long.MAX_VALUE;
 
   private final Queue<Runnable> duringSyncs = new ArrayDeque<>();
@@ -58,13 +50,8 @@ public final class MemoryDisk implements Disk {
       }
       file.bytes = file.synced;
     }
-    close();
+    locked = false;
     operationsLeft = Long.MAX_VALUE;
-  }
-
-  /** From now on it is a volume that several machines mount. */
-  public void putOnNetwork() {
-    isLocal = false;
   }
 
   /** A backup of the files as they are now. */
@@ -85,35 +72,6 @@ public final class MemoryDisk implements Disk {
     boolean free = !locked;
     locked = true;
     return free;
-  }
-
-  @Override
-  public boolean isLocal() {
-    return isLocal;
-  }
-
-  @Override
-  public @Nullable Lock hold(String name, Disk holder) {
-    File file = files.computeIfAbsent(name, _ -> new File());
-    if (!held.add(file)) {
-      return null;
-    }
-    Set<Runnable> holders = ((MemoryDisk) holder).releases;
-    Runnable release = () -> held.remove(file);
-    holders.add(release);
-    return new Lock() {
-      @Override
-      public boolean isInPlace() {
-        return files.getOrDefault(name, file).equals(file);
-      }
-
-      @Override
-      public void close() {
-        if (holders.remove(release)) {
-          release.run();
-        }
-      }
-    };
   }
 
   @Override
@@ -181,8 +139,6 @@ public final class MemoryDisk implements Disk {
   @Override
   public void close() {
     locked = false;
-    releases.forEach(Runnable::run);
-    releases.clear();
   }
 
   @Override

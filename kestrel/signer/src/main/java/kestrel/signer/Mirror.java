@@ -77,11 +77,7 @@ final class Mirror {
     read();
   }
 
-  List<String> names() throws IOException {
-    return disk.names();
-  }
-
-  void read() throws IOException {
+  private void read() throws IOException {
     copies.clear();
     unreadableFiles.clear();
     isDamaged = false;
@@ -204,7 +200,7 @@ final class Mirror {
     return new Change(generation, new SigningHistory(genesisHash, entries)).encode();
   }
 
-  static String shortName(Hash hash) {
+  private static String shortName(Hash hash) {
     return hash.toString().substring(2, 26);
   }
 }

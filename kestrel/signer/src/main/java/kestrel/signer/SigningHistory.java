@@ -30,10 +30,6 @@ public record SigningHistory(Hash genesisHash, List<Entry> logs) implements Enco
 
   /** A log, and whether it was exported, after which its node signs nothing with the key. */
   public record Entry(SigningLog log, boolean retired) implements Encodable {
-    boolean isAtWork() {
-      return log.trusted() && !retired;
-    }
-
     static Entry read(ScaleReader in) {
       return readBeforeTerm(in).withTerm(new Term(Claim.read(in), in.list(Claim::read)));
     }

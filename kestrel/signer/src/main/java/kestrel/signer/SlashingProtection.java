@@ -23,6 +23,7 @@ import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.Term;
 import kestrel.protocol.vote.Ballot;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable logs of one node's keys (S1) with their mirror (S10), and an operator's commands on
@@ -41,7 +42,6 @@ public final class SlashingProtection implements AutoCloseable {
   private final Disk mirrorDisk;
   private final RecordFile file;
   private final Mirror mirror;
-  private final HeldTerms terms;
   private final Map<Key, SigningHistory.Entry> entries = new TreeMap<>();
   private final List<String> warnings = new ArrayList<>();
 
@@ -52,7 +52,6 @@ public final class SlashingProtection implements AutoCloseable {
     this.disk = disk;
     this.mirrorDisk = mirrorDisk;
     this.file = new RecordFile(disk, FILE);
-    this.terms = new HeldTerms(genesisHash, mirrorDisk, disk);
     RecordFile.Contents contents = file.read();
     if (contents != null) {
       load(contents);
@@ -80,7 +79,9 @@ public final class SlashingProtection implements AutoCloseable {
       try {
         SlashingProtection logs =
             new SlashingProtection(genesisHash, new TreeSet<>(keys), disk, mirrorDisk);
-        logs.takeUpMirror(autoResume);
+        logs.keys.forEach(key -> logs.checkAtStart(key, autoResume));
+        logs.rewrite(
+            logs.own().filter(entry -> !entry.retired() && !logs.standsBack(entry)).toList());
         return logs;
       } catch (IOException | SignerException e) {
         disk.close();
@@ -169,8 +170,8 @@ public final class SlashingProtection implements AutoCloseable {
 
   @Override
   public void close() throws SignerException {
-    try (disk) {
-      terms.close();
+    try {
+      disk.close();
     } catch (IOException e) {
       throw new SignerException("cannot unlock the signing log in " + disk + ": " + e, e);
     }
@@ -220,12 +221,7 @@ public final class SlashingProtection implements AutoCloseable {
             disk,
             () -> file.append(new SigningHistory(genesisHash, changed).encode(), this::snapshot));
     if (!mirrored.isEmpty()) {
-      Write copy =
-          () -> {
-            terms.follow(mirrored);
-            mirror.append(mirrored, this::atWork);
-            terms.confirm(mirrored);
-          };
+      Write copy = () -> mirror.append(mirrored, this::atWork);
       both =
           isLogFirst
               ? both.thenCompose(_ -> begin(mirrorDisk, copy))
@@ -279,20 +275,68 @@ public final class SlashingProtection implements AutoCloseable {
     }
   }
 
-  private void takeUpMirror(boolean autoResume) throws IOException {
-    try {
-      put(new Opening(mirror, terms, autoResume, warnings::add).logsOf(keys, entries));
-      rewrite(own().filter(entry -> !entry.retired() && !standsBack(entry)).toList());
-    } catch (IOException e) {
-      terms.close();
-      throw e;
+  /** S1 and S10. */
+  private void checkAtStart(Key key, boolean autoResume) {
+    SigningHistory.Entry entry = entries.get(key);
+    SigningHistory.Entry copy = mirror.find(key);
+    SigningLog log = entry == null ? SigningLog.empty(key, false) : entry.log();
+    boolean isRetired = entry != null && (entry.retired() || (copy != null && copy.retired()));
+    if (entry == null) {
+      warnings.add("key " + key.brief() + " had no signing log, and gets an untrusted one");
     }
+    if (isRetired) {
+      warnings.add("key " + key.brief() + " was exported, and signs nothing here");
+    }
+    if (entry != null && entry.retired()) {
+      return; // Its mirror may now be another folder's, and a repeated export must not change.
+    }
+    if (log.trusted() && doubtAbout(log, copy, autoResume) instanceof String doubt) {
+      log = log.withTrust(false);
+      warnings.add("the signing log of key " + key.brief() + " is now untrusted: " + doubt);
+    }
+    if (entry != null && copy != null && isBehind(log, copy)) {
+      warnings.add(
+          "the signing log of key "
+              + key.brief()
+              + " was an old copy, or lost its last write, and takes up its mirror");
+    }
+    SigningLog whole = copy == null ? log : log.joining(copy.log());
+    // A trusted log that knew another process's claim would not give way to it.
+    entries.put(
+        key,
+        new SigningHistory.Entry(log.trusted() ? whole.withTerm(log.term()) : whole, isRetired));
+  }
+
+  private @Nullable String doubtAbout(
+      SigningLog log, SigningHistory.@Nullable Entry copy, boolean autoResume) {
+    if (copy == null || mirror.isDamaged()) {
+      return "its mirror is missing or unreadable";
+    }
+    if (!copy.log().trusted()) {
+      return "its mirror says so";
+    }
+    if (log.conflictWith(copy.log()) != null) {
+      return "its mirror has another vote in the place of one of its own";
+    }
+    Term theirs = copy.log().term();
+    if (theirs.claim().isGreaterThan(log.term().claim())
+        || (isBehind(log, copy) && theirs.later().stream().anyMatch(log.term()::isOvertakenBy))) {
+      return "its mirror shows that a later process has had the key";
+    }
+    if (mirror.isTorn() && isBehind(log, copy)) {
+      return "it is an old copy, and its mirror has lost its last change";
+    }
+    return autoResume ? null : "auto_resume is off";
+  }
+
+  private static boolean isBehind(SigningLog log, SigningHistory.Entry copy) {
+    return !log.joining(copy.log()).withTerm(log.term()).equals(log);
   }
 
   /** S11: an import may be repeated after the key has gone to work. */
   private static boolean hasImported(SigningHistory.Entry ours, SigningHistory.Entry theirs) {
     SigningLog log = ours.log();
-    return ours.isAtWork()
+    return isAtWork(ours)
         && theirs.retired()
         && (theirs.log().trusted() || log.term().claim().isGreaterThan(theirs.log().term().claim()))
         && log.joining(theirs.log()).equals(log);
@@ -318,7 +362,11 @@ public final class SlashingProtection implements AutoCloseable {
   }
 
   private List<SigningHistory.Entry> atWork() {
-    return own().filter(SigningHistory.Entry::isAtWork).toList();
+    return own().filter(SlashingProtection::isAtWork).toList();
+  }
+
+  private static boolean isAtWork(SigningHistory.Entry entry) {
+    return entry.log().trusted() && !entry.retired();
   }
 
   /** S10: an untrusted log leaves alone a copy that may be another data folder's. */
@@ -326,11 +374,11 @@ public final class SlashingProtection implements AutoCloseable {
     return !entry.log().trusted()
         && !mirror.isDamaged()
         && mirror.find(entry.log().key()) instanceof SigningHistory.Entry copy
-        && copy.isAtWork();
+        && isAtWork(copy);
   }
 
   private boolean isOrWasAtWork(SigningHistory.Entry next) {
-    return next.isAtWork() || entry(next.log().key()).isAtWork();
+    return isAtWork(next) || isAtWork(entry(next.log().key()));
   }
 
   private void put(Collection<SigningHistory.Entry> changed) {
@@ -355,9 +403,7 @@ public final class SlashingProtection implements AutoCloseable {
 
   private void rewrite(List<SigningHistory.Entry> mirrored) throws IOException {
     file.rewrite(snapshot());
-    terms.follow(mirrored);
     mirror.rewrite(mirrored);
-    terms.confirm(mirrored);
   }
 
   private byte[] snapshot() {

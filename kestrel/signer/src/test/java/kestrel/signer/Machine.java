@@ -19,9 +19,6 @@ final class Machine {
   MemoryDisk logDisk = new MemoryDisk();
   MemoryDisk mirrorDisk = new MemoryDisk();
 
-  /** That of its last process, which a test may since have swapped for a backup. */
-  private MemoryDisk lastLogDisk = logDisk;
-
   /** A machine on which the key has just been generated. */
   static Machine trusted() throws SignerException {
     Machine machine = new Machine();
@@ -55,8 +52,6 @@ final class Machine {
   }
 
   void cutPower(int tornBytes) {
-    lastLogDisk.close();
-    lastLogDisk = logDisk;
     logDisk.cutPower(tornBytes);
     mirrorDisk.cutPower(tornBytes);
   }

@@ -9,8 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.KnownBug;
@@ -21,10 +19,8 @@ import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.VoteKind;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** S10: what an old or a lost log gets back from its mirror. */
 class MirrorTest {
@@ -139,106 +135,8 @@ class MirrorTest {
   }
 
   @Test
-  void norIfThatStandbyHoldsNoTermsAndSoMayStillRun() throws Exception {
+  void norOnceACopyOfItsLogHasClaimedTheKeyAndVoted() throws SignerException {
     Machine old = Machine.trusted();
-    sharingTheMirrorOf(old).start().carryOut(admission(20));
-    for (String name : old.mirrorDisk.names()) {
-      if (name.startsWith("term-")) {
-        old.mirrorDisk.delete(name);
-      }
-    }
-    old.mirrorDisk.syncFolder();
-
-    assertThat(old.logAtStart().trusted()).isFalse();
-  }
-
-  @Test
-  void norIfItHasSinceClaimedTheKeyUnderAVersionThatNotesNothing() throws Exception {
-    Machine old = Machine.trusted();
-    Signer standby = sharingTheMirrorOf(old).start();
-    standby.carryOut(admission(20));
-    standby.close();
-    SigningLog claiming =
-        standby.logs().getFirst().after(new SigningRequest.LogClaim(KEY, claim(30)));
-
-    new Mirror(old.mirrorDisk, GENESIS, List.of(KEY))
-        .rewrite(List.of(new SigningHistory.Entry(claiming, false)));
-
-    assertThat(old.logAtStart().trusted()).isFalse();
-  }
-
-  @Test
-  void aProcessWhoseMirrorIsReplacedByACopySignsNothingMore(@TempDir Path folder) throws Exception {
-    Path mirror = folder.resolve("mirror");
-    FileDisk mirrorDisk = new FileDisk(mirror);
-    try (Signer signer =
-        Signer.open(
-            GENESIS, List.of(SEED), new FileDisk(folder.resolve("log")), mirrorDisk, true)) {
-      signer.carryOut(admission(20));
-      signer.carryOut(prevote(5, 1));
-      List<String> names = mirrorDisk.names();
-      Path moved = Files.move(mirror, folder.resolve("moved"));
-      Files.createDirectory(mirror);
-      for (String name : names) {
-        Files.copy(moved.resolve(name), mirror.resolve(name));
-      }
-
-      assertThatThrownBy(() -> signer.carryOut(prevote(6, 1))).hasMessageContaining("replaced");
-    }
-  }
-
-  @Test
-  @KnownBug(value = "replaced-folder-takes-standbys-trust", failsWith = "the standby's trust")
-  void aStandbyKeepsItsTrustThoughTheFolderThatItReplacedWasStartedFirst() throws SignerException {
-    Machine old = Machine.trusted();
-    Machine standby = sharingTheMirrorOf(old);
-    try (Signer signer = standby.start()) {
-      signer.carryOut(admission(20));
-    }
-
-    try (Signer _ = old.start()) {
-      standby.start().close();
-    }
-
-    assertThat(standby.logAtStart().trusted()).as("the standby's trust").isTrue();
-  }
-
-  @Test
-  void norWhileAProcessOfAnEarlierTermRuns() throws SignerException {
-    Machine replaced = Machine.trusted();
-    Machine restored = sharingTheMirrorOf(replaced);
-    restored.logDisk = replaced.logDisk.copy();
-    Signer running = replaced.start();
-    try (Signer standby = sharingTheMirrorOf(replaced).start()) {
-      standby.carryOut(admission(20));
-    }
-    running.carryOut(List.of(new SigningRequest.LogClaim(KEY, claim(30))));
-
-    assertThat(restored.logAtStart().trusted()).isFalse();
-  }
-
-  @Test
-  void aFolderThatInheritsFromAStoppedStandbyGetsAllThatItSignedAndThenKeepsItOut()
-      throws SignerException {
-    Machine old = Machine.trusted();
-    Machine standby = sharingTheMirrorOf(old);
-    Signer signer = standby.start();
-    signer.carryOut(admission(20));
-    signer.carryOut(prevote(5, 1));
-    signer.carryOut(List.of(seal(100)));
-    signer.close();
-
-    assertThat(old.start().logs()).isEqualTo(signer.logs());
-    assertThat(standby.logAtStart().trusted()).isFalse();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norOnceACopyOfItsLogHasClaimedTheKeyAndVoted(boolean isOnNetwork) throws SignerException {
-    Machine old = Machine.trusted();
-    if (isOnNetwork) {
-      old.mirrorDisk.putOnNetwork();
-    }
     Machine copy = sharingTheMirrorOf(old);
     copy.logDisk = old.logDisk.copy();
     copy.start().carryOut(List.of(new SigningRequest.LogClaim(KEY, claim(20))));
