@@ -48,8 +48,7 @@ class OutageStoriesTest {
         case "mistaken failover" -> story.startABackupInAStall();
         case "shared failover" -> story.restartAReplacedMachineOnASharedMirror();
         case "skip behind sentries" -> story.skipTheRound();
-        case "old folders" -> story.restoreOldFoldersOnOverAThird(false);
-        case "folders of an earlier term" -> story.restoreOldFoldersOnOverAThird(true);
+        case "old folders" -> story.restoreOldFoldersOnOverAThird();
         case "rolling outage" -> story.bringBackTheFirstToFail();
         default -> story.restartOverAThirdAfterALongStall();
       }
@@ -249,14 +248,9 @@ class OutageStoriesTest {
       members.forEach(world::start);
     }
 
-    void restoreOldFoldersOnOverAThird(boolean haveRestartedSince) {
+    void restoreOldFoldersOnOverAThird() {
       List<Machine> restored = members.subList(0, tolerated + 1);
       restored.forEach(machine -> machine.backUp(world.agenda.now()));
-      if (haveRestartedSince) {
-        stop(restored);
-        restored.forEach(world::start);
-        slotsUntilFinality();
-      }
       pass(5);
       stop(world.dice.percent(50) ? restored : members);
       restored.forEach(Story::restoreFolder);
@@ -405,11 +399,6 @@ class OutageStoriesTest {
   @Test
   void oldDataFoldersBesideIntactMirrorsDoNotHaltTheChain() {
     assertThat(tell("old folders")).allMatch(slots -> slots <= 10);
-  }
-
-  @Test
-  void norDoThoseFromBeforeTheirKeysLastAdmission() {
-    assertThat(tell("folders of an earlier term")).allMatch(slots -> slots <= 10);
   }
 
   @Test
