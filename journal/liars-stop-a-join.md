@@ -12,7 +12,7 @@ Each stranger could also take 20 s over every answer, and a minute when it was c
 - The peers that the operator named are always asked for justifications, and only their word on the current set can end a join.
 - All strangers share 60 s in which the join waits for them alone. After that, state comes from the named peers while any is connected. A stranger is asked only for history that those lack, and gets 3 s to show a rival chain.
 
-At first the 60 s ran out even for strangers that served well. A tester's join then gave up beside a sound peer, once the named one had lost its folder. So each 4 KiB of state earns a second back (`aStrangerThatBringsStateIsStillAskedAfterAMinute`). The tester's script then passed. A stranger that pads its proofs can buy time at that price.
+Strangers earn that time back with the state that they bring. [At first they did not](join-drops-serving-strangers.md).
 
 **Cost.** A join that strangers have slowed finishes at the speed of the named peers. If those have themselves joined, strangers can still be slow over the old headers.
 

@@ -8,7 +8,7 @@
 
 **Fix.** In a stall a boot name is dialled again every 25 s (N5). If that reaches the same peer it replaces the connection, so it is done only while the two have the same blocks.
 
-**`redial-starves-slow-peer`.** Our first mend (`e9280797`) spared only a peer that was ahead. A tester showed that one which needed over 30 s to fetch a block then never got it.
+Our first mend spared only a peer that was ahead, and so [starved a slow one](redial-starves-slow-peer.md).
 
 **Cost.** A handshake for each name every 25 s of a stall. A name whose peer stays behind for good is not dialled again.
 
