@@ -15,7 +15,22 @@ Costs are not added up, since that would put honest, busy subnets behind the att
 So among subnets with nothing against them, short records now go first, and a newcomer's are short.
 Our first mend (`ff6b0829`) ranked every record by its worst cost. A second reader saw that a long honest one would then wait for good behind shorter dear ones. `aLongRecordDoesNotWaitBehindShorterOnesOfSubnetsThatHaveBeenCostly` guards that.
 
-**What is left.** A stranger whose own record is as long as theirs, such as a Hello with 170 keys or part of a block, still waits for one of each subnet. That is the expected failure `InflowTest.soDoesOneWhoseRecordIsAsLongAsTheirs`.
-
 **Tests.** `InflowTest.aQuietStrangerGoesFirstThoughManySubnetsEachSendACostlyRecordNowAndThen`, `soDoesOneThatComesJustAsTheyAllSendTheirFirst` and `aBusyStrangerOfCheapRecordsIsNotLeftBehindThoseSubnets`.
 The second was an expected failure in which six bytes cost 130 ms, which no record can. Its costs now follow the length. The attack was not run again on real nodes.
+
+## Making the record cheap
+
+A stranger whose own record was as long as theirs, such as a Hello with 170 keys or part of a block, still waited for one of each subnet. No order of turns can cure that, since the two look alike until they are opened.
+
+**Fix.** The JDK has no setting or callback for key updates. But it asks the security providers for a function at every derivation. `KeyDerivations` stands first among them, offers nothing, and fails the connection at a record's 65th derivation.
+TLS allows a record one key update, which takes six. A full record had 9,828 keys derived, or twice that if it asked for answers.
+
+| Option | Why not |
+|---|---|
+| Open strangers' records on another thread | They would wait for each other there |
+| Allow strangers only short records | Every older node sends long ones |
+| Another TLS library | A native dependency, for one rule |
+
+**Cost.** It rests on a habit of the JDK's, which the test would show to have changed. A peer that packs over 64 tickets into one record is closed.
+
+**Test.** `KeyDerivationsTest`, which sends such a record over real TLS. It replaces the expected failure `InflowTest.soDoesOneWhoseRecordIsAsLongAsTheirs`, whose TLS was a stand-in that took 130 ms whatever the node did.

@@ -170,7 +170,7 @@ final class Inflow extends ChannelDuplexHandler implements ReadTime.Reader {
     if (!held.isReadable()) {
       letGo();
     }
-    context.fireChannelRead(piece);
+    KeyDerivations.limit(() -> context.fireChannelRead(piece));
     if (bytesToCome == 0 && owesData && !emptyBytes.take(recordBytes, nowMillis())) {
       shut();
       context.fireExceptionCaught(new IOException("it sent too many TLS records with no data"));

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
-import kestrel.crypto.KnownBug;
 import kestrel.protocol.wire.Origin;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,21 +108,6 @@ class InflowTest {
 
     Caller quiet = new Caller(100, 1).send(1);
     passUntil(2_000);
-    assertThat(quiet.recordsRead).as("the quiet caller's records").isOne();
-  }
-
-  @Test
-  @KnownBug(value = "packed-key-updates", failsWith = "the quiet caller's records")
-  void soDoesOneWhoseRecordIsAsLongAsTheirs() {
-    for (int subnet = 0; subnet < 32; subnet++) {
-      Caller attacker = new Caller(subnet, 1);
-      attacker.recordMillis = 130;
-      attacker.send(20, 16_384);
-    }
-
-    Caller quiet = new Caller(100, 1).send(1, 16_384);
-    passUntil(2_000);
-
     assertThat(quiet.recordsRead).as("the quiet caller's records").isOne();
   }
 
