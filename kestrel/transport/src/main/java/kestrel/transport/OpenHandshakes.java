@@ -1,5 +1,7 @@
 package kestrel.transport;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.net.InetAddress;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The incoming connections that have not yet proved an identity. When there are too many, the
  * oldest of the busiest address of the busiest subnet goes, so a flood pushes out only itself
- * (N14).
+ * (N14). A flood from more subnets than there are places leaves none the busiest. It gives itself
+ * away by the places that it has lost.
  *
  * <p>Any thread may call.
  */
@@ -26,6 +29,8 @@ public final class OpenHandshakes<T> {
 
   private final Map<String, Integer> bySubnet = new HashMap<>();
   private final Map<String, Integer> byAddress = new HashMap<>();
+
+  private final Map<String, Long> lossesBySubnet = new BoundedMap<>(65_536);
 
   /** Enough for every member. */
   private final Set<String> vettedAddresses = BoundedMap.newSet(2048);
@@ -42,13 +47,28 @@ public final class OpenHandshakes<T> {
     if (open.size() <= places) {
       return null;
     }
+    Map.Entry<T, Origin> victim = victim();
+    lossesBySubnet.merge(victim.getValue().subnet(), 1L, Long::sum);
+    remove(victim.getKey());
+    return victim.getKey();
+  }
+
+  /** Losses count only in the older half, so that a caller that has lost still has some time. */
+  private Map.Entry<T, Origin> victim() {
+    Set<T> older = open.keySet().stream().limit(places / 2 + 1).collect(toSet());
     Comparator<Origin> byCrowding =
         Comparator.<Origin, Boolean>comparing(each -> !isSpared(each))
             .thenComparingInt(each -> bySubnet.getOrDefault(each.subnet(), 0))
             .thenComparingInt(each -> byAddress.getOrDefault(each.address(), 0));
-    T victim = Collections.max(open.entrySet(), Map.Entry.comparingByValue(byCrowding)).getKey();
-    remove(victim);
-    return victim;
+    return Collections.max(
+        open.entrySet(),
+        Map.Entry.<T, Origin>comparingByValue(byCrowding)
+            .thenComparingLong(
+                each -> older.contains(each.getKey()) ? lossesOf(each.getValue()) : 0));
+  }
+
+  private long lossesOf(Origin origin) {
+    return lossesBySubnet.getOrDefault(origin.subnet(), 0L);
   }
 
   /** Says whether it still had a place. */

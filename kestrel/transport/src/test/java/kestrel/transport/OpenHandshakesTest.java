@@ -28,6 +28,19 @@ class OpenHandshakesTest {
         .doesNotContain("honest");
   }
 
+  @Test
+  void aFloodThatComesFromTheSameSubnetsAgainAndAgainSparesANewcomer() {
+    for (int call = 0; call < 20_000; call++) {
+      if (call == 10_000) {
+        add("honest", "198.51.100.1");
+      }
+      int subnet = call % 4096;
+      add("flood " + call, "10.%d.%d.1".formatted(subnet / 256, subnet % 256));
+    }
+
+    assertThat(handshakes.remove("honest")).as("it still has its place").isTrue();
+  }
+
   private List<String> pushedOutByManySubnets() {
     add("honest", "198.51.100.1");
     return IntStream.range(0, 20)
