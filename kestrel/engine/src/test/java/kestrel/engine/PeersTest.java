@@ -28,6 +28,8 @@ import kestrel.protocol.wire.Votes;
 import kestrel.protocol.wire.WantVotes;
 import kestrel.protocol.wire.Wants;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PeersTest {
   private final PeerStory bench = new PeerStory();
@@ -40,11 +42,34 @@ class PeersTest {
     cut.pass(9000);
 
     cut.hear(peer, cut.atGenesis.at(cut.now() - 8000));
-    assertThat(cut.engine.peers().getFirst().wallOffsetMillis()).isZero();
+    assertThat(cut.engine.peers().getFirst().wallOffsetMillis()).isBetween(-100L, 0L);
+  }
 
-    cut.pass(6000);
-    cut.hear(peer, cut.atGenesis.at(cut.now() - 8000));
-    assertThat(cut.engine.peers().getFirst().wallOffsetMillis()).as("it lasts").isEqualTo(-8000);
+  @Test
+  void norDoDelaysThatGrowAndLastAsOnALossyLink() {
+    PeerStory lossy = new PeerStory();
+    PeerId peer = lossy.greetedPeer();
+    for (int second = 0; second < 60; second++) {
+      lossy.pass(1000);
+      lossy.hear(peer, lossy.atGenesis.at(lossy.now() - Math.min(400 * second, 8000)));
+    }
+
+    assertThat(lossy.engine.peers().getFirst().wallOffsetMillis()).isBetween(-1000L, 0L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8000, 1", "3000, 60"})
+  void aClockThatIsSetBackShowsAtOnceOrIfItCouldBeADelayWithinMinutes(long step, int statuses) {
+    PeerStory set = new PeerStory();
+    set.sleep(60_000);
+    PeerId peer = set.greetedPeer();
+    set.hear(peer, set.atGenesis.at(set.now()));
+    for (int i = 0; i < statuses; i++) {
+      set.pass(6000);
+      set.hear(peer, set.atGenesis.at(set.now() - step));
+    }
+
+    assertThat(set.engine.peers().getFirst().wallOffsetMillis()).isEqualTo(-step);
   }
 
   @Test

@@ -4,24 +4,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How far a peer's wall clock is ahead of this node's timer (N3). A Status that was held up, as by
- * a cut, makes that clock look slow. So a fall is believed only once it has lasted.
+ * a cut or a lossy link, makes that clock look slow, and such delays can last. So a fall is
+ * followed only slowly, unless the clock has gone back, which no delay explains.
  */
 public final class PeerClock {
-  private static final long JITTER_MILLIS = 500;
-  private static final long LASTING_MILLIS = 2000;
+  private static final long MILLIS_PER_FALLEN_MILLI = 100;
 
   private @Nullable Long offsetMillis;
-  private long fallenSinceMillis = Long.MAX_VALUE;
+  private long lastWallMillis;
+  private long lastTimerMillis;
 
   public void hear(long wallMillis, long timerMillis) {
     long heard = wallMillis - timerMillis;
-    fallenSinceMillis = Math.min(fallenSinceMillis, timerMillis);
-    if (offsetMillis == null
-        || heard > offsetMillis - JITTER_MILLIS
-        || timerMillis - fallenSinceMillis >= LASTING_MILLIS) {
-      offsetMillis = heard;
-      fallenSinceMillis = Long.MAX_VALUE;
-    }
+    long fall = timerMillis / MILLIS_PER_FALLEN_MILLI - lastTimerMillis / MILLIS_PER_FALLEN_MILLI;
+    offsetMillis =
+        offsetMillis == null || wallMillis < lastWallMillis
+            ? heard
+            : Math.max(heard, offsetMillis - fall);
+    lastWallMillis = wallMillis;
+    lastTimerMillis = timerMillis;
   }
 
   @Nullable Long offsetMillis() {
