@@ -18,5 +18,5 @@ equivocate, so more than f name it or a descendant. Asking for t would also do, 
 
 **An option not taken.** Charging the sender for these blocks would not help: once one node relays them, honest peers are the senders.
 
-**What remains.** In a long stall every past slot of a member is open to it, at four blocks each. An unexecuted block may also
-announce made-up authors, which opens every slot since F to 32 blocks. That grows with the stall, and has not been staged.
+**What remained.** In a long stall every past slot of a member is open to it, at four blocks each. An unexecuted block may also
+announce made-up authors, which opens every slot since F to 32 blocks. [Budgets](stall-fills-disk.md) now bound those headers, and [their bodies](stall-grows-without-bound.md).

@@ -36,6 +36,9 @@ public final class BlockTree {
   private final List<LiveBlock> changeBlocks = new ArrayList<>();
   private final Set<LiveBlock> executable = new LinkedHashSet<>();
 
+  /** How many blocks of each number have transactions, and are whole with no verdict. */
+  private final Map<Long, Integer> unexecuted = new HashMap<>();
+
   private final SlotClock clock;
   private final AuthorTurns turns;
   private final Freshness freshness;
@@ -151,9 +154,13 @@ public final class BlockTree {
     return headerBytes;
   }
 
-  /** How many of its blocks are valid and have transactions. */
+  /** How many of its blocks have transactions, and have been executed. */
   int filledBlocks() {
     return filledBlocks;
+  }
+
+  int unexecutedBodiesAt(long number) {
+    return unexecuted.getOrDefault(number, 0);
   }
 
   /** Rises whenever a block becomes live or F moves. */
@@ -174,6 +181,7 @@ public final class BlockTree {
   void makeWhole(LiveBlock block) {
     block.status = BlockStatus.WHOLE;
     bodiless.remove(block);
+    countBody(block, 1);
     if (block.parent().isValid()) {
       executable.add(block);
     }
@@ -191,11 +199,13 @@ public final class BlockTree {
       return;
     }
     executable.remove(block);
+    countBody(block, -1);
     if (valid) {
       accept(block);
     } else {
       reject(block);
     }
+    countBody(block, 1);
   }
 
   /** Moves F, and returns the headers that are no longer live. */
@@ -219,6 +229,7 @@ public final class BlockTree {
     bySlot.clear();
     validTips.clear();
     bodiless.clear();
+    unexecuted.clear();
     changeBlocks.clear();
     hasRejected = false;
     headerBytes = 0;
@@ -264,9 +275,16 @@ public final class BlockTree {
         block != finalized && (block.parent().isBanned || bans.contains(block.header.hash()));
   }
 
+  private void countBody(LiveBlock block, int change) {
+    if (block.isExecutedAndFilled()) {
+      filledBlocks += change;
+    } else if (block.status == BlockStatus.WHOLE && block.isFilled()) {
+      unexecuted.merge(block.number(), change, Integer::sum);
+    }
+  }
+
   private void accept(LiveBlock block) {
     block.status = BlockStatus.VALID;
-    filledBlocks += block.isFilled() ? 1 : 0;
     validTips.remove(block.parent());
     validTips.add(block);
     for (LiveBlock child : block.children) {
@@ -300,10 +318,10 @@ public final class BlockTree {
       changeBlocks.add(block);
     }
     hasRejected |= block.rejected != null;
+    countBody(block, 1);
     if (block.status == BlockStatus.HEADER) {
       bodiless.add(block);
     } else if (block.isValid()) {
-      filledBlocks += block.isFilled() ? 1 : 0;
       validTips.remove(block.parent());
       validTips.add(block);
     }

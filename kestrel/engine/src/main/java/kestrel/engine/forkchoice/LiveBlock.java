@@ -114,6 +114,10 @@ public final class LiveBlock {
     return !header.hasEmptyBody();
   }
 
+  boolean isExecutedAndFilled() {
+    return (isValid() || status == BlockStatus.REJECTED) && isFilled();
+  }
+
   /** Whether this node may vote for it and build on it (G4). Others may finalize it regardless. */
   public boolean isEligible() {
     return isValid() && !isBanned;

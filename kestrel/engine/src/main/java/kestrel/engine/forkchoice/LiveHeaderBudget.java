@@ -29,11 +29,11 @@ import kestrel.protocol.block.ValidatorSet;
 
 /**
  * F10: bounds the live blocks that nothing needs, and that cannot be executed or have lost. For
- * every slot since F, a member can seal a large header and never show a body, or fill a valid block
- * on a fork.
+ * every slot since F, a member can seal a large header and never show a body, or fill a block on a
+ * fork.
  */
 public final class LiveHeaderBudget {
-  /** A valid block with transactions keeps a body and a state, and so many make one budget. */
+  /** An executed block with transactions keeps a body, and so many make one budget. */
   private static final int FILLED_BLOCKS = 64;
 
   /** An author's blocks of slots after the next count apart, in case this node's clock is slow. */
@@ -93,7 +93,7 @@ public final class LiveHeaderBudget {
   }
 
   private long bytesOf(LiveBlock block) {
-    return block.header.size() + (block.isValid() && block.isFilled() ? filledBytes : 0);
+    return block.header.size() + (block.isExecutedAndFilled() ? filledBytes : 0);
   }
 
   /** The head's chain, and those that may yet overtake it. */

@@ -15,6 +15,8 @@ public final class WantedBodies {
   /** Twice B7's bound on honest authors, whose F may be higher than this node's. */
   private static final int MAX_FILLED_ABOVE_DECIDED = 2048;
 
+  private static final int MAX_UNEXECUTED_OF_A_NUMBER = 2;
+
   private final ChainParams params;
   private final BlockTree tree;
   private final SlotClock clock;
@@ -45,13 +47,24 @@ public final class WantedBodies {
         !block.isSurplus && block.rejected == null && block.header.slot() <= clock.nextSlot();
     return block.status == BlockStatus.HEADER
         && block.hasProvenAuthor()
-        && ((isOrdinary && !isFilledTooHigh(block)) || isBacked.test(block));
+        && ((isOrdinary && !isFilledTooHigh(block) && !mustAwaitParent(block))
+            || isBacked.test(block));
   }
 
   /** In a long stall a faulty author would otherwise fill the disk, by its blocks on the head. */
   private boolean isFilledTooHigh(LiveBlock block) {
     return block.isFilled()
         && block.number() > decidedNumber.getAsLong() + MAX_FILLED_ABOVE_DECIDED;
+  }
+
+  /**
+   * Or by its blocks on a parent whose body it withholds. Fetching ahead needs only one body of
+   * each number, and no chain depends on it.
+   */
+  private boolean mustAwaitParent(LiveBlock block) {
+    return block.isFilled()
+        && !block.parent().isValid()
+        && tree.unexecutedBodiesAt(block.number()) >= MAX_UNEXECUTED_OF_A_NUMBER;
   }
 
   /**

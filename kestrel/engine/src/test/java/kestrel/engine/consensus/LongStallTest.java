@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.crypto.KnownBug;
+import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.forkchoice.LiveBlock;
@@ -47,19 +48,56 @@ class LongStallTest {
   }
 
   @Test
-  @KnownBug(value = "far-slots-grow-with-stall", failsWith = "the bodies that are kept")
   void aMembersBodiesAboveAMissingOneAreAsFewAsThoseThatLost() {
     Story story = new Story(4);
     story.atSlot(5000);
     Header missing = story.headerOnly(story.block(story.genesis, story.slotWhere(0, 0, 0)));
-    List<Header> stored = new ArrayList<>();
-    for (long slot = missing.slot(); stored.size() < 400; ) {
+    List<Header> offered = new ArrayList<>();
+    for (long slot = missing.slot(); offered.size() < 400; ) {
       slot = story.slotWhere(0, 0, slot);
-      stored.add(story.whole(story.block(missing, slot)));
+      offered.add(story.headerOnly(story.block(missing, slot)));
+      if (story.node.wantsBody(offered.getLast().hash())) {
+        story.whole(offered.getLast());
+      }
+    }
+
+    offered.removeIf(block -> story.node.statusOf(block.hash()) != BlockStatus.WHOLE);
+    assertThat(offered.size()).as("the bodies that are kept").isBetween(1, 3);
+  }
+
+  @Test
+  void suchBodiesKeepOutNoneThatCanBeExecutedOrIsBacked() {
+    Story story = new Story(4);
+    story.atSlot(100);
+    Header missing = story.headerOnly(story.block(story.genesis, 1));
+    for (long slot = 2; slot < 10; slot++) {
+      story.whole(story.block(missing, slot));
+    }
+    Header parent = story.headerOnly(story.block(story.genesis, 20));
+    Header child = story.headerOnly(story.block(parent, 21));
+    Header backed = story.headerOnly(story.block(parent, 22));
+    story.prevote(backed, 1, 2);
+    assertThat(story.node.missingBodies()).containsExactly(missing, parent, backed);
+
+    story.valid(parent);
+
+    assertThat(story.node.missingBodies()).containsExactly(missing, child, backed);
+  }
+
+  @Test
+  void aMembersRejectedBodiesAreAsFewAsThoseThatLost() {
+    Story story = new Story(4);
+    story.atSlot(5000);
+    Header others = story.rejected(story.block(story.genesis, story.slotWhere(1, 0, 0)));
+    List<Header> stored = new ArrayList<>();
+    for (long slot = 0; stored.size() < 400; ) {
+      slot = story.slotWhere(0, 0, slot);
+      stored.add(story.rejected(story.block(story.genesis, slot)));
     }
 
     stored.retainAll(story.node.liveAndDeadHeaders());
     assertThat(stored.size()).as("the bodies that are kept").isLessThan(200);
+    assertThat(story.node.liveAndDeadHeaders()).contains(others);
   }
 
   private static void assertWithinBudget(Story story) {
