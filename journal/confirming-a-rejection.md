@@ -14,5 +14,4 @@ Only the last was built (`844a155`). Only the header waits in the queue, and a b
 **Result.** On a million accounts, a valid block announced just behind one with a wrong root was readable after 700 to 980 ms, and now after 274 to 363.
 About 115 ms of that is its own import. We put the rest down to the bad block's first run, which nothing can tell from a good one's, and to sharing cores with the second.
 
-**What it leaves.** A block that waits for its confirmation still counts as being imported, so a long queue of them makes the node think that it is behind,
-and want fewer transactions (N13).
+At first a block that waited for its confirmation [still counted as being imported](waiting-verdict-counts-as-load.md).

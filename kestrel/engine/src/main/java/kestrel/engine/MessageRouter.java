@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import kestrel.crypto.Hash;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
@@ -247,6 +248,10 @@ public final class MessageRouter {
   public void executed(Header header, Event.Executed verdict) {
     sync.intake.executed(header, verdict.valid());
     context.load.executed(header.hash(), verdict.fuel());
+  }
+
+  public void importedWithoutVerdict(Hash block) {
+    context.load.importedWithoutVerdict(block);
   }
 
   public void admitted(int count) {

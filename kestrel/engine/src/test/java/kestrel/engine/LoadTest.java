@@ -3,8 +3,10 @@ package kestrel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import kestrel.crypto.Hash;
 import kestrel.engine.api.Event;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
@@ -47,6 +49,25 @@ class LoadTest {
         story.hear(peers.get(i), new Transactions(List.of(junk.get(i))));
       }
     }
+
+    assertThat(story.sentTo(peer, Wants.class)).allMatch(wants -> wants.takes(0));
+  }
+
+  @Test
+  void aBlockThatWaitsForItsSecondRunIsNoLoad() {
+    assertIdleAfter(block -> new Event.Suspected(block, "state root"));
+  }
+
+  @Test
+  void norIsOneThatWaitsForBackers() {
+    assertIdleAfter(Event.ValidOnceBacked::new);
+  }
+
+  private void assertIdleAfter(Function<Hash, Event> firstRun) {
+    Header block = story.block(head, 1, Body.EMPTY).header();
+    story.hear(peer, new Announce(block, List.of()));
+    story.handle(firstRun.apply(block.hash()));
+    story.pass(PeerStory.SLOT_MILLIS);
 
     assertThat(story.sentTo(peer, Wants.class)).allMatch(wants -> wants.takes(0));
   }

@@ -132,6 +132,11 @@ public final class Load {
     imports.add(new Import(header, context.now()));
   }
 
+  /** The block's import is over, though its verdict waits for a second run, or for backers. */
+  public void importedWithoutVerdict(Hash block) {
+    imports.removeIf(each -> each.header.hash().equals(block));
+  }
+
   public void ticked(long lateMillis) {
     queueMillis = Math.min(lastLateMillis, lateMillis);
     lastLateMillis = lateMillis;
