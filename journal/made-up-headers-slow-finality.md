@@ -6,10 +6,10 @@
 
 **Cause.** Each missing target had an equal turn at the requests, and 199 members can name 2,388. A real block that few peers had was found after 80 to 90 s.
 
-**Fix,** in Kestrel. A lookup's wait is weighed by the votes that name its block. Faulty members can name many blocks, or a few with many votes, so their share of the requests is at most their share of the votes whose blocks are missing.
-A real block with one vote waits as before.
+**Fix,** in Kestrel. Each member has one share of the requests, which is divided among its votes for missing blocks. A lookup's wait is weighed by the shares of those who name its block.
+At first each vote had a share. A real block with one vote then still waited as before, beside 2,388 others. By arithmetic it now has one request in 200.
 
-**Test.** `FetchingTest.aHeaderThatManyVotesNameGoesAheadOfOlderMadeUpOnes`.
+**Tests.** `FetchingTest.aHeaderThatManyVotesNameGoesAheadOfOlderMadeUpOnes` and `soDoesOneThatIsAllThatItsOnlyVoterNames`.
 
 ## Made-up headers: open
 

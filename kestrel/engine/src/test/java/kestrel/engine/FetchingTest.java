@@ -124,6 +124,22 @@ class FetchingTest {
   }
 
   @Test
+  void soDoesOneThatIsAllThatItsOnlyVoterNames() {
+    for (int target = 0; target < 6; target++) {
+      voteFor(target / 2, new BlockId(new Hash(0, 0, 1, target), 5));
+    }
+    story.pass(10);
+    BlockId real = new BlockId(new Hash(0, 0, 2, 0), 5);
+    voteFor(3, real);
+    story.pass(100);
+
+    answer(peer, false);
+    story.pass(1);
+
+    assertThat(asked(peer, false).get(4).start()).isEqualTo(new GetBlocks.DownFrom(real.hash()));
+  }
+
+  @Test
   void aFarTargetOfAJustificationIsAskedForByHashOnceFinalityStandsStill() {
     Header far = orphan(1, 256);
     passHearingPeer(37);

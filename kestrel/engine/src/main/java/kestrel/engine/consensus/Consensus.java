@@ -1,10 +1,7 @@
 package kestrel.engine.consensus;
 
-import static java.util.stream.Collectors.toMap;
-
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -777,10 +774,8 @@ public final class Consensus implements SyncView, SyncInputs {
   }
 
   @Override
-  public Map<BlockId, Integer> votesByTarget() {
-    return votes.rounds().stream()
-        .flatMap(round -> votes.targets(round).stream())
-        .collect(toMap(each -> each.ballot().target(), TargetVotes::size, Integer::sum));
+  public List<TargetVotes> heldVotes() {
+    return votes.rounds().stream().flatMap(round -> votes.targets(round).stream()).toList();
   }
 
   /** Whether a vote, a justification or the saved rounds need this header (F10). */

@@ -1,10 +1,10 @@
 package kestrel.engine.consensus;
 
 import java.util.List;
-import java.util.Map;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.forkchoice.Expiry;
+import kestrel.engine.grandpa.TargetVotes;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Checkpoint;
@@ -36,8 +36,8 @@ public interface SyncView {
 
   List<BlockId> missingHeaders();
 
-  /** How many held votes name each block. */
-  Map<BlockId, Integer> votesByTarget();
+  /** Of every round. */
+  List<TargetVotes> heldVotes();
 
   boolean needs(BlockId block);
 

@@ -1,6 +1,8 @@
 package kestrel.engine.sync;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.engine.consensus.SyncView;
+import kestrel.engine.grandpa.TargetVotes;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.Prices;
@@ -79,11 +82,10 @@ final class BlockFetch {
             .collect(toCollection(ArrayList::new));
     headerLookups.keySet().retainAll(Set.copyOf(missing));
     missing.forEach(block -> headerLookups.computeIfAbsent(block, this::lookupOfHeader));
-    // Faulty members can name many blocks, or few with many votes, but not both.
-    Map<BlockId, Integer> votes = chain.votesByTarget();
+    Map<BlockId, Double> shares = missing.size() > 1 ? votersShares() : Map.of();
     missing.sort(
         Comparator.<BlockId, Boolean>comparing(block -> !chain.needs(block))
-            .thenComparingLong(block -> -waitedMillis(block) * votes.getOrDefault(block, 1)));
+            .thenComparingDouble(block -> -waitedMillis(block) * shares.getOrDefault(block, 1.0)));
     for (BlockId block : missing) {
       Lookup lookup = requireNonNull(headerLookups.get(block));
       Peer peer =
@@ -95,6 +97,27 @@ final class BlockFetch {
         askForHeaders(peer, block, lookup);
       }
     }
+  }
+
+  /** Each member has one share of the requests, however many missing blocks its votes name. */
+  private Map<BlockId, Double> votersShares() {
+    List<TargetVotes> open =
+        chain.heldVotes().stream()
+            .filter(votes -> headerLookups.containsKey(votes.ballot().target()))
+            .toList();
+    Map<Integer, Long> named =
+        open.stream()
+            .flatMap(votes -> votes.members().stream().boxed())
+            .collect(groupingBy(member -> member, counting()));
+    Map<BlockId, Double> shares = new HashMap<>();
+    for (TargetVotes votes : open) {
+      double share =
+          votes.members().stream()
+              .mapToDouble(member -> 1.0 / named.getOrDefault(member, 1L))
+              .sum();
+      shares.merge(votes.ballot().target(), share, Double::sum);
+    }
+    return shares;
   }
 
   private long waitedMillis(BlockId block) {
