@@ -67,9 +67,13 @@ class SimulatorTest {
         CheapSignatures.create(
             Simulator.class, 561033L, List.of("traitors"), List.of(), null, null);
 
-    assertThat(LongStream.of(-108, -226, -289).mapToObj(simulator))
-        .map(Outcome::broken)
-        .containsOnlyNulls();
+    List<Outcome> runs = LongStream.of(-108, -226, -289).mapToObj(simulator).toList();
+
+    // Apart, or one run's expected words would excuse whatever another broke.
+    assertThat(runs)
+        .filteredOn(run -> !"liars delay finality by at most 2 slots".equals(run.broken()))
+        .allMatch(run -> run.broken() == null);
+    assertThat(runs).map(Outcome::broken).containsOnlyNulls();
   }
 
   @Test

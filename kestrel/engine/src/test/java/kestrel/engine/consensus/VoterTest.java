@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import kestrel.crypto.Hash;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.VoteCause;
 import kestrel.protocol.block.BlockId;
@@ -204,6 +205,36 @@ class VoterTest {
 
     assertThat(story.own(PRECOMMIT)).endsWith(block.id());
     assertThat(story.causes).endsWith(cause);
+  }
+
+  @Test
+  @KnownBug(value = "late-block-splits-prevotes", failsWith = "its precommits")
+  void aBlockThatComesJustAfterItsBackupsCostsNoTimer() {
+    story.slowDown(Effect.Build.class::isInstance);
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    Header parent = story.finalized();
+    long slot = story.slotWhere(1, 0, parent.slot());
+    story.at(Story.PARAMS.windowMillis(slot, 1));
+    Header backups = story.valid(story.block(parent, slot, 1, null));
+    assertThat(ownOfSecondRound(PREVOTE)).containsExactly(backups.id());
+
+    story.prevote(story.valid(story.block(parent, slot)), 2, 3);
+    story.at(story.now + Story.T);
+
+    assertThat(ownOfSecondRound(PRECOMMIT)).as("its precommits").isNotEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "starved-node-votes-in-turns", failsWith = "its prevotes in arrears")
+  void aKeyVotesThoughItsNodeIsInArrears() {
+    story.slowDown(Effect.Build.class::isInstance);
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    assertThat(story.own(PREVOTE)).isNotEmpty();
+
+    story.node.restInArrears(true);
+    story.nextBlock();
+
+    assertThat(ownOfSecondRound(PREVOTE)).as("its prevotes in arrears").isNotEmpty();
   }
 
   @Test
