@@ -7,17 +7,7 @@ import { chosenParts } from "../clients/parts.js";
 import { ROOT } from "../clients/repository.js";
 import { ATTACKS } from "./catalogue/index.js";
 import { NO_NAMESPACE } from "./catalogue/private-addresses.js";
-import { canShareNetwork } from "./harness/sharing.js";
-
-/** The attacks' names, cut only where bin/attack would start another network anyway. */
-function byNetwork(): string[][] {
-  const groups: string[][] = [];
-  ATTACKS.forEach((attack, index) => {
-    if (index === 0 || !canShareNetwork(ATTACKS[index - 1], attack)) groups.push([]);
-    groups.at(-1)!.push(attack.name);
-  });
-  return groups;
-}
+import { byNetwork } from "./harness/sharing.js";
 
 async function withstand(t: TestContext, names: string[]): Promise<void> {
   const folder = mkdtempSync(`${tmpdir()}/tessera-checks-`);
@@ -37,7 +27,8 @@ async function withstand(t: TestContext, names: string[]): Promise<void> {
   }
 }
 
-for (const names of chosenParts(byNetwork(), (group) => [`from ${group[0]}`])) {
+const groups = byNetwork(ATTACKS).map((group) => group.map(({ name }) => name));
+for (const names of chosenParts(groups, (group) => [`from ${group[0]}`])) {
   test(`both clients withstand the attacks' short forms, from ${names[0]}`, (t) =>
     withstand(t, names));
 }

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { ATTACKS } from "./catalogue/index.js";
 import type { Measurements } from "./harness/honest-user.js";
+import { byNetwork } from "./harness/sharing.js";
 import { excessCosts, missedTargets, verdictOf, wrongOutcomes } from "./harness/verdict.js";
 import { VoteTimes } from "./harness/votes.js";
 
@@ -49,6 +51,11 @@ test("an attack that did not happen is void, not withstood", () => {
   assert.equal(verdictOf([], ["could not connect"]), "void");
   assert.equal(verdictOf(["exited"], ["could not connect"]), "breached");
   assert.equal(verdictOf([], []), "withstood");
+});
+
+test("an attack that is named again is not judged on the network that it has used", () => {
+  const [one, other] = byNetwork(ATTACKS).find((group) => group.length > 1)!;
+  assert.deepEqual(byNetwork([one, other, one]), [[one, other], [one]]);
 });
 
 test("a vote is late after 4T from its round's first, or if it is never heard", () => {
