@@ -5,8 +5,9 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Peer } from "../../attacks/harness/peer.js";
-import { PREVOTE, readVotes, Tag, voteAlike } from "../../attacks/protocol/wire.js";
+import { heartbeatsIn, PREVOTE, readVotes, Tag, voteAlike } from "../../attacks/protocol/wire.js";
 import type { Case } from "../harness/case.js";
+import type { Node } from "../harness/node.js";
 import { Site } from "../harness/site.js";
 import { staged, within } from "../harness/staging.js";
 
@@ -30,7 +31,9 @@ export const badGhost: Case = {
 
     const { round } = await sound.status();
     let hasVoted = false;
+    let lastBeatSlot = 0;
     const onMessage = (message: Buffer, peer: Peer) => {
+      lastBeatSlot = Math.max(lastBeatSlot, ...heartbeatsIn(message).map(({ slot }) => slot));
       if (hasVoted || message[0] !== Tag.Votes) return;
       hasVoted = readVotes(message).some(
         ({ kind, member, position }) =>
@@ -53,7 +56,20 @@ export const badGhost: Case = {
       return maySign && mended.peers > 0 && mended.round === other.round;
     };
     await staged("the mended node is in the round, with its keys trusted", takesPart);
+    await hearKeysVoting(site, faulty, lastBeatSlot + 1);
     const isBack = await within(SECONDS_TO_WAIT, () => sound.hasCaughtUpTo(stalledAt + 5));
     assert.ok(isBack, `six keys of seven vote, and finality stays at #${await sound.finalized()}`);
   },
 };
+
+/** A key that is trusted may still be silent, which would explain the stall as well. */
+async function hearKeysVoting(site: Site, node: Node, afterSlot: number): Promise<void> {
+  const voting = new Set<string>();
+  const onMessage = (message: Buffer) => {
+    for (const { key, slot, isVoting } of heartbeatsIn(message)) {
+      if (isVoting && slot > afterSlot) voting.add(key);
+    }
+  };
+  await Peer.open(node.endpoint, site.genesis, { from: site.strangerAt(1), onMessage });
+  await staged("six keys' heartbeats say that they vote", () => voting.size === MEMBERS - 1);
+}
