@@ -1,4 +1,4 @@
-# `unfunded-copies-fill-gap-room`: a stranger fills a keeper's room for nothing (open)
+# `unfunded-copies-fill-gap-room`: a stranger fills a keeper's room for nothing
 
 **Found by** reading N15.2. Rank 2.
 
@@ -6,11 +6,14 @@
 
 **Cause.** A keeper must take a copy that waits for funds, and anyone can sign one. With no era it also gives up its place after 8,192 blocks, so more can follow, until the node keeps too many.
 
-**An attempt that failed.** At `78727535` such copies had a room of their own. A tester showed on real nodes that it was smaller than what a node can accept, so accepted payments lost their second copy (`unfunded-copies-not-made-again`). That is worse, and it was undone.
+**An attempt that failed.** At `78727535` such copies had a room of their own. A tester showed on real nodes that it was smaller than what a node can accept, so accepted payments lost their second copy ([`unfunded-copies-not-made-again`](unfunded-copies-not-made-again.md)). That is worse, and it was undone.
 
-Kestrel's earlier rule, which counted them as behind a gap, had that fault too. So they now take the ordinary room alone, as N15.2 says, and `AcceptedRoomTest.aPeerHasAsMuchRoomForCopiesThatWaitForFundsAsForOthers` guards that.
-The cost is that about 130 addresses can fill the ordinary room with no funds at all. The reserves of R5.1 stay closed to them.
+**Fix.** They have a second room, with the size and the rules of the ordinary one (N15.2). So no peer has fewer places for them than it had, and they count for nothing against payments.
+After a restart they go back into it. They are known by having been saved with no priority, so no format changes.
 
-**Left to try.** A room of their own that is as large as the ordinary one.
+**Cost.** Strangers can make a node keep up to five more pools' worth, which is 160 MiB by default.
 
-**Test.** `AcceptedRoomTest.copiesOfUnfundedAccountsTakeNoRoomFromOthers` is expected to fail.
+**What is left.** About 130 addresses can fill that second room. A payment that waits for funds, and whose keeper has gone, then has one copy until it is funded, or another peer has room.
+A keeper cannot tell such a payment from a stranger's, since both are signed by an empty account.
+
+**Tests.** `AcceptedRoomTest.copiesOfUnfundedAccountsTakeNoRoomFromOthers`, which was an expected failure, and the two after it.

@@ -39,9 +39,13 @@ final class Acceptance {
   private final TransactionPool pool;
   private final AcceptedRoom room;
 
+  /** Anyone can sign these for nothing, so they must keep no payment out (N15.2). */
+  private final AcceptedRoom unfundedRoom;
+
   Acceptance(TransactionPool pool, PoolLimits limits) {
     this.pool = pool;
     this.room = new AcceptedRoom(limits);
+    this.unfundedRoom = new AcceptedRoom(limits);
   }
 
   /** Null if the program must be asked first. */
@@ -108,9 +112,10 @@ final class Acceptance {
   private SubmitResult takeUnfundedCopy(Request request, SavedTransaction saved, long tip) {
     // The room behind gaps is smaller than what its node may have accepted.
     AcceptedRoom.Place place =
-        room.needsCredit(saved.lastBlock(), AcceptedRoom.NO_RESERVE, pool.head())
+        unfundedRoom.keepsTooMuch()
             ? null
-            : room.find(request.transaction, request.address, AcceptedRoom.NO_RESERVE, false);
+            : unfundedRoom.find(
+                request.transaction, request.address, AcceptedRoom.NO_RESERVE, false);
     if (place == null) {
       return new SubmitResult.Full("this node keeps no more copies that wait for funds");
     }
@@ -131,7 +136,7 @@ final class Acceptance {
               new SavedTransaction(
                   transaction, claim, saved.lastBlock(), saved.priority(), saved.owners()),
               name == null ? 0 : name.tip(),
-              room.forRestored(transaction));
+              roomOf(saved).forRestored(transaction));
       kept.isHearsay = saved.owners().isEmpty() && !pool.knows(transaction.hash());
       if (saved.owners().isEmpty() && !kept.isHearsay) {
         pool.records.addOwner(kept, CopyName.SELF);
@@ -142,6 +147,12 @@ final class Acceptance {
       pool.records.believe(kept);
       pool.records.addOwner(kept, owner);
     }
+  }
+
+  /** What was only named has no priority (R5.2). A sound one may lack it too, hence the bound. */
+  private AcceptedRoom roomOf(SavedTransaction restored) {
+    boolean wasOnlyNamed = restored.claim() != null && restored.priority() == 0;
+    return wasOnlyNamed && !unfundedRoom.keepsTooMuch() ? unfundedRoom : room;
   }
 
   /**

@@ -159,9 +159,14 @@ final class AcceptedRoom {
 
   /** Those that may wait for ever would otherwise grow without end, as they vacate. */
   boolean needsCredit(long lastBlock, long depth, Header head) {
-    return keptWeight >= (ORDINARY_POOLS + 1) * limits.bytes()
+    return keepsTooMuch()
         && depth != 0
         && Long.compareUnsigned(lastBlock, head.number() + LIFETIME_BLOCKS) > 0;
+  }
+
+  /** Whether all that is kept would fill every room. */
+  boolean keepsTooMuch() {
+    return keptWeight >= (ORDINARY_POOLS + 1) * limits.bytes();
   }
 
   /** For what an earlier process accepted, which cannot be refused. */

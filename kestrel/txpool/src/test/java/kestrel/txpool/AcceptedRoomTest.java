@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.crypto.KnownBug;
+import kestrel.protocol.Shares;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
 import org.junit.jupiter.api.Test;
@@ -77,15 +78,24 @@ class AcceptedRoomTest extends PoolFixture {
   }
 
   @Test
-  @KnownBug(value = "unfunded-copies-fill-gap-room", failsWith = "a wallet's payment behind a gap")
   void copiesOfUnfundedAccountsTakeNoRoomFromOthers() {
     offerUnfundedCopies();
     assertThat(isAccepted(sentBy(WALLET, 50, 0))).as("a wallet's payment behind a gap").isTrue();
   }
 
   @Test
+  void norDoTheyAfterARestart() {
+    offerUnfundedCopies();
+    TransactionPool restarted = new TransactionPool(chain, LIMITS, pool.head(), this);
+    restarted.restore(pool.toSave());
+    assertThat(IntStream.range(0, 100))
+        .allMatch(nonce -> restarted.accept(sentBy(WALLET, nonce, 0), "wallet", null).isTaken());
+  }
+
+  @Test
   void aPeerHasAsMuchRoomForCopiesThatWaitForFundsAsForOthers() {
-    for (int i = 0; i < 800; i++) {
+    Shares ordinary = new Shares(4 * LIMITS.bytes());
+    for (int i = 0; ordinary.tryTake("peer", PLACE_BYTES); i++) {
       chain.broke.add(1 + i / 100);
       assertThat(
               pool.acceptCopy(sentBy(1 + i / 100, i % 100, 0), "peer", CopyName.NOBODY).isTaken())
