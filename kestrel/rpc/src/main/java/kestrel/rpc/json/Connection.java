@@ -51,7 +51,6 @@ import org.slf4j.LoggerFactory;
 /** Carries one client's HTTP requests or WebSocket frames to the workers, and the answers back. */
 final class Connection extends SimpleChannelInboundHandler<Object> implements Places.Client {
   private static final Logger log = LoggerFactory.getLogger(Connection.class);
-  private static final int MAX_WAITING_REQUESTS = 256;
 
   /** While a client has this much unread, its requests wait. */
   private static final int CONGESTED_BYTES = 256 << 10;
@@ -411,7 +410,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
       toldToBacklog = held;
       resources.backlog().add(channel, caller.name, change);
     }
-    boolean hasRoom = requests.inTheWay() < MAX_WAITING_REQUESTS && !httpTurns.isFull();
+    boolean hasRoom = requests.inTheWay() < RequestQueue.MAX_IN_THE_WAY && !httpTurns.isFull();
     channel.config().setAutoRead(hasRoom && intake.isEmpty() && !isResting);
     // A turn that began after each slice of a read would find no group.
     if (requestsRead == 0 || requestsRead >= Exchange.MAX_GROUP) {

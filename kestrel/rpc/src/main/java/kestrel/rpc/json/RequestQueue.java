@@ -25,6 +25,12 @@ import tools.jackson.databind.JsonNode;
  * address, and they wait while the client has answers to read.
  */
 final class RequestQueue {
+  /** With this many requests unanswered, no more are read. */
+  static final int MAX_IN_THE_WAY = 256;
+
+  /** The rest are told at once that the node lacks their block, so that reading goes on (R3.3). */
+  private static final int MAX_PAUSING = MAX_IN_THE_WAY / 4;
+
   private static final int MAX_TURNS = 8;
   private static final long MAX_HELD_BYTES = 8 << 20;
   private static final long LOOK_FOR_ROOM_MILLIS = 50;
@@ -74,6 +80,7 @@ final class RequestQueue {
   private final AtomicLong unansweredBytes = new AtomicLong();
   private final Set<Turns> turns = ConcurrentHashMap.newKeySet();
   private final Set<Held> held = ConcurrentHashMap.newKeySet();
+  private final Set<Exchange> pausing = ConcurrentHashMap.newKeySet();
   private final AtomicInteger awaitingRoom = new AtomicInteger();
   private final AtomicInteger smallAnswersOwed = new AtomicInteger();
 
@@ -124,6 +131,7 @@ final class RequestQueue {
    */
   void discard() {
     waiting.clear();
+    pausing.clear();
     held.forEach(Held::release);
     turns.forEach(each -> each.begun.clear());
   }
@@ -144,7 +152,9 @@ final class RequestQueue {
     List<JsonNode> calls = new ArrayList<>();
     while (calls.size() < Exchange.MAX_GROUP && waiting.poll() instanceof Request next) {
       Exchange exchange = next.paused == null ? next.session.begin(next.message) : next.paused;
-      exchange.mayPause = System.nanoTime() - next.cameAtNanos < BLOCK_PATIENCE_NANOS;
+      exchange.mayPause =
+          System.nanoTime() - next.cameAtNanos < BLOCK_PATIENCE_NANOS
+              && (next.paused != null || pausing.size() < MAX_PAUSING);
       unansweredBytes.addAndGet(next.paused == null ? 0 : -exchange.heldBytes());
       exchange.isRepeat = next.isRepeat;
       begun.add(new Begun(next, exchange));
@@ -201,9 +211,13 @@ final class RequestQueue {
         begun.poll();
         count(0);
         if (exchange.isPaused) {
+          pausing.add(exchange);
           unansweredBytes.addAndGet(exchange.heldBytes());
           addAfter(BLOCK_PAUSE_MILLIS, request.pausedIn(exchange));
-        } else if (exchange.shouldWait()) {
+          return true;
+        }
+        pausing.remove(exchange);
+        if (exchange.shouldWait()) {
           tryAgainLater(request);
         } else {
           replyWhenReleased(request, exchange.reply());

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -62,6 +63,7 @@ class RpcServerTest {
   private final CompletableFuture<Optional<RpcError>> release = new CompletableFuture<>();
   private final AtomicInteger largeAnswers = new AtomicInteger();
   private final AtomicInteger previewed = new AtomicInteger();
+  private final Set<Long> askedFor = ConcurrentHashMap.newKeySet();
   private final HttpClient client = HttpClient.newHttpClient();
   private final RpcServer server;
 
@@ -91,6 +93,12 @@ class RpcServerTest {
             throw new RpcError(4001, "not yet", null).after(RpcError.Wait.UNTIL_CUT_OFF);
           }
           return "in time";
+        });
+    methods.add(
+        "absent",
+        arguments -> {
+          arguments.waitBriefly();
+          return askedFor.add(arguments.number(0, 9_999)) ? "at once" : "waited";
         });
     methods.addFeed(
         "sub",
@@ -181,6 +189,18 @@ class RpcServerTest {
       }
       socket.getOutputStream().write(frame(SUBSCRIBE));
       assertThat(subscribed).succeedsWithin(Duration.ofMinutes(1));
+    }
+  }
+
+  @Test
+  void requestsThatWaitForBlocksAreTooFewToStopTheirWebSocket() throws Exception {
+    try (Socket socket = deafClient()) {
+      for (int i = 0; i < 600; i++) {
+        socket.getOutputStream().write(frame(call("absent", String.valueOf(i))));
+      }
+      var answers = new Scanner(socket.getInputStream(), ISO_8859_1).findAll("at once|waited");
+      assertThat(answers.limit(600).filter(each -> each.group().equals("waited")).count())
+          .isLessThan(RequestQueue.MAX_IN_THE_WAY);
     }
   }
 
