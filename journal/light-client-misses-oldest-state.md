@@ -10,4 +10,4 @@
 
 **What no client can do.** If the oldest block itself upgrades, the node has no proof of the program that wrote it, and the next node is asked. So it is under a program with no inherent.
 
-**Test.** `light/test/ledger.test.ts`.
+**Test.** `light/test/ledger.test.ts`, whose second case is expected to fail.

@@ -36,5 +36,6 @@ Ordo now follows R3.1 too. The test is "a refusal that a missing block could cha
 
 ## Still open: `status-progress-goes-back`
 
-`progress` is lower after a start on an old disk. The higher figure may have been lost with that disk, and hiding the field until the node has caught up would leave operators no way to follow it.
+`progress` is lower after a start on an old disk. A machine that is restored whole has the inputs of one that never got further, so it cannot show the higher figure. Nor would that be true: the field says what the node holds.
+The only other answer is none until it has caught up. But R1 has promised since `5d4a5efb` that `progress` always has both blocks, and scripts that follow a sync read it just then. So it stays, beside `caughtUp: false` and a null `finalized`, which is the node's answer about finality.
 `DurabilityTest.theProgressOfANodeThatLostItsChainDoesNotGoBack` is expected to fail.

@@ -18,4 +18,7 @@ The only other way is to make the two answers equal, by refusing a substitute wh
 A node that replays the chain cannot tell whether n was final when the operators chose, so the rule would bind every substitute, and a chain that has used one would no longer replay. Judged by each node's own F, it would have some validators refuse what others run, in the middle of a halt.
 Operators who build their substitute with the same two sections do keep both answers.
 
+**A second reader** tried two more ways, on paper. Answering by the stored program at n, and serving block n + 1 in its layouts, would need a translation between two arbitrary programs, and the proofs would no longer match.
+Refusing these questions at a block until its child is final would keep P24, but no wallet could then start on a halted chain, or ask about the newest final block of a sound one.
+
 **Test.** `RpcMethodsTest.aSubstituteChangesNoAnswerAboutTheFinalBlockOnWhichItBegins` is expected to fail.

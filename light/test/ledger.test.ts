@@ -37,3 +37,9 @@ test("a node's oldest state is read by its own program, unless its block may hav
   await assert.rejects(readAccount(INHERENT, MARK), /pruned/);
   await assert.rejects(readAccount(), /pruned/);
 });
+
+test(
+  "so is one whose block has upgraded",
+  { todo: "known bug light-client-misses-oldest-state: it cannot be read" },
+  () => assert.doesNotReject(readAccount(INHERENT, MARK), "it cannot be read"),
+);
