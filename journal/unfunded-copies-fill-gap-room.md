@@ -11,9 +11,9 @@
 **Fix.** They have a second room, with the size and the rules of the ordinary one (N15.2). So no peer has fewer places for them than it had, and they count for nothing against payments.
 After a restart they go back into it. They are known by having been saved with no priority, so no format changes.
 
-**Cost.** Strangers can make a node keep up to five more pools' worth, which is 160 MiB by default.
+**Cost.** The most that strangers can make a node keep nearly doubles. The new room is 128 MiB by default.
 
 **What is left.** About 130 addresses can fill that second room. A payment that waits for funds, and whose keeper has gone, then has one copy until it is funded, or another peer has room.
 A keeper cannot tell such a payment from a stranger's, since both are signed by an empty account.
 
-**Tests.** `AcceptedRoomTest.copiesOfUnfundedAccountsTakeNoRoomFromOthers`, which was an expected failure, and the two after it.
+**Tests.** `AcceptedRoomTest.copiesOfUnfundedAccountsTakeNoRoomFromOthers`, which was an expected failure, and the three after it. Ordo's are "copies of unfunded accounts leave the room for nonce gaps, after a restart too", and the one on lasting copies.

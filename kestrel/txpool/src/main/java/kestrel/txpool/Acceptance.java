@@ -3,6 +3,7 @@ package kestrel.txpool;
 import java.util.List;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
+import kestrel.execution.TransactionEra;
 import kestrel.execution.TransactionName;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Header;
@@ -110,9 +111,13 @@ final class Acceptance {
 
   /** A payment that waits for funds could otherwise never be copied again (N15.2). */
   private SubmitResult takeUnfundedCopy(Request request, SavedTransaction saved, long tip) {
+    long lastBlock =
+        TransactionEra.of(request.transaction) instanceof TransactionEra era
+            ? era.endFrom(pool.head().number())
+            : Validity.Valid.NO_EXPIRY;
     // The room behind gaps is smaller than what its node may have accepted.
     AcceptedRoom.Place place =
-        unfundedRoom.keepsTooMuch()
+        unfundedRoom.needsCredit(lastBlock, AcceptedRoom.NO_RESERVE, pool.head())
             ? null
             : unfundedRoom.find(
                 request.transaction, request.address, AcceptedRoom.NO_RESERVE, false);

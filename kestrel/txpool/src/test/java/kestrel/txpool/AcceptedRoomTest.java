@@ -93,6 +93,20 @@ class AcceptedRoomTest extends PoolFixture {
   }
 
   @Test
+  void thoseThatNeverExpireHaveABoundAndKeepNoneWithAnEraOut() {
+    for (int round = 0; round < 2; round++) {
+      offerUnfundedCopies();
+      for (int i = 0; i < AcceptedRoom.LIFETIME_BLOCKS; i++) {
+        pool.enact(chain.child(pool.head()));
+        pool.finalized(pool.head());
+      }
+    }
+    assertThat(pool.toSave()).hasSize(5 * LIMITS.transactions());
+    Transaction mortal = ToyChain.bornAt(pool.head().number(), 100, 0);
+    assertThat(pool.acceptCopy(mortal, "peer", CopyName.NOBODY).isTaken()).isTrue();
+  }
+
+  @Test
   void aPeerHasAsMuchRoomForCopiesThatWaitForFundsAsForOthers() {
     Shares ordinary = new Shares(4 * LIMITS.bytes());
     for (int i = 0; ordinary.tryTake("peer", PLACE_BYTES); i++) {

@@ -66,8 +66,8 @@ public final class CopyService implements Copies {
     List<ListedKeeper> toAsk = list.toAwait();
     this.awaited = toAsk;
     this.unfinished = new ArrayList<>(toAsk);
-    // Twice what the rooms of R5.1 hold, and once more for copies that wait for funds (N15.2).
-    long maxRecallBytes = 3 * (4 * limits.bytes() + (32 << 20));
+    // Twice what all of the node's rooms hold (R5.1, N15.2).
+    long maxRecallBytes = 16 * limits.bytes() + (128 << 20);
     events.accept(
         new Event.CopiesBegun(list.name(), list.named(), list.listed(), toAsk, maxRecallBytes));
     events.accept(new Event.KeepersKnown(list.toInquireOf(), maxRecallBytes));
