@@ -14,4 +14,12 @@
 
 **Test.** `HttpTurnsTest.aBatchWaitsForABlockAndRepeatsNoOtherCall`, and `RpcMethodsTest.aQuestionAboutABlockThatMayBeOnItsWayWaits`.
 
-**Still open.** With the fix, on Kestrel, no call got an error or a null. But 1 of 12 indexers still exited, at an assertion of Subsquid's own. A run that printed the stack did not show it again, so it is not traced, and has no test.
+## Still open
+
+With the fix, on Kestrel, no call got an error or a null. But 1 of 12 indexers still exited, at an assertion of Subsquid's own. That run's stack was not kept, but only one assertion that we read fails on true answers.
+With a store for hot blocks, Subsquid asks for the finalized block twice as it starts. If the second answer is lower, it takes the blocks between for ones that it was not asked to index, and fails at `nextRequestedBlock > chainFinalizedHeight`.
+
+**No node can mend that.** The one that lags does not know what the other has said, and may not name a block as final before it is. Nor can it wait without end for a block that it lacks.
+So a balancer must keep a client on one node, as [the guide](../docs/public-rpc.md) now says. An indexer that has exited so has stored nothing wrong, and can be started again.
+
+Two cases of `checks/clients/library-faults.test.ts` are expected to fail: one at that assertion, and one at a 4002.

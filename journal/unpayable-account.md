@@ -11,8 +11,9 @@ It had a twin: a crowded account could not be emptied into another crowded one.
 Tripling every reserve would also have done, but would have doubled the fuel that a batch of transfers can burn for its fee.
 
 **Cost.** An account that has returned keeps an item of 84 bytes. A transaction that may reap has 800,000 more free fuel, once.
-A search of about 2^56 keys would still pass a reserve, for an account that was never emptied too. That is by arithmetic.
 
-**Test.** `checks/clients/crowded-paths.test.ts`, on both clients.
+**Still open.** With 16 nibbles crowded, which takes about 2^66 keys, the payment still aborts. With 15 it does not, though our arithmetic had said 14. Any reserve is passed by some search, and a larger one is free fuel for every transfer, so it is left.
+
+**Test.** `checks/clients/crowded-paths.test.ts`, on both clients. Its last case is expected to fail.
 
 **A later tester** ran the test on both clients, and on real nodes emptied an account and paid it again, twice. Its nonce went on from where it was, and both clients refused the old ones.

@@ -16,8 +16,8 @@ const HASH_OFFSET = 66;
 const [author, payer, victim] = ["author", "payer", "victim"].map(person);
 
 /** The pairs that a search would find, made up: every sibling of the key's first nibbles. */
-function crowd(key: Hex, value: Hex): [Hex, Hex][] {
-  const places = Array.from({ length: CROWDED_NIBBLES }, (_, nibble) => HASH_OFFSET + nibble);
+function crowd(key: Hex, value: Hex, nibbles: number): [Hex, Hex][] {
+  const places = Array.from({ length: nibbles }, (_, nibble) => HASH_OFFSET + nibble);
   return places.flatMap((at) =>
     [..."0123456789abcdef"]
       .filter((digit) => digit !== key[at])
@@ -25,26 +25,29 @@ function crowd(key: Hex, value: Hex): [Hex, Hex][] {
   );
 }
 
-function crowdedAccount({ id }: Person, free: bigint): [Hex, Hex][] {
+function crowdedAccount({ id }: Person, free: bigint, nibbles = CROWDED_NIBBLES): [Hex, Hex][] {
   const [key, balance] = account(id, free);
   return [
     [key, balance],
-    ...crowd(key, balance),
-    ...crowd(keyOf("system.reapedNonce", id), "0x01000000"),
+    ...crowd(key, balance, nibbles),
+    ...crowd(keyOf("system.reapedNonce", id), "0x01000000", nibbles),
   ];
 }
 
+const DEEPLY_CROWDED = "whose paths a search of 2^66 keys has crowded";
 const STARTS: Record<string, [Hex, Hex][]> = {
   "whose paths are crowded": [account(payer.id, 100n * TSR), ...crowdedAccount(victim, TSR)],
   "whose payer's paths are crowded too": [
     ...crowdedAccount(payer, 100n * TSR),
     ...crowdedAccount(victim, TSR),
   ],
+  [DEEPLY_CROWDED]: [account(payer.id, 100n * TSR), ...crowdedAccount(victim, TSR, 16)],
 };
 
 for (const client of CLIENTS) {
   for (const [name, pairs] of Object.entries(STARTS)) {
-    test(`an account ${name} can be emptied, and paid again (${client})`, async (t) => {
+    const todo = name === DEEPLY_CROWDED && "known bug unpayable-account: it was not paid";
+    test(`an account ${name} can be emptied, and paid again (${client})`, { todo }, async (t) => {
       const target = new Target(client);
       t.after(() => target.close());
       const genesis = await makeGenesis([author], pairs);
@@ -57,7 +60,7 @@ for (const client of CLIENTS) {
 
       const payment = wallet.sign(payer, tx.balances.transferKeepAlive(victim.id, TSR));
       const [{ outcome }] = (await target.build(emptied.hash, 2, [payment])).receipts;
-      assert.equal(Outcome[outcome], "Succeeded");
+      assert.equal(Outcome[outcome], "Succeeded", "it was not paid");
     });
   }
 }

@@ -272,6 +272,22 @@ test("a member's answer outranks every candidate's, and candidates' rank by stak
   );
 });
 
+test(
+  "no more of a crowd's answers go before payments than the queue takes",
+  { todo: "known bug crowd-delays-payments: too many free answers" },
+  () => {
+    const network = Network.latest(4);
+    const crowd = Array.from({ length: 40 }, (_, index) => network.candidate(`${index}`, STAKE));
+    network.stop(...crowd);
+    network.epochs();
+    network.runTo(network.number + EPOCH - 1);
+    const first = crowd.filter(
+      ({ voter }) => priorityOf(network, network.presence(voter)) > 2n ** 62n,
+    );
+    assert.ok(first.length <= 32, `too many free answers go first: ${first.length}`);
+  },
+);
+
 test("no stake, however great, lifts a candidate's answer to a member's", () => {
   const network = new Network(4);
   const { id, voter } = network.candidate("rich");

@@ -6,8 +6,7 @@ import { doubleSeal } from "./evidence.js";
 import { EPOCH, LOCK, Network } from "./network.js";
 
 /** Its first member's lock has just begun. */
-function withLeaver(): Network {
-  const network = Network.latest(5);
+function withLeaver(network = Network.latest(5)): Network {
   network.stepDown(network.members[0]);
   network.epochs(2);
   return network;
@@ -34,6 +33,17 @@ test("a clock that jumps past the lock frees no stake", () => {
   network.lostSlots += 1000 * LOCK;
   assertEndsAfter(network, LOCK - 15);
 });
+
+test(
+  "nor does it under version 1",
+  { todo: "known bug old-programs-keep-their-bugs: the stake is free" },
+  () => {
+    const network = withLeaver(new Network(5));
+    network.lostSlots += 1000 * LOCK;
+    network.block();
+    assert.deepEqual(network.unbond(network.members[0]), ["Locked"], "the stake is free");
+  },
+);
 
 test("a stall counts only until the first roll call that has no quorum", () => {
   const network = withLeaver();
