@@ -1,19 +1,14 @@
 package kestrel.cli;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import kestrel.node.config.Config;
-import kestrel.protocol.OperatorError;
+import kestrel.node.config.Ownership;
 import picocli.CommandLine.Option;
 
 /** The flags of every command that acts on one node. */
 public final class ConfigOptions {
-  private static final String ROOT = "root";
-
   @Option(
       names = "--config",
       required = true,
@@ -30,26 +25,12 @@ public final class ConfigOptions {
   /** For a command that may write to the node's folders. */
   public Config read() {
     Config config = readAsAnyUser();
-    if (System.getProperty("user.name").equals(ROOT) && Files.exists(config.data())) {
-      String owner = ownerOf(config.data());
-      if (!owner.equals(ROOT)) {
-        throw new OperatorError(
-            "%s belongs to %s, who could not use the files that root would leave there. Run this after: runuser -u %2$s --"
-                .formatted(config.data(), owner));
-      }
-    }
+    Ownership.refuseRootIfAnothers(config.data());
+    Ownership.refuseRootIfAnothers(config.validator().mirror());
     return config;
   }
 
   Config readAsAnyUser() {
     return Config.read(file, overrides);
-  }
-
-  private static String ownerOf(Path folder) {
-    try {
-      return Files.getOwner(folder).getName();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

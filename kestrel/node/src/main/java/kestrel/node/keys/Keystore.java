@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.node.config.Config;
+import kestrel.node.config.Ownership;
 import kestrel.protocol.OperatorError;
 import kestrel.signer.KeyFile;
 import kestrel.signer.Signer;
@@ -66,6 +67,7 @@ public final class Keystore {
     if (config.keys() == null && seedFile == null) {
       throw new OperatorError("the configuration has no place for keys: set validator.keys");
     }
+    Ownership.refuseRootIfAnothers(config.keys() == null ? seedFile : config.keys());
     if (seedFile != null && Files.notExists(seedFile)) {
       DurableFiles.createPrivate(seedFile, "");
     }
