@@ -19,9 +19,13 @@ class ConfigOptionsTest {
   @ValueSource(strings = {"data", "mirror", "seeds"})
   @EnabledIfSystemProperty(named = "user.name", matches = "root")
   void rootDoesNotWriteToWhatIsAnotherUsers(String name, @TempDir Path folder) throws IOException {
-    String text = "genesis = 'g'\ndata = 'data'\n[validator]\nmirror = 'mirror'\nseed_file = 'seeds'";
+    String text =
+        "genesis = 'g'\ndata = 'data'\n[validator]\nmirror = 'mirror'\nseed_file = 'seeds'";
     Path file = Files.writeString(folder.resolve("node.toml"), text);
-    Path owned = name.equals("seeds") ? Files.createFile(folder.resolve(name)) : Files.createDirectory(folder.resolve(name));
+    Path owned =
+        name.equals("seeds")
+            ? Files.createFile(folder.resolve(name))
+            : Files.createDirectory(folder.resolve(name));
     ConfigOptions options =
         CommandLine.populateCommand(new ConfigOptions(), "--config", file.toString());
     new Keystore(options.read()).prepareToAdd();
@@ -32,7 +36,8 @@ class ConfigOptionsTest {
       abort("this root is a namespace's, which has no other user");
     }
 
-    assertThatThrownBy(() -> new Keystore(options.read()).prepareToAdd()).hasMessageContaining("runuser -u 12345");
+    assertThatThrownBy(() -> new Keystore(options.read()).prepareToAdd())
+        .hasMessageContaining("runuser -u 12345");
     assertThat(options.readAsAnyUser().data()).isEqualTo(folder.resolve("data"));
   }
 }
