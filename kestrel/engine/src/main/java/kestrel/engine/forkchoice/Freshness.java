@@ -45,6 +45,10 @@ public final class Freshness {
     return challenge;
   }
 
+  public long run() {
+    return run;
+  }
+
   /** G8: a value that nobody knew before both this process and that run of its signer began. */
   void renew(Challenge signersRun) {
     challenge = Challenge.fold(List.of(challenge, signersRun));

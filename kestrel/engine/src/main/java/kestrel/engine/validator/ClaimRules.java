@@ -136,11 +136,9 @@ public final class ClaimRules {
   public boolean fire() {
     noteQuorumHeard();
     boolean any = false;
-    LiveBlock head = tree.head();
-    LiveBlock estimate = keys.estimate();
     for (LocalValidator own : keys.active()) {
       // Nearly always so, and this is asked of every key after every input.
-      boolean isAtWork = own.isAdmitted() && !own.isFenced(head) && !own.isFenced(estimate);
+      boolean isAtWork = own.isAdmitted() && !keys.seesForeignClaim(own);
       any |= !isAtWork && fire(own, own.claimant);
     }
     return any;
@@ -219,7 +217,7 @@ public final class ClaimRules {
   private boolean takeBack(LocalValidator own, Claimant claimant) {
     // A pair's node starts anew once it is overtaken, and so forgets the block that fenced it.
     boolean isOvertaken = own instanceof SharedValidator shared && shared.overtaker() != null;
-    if (!isOvertaken && !own.isFenced(tree.head()) && !own.isFenced(keys.estimate())) {
+    if (!isOvertaken && !keys.seesForeignClaim(own)) {
       return false;
     }
     boolean any = false;

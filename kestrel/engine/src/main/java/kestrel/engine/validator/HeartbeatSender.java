@@ -1,5 +1,7 @@
 package kestrel.engine.validator;
 
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.signing.Commitment;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.function.Supplier;
@@ -86,10 +88,12 @@ public final class HeartbeatSender {
   private boolean beat(LocalValidator own, boolean isLowest) {
     long answerSlot = answerSlotOf(own);
     long slot = Math.max(answerSlot, clock.slot());
-    Challenge value = valueFor(own, isLowest, slot, answerSlot >= 0);
-    if (value == null) {
+    Challenge commitment = commitmentOf(own, slot);
+    Challenge due = valueFor(own, isLowest, slot, answerSlot >= 0, commitment != null);
+    if (due == null) {
       return false;
     }
+    Challenge value = requireNonNullElse(commitment, due);
     if (own.claimant.claim() instanceof Claim claim && value.equals(claim.toChallenge())) {
       own.sentClaim = claim;
     }
@@ -97,6 +101,16 @@ public final class HeartbeatSender {
     own.listening.noteSigned(beat, clock.timerMillis());
     keys.order(own, new SigningRequest.SignBeat(own.key, beat));
     return true;
+  }
+
+  /** S7.1. Null unless the key is committed. */
+  private @Nullable Challenge commitmentOf(LocalValidator own, long slot) {
+    return slot + clock.nearSlots() > own.claimant.lease.lastSlot(clock.finalizedSlot())
+            && own.log.precommittedAt(votes.position()) instanceof BlockId target
+            && target.number() > tree.finalized().number()
+            && !keys.standsDown(own)
+        ? Commitment.to(target.hash()).toChallenge(own.isAdmitted() ? 0 : freshness.run())
+        : null;
   }
 
   private Beat.Standing standingOf(LocalValidator own) {
@@ -140,13 +154,14 @@ public final class HeartbeatSender {
 
   /** S7.1's table. Null if the key is not to beat now. */
   private @Nullable Challenge valueFor(
-      LocalValidator own, boolean isLowest, long slot, boolean mustAnswer) {
+      LocalValidator own, boolean isLowest, long slot, boolean mustAnswer, boolean isCommitted) {
     // A heartbeat of a later slot would hide a twin's answer, here and on every relay (S7.2).
     if (!own.isAdmitted() && !mustAnswer && clock.timerMillis() < own.listening.answeredMillis()) {
       return null;
     }
     if (own.claimant.claim() instanceof Claim claim
         && !claim.equals(own.sentClaim)
+        && !isCommitted
         && heartbeats.of(own.key).size() <= 1) {
       return ownValueOf(own);
     }
@@ -154,8 +169,9 @@ public final class HeartbeatSender {
     if (lastSlot == slot || (isInThisPeriod(lastSlot) && !mustAnswer)) {
       return null;
     }
-    if (takeForPeers(own, isLowest) instanceof Challenge peers) {
-      return peers;
+    if (!isCommitted && takeForPeers(own, isLowest) instanceof Challenge peers) {
+      // Or a stranger could have the key name a block that nobody has, and so back nobody.
+      return Commitment.in(peers) == null ? peers : Challenge.NONE;
     }
     if (mustAnswer) {
       return ownValueOf(own);

@@ -242,8 +242,14 @@ public final class LocalValidators {
     return !own.isTrusted()
         || own.isAheadOf(votes.position())
         || isYielding(own)
-        || own.isFenced(tree.head())
-        || own.isFenced(estimate());
+        || seesForeignClaim(own);
+  }
+
+  /** Whether the head, E(r-1) or g(r) is fenced. */
+  boolean seesForeignClaim(LocalValidator own) {
+    return own.isFenced(tree.head())
+        || own.isFenced(estimate())
+        || (ghost() instanceof LiveBlock ghost && own.isFenced(ghost));
   }
 
   /** S6.2. */
@@ -335,6 +341,11 @@ public final class LocalValidators {
   /** E(r-1). */
   LiveBlock estimate() {
     return votes.view(votes.position().round() - 1).estimate();
+  }
+
+  /** g(r). */
+  @Nullable LiveBlock ghost() {
+    return votes.view(votes.position().round()).ghost();
   }
 
   /** G8: these are the keys that a signer says it holds. */

@@ -1,5 +1,13 @@
 package kestrel.engine.validator;
 
+import static java.util.Objects.requireNonNullElse;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
+import kestrel.protocol.signing.Commitment;
 import java.util.function.Predicate;
 import kestrel.crypto.Key;
 import kestrel.engine.forkchoice.BlockTree;
@@ -7,7 +15,6 @@ import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.VotePool;
 import kestrel.protocol.vote.Beat;
-import org.jspecify.annotations.Nullable;
 
 /** When a key may seal: only where no other process with that key still can (S4, S5). */
 public record SealRules(
@@ -18,13 +25,18 @@ public record SealRules(
     HeartbeatPool heartbeats,
     LocalValidators keys) {
 
+  private interface Commitments {
+    /** Whether the heartbeat has no commitment for this round, or names such a votable block. */
+    boolean allow(Beat beat, Predicate<LiveBlock> such);
+  }
+
   /** S4, for the current slot. */
   boolean mayAuthor(Key key, long slot, LiveBlock parent) {
     if (!(keys.find(key) instanceof LocalValidator own) || !isFreeToSeal(own, slot)) {
       return false;
     }
     LiveBlock estimate = keys.estimate();
-    LiveBlock ghost = ghost();
+    LiveBlock ghost = keys.ghost();
     if (own.isFenced(parent) || (ghost != null && own.isFenced(ghost))) {
       return false;
     }
@@ -35,21 +47,35 @@ public record SealRules(
     if (!keys.isBorneOut(slot)) {
       return false;
     }
-    return isWithinLeaseOrBacked(own, own.voting, slot);
+    return (own.voting && !keys.isPastLease(key, slot)) || isBacked(own, own.voting, commitments());
   }
 
-  /** G13.1: the partner may be voting where this node is not, but its lease ends as soon. */
+  /**
+   * G13.1: the partner may be voting where this node is not, but its lease ends as soon. A node with
+   * no peers may never get the blocks that commitments name.
+   */
   public boolean mayPartnerSeal(Key key, long slot) {
     return !(keys.find(key) instanceof LocalValidator own)
-        || isWithinLeaseOrBacked(own, true, slot);
+        || !keys.isPastLease(key, slot)
+        || isBacked(own, true, (_, _) -> true);
   }
 
-  private boolean isWithinLeaseOrBacked(LocalValidator own, boolean isVoting, long slot) {
-    if (isVoting && slot <= own.claimant.lease.lastSlot(clock.finalizedSlot())) {
-      return true;
+  private Commitments commitments() {
+    Map<Commitment, List<LiveBlock>> votable = new HashMap<>();
+    Deque<LiveBlock> unseen = new ArrayDeque<>();
+    for (LiveBlock block = tree.finalized(); block != null; block = unseen.poll()) {
+      votable.computeIfAbsent(Commitment.to(block.header.hash()), _ -> new ArrayList<>()).add(block);
+      unseen.addAll(block.votableChildren());
     }
+    return (beat, such) ->
+        !(beat.position().equals(votes.position())
+                && Commitment.in(beat.challenge()) instanceof Commitment carried)
+            || votable.getOrDefault(carried, List.of()).stream().anyMatch(such);
+  }
+
+  private boolean isBacked(LocalValidator own, boolean isVoting, Commitments commitments) {
     LiveBlock estimate = keys.estimate();
-    LiveBlock ghost = ghost();
+    LiveBlock ghost = keys.ghost();
     // More than f keep this set from going on with a standby, but not the next set.
     boolean needsQuorum =
         !isVoting
@@ -57,10 +83,17 @@ public record SealRules(
             || tree.finalized().number() == 0
             || LocalValidators.endsSet(estimate)
             || LocalValidators.endsSet(ghost);
-    // One that is behind may be a process that has itself been replaced.
-    Predicate<Beat> isAbreast = beat -> !votes.position().isAfter(beat.position());
+    // One that is behind may be a process that has itself been replaced, even in this very round.
+    Predicate<Beat> isAbreast =
+        beat ->
+            !votes.position().isAfter(beat.position())
+                && commitments.allow(beat, block -> !own.isFenced(block));
+    LiveBlock prevoted = requireNonNullElse(ghost, tree.finalized());
     Predicate<Beat> isInformed =
-        beat -> hasRead(beat, estimate) && (ghost == null || hasRead(beat, ghost));
+        beat ->
+            hasRead(beat, estimate)
+                && hasRead(beat, prevoted)
+                && commitments.allow(beat, prevoted::isAtOrAbove);
     return isBackedByQuorum(own, isAbreast.or(isInformed))
         || (!needsQuorum && backers(own, isAbreast.and(isInformed)) > votes.set().tolerated());
   }
@@ -96,10 +129,6 @@ public record SealRules(
   /** Its sender would then say {@code untrusted}, had a claim up to this block replaced it (S7). */
   private boolean hasRead(Beat beat, LiveBlock block) {
     return tree.find(beat.head()) instanceof LiveBlock head && head.isAtOrAbove(block);
-  }
-
-  private @Nullable LiveBlock ghost() {
-    return votes.view(votes.position().round()).ghost();
   }
 
   private long backers(LocalValidator own, Predicate<Beat> isUpToDate) {

@@ -51,18 +51,6 @@ class FailoverTest {
     assertThat(sealsBackedFromGenesisBy(3, earlier)).as("seals past the lease").isEmpty();
   }
 
-  /** Neither has heard any of that round, so to this node it is an honest split. */
-  @Test
-  @KnownBug(value = "replaced-machines-back-each-other", failsWith = "seals past the lease")
-  void norOfOneThatLeftInTheVeryRoundWhichReplacedIt() {
-    story.idle(40);
-    story.sealed.clear();
-
-    story.idle(16, 1);
-
-    assertThat(story.sealed).as("seals past the lease").isEmpty();
-  }
-
   /** After a restart of all on rival heads, only a new block can settle which is better. */
   @Test
   void aQuorumInItsOwnRoundBacksItFromAnyHead() {

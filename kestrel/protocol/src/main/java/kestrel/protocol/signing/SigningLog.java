@@ -1,5 +1,6 @@
 package kestrel.protocol.signing;
 
+import kestrel.protocol.block.BlockId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -77,6 +78,16 @@ public record SigningLog(
       }
     }
     return false;
+  }
+
+  /** What it has precommitted at this position, or null. A pass does not count. */
+  public @Nullable BlockId precommittedAt(Position position) {
+    for (Ballot vote : votes) {
+      if (vote.kind() == VoteKind.PRECOMMIT && vote.position().equals(position)) {
+        return vote.target();
+      }
+    }
+    return null;
   }
 
   /** S6: the key signed this, and the log should know it but does not. */

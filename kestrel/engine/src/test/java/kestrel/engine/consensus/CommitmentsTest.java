@@ -1,0 +1,140 @@
+package kestrel.engine.consensus;
+
+import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import kestrel.engine.api.Effect;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.Beat;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * S4 and S7.1: members 1 and 2 precommit a block in a round of which member 0 hears no vote. With
+ * member 3's precommit, that block may be final.
+ */
+class CommitmentsTest {
+  private final Story away = new Story(4, 0);
+  private final Story first = new Story(4, 1);
+  private final Story second = new Story(4, 2);
+
+  @BeforeEach
+  void finalizeABlock() {
+    Header block = away.block(away.genesis, 1);
+    for (Story each : List.of(first, second)) {
+      each.slowDown(Effect.Build.class::isInstance);
+    }
+    for (Story each : List.of(away, first, second)) {
+      each.now = Story.PARAMS.slotStartMillis(1);
+      each.finalizeBy(each.valid(block), 0, 1, 2, 3);
+    }
+    away.idle(10);
+  }
+
+  @Test
+  void aQuorumThatHasPrecommittedAStandbysClaimDoesNotKeepUpTheLease() {
+    away.claimElsewhere();
+    Header claiming = precommitABlock();
+
+    assertThat(sealsBackedBy(first, second)).isEmpty();
+    away.headerOnly(claiming);
+    assertThat(sealsBackedBy(first, second)).isEmpty();
+  }
+
+  @Test
+  void norDoesOneOfThemWhoseHeadHasMovedToTheReplacedMachinesFork() {
+    away.claimElsewhere();
+    Header claiming = precommitABlock();
+    moveToTheOtherFork(first);
+
+    assertThat(sealsBackedBy(first)).isEmpty();
+    away.headerOnly(claiming);
+    assertThat(sealsBackedBy(first)).isEmpty();
+  }
+
+  @Test
+  void aQuorumDoesOnceTheNodeSeesThatTheBlockHasNoSuchClaim() {
+    away.headerOnly(precommitABlock());
+
+    assertThat(sealsBackedBy(first, second)).isNotEmpty();
+  }
+
+  /** The node cannot tell another key's claim, so it takes the backers' word that there is none. */
+  @Test
+  void fewerDoOnlyOnceItIsTheGhostAndOnTheirChains() {
+    moveToTheOtherFork(first);
+    Header block = away.valid(away.block(away.node.head(), away.node.clock().slot()));
+    first.prevote(first.valid(block), 0, 2, 3);
+    assertThat(first.own(PRECOMMIT)).endsWith(block.id());
+    first.beats.clear();
+    assertThat(sealsBackedBy(first)).isEmpty();
+
+    away.prevote(block, 1, 2, 3);
+    assertThat(sealsBackedBy(first)).isNotEmpty();
+  }
+
+  @Test
+  void aKeyThatHasPrecommittedItsOwnStandbysClaimBacksNobodyFromAnotherFork() {
+    away.echoOnce(away.secretOf(1).claim(1, 7).toChallenge());
+    precommitABlock();
+    moveToTheOtherFork(first);
+
+    first.idle(8);
+
+    assertThat(first.beats.getLast().beat().standing()).isEqualTo(Beat.Standing.UNTRUSTED);
+  }
+
+  @Test
+  void aCommittedKeyThatRestartsResumesByAnEchoOfItsCommitment() {
+    Header block = precommitABlock();
+    first.idle(10);
+    first.restart();
+    first.idle(2, 2, 3);
+    assertThat(first.isVoting()).isFalse();
+
+    away.echoOnce(first.beats.getLast().beat().challenge());
+    first.valid(away.block(block, first.node.clock().slot()));
+    first.idle(2, 2, 3);
+
+    assertThat(first.isVoting()).isTrue();
+  }
+
+  @Test
+  void noPeerCanHaveAKeyCarryACommitment() {
+    first.node.carry(new Challenge(-1, 1));
+
+    first.idle(3);
+
+    assertThat(first.beats).map(each -> each.beat().challenge()).containsOnly(Challenge.NONE);
+  }
+
+  private Header precommitABlock() {
+    Header block = away.block(away.finalized(), 2);
+    for (Story each : List.of(first, second)) {
+      each.now = Story.PARAMS.slotStartMillis(2);
+      each.prevote(each.valid(block), each.equals(first) ? 2 : 1, 3);
+      assertThat(each.own(PRECOMMIT)).endsWith(block.id());
+    }
+    return block;
+  }
+
+  private void moveToTheOtherFork(Story member) {
+    member.at(away.now);
+    away.sealed.forEach(member::valid);
+    assertThat(member.node.head()).isEqualTo(away.node.head());
+  }
+
+  private List<Header> sealsBackedBy(Story... backers) {
+    away.sealed.clear();
+    for (int step = 0; step < 6 * 12; step++) {
+      away.at(away.now + Story.T);
+      for (Story backer : backers) {
+        backer.at(away.now);
+        away.node.heartbeats(backer.beats);
+      }
+    }
+    return away.sealed;
+  }
+}
