@@ -48,7 +48,8 @@ class OutageStoriesTest {
         case "mistaken failover" -> story.startABackupInAStall();
         case "shared failover" -> story.restartAReplacedMachineOnASharedMirror();
         case "skip behind sentries" -> story.skipTheRound();
-        case "old folders" -> story.restoreOldFoldersOnOverAThird();
+        case "old folders" -> story.restoreOldFoldersOnOverAThird(false);
+        case "folders of an earlier term" -> story.restoreOldFoldersOnOverAThird(true);
         case "rolling outage" -> story.bringBackTheFirstToFail();
         default -> story.restartOverAThirdAfterALongStall();
       }
@@ -248,9 +249,14 @@ class OutageStoriesTest {
       members.forEach(world::start);
     }
 
-    void restoreOldFoldersOnOverAThird() {
+    void restoreOldFoldersOnOverAThird(boolean haveRestartedSince) {
       List<Machine> restored = members.subList(0, tolerated + 1);
       restored.forEach(machine -> machine.backUp(world.agenda.now()));
+      if (haveRestartedSince) {
+        stop(restored);
+        restored.forEach(world::start);
+        slotsUntilFinality();
+      }
       pass(5);
       stop(world.dice.percent(50) ? restored : members);
       restored.forEach(Story::restoreFolder);
@@ -399,6 +405,11 @@ class OutageStoriesTest {
   @Test
   void oldDataFoldersBesideIntactMirrorsDoNotHaltTheChain() {
     assertThat(tell("old folders")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void norDoThoseFromBeforeTheirKeysLastAdmission() {
+    assertThat(tell("folders of an earlier term")).allMatch(slots -> slots <= 10);
   }
 
   @Test
