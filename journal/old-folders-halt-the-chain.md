@@ -49,4 +49,20 @@ An old log now takes up its mirror and stays trusted, unless the two have differ
 ## That fix was undone
 
 A tester found a third way to [the second seal](heir-seals-beside-living-holder.md), which the cure did not close. A halt is the lesser bug, so S10.1 is gone from the spec and both clients, and this bug is open. Kestrel's attempt is in `d1b7ac16` and `e28db4e9`, and [Ordo's](ordo-held-terms.md) has its own entry.
-`TermsTest.aDataFolderFromBeforeTheLastAdmissionStaysTrusted` is again expected to fail. The step of `stalls.test.ts` that restored every folder went with the rule.
+`TermsTest.aDataFolderFromBeforeTheLastAdmissionStaysTrusted` is again expected to fail.
+
+A second reader compared the undone rule's files with `a0af39e1`. The spec's page on logs, and the signer's logs, mirror, disks and their tests, are the same.
+
+## Why no cure is safe
+
+Take a backup of a data folder. In one world the machine restarts, is admitted, votes, stops and is restored. In the other, a standby that was made from the backup is admitted on the same mirror, votes, and is frozen or cut off. Finality needs the key in both.
+
+1. The starting process reads the same bytes in both. Its peers say the same too, for as long as the standby's messages reach only a member that keeps them.
+2. To end the stall in the first world, it must seal or prevote a block with its own claim. So it does in the second, where the standby may wake, lack that block, and sign another. That is [the argument for a pair](untrusted-pair-stalls.md).
+3. So a cure must learn that the standby has ended, or stop it, by the mirror alone. A lock or a fence does that only if the standby heeds it, on the very same folder, and the volume keeps locks and shows writes at once.
+4. The starting process can check none of those. The standby may run an earlier version, the folder may be a copy, and the volume may be shared in a way that its kind does not show.
+
+S10.1 tried to guess at the three from traces, and testers found three wrong guesses within an hour. A fourth trace might close the last of them. Nothing would show that it was the last.
+Only the operator knows that no other machine runs the key, and `history trust` is how they say so. It is safe then, since the log has taken up its whole mirror.
+
+**Tests.** `OutageStoriesTest.norDoThoseFromBeforeTheirKeysLastAdmission` and the restore in `checks/bugs/stalls/` are back, as expected failures. Another step there checks that `/health` names `history trust`, and that it ends this stall: on both clients, in a pair and behind sentries.

@@ -58,7 +58,7 @@ export class Scene {
     return this.kestrel.finalized();
   }
 
-  async finalityReturns(): Promise<void> {
+  async finalityReturns(subject = "finality"): Promise<void> {
     await staged("all answer", async () => Math.min(...(await this.heights())) >= 0);
     const goal = Math.max(...(await this.heights())) + 3;
     const isBack = async (node: Node) =>
@@ -66,7 +66,7 @@ export class Scene {
       (await node.status())?.keys.every((key: any) => key.voting);
     const areBack = async () => (await Promise.all(this.nodes.map(isBack))).every(Boolean);
     const hasReturned = await within(SECONDS_TO_RECOVER, areBack);
-    assert.ok(hasReturned, `finality stays at ${await this.heights()}`);
+    assert.ok(hasReturned, `${subject} stays at ${await this.heights()}`);
   }
 
   private heights(): Promise<number[]> {

@@ -1,7 +1,7 @@
 // Stages the stalls of docs/operating.md ("When finality stops") and docs/limits.md, one after
 // another. In each, /health must name the way out, and that way must bring finality back.
 
-import { appendFileSync, rmSync } from "node:fs";
+import { appendFileSync, cpSync, rmSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { TSR } from "../../attacks/protocol/transactions.js";
@@ -26,6 +26,21 @@ const TERMS = { period: 50, epoch: 10_000, lock: LOCK_SLOTS, seats: 4, minStake:
 const COUNCILLOR = person("payer 0");
 
 const remove = (node: Node, path: string) => rmSync(`${node.home}/${path}`, { recursive: true });
+const copy = (node: Node, from: string, to: string) =>
+  cpSync(`${node.home}/${from}`, `${node.home}/${to}`, { recursive: true });
+
+/** Each operator in turn gets its data folder from before its last restart. */
+async function restoreEach(scene: Scene, afterwards: (holder: Node) => Promise<void>) {
+  await scene.restart(scene.holders, (node) => copy(node, "data", "backup"));
+  await scene.finalityReturns();
+  for (const holder of scene.holders) {
+    await scene.restart([holder], () => {
+      remove(holder, "data");
+      copy(holder, "backup", "data");
+    });
+    await afterwards(holder);
+  }
+}
 
 const OF_THE_GUIDE: Stalls = {
   async "a node has no peers"(scene) {
@@ -60,7 +75,22 @@ const OF_THE_GUIDE: Stalls = {
   },
 };
 
+const WITH_NO_OPERATOR: Stalls = {
+  async "all are restored to before their last restart"(scene) {
+    await restoreEach(scene, () => scene.finalityReturns("after the restore, finality"));
+  },
+};
+
 const OF_LOGS: Stalls = {
+  async "all are restored to before their last restart, and then trusted"(scene) {
+    await restoreEach(scene, async (holder) => {
+      await scene.standstill();
+      await scene.healthSays(/stalled|catching_up/, /history trust/);
+      await scene.restart([holder], (node) => node.command("history", "trust"));
+      await scene.finalityReturns();
+    });
+  },
+
   async "the logs are untrusted"(scene) {
     await scene.restart(scene.holders, (node) => remove(node, "mirror"));
     await scene.healthSays(/stalled|catching_up/, /history trust/);
@@ -128,6 +158,11 @@ const withALock = (members: Person[]) => [
 ];
 
 const KINDS = [
+  {
+    kind: "a restore",
+    stalls: WITH_NO_OPERATOR,
+    todo: "known bug old-folders-halt-the-chain: after the restore, finality stays",
+  },
   { kind: "outages", stalls: OF_THE_GUIDE },
   { kind: "old and lost logs", stalls: OF_LOGS },
   { kind: "the limits", stalls: OF_THE_LIMITS, state: withALock },
@@ -140,8 +175,8 @@ const PARTS = KINDS.flatMap((each) =>
   })),
 );
 
-for (const { name, stalls, state, layOut } of chosenParts(PARTS, (part) => [part.name])) {
-  test(`finality comes back from ${name}`, async (t) => {
+for (const { name, stalls, state, todo, layOut } of chosenParts(PARTS, (part) => [part.name])) {
+  test(`finality comes back from ${name}`, { todo }, async (t) => {
     const site = await Site.open({ validators: 4, state });
     const scene = new Scene(await layOut(site));
     t.after(() => Promise.all(scene.all.map((node) => node.stop())));

@@ -2,6 +2,7 @@ package lab.sim;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.vote.Checkpoint;
@@ -408,8 +410,10 @@ class OutageStoriesTest {
   }
 
   @Test
+  @KnownBug(value = "old-folders-halt-the-chain", failsWith = "Violation: not on [")
   void norDoThoseFromBeforeTheirKeysLastAdmission() {
-    assertThat(tell("folders of an earlier term")).allMatch(slots -> slots <= 10);
+    assertThat(assertDoesNotThrow(() -> tell("folders of an earlier term")))
+        .allMatch(slots -> slots <= 10);
   }
 
   @Test
