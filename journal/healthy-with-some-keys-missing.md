@@ -6,6 +6,6 @@
 
 **Fix.** The votes tell which it is. A seated key that has a log here, and was never exported, is watched like the node's own. The node is `not_voting` while blocks are finalized without it, and healthy once it votes from anywhere.
 
-**Cost.** None. A signer, which sees no votes, still reports only that it has no key at all.
+**Cost.** None. [A signer](signer-healthy-with-some-keys.md) was mended later.
 
 **Test.** `HealthTest.soDoesOneThatFindsOnlySomeOfItsKeysUntilTheOthersVoteElsewhere`.

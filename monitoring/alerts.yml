@@ -48,6 +48,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The signer {{ $labels.instance }} has no key that may sign."
+      - alert: KestrelSignerMissesKeys
+        expr: kestrel_signer_missing_keys > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The signer {{ $labels.instance }} has not found a seated key that it has a log for."
       - alert: KestrelNoSigner
         expr: kestrel_condition{condition="no_signer"} == 1
         for: 1m

@@ -83,6 +83,8 @@ record SignerReport(JsonNode json) {
           "DISPUTE: "
               + json.path("dispute").asString()
               + ". If finality has stopped, choose a client with kestrel signer --choose.";
+      case "missing_keys" ->
+          "MISSING KEYS: a seated key has a log here, but was not found, and votes nowhere. The log names it. Check validator.keys, and restart.";
       case "one_client" ->
           "ONE CLIENT: a node is absent, or both run the same client, so nothing is checked.";
       default -> "Healthy: every node is present.";

@@ -63,6 +63,7 @@ final class SignerPage implements AutoCloseable {
     return !isStuck.getAsBoolean()
         && now.keys() > 0
         && now.untrustedKeys() == 0
+        && now.missingKeys() == 0
         && now.presentNodes() > 0;
   }
 
@@ -83,6 +84,9 @@ final class SignerPage implements AutoCloseable {
     if (!now.dispute().isEmpty()) {
       return "dispute";
     }
+    if (now.missingKeys() > 0) {
+      return "missing_keys";
+    }
     return now.oneClient() ? "one_client" : "healthy";
   }
 
@@ -93,6 +97,7 @@ final class SignerPage implements AutoCloseable {
         .put("fail_over", config.serving().failOver())
         .put("keys", now.keys())
         .put("untrusted_keys", now.untrustedKeys())
+        .put("missing_keys", now.missingKeys())
         .put("signed_by_both", now.signedByBoth())
         .put("signed_alone", now.signedAlone())
         .put("dispute", now.dispute().isEmpty() ? null : now.dispute());
@@ -124,6 +129,7 @@ final class SignerPage implements AutoCloseable {
             gauge("one_client", "1 while no second client checks.", now.oneClient() ? 1 : 0),
             gauge("keys", "Keys that may sign.", now.keys()),
             gauge("untrusted_keys", "Keys that must rejoin first.", now.untrustedKeys()),
+            gauge("missing_keys", "Seated keys that were not found.", now.missingKeys()),
             gauge("bans", "Blocks that a node has refused.", bans),
             gauge("in_dispute", "1 while the nodes disagree.", now.dispute().isEmpty() ? 0 : 1),
             counter("signed_by_both", "Wishes that both nodes agreed to.", now.signedByBoth()),

@@ -91,6 +91,7 @@ public final class SignerProcess {
     this.identity = config.identity();
     this.signer = ValidatorKeys.openSigner(config);
     signer.warnings().forEach(log::warn);
+    signer.missingKeys().forEach(key -> log.warn("key {} has a log here, but was not found", key));
     List<Disk> disks =
         List.of(new FileDisk(config.signingFolder()), new FileDisk(config.validator().mirror()));
     boolean failsOver = config.serving().failOver();

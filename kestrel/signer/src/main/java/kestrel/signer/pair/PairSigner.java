@@ -10,6 +10,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
@@ -63,6 +64,7 @@ public final class PairSigner {
   private final Rejoining rejoining;
   private final ClaimDesk claims;
   private final SavedHeight height;
+  private final MissingKeys missing;
   private final List<SavedFrontier> savedFrontiers = new ArrayList<>();
   private final List<SigningRequest.Distrust> distrusted = new ArrayList<>();
   private final Set<Seat> newcomers = new HashSet<>();
@@ -91,9 +93,12 @@ public final class PairSigner {
     this.wallSlot = () -> params.slotAt(wallMillis.getAsLong());
     this.random = random;
     this.attendance = new Attendance(params, nodes.size(), signer.logs().size());
+    Supplier<Frontier> newFrontier = () -> new Frontier(firstSetId, firstSet, params, wallSlot);
+    this.missing =
+        new MissingKeys(signer.missingKeys(), attendance, newFrontier, params.unitMillis());
     List<Frontier> frontiers = new ArrayList<>();
     for (int node = 0; node < 2; node++) {
-      Frontier frontier = new Frontier(firstSetId, firstSet, params, wallSlot);
+      Frontier frontier = newFrontier.get();
       frontiers.add(frontier);
       if (nodes.size() == 2 && !failsOver) {
         savedFrontiers.add(new SavedFrontier(frontier, nodes.get(node), params.unitMillis()));
@@ -153,6 +158,7 @@ public final class PairSigner {
       claims.inUse.noteRise(seat(node));
     }
     scheduler.receive(seat(node), withHeldKeysOnly(message));
+    missing.receive(seat(node), message, scheduler.nowMillis());
     switch (message) {
       case Voted(Vote vote) -> compareWithLog(vote);
       case Progress _ -> rejoining.progressed(seat(node));
@@ -223,6 +229,7 @@ public final class PairSigner {
       }
     }
     deliveries.addAll(height.update(scheduler.nowMillis()));
+    deliveries.addAll(missing.asks(scheduler.nowMillis()));
     deliveries.addAll(replies);
     replies.clear();
     newcomers.clear();
@@ -234,7 +241,8 @@ public final class PairSigner {
   public SignerStatus status() {
     List<SigningLog> logs = signer.logs();
     int untrusted = (int) logs.stream().filter(log -> !log.trusted()).count();
-    return scheduler.status(logs.size(), untrusted, lackedVotes);
+    return scheduler.status(
+        logs.size(), untrusted, missing.countNeeded(scheduler.nowMillis()), lackedVotes);
   }
 
   // Signing.

@@ -184,7 +184,7 @@ final class Scheduler {
     return made;
   }
 
-  SignerStatus status(int keys, int untrustedKeys, long lackedVotes) {
+  SignerStatus status(int keys, int untrustedKeys, int missingKeys, long lackedVotes) {
     List<SignerStatus.Node> nodes =
         attendance.seats().stream()
             .map(seat ->
@@ -202,6 +202,7 @@ final class Scheduler {
         runsOneClient() || nodes.stream().anyMatch(node -> !node.present()),
         keys,
         untrustedKeys,
+        missingKeys,
         lackedVotes,
         dispute.text(nowMillis),
         dispute.count(),

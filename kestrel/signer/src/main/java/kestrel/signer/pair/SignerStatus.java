@@ -7,6 +7,7 @@ import kestrel.crypto.Hash;
  * Where a {@link PairSigner} stood at one moment. The counts are since its start.
  *
  * @param oneClient whether a node is absent, or a pair's two nodes run the same client
+ * @param missingKeys the seated keys that have a log here, were not found, and vote nowhere
  * @param lackedVotes the votes of its keys that it was shown, and that its logs lacked (G8.1)
  * @param dispute what the nodes disagree on, or empty
  * @param signedByBoth the wishes that both nodes agreed to
@@ -17,6 +18,7 @@ public record SignerStatus(
     boolean oneClient,
     int keys,
     int untrustedKeys,
+    int missingKeys,
     long lackedVotes,
     String dispute,
     long disputes,

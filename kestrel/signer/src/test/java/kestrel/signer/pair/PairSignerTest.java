@@ -1541,6 +1541,38 @@ class PairSignerTest {
     assertThat(votes()).as("far votes").isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSeatedKeyThatWasNotFoundIsMissedUnlessItVotesElsewhere(boolean isFailingOver)
+      throws SignerException {
+    failsOver = isFailingOver;
+    restartWithALogOf(MEMBERS.getFirst().key());
+    assertThat(signer.status().missingKeys()).isOne();
+    assertThat(heard(A, AskVotes.class)).contains(new AskVotes(7));
+
+    say(A, new ShowVotes(precommits(7, 4, BLOCK, 0, 1, 2)));
+    assertThat(signer.status().missingKeys()).isZero();
+
+    pass(17 * 6000, A, B);
+    assertThat(signer.status().missingKeys()).isOne();
+  }
+
+  @Test
+  void oneThatHasLeftTheSetIsNot() throws SignerException {
+    restartWithALogOf(Signer.keyOf(hash(101).toBytes()));
+
+    assertThat(signer.status().missingKeys()).isZero();
+  }
+
+  private void restartWithALogOf(Key gone) throws SignerException {
+    disk.cutPower(0);
+    SlashingProtection.open(GENESIS, List.of(KEY, gone), disk, mirror, true).close();
+    signer = restart();
+    pass(5 * 6000, A, B);
+    showEndOfSet(A, 6, 0, 1, 2);
+    showEndOfSet(B, 6, 0, 1, 2);
+  }
+
   @Test
   void failingOverALostLogIsTrustedOnTheWordOfEitherNode() throws SignerException {
     failsOver = true;
