@@ -1,7 +1,5 @@
 package kestrel.engine.validator;
 
-import kestrel.protocol.block.BlockId;
-import kestrel.protocol.signing.Commitment;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.function.Supplier;
@@ -10,9 +8,11 @@ import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.Freshness;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.VotePool;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.signing.Claim;
+import kestrel.protocol.signing.Commitment;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Beat;
 import org.jspecify.annotations.Nullable;

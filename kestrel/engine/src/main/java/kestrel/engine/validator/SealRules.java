@@ -1,19 +1,20 @@
 package kestrel.engine.validator;
 
 import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import kestrel.protocol.signing.Commitment;
 import java.util.function.Predicate;
 import kestrel.crypto.Key;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.VotePool;
+import kestrel.protocol.signing.Commitment;
 import kestrel.protocol.vote.Beat;
 
 /** When a key may seal: only where no other process with that key still can (S4, S5). */
@@ -51,8 +52,8 @@ public record SealRules(
   }
 
   /**
-   * G13.1: the partner may be voting where this node is not, but its lease ends as soon. A node with
-   * no peers may never get the blocks that commitments name.
+   * G13.1: the partner may be voting where this node is not, but its lease ends as soon. A node
+   * with no peers may never get the blocks that commitments name.
    */
   public boolean mayPartnerSeal(Key key, long slot) {
     return !(keys.find(key) instanceof LocalValidator own)
@@ -64,7 +65,9 @@ public record SealRules(
     Map<Commitment, List<LiveBlock>> votable = new HashMap<>();
     Deque<LiveBlock> unseen = new ArrayDeque<>();
     for (LiveBlock block = tree.finalized(); block != null; block = unseen.poll()) {
-      votable.computeIfAbsent(Commitment.to(block.header.hash()), _ -> new ArrayList<>()).add(block);
+      votable
+          .computeIfAbsent(Commitment.to(block.header.hash()), _ -> new ArrayList<>())
+          .add(block);
       unseen.addAll(block.votableChildren());
     }
     return (beat, such) ->
@@ -87,7 +90,8 @@ public record SealRules(
     Predicate<Beat> isAbreast =
         beat ->
             !votes.position().isAfter(beat.position())
-                && commitments.allow(beat, block -> !own.isFenced(block));
+                && commitments.allow(
+                    beat, block -> own.claimant.secret.hasRead(block) && !own.isFenced(block));
     LiveBlock prevoted = requireNonNullElse(ghost, tree.finalized());
     Predicate<Beat> isInformed =
         beat ->

@@ -6,6 +6,7 @@ import static kestrel.protocol.vote.VoteKind.PROPOSAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
@@ -27,7 +28,9 @@ import kestrel.protocol.pair.SignerMessage.Voted;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.ClaimSecret;
+import kestrel.protocol.signing.Commitment;
 import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +93,29 @@ class PairClaimsTest {
     assertThat(story.keyState().tenure()).isEqualTo(Tenure.FENCED);
     assertThat(story.toSigner(Answer.class).getLast().reply()).isEqualTo(Reply.Wait.BETTER);
     assertThat(wishedPositions()).doesNotContain(next.position());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itHasItsSignerReadWhatItsBackersPrecommittedBeforeItDrafts(boolean isReplaced) {
+    beAdmitted();
+    story.slowDown(Effect.Build.class::isInstance);
+    story.at(story.now + 20 * Story.SLOT);
+    long base = story.finalized().number();
+    story.echoOnce(story.secretOf(isReplaced ? 0 : 3).claim(base, 7).toChallenge());
+    Header block = story.headerOnly(story.block(story.finalized(), story.finalized().slot() + 1));
+    Challenge value = Commitment.to(block.hash()).toChallenge(0);
+    story.effects.clear();
+
+    for (int step = 0; step < 6 * 12; step++) {
+      story.at(story.now + Story.T);
+      long slot = story.node.clock().slot();
+      Beat beat = new Beat(story.node.position(), slot, block.hash(), value, Beat.Standing.VOTING);
+      story.node.heartbeats(
+          Stream.of(1, 2).map(member -> story.heartbeat(story.set.member(member), beat)).toList());
+    }
+
+    assertThat(story.effects(Effect.Build.class).isEmpty()).isEqualTo(isReplaced);
   }
 
   @Test
