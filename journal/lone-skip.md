@@ -20,3 +20,9 @@ A second reader looked for a way to open a round with fewer than t members, and 
 Ordo's keys now vote only in a round that is open (S12). No script can skip, so there is no vector: `ordo/test/skip.test.ts` gives the state machine such saved rounds.
 
 A second reader read Ordo's open rounds against S12, and found no difference. Nothing was run beyond its test.
+
+## `lone-skip-silences-key` (open)
+
+A key that skipped alone could go back to the others' round only by taking its heartbeats back. But those may have opened the skipped round for members that it cannot hear (S12), so they count as its word that it has left every earlier one.
+A block that is finalized after the skip suggests that no quorum skipped, but a faulty member can make one from votes that were cast before. So the key waits for that round, or for the next set.
+`ComingBackTest.aKeyThatSkippedAloneVotesWithThoseThatWentOn` is expected to fail.

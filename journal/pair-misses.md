@@ -65,4 +65,4 @@ A lying partner can use each slot that agrees only once, so it can add a few suc
 
 ## Late payments on the full preset
 
-Three such runs were [one bug](new-pair-alone-makes-no-blocks.md), which is mended. One more came in 1,350 runs: 561022/21, at `2cfddb82`. A pair was seated just as its slow node became absent. The set needed its key, and the sound node had to resume, which took four slots. Only the slow node had been admitted. We did not trace why, and the run has no test.
+Three such runs were [one bug](new-pair-alone-makes-no-blocks.md), which is mended. One more came in 1,350 runs: 561022/21, at `2cfddb82`. A pair was seated just as its slow node became absent. The set needed its key, and the sound node had to resume, which took four slots. That is [`seated-before-admitted`](seated-before-admitted.md).

@@ -84,6 +84,12 @@ class SimulatorTest {
     assertThat(replay(PairSimulator.class, 771903, -180).broken()).isNull();
   }
 
+  @Test
+  @KnownBug(value = "seated-before-admitted", failsWith = "payments go on despite one client's bug")
+  void andWhenAPairIsSeatedBeforeItsSoundNodesClaimIsCarried() {
+    assertThat(replay(PairSimulator.class, 561022, 21).broken()).isNull();
+  }
+
   @ParameterizedTest
   @CsvSource({"550902, 357", "550905, 726", "550905, 891"})
   void pairsThatAreSeatedJustAfterALaunchAuthorAtOnce(long seed, long run) {

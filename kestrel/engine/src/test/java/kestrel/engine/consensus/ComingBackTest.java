@@ -263,6 +263,21 @@ class ComingBackTest {
   }
 
   @Test
+  @KnownBug(value = "lone-skip-silences-key", failsWith = "its votes")
+  void aKeyThatSkippedAloneVotesWithThoseThatWentOn() {
+    Story story = new Story(4, 0);
+    Position skipped = new Position(story.node.position().setId(), 1000);
+    story.restartFromGenesis(new SavedRounds(0, skipped, List.of(), FinalityProof.GENESIS));
+
+    for (int round = 1; round <= 20; round++) {
+      story.justify(round, story.nextBlock());
+    }
+
+    assertThat(story.finalized().number()).isGreaterThanOrEqualTo(20);
+    assertThat(story.cast).as("its votes").isNotEmpty();
+  }
+
+  @Test
   void aKeyThatLostItsChainBringsBackTheBlockThatOnlyItHad() {
     Story story = new Story(4, 0);
     Header first = story.nextBlock();

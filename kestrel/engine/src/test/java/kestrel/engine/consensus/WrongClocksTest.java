@@ -119,6 +119,44 @@ class WrongClocksTest {
         .hasSizeLessThan(2);
   }
 
+  @Test
+  @KnownBug(value = "future-chain-then-stall", failsWith = "seals in the stall")
+  void aSideWithOverAThirdGoesOnSealingAChainOfTheFuture() {
+    Story story = stalledInTheFuture();
+    story.sealed.clear();
+
+    story.idle(20, 1);
+
+    assertThat(story.sealed).as("seals in the stall").isNotEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "glitch-leads-the-chain", failsWith = "the node's time")
+  void aMemberThatRestartsDuringAGlitchAndAStallTakesNobodyIntoTheFuture() {
+    Story story = finalizing();
+    story.setWallClockAhead(HOUR);
+    story.at(story.now + 4 * Story.SLOT);
+
+    story.beatIn(story.node.clock().wallSlot(), 1);
+
+    assertThat(story.node.clock().nowMillis()).as("the node's time").isEqualTo(story.now);
+  }
+
+  @Test
+  @KnownBug(value = "led-clock-goes-back", failsWith = "the current slot")
+  void aStalledNodeDoesNotLiveThroughSlotsAgainOnceTrueTimeHasReachedF() {
+    Story story = new Story(4, 0);
+    story.atSlot(0);
+    long slot = story.slotWhere(1, 0, 5);
+    story.finalizeBy(story.valid(story.block(story.genesis, slot)), 1, 2, 3);
+    story.idle((int) slot - 1, 1, 2);
+    long led = story.node.clock().slot();
+
+    story.idle(1, 1, 2);
+
+    assertThat(story.node.clock().slot()).as("the current slot").isGreaterThanOrEqualTo(led);
+  }
+
   private static Story finalizing() {
     Story story = new Story(4, 0);
     story.finalizeBy(story.nextBlock(), 1, 2, 3);

@@ -1574,6 +1574,23 @@ class PairSignerTest {
   }
 
   @Test
+  @KnownBug(value = "patched-nodes-slow-their-pairs", failsWith = "votes within a slot")
+  void aNodeThatIsPatchedInADisputeDoesNotSetThePaceWhileItIsCold() throws SignerException {
+    refuse(prevote(5, 1));
+    signer.disconnected(B);
+    connect(B);
+    pass(12_000, A, B);
+    assertThat(isPresent(B)).isTrue();
+
+    Wish wish = prevote(5, 2);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.WORK));
+    pass(6000, A, B);
+
+    assertThat(votes()).as("votes within a slot").containsExactly(wish.base());
+  }
+
+  @Test
   void failingOverALostLogIsTrustedOnTheWordOfEitherNode() throws SignerException {
     failsOver = true;
     loseTheLog();
