@@ -112,7 +112,9 @@ class PairClaimsTest {
       long slot = story.node.clock().slot();
       Beat beat = new Beat(story.node.position(), slot, block.hash(), value, Beat.Standing.VOTING);
       story.node.heartbeats(
-          Stream.of(1, 2).map(member -> story.heartbeat(story.set.member(member), beat)).toList());
+          Stream.of(1, 2, 3)
+              .map(member -> story.heartbeat(story.set.member(member), beat))
+              .toList());
     }
 
     assertThat(story.effects(Effect.Build.class).isEmpty()).isEqualTo(isReplaced);

@@ -1,11 +1,11 @@
 package kestrel.protocol.signing;
 
-import kestrel.protocol.block.BlockId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
