@@ -95,7 +95,10 @@ export class Node extends Core {
     super(config, store, signing, rounds?.loaded);
     for (const block of this.tree.live.values()) this.blocks.countRivals(block);
     this.tree.admits = (block, parent) => {
-      if (!this.blocks.admits(block, parent)) return false;
+      if (!this.blocks.admits(block, parent)) {
+        this.reports.compareSeal(block);
+        return false;
+      }
       store.putHeader(block.header);
       this.reports.noteSeal(block);
       return true;

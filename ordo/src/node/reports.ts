@@ -14,9 +14,13 @@ import type { Core } from "./core.js";
 const OFFENCES = "record/offences";
 const Offences = vec(struct({ key: Key, evidence: bytes() }));
 
+const placeOf = ({ author, header }: TreeBlock) => `${author}/${header.slot}`;
+
 export class Reports {
   /** The first header that passed, for each author and each slot after F's. */
   private readonly sealed = new Recent<Header>(2 ** 22, ({ bytes }) => bytes.length);
+  /** Their hashes. Large headers soon push one out of that cache, though it may still be live. */
+  private readonly firsts = new Recent<Pick<Header, "hash" | "slot">>(65_536);
   /** The evidence that the program has accepted, and has not yet acted on. */
   private readonly offences = new Map<Key, Transaction>();
   private hasUnsaved = false;
@@ -26,9 +30,21 @@ export class Reports {
 
   constructor(private readonly node: Core & { blocks: Blocks }) {}
 
-  noteSeal({ author: key, header: second }: TreeBlock): void {
-    const first = this.sealed.obtain(`${key}/${second.slot}`, () => second);
-    if (first.hash !== second.hash) this.accuse(key, encode(TwoSeals, { key, first, second }));
+  /** For a header that the tree takes. */
+  noteSeal(block: TreeBlock): void {
+    const { hash, slot } = block.header;
+    this.compareSeal(block);
+    this.firsts.obtain(placeOf(block), () => ({ hash, slot }));
+    this.sealed.obtain(placeOf(block), () => block.header);
+  }
+
+  /** For any header that passes. An author can seal no end of them, so this keeps none. */
+  compareSeal(block: TreeBlock): void {
+    const { author: key, header: second } = block;
+    const { hash = "" } = this.firsts.obtain(placeOf(block), () => undefined) ?? {};
+    const first = this.sealed.obtain(placeOf(block), () => this.node.tree.live.get(hash)?.header);
+    if (first && first.hash !== second.hash)
+      this.accuse(key, encode(TwoSeals, { key, first, second }));
   }
 
   /** Whenever anything may have changed. */
@@ -39,7 +55,8 @@ export class Reports {
     if (this.finalized?.header !== header) {
       const isFirst = !this.finalized;
       this.finalized = { header, period: periodIn(store.state(header)) };
-      this.sealed.deleteEach(({ slot }) => slot <= header.slot);
+      for (const cache of [this.sealed, this.firsts])
+        cache.deleteEach(({ slot }) => slot <= header.slot);
       if (isFirst) this.takeUp();
     }
     const { period } = this.finalized;
@@ -103,8 +120,8 @@ export class Reports {
   }
 
   private offer(key: Key, evidence: Transaction): void {
-    if (this.node.pool.submit(evidence)?.why === "invalid") this.offences.delete(key);
-    else this.offences.set(key, evidence);
+    if (this.node.pool.submit(evidence)?.why !== "invalid") this.offences.set(key, evidence);
+    else if (!this.offences.delete(key)) return;
     this.hasUnsaved = true;
   }
 }
