@@ -11,6 +11,12 @@ A real block with one vote waits as before.
 
 **Test.** `FetchingTest.aHeaderThatManyVotesNameGoesAheadOfOlderMadeUpOnes`.
 
+**In Ordo** each pass drew eight of the missing targets at random. It now draws eight of the members whose targets are missing, and one target of each.
+So a faulty member has one share, however many blocks it makes up. By arithmetic, a real block with one vote gets 1 request in 200, where it got 1 in 2,389.
+
+**Test.** `sync.test.ts`, "votes for blocks that do not exist take only their voters' share of the requests". There 201 members name the real block.
+Before the fix 3,970 requests came first, in one run. The test allows 40.
+
 ## Made-up headers: open
 
 One member's vote makes every node fetch, keep and save the headers within its reach. That is left as it is: a vote that one honest node counts and another cannot may stop a round for good, as [reach](reach.md) shows.

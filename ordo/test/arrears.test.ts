@@ -37,7 +37,7 @@ function start() {
     emitter({ connected: [peer] }) as never,
     () => false,
   );
-  const arrears = new Arrears(consensus);
+  const arrears = new Arrears(consensus, () => consensus.clock.timer);
   function pass(units: number, importing?: TreeBlock) {
     const { clock, slots } = consensus;
     clock.advance(clock.wall + units * slots.U, clock.timer + units * slots.U);
@@ -49,14 +49,25 @@ function start() {
   return { consensus, node, signer, pass };
 }
 
-test("it rests only while it imports blocks far below a decided one", () => {
+test("it rests once a block far ahead is decided, though it has no body to import yet", () => {
   const { consensus, pass } = start();
   consensus.tree.provenNumber = 2;
   assert.equal(pass(1, BACKED).relays, true);
   consensus.tree.provenNumber = 3;
-  assert.equal(pass(1).relays, true);
-  assert.deepEqual(pass(1, BACKED), { relays: false, distance: NO_WAY, signs: false });
-  assert.deepEqual([pass(1).relays, pass(1).relays], [false, true]);
+  assert.deepEqual(pass(1), { relays: false, distance: NO_WAY, signs: false });
+  assert.deepEqual([pass(4, BACKED).relays, pass(4, BACKED).relays], [false, false]);
+  consensus.tree.provenNumber = 0;
+  assert.deepEqual([pass(0).relays, pass(1).relays, pass(1).relays], [false, false, true]);
+});
+
+test("a decided block that nobody has makes it rest for 5U, and only once", () => {
+  const { consensus, pass } = start();
+  consensus.tree.provenNumber = 100;
+  assert.deepEqual([pass(0).relays, pass(4).relays, pass(1).relays], [false, false, true]);
+  for (const number of [0, 100, 99]) {
+    consensus.tree.provenNumber = number;
+    assert.equal(pass(1).relays, true);
+  }
 });
 
 test("a key that is not admitted listens for a twin anew, once the rest is over", () => {
@@ -64,7 +75,7 @@ test("a key that is not admitted listens for a twin anew, once the rest is over"
   pass(0);
   consensus.tree.provenNumber = 100;
   pass(0, BACKED);
-  pass(2);
+  pass(5);
   assert.equal(signer.isListening(consensus), true);
   pass(1);
   assert.equal(signer.isListening(consensus), false);

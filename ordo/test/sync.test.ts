@@ -5,7 +5,11 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { authors } from "../src/chain/schedule.js";
 import { sealHeader, ZERO_CHALLENGE, ZERO_HASH, type Header } from "../src/codec/block.js";
+import { PRECOMMIT, PREVOTE, type Justification, type Vote } from "../src/codec/votes.js";
 import { Consensus, emptyChain } from "../src/consensus/consensus.js";
+import { Rounds } from "../src/consensus/rounds.js";
+import { ValidatorSet } from "../src/consensus/set.js";
+import { hashOf } from "../src/crypto.js";
 import type { Message } from "../src/network/messages.js";
 import { Pace } from "../src/network/pace.js";
 import type { Peer } from "../src/network/peer.js";
@@ -57,7 +61,12 @@ function syncing(headers: Header[], head: Header, answer: (it: Message<"getBlock
     tree.place();
     return true;
   }
-  const node = { consensus, tree, blocks: { isFinal: () => true, trim() {}, add }, wake() {} };
+  const node = {
+    consensus,
+    tree,
+    blocks: { isFinal: ({ number = 0 }) => number === 0, trim() {}, add },
+    wake() {},
+  };
   const sync = new Sync(node as unknown as Node, new Set([peer as unknown as Peer]));
   const passUntil = (what: string, isDone: () => boolean) =>
     until(what, () => {
@@ -65,7 +74,7 @@ function syncing(headers: Header[], head: Header, answer: (it: Message<"getBlock
       sync.pass();
       return isDone();
     });
-  return { tree, passUntil };
+  return { consensus, peer, tree, passUntil };
 }
 
 test("children that only their author knows hide no block's body", async () => {
@@ -131,4 +140,39 @@ test("a long fork is fetched from its foot, so that few of its headers ever wait
     return tree.head.header === theirs.at(-1);
   });
   assert.ok(waiting < 1400, `${waiting} headers waited`);
+});
+
+test("votes for blocks that do not exist take only their voters' share of the requests", async () => {
+  const [real] = chainOf(1);
+  const asked: unknown[] = [];
+  const { consensus, tree, passUntil } = syncing([], genesis, ({ from }) => {
+    asked.push(from);
+    return from === real.hash ? [real] : [];
+  });
+  const madeUp = (...words: unknown[]) => hashOf(Buffer.from(words.join()));
+  const many = Array.from({ length: 601 }, (_, index) => madeUp(index));
+  consensus.rounds = new Rounds(tree, new ValidatorSet(0, many), 2);
+  const vote = (key: string, round: number, kind: number, targetHash: string) =>
+    consensus.hold({ setId: 0, round, kind, targetHash, targetNumber: 1, key } as Vote);
+  for (const key of many.slice(0, 199))
+    for (const round of [1, 2, 3])
+      for (const kind of [PREVOTE, PRECOMMIT])
+        for (const copy of [0, 1]) vote(key, round, kind, madeUp(key, round, kind, copy));
+  for (const key of many.slice(400)) vote(key, 2, PREVOTE, real.hash);
+  await passUntil("it has the real block", () => tree.live.has(real.hash));
+  assert.ok(asked.indexOf(real.hash) < 40, `${asked.indexOf(real.hash)} requests came first`);
+});
+
+test("a node in arrears asks for the next justification before it has imported up to the last", async () => {
+  const chain = chainOf(8);
+  const asked: string[] = [];
+  const { consensus, peer, tree, passUntil } = syncing(chain, chain[7], (it) =>
+    asked.push(it.type),
+  );
+  Object.assign(peer.status, { finalizedNumber: 30 });
+  tree.marks.set(tree.live.get(chain[7].hash)!, {} as Justification);
+  consensus.isInArrears = true;
+  let passes = 0;
+  await passUntil("it has had time to ask", () => ++passes > 4);
+  assert.ok(asked.includes("getJustifications"));
 });

@@ -4,6 +4,7 @@
  * that lets its wait run out loses credit.
  */
 
+import type { Target } from "../consensus/poll.js";
 import type { Slots } from "../consensus/slots.js";
 import { attentiveMillis } from "../steps.js";
 import type { Peer } from "./peer.js";
@@ -21,6 +22,8 @@ export interface Need {
   patienceMillis?: number;
   /** Bodies can fill a slow link, so each peer is asked for them at its own pace. */
   isLarge?: boolean;
+  /** The held votes that it is needed for. */
+  targets?: Target[];
 }
 
 interface Turn {

@@ -172,7 +172,7 @@ export class Link {
   private read(): void {
     this.heardMillis = attentiveMillis();
     const endMillis = performance.now() + TURN_MILLIS;
-    try {
+    this.heed(() => {
       while (this.unread.length >= HEADER_BYTES && !this.closedBy) {
         const bytes = this.unread;
         const end = HEADER_BYTES + bytes.readUInt16LE(1);
@@ -182,6 +182,13 @@ export class Link {
         this.takeFrame(bytes[0], bytes.subarray(HEADER_BYTES, end));
         if (performance.now() > endMillis) return this.awaitTurn();
       }
+    });
+  }
+
+  /** For work on what came by this link. A DecodeError closes it (N4). */
+  heed(work: () => void): void {
+    try {
+      work();
     } catch (error) {
       if (!(error instanceof DecodeError)) throw error;
       this.close(`it broke the protocol: ${error.message}`);

@@ -10,15 +10,16 @@ import { isMalformed } from "../codec/malformed.js";
 import { byteLength } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
 import { isValidJustification } from "../consensus/justification.js";
+import type { Target } from "../consensus/poll.js";
 import { giveTurns, noteBacking, noteLosers, wantsBody } from "../consensus/rationing.js";
 import { STALE_UNITS } from "../consensus/slots.js";
 import { REACH_BYTES, upToBytes, type BlockTree, type TreeBlock } from "../consensus/tree.js";
-import { BEHIND_UNITS } from "../node/arrears.js";
+import { numberWorthProving } from "../node/arrears.js";
 import type { Node } from "../node/node.js";
 import { attentiveMillis } from "../steps.js";
-import { sample } from "./addresses.js";
 import { Climbs, HEADERS_AHEAD } from "./climbs.js";
 import { Descents } from "./descents.js";
+import { drawGuesses } from "./guesses.js";
 import { Inquiry, type Need } from "./inquiry.js";
 import { JUSTIFIED_SPAN, MAX_BLOCKS } from "./messages.js";
 import type { Peer } from "./peer.js";
@@ -26,8 +27,6 @@ import type { Peer } from "./peer.js";
 /** How far bodies may run ahead of execution. */
 const BODIES_AHEAD = 128;
 const BODIES_PER_REQUEST = 16;
-/** Of the needs that no peer says it can meet. A faulty member's votes can make any number. */
-const GUESSES_PER_PASS = 8;
 /** Guesses and second tries leave this many of a peer's requests free. */
 const ROOM_FOR_CLAIMS = 8;
 /** Of each peer, within the peers' budget of memory. More are asked for at each change of set. */
@@ -44,6 +43,8 @@ interface Named {
   number: number;
   /** Those that say they have it. */
   peers: Peer[];
+  /** The held votes that name it. */
+  targets: Target[];
   /** A member has signed for it: in a vote, a heartbeat or a justification. */
   isVouched: boolean;
   /** F10: how much of its chain a vote or a valid justification needs. No budget applies to that. */
@@ -168,10 +169,7 @@ export class Sync {
       const notBeforeMillis = attentiveMillis() + graceMillis;
       this.inquiries.set(key, earlier.get(key) ?? new Inquiry(consensus.slots, notBeforeMillis));
     }
-    const guesses = sample(
-      needs.filter(({ claims }) => !claims),
-      GUESSES_PER_PASS,
-    );
+    const guesses = drawGuesses(needs.filter(({ claims }) => !claims));
     // Longest since asked first, so that what never comes cannot take all of a peer's requests.
     const askedMillis = ({ key }: Need) => this.inquiries.get(key)!.askedMillis ?? 0;
     const claimed = needs
@@ -249,11 +247,13 @@ export class Sync {
     const sought = new Map<string, Named>();
     // By number too, so that one who gives a false number hides no block that others name.
     const name = ({ hash, number }: Place, peer?: Peer, neededBytes = 0, isFar = false) => {
-      if (number <= tree.finalized.header.number || !(isFar || this.isNear(number))) return;
+      if (number <= tree.finalized.header.number || !(isFar || this.isNear(number)))
+        return undefined;
       const named = sought.get(hash + number) ?? {
         hash,
         number,
         peers: [],
+        targets: [],
         isVouched: false,
         neededBytes,
       };
@@ -261,12 +261,14 @@ export class Sync {
       if (peer) named.peers.push(peer);
       named.neededBytes = Math.max(named.neededBytes, neededBytes);
       named.isVouched ||= !peer || heads.has(hash);
+      return named;
     };
     for (const [round, polls] of rounds.polls) {
       for (const { targets, byMember } of polls) {
         const isInHand = round <= rounds.current + 1;
         for (const target of isInHand || byMember.size > set.f ? targets.values() : []) {
-          if (tree.mayReach(target.number)) name(target, undefined, isInHand ? REACH_BYTES : 0);
+          if (!tree.mayReach(target.number)) continue;
+          name(target, undefined, isInHand ? REACH_BYTES : 0)?.targets.push(target);
         }
       }
     }
@@ -302,9 +304,12 @@ export class Sync {
     const reason = { isVouched: named.isVouched, neededBytes: named.neededBytes - heldBytes };
     const ask = (peer: Peer) => this.getBlocks(peer, hash, count, false, reason);
     const key = `header/${hash}/${named.hash}/${named.number}`;
-    yield { key, ask, graceMillis, claims: (peer) => named.peers.includes(peer) } satisfies Need;
-    if (named.peers.length > 0) graceMillis += consensus.slots.T / 4;
-    if (named.isVouched) yield { key: `any/${key}`, ask, graceMillis } satisfies Need;
+    const { peers, targets } = named;
+    if (peers.length > 0) {
+      yield { key, ask, graceMillis, claims: (peer) => peers.includes(peer) } satisfies Need;
+      graceMillis += consensus.slots.T / 4;
+    }
+    if (named.isVouched) yield { key: `any/${key}`, ask, graceMillis, targets } satisfies Need;
   }
 
   /** A faulty member's headers can raise the tip, so a head that stands still is gone on from too. */
@@ -360,13 +365,10 @@ export class Sync {
   }
 
   private *justificationNeed(): Generator<Need> {
-    const { isInArrears, marked, set, slots, tree } = this.node.consensus;
+    const { marked, set, slots, tree } = this.node.consensus;
     const peers = [...this.peers];
-    // Old votes can keep F creeping, and only a justification shows how far behind the node is (N13).
-    const near =
-      Math.max(...[tree.head, ...marked].map(({ header }) => header.number)) +
-      slots.inSlots(BEHIND_UNITS);
-    const isFar = !isInArrears && peers.some(({ status }) => status.finalizedNumber > near);
+    const worthProving = numberWorthProving(this.node.consensus);
+    const isFar = peers.some(({ status }) => status.finalizedNumber >= worthProving);
     if ((marked.length > 0 && !isFar) || peers.some((peer) => this.provesFinality(peer))) return;
     const ask = (peer: Peer) => this.getJustifications(peer);
     const hasEnded = ({ status }: Peer) => status.setId > set.id;

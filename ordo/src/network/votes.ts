@@ -13,6 +13,7 @@ import { countOf, type Target } from "../consensus/poll.js";
 import { STALE_UNITS } from "../consensus/slots.js";
 import type { Node } from "../node/node.js";
 import { attentiveMillis, waive } from "../steps.js";
+import { DeferredVotes } from "./deferred.js";
 import { Inquiry } from "./inquiry.js";
 import { frame, type Frames } from "./link.js";
 import { fromBitmap, fromPattern, indices, toBitmap } from "./members.js";
@@ -64,6 +65,7 @@ export class VoteGossip {
     (peer, vote) => this.takeSigned(peer, vote),
     (peer) => peer.close(`it broke the protocol: ${FORGED}`),
   );
+  private readonly deferred = new DeferredVotes((peer, message) => this.takeVotes(peer, message));
 
   constructor(
     private readonly node: Node,
@@ -74,7 +76,7 @@ export class VoteGossip {
     node.on("keys", () => this.move());
     peers.on("status", this.onStatus.bind(this));
     peers.on("wants", this.takeWants.bind(this));
-    peers.on("votes", this.takeVotes.bind(this));
+    peers.on("votes", (peer, message) => this.deferred.offer(peer, message));
     peers.on("wantVotes", this.takeWantVotes.bind(this));
     peers.on("heartbeats", this.takeHeartbeats.bind(this));
     peers.on("unit", () => this.onUnit());
@@ -175,7 +177,10 @@ export class VoteGossip {
       if (isSigned) this.takeSigned(peer, vote);
       else ensure(!rounds.wants(vote), FORGED);
     }
-    if (peer.firsts > firsts) waive(performance.now() - startMillis);
+    if (peer.firsts === firsts) return;
+    const millis = performance.now() - startMillis;
+    waive(millis);
+    this.deferred.spend(millis);
   }
 
   private takeSigned(peer: Peer, vote: Vote): void {
@@ -221,7 +226,9 @@ export class VoteGossip {
     for (const [key, gap] of this.gaps) {
       const { setId, round } = gap.message;
       const isOld = setId !== set.id || round < rounds.current - 1;
-      if (!isOld && clock.timerUnit < gap.unit + GAP_UNITS && this.askFor(gap)) continue;
+      const isOpen = !isOld && clock.timerUnit < gap.unit + GAP_UNITS;
+      // What it lacks may be here already, and wait to be checked.
+      if (isOpen && (this.deferred.isOutOfTime || this.askFor(gap))) continue;
       this.gaps.delete(key);
       if (!this.held(gap.message))
         for (const peer of gap.showings.keys()) peer.knownVotes.delete(key);
