@@ -5,6 +5,7 @@ import { byKey, FIRST, PRECOMMIT, PREVOTE, SECOND, Story, T, tell, timeOf } from
 import { TRUSTED, unknown, UNTRUSTED, type Block, type Log, type Stories } from "./story.js";
 import { PASSES } from "./passes.js";
 import { SEALS } from "./seals.js";
+import { COMMITMENTS } from "./commitments.js";
 import { TWINS } from "./twins.js";
 import { H, type Vector } from "./vector.js";
 
@@ -572,6 +573,7 @@ export function restarts(): Iterable<Vector> {
     ...TWINS,
     ...BEATING,
     ...SEALS,
+    ...COMMITMENTS,
     ...PASSES,
   });
 }

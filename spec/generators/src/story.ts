@@ -240,6 +240,12 @@ export class Story {
     return this.claim(member, base, challenge, 1);
   }
 
+  /** S7.1, of an admitted key, or else of the process with that challenge. */
+  commitment(target: Named, challenge?: Buffer): Buffer {
+    const run = challenge ? H(challenge).subarray(0, 6) : Buffer.alloc(6);
+    return join(Buffer.alloc(4, 255), run, target.hash.subarray(0, 6));
+  }
+
   cast(kind: number, members: number[], round: number, target: Named, set = 0) {
     const position = join(uint(round, 8), uint(this.firstSetId + set, 8));
     const message = join(kind, target.hash, uint(target.number, 4), position);

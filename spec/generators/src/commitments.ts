@@ -1,0 +1,65 @@
+/** Scripts about the heartbeats of keys that have precommitted in a stall (S7.1, S4). */
+
+import { authored, byKey, NO_TERM, SECOND, T, UNTRUSTED } from "./story.js";
+import type { Block, Stories, Story } from "./story.js";
+
+const othersThan = (own: number) => byKey([0, 1, 2, 3]).filter((member) => member !== own);
+
+const echoing = (s: Story, parent: Block, target: Block) =>
+  authored(s.child(parent, 8, { echo: [s.commitment(target)] }));
+
+/** F is in slot 1 when the first author of slot 8 comes to it. Gives the other members. */
+function pastItsLease(s: Story, a: Block, ...above: Block[]): number[] {
+  const own = s.author(8);
+  s.start({ own: [own], log: { floor: 1, lastSlot: 7, term: NO_TERM } }).tick(1);
+  s.valid(a, ...above).finalize(a, 1);
+  s.tick(8, 0, { signed: s.beats([own], 8, { head: above.at(-1) ?? a }) });
+  return othersThan(own);
+}
+
+/** Two others have precommitted a block that the node lacks, and whose header then comes. */
+function backedByAQuorum(isFenced: boolean): Stories[string] {
+  return (s, _, a) => {
+    const [x, y] = pastItsLease(s, a);
+    const head = s.child(a, 2, isFenced ? { echo: [s.claim(s.author(8), 1, SECOND)] } : {});
+    s.heartbeats(s.beats([x, y], 8, { head, challenge: s.commitment(head) }), { signed: [] });
+    return s.give(head, "header", isFenced ? { signed: [] } : echoing(s, a, head));
+  };
+}
+
+/** Member 0 precommits that block of slot 1, and the round goes no further. */
+function precommitting(s: Story, block: Block): Story {
+  s.start({ own: [0], log: { term: NO_TERM } }).tick(1);
+  s.give(block, "valid", { signed: s.prevotes([0], 1, block) });
+  return s.votes(s.prevotes([1, 2], 1, block), { signed: s.precommits([0], 1, block) });
+}
+
+export const COMMITMENTS: Stories = {
+  "S7.1: a heartbeat that can back a seal past the lease names the precommit": (s, _, a) => {
+    const beat = (slot: number, challenge?: Buffer) => ({
+      signed: s.beats([0], slot, { head: a, challenge }),
+    });
+    precommitting(s, a).tick(4, 0, beat(4));
+    s.tick(5, 3 * T, beat(5, s.commitment(a)));
+    return s.finalize(a, 1).tick(9, 3 * T, beat(9));
+  },
+  "S7.1: and has the run, unless the key is admitted": (s, _, a) => {
+    const signed = s.asks([0], 9, { head: a, challenge: s.commitment(a, SECOND) });
+    return precommitting(s, a).restart(s.timeOf(9), {}, { signed });
+  },
+  "S7: a key says untrusted while only the ghost is fenced": (s, genesis) => {
+    const ghost = s.child(genesis, 1, { echo: [s.claim(0, 0, SECOND)] });
+    s.start({ own: [0], log: { floor: 1, term: NO_TERM } }).tick(1);
+    s.give(ghost, "header").votes(s.prevotes([1, 2, 3], 1, ghost));
+    return s.tick(4, 0, { signed: s.beats([0], 4, { standing: UNTRUSTED }) });
+  },
+
+  "S4: a quorum's commitments must name a block that the node has": backedByAQuorum(false),
+  "S4: and that is not fenced": backedByAQuorum(true),
+  "S4: a commitment among fewer backers must name the ghost's chain": (s, _, a) => {
+    const head = s.child(a, 2);
+    const others = pastItsLease(s, a, head);
+    s.heartbeats(s.beats([others[0]], 8, { head, challenge: s.commitment(head) }), { signed: [] });
+    return s.votes(s.prevotes(others, 1, head), echoing(s, head, head));
+  },
+};
