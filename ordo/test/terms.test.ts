@@ -103,6 +103,25 @@ test("a full node passes values on with a hop fewer, taking its peers in turn", 
   assert.ok(!passed().some(({ challenge }) => challenge === spent.challenge));
 });
 
+test("a member carries no value for a peer that would pass for its commitment (S7.1)", async (context) => {
+  const net = testnet(context, 1);
+  const node = net.addTrusted([0]).start();
+  await newTerm(node);
+  const { peer, all } = await dialler(net.genesis)(node, CARRIER);
+  const [forged, plain] = [255, 1].map((byte) => toHex(Buffer.alloc(16, byte)));
+  const carried = () =>
+    all("heartbeats").flatMap(({ heartbeats }) => heartbeats.map((it) => it.challenge));
+  await until("it carries the second", async () => {
+    peer.send({
+      type: "claims",
+      values: [forged, plain].map((challenge) => ({ challenge, hops: 4 })),
+    });
+    await node.finalizesMore(3);
+    return carried().includes(plain);
+  });
+  assert.ok(!carried().includes(forged));
+});
+
 for (const how of ["frozen", "suspended"])
   test(`a ${how} node whose key was started on an empty machine gives way when it wakes`, async (context) => {
     const net = testnet(context, 4, { hasStake: true });

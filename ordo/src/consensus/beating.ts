@@ -4,6 +4,7 @@ import { ZERO_CHALLENGE, type Challenge } from "../codec/block.js";
 import { UNTRUSTED, type Beat } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
 import { CLOCK_SPREAD_MILLIS } from "./clock.js";
+import { commitmentOf } from "./commitments.js";
 import type { Consensus } from "./consensus.js";
 import type { Firing } from "./effects.js";
 
@@ -35,13 +36,17 @@ function dueBeat(node: Consensus, signer: Signer): Beat | undefined {
   // A twin whose clock is a little ahead would hold no answer of a lower slot than its own.
   const latest = slots.at(clock.now + CLOCK_SPREAD_MILLIS);
   const slot = Math.max(clock.slot, ...toAnswer.map((it) => it.slot).filter((it) => it <= latest));
-  const challenge = valueToSend(node, signer, slot, toAnswer.length > 0);
-  if (!challenge) return undefined;
+  const commitment = commitmentOf(node, signer, slot);
+  const value = valueToSend(node, signer, slot, {
+    mustAnswer: toAnswer.length > 0,
+    isCommitted: !!commitment,
+  });
+  if (!value) return undefined;
   return {
     ...node.position,
     slot,
     head: tree.head.header.hash,
-    challenge,
+    challenge: commitment ?? value,
     standing: signer.standingAt(node),
   };
 }
@@ -50,21 +55,21 @@ function valueToSend(
   node: Consensus,
   signer: Signer,
   slot: number,
-  mustAnswer: boolean,
+  { mustAnswer, isCommitted }: { mustAnswer: boolean; isCommitted: boolean },
 ): Challenge | undefined {
   const { clock, heartbeats, slots, tree } = node;
   const { lastBeat, shownAtTimer = -Infinity } = signer;
   // One of a later slot would hide a twin's answer to the first (S7.2).
   if (!signer.admitted && clock.timer < shownAtTimer + 2 * slots.T && !mustAnswer) return undefined;
   const own = signer.claimant!.value ?? node.challenge;
-  if (signer.hasUnsentClaim && heartbeats.of(signer.key).length <= 1) return own;
+  if (signer.hasUnsentClaim && !isCommitted && heartbeats.of(signer.key).length <= 1) return own;
   if (lastBeat?.slot === slot) return undefined;
   const period = slots.periodOf(clock.slot);
   if (lastBeat && slots.periodOf(lastBeat.slot) === period && !mustAnswer) return undefined;
   const passedMillis = clock.now - slots.start(0) - period * slots.U;
   // One that came at the end of every slot would never be echoed.
   const mayCarry = node.set.has(signer.key) && slots.U - passedMillis > Math.floor(slots.U / 6);
-  if (mayCarry && signer.toCarry) return signer.toCarry;
+  if (mayCarry && !isCommitted && signer.toCarry) return signer.toCarry;
   if (mustAnswer) return own;
   const mayNameBlock = slots.periodOf(tree.head.header.slot) === period;
   if (lastBeat && !mayNameBlock && passedMillis < Math.floor(slots.U / 2)) return undefined;

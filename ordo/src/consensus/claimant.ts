@@ -62,7 +62,7 @@ export abstract class Claimant {
   /** Nothing if it cannot draw that claim. */
   protected abstract drawingAt(base: number): Step | undefined;
   protected abstract withdrawAt(base: number): void;
-  /** S15.1, given the claims that fence the head or E(r-1). */
+  /** S15.1, given the fences in sight. */
   protected abstract takingBack(fences: Challenge[]): Step | undefined;
   protected abstract beginTerm(claim: Challenge): void;
   /** F has passed that foreign claim, which the log does not know. */
@@ -93,6 +93,13 @@ export abstract class Claimant {
   /** S13.1 */
   isFenced(block: TreeBlock): boolean {
     return this.fences(block).length > 0;
+  }
+
+  /** S7, S15.1: the claims that fence the head, E(r-1) or g(r). */
+  get fencesInSight(): Challenge[] {
+    const { rounds, tree } = this.node;
+    const blocks = [tree.head, rounds.estimate(rounds.current - 1), rounds.ghost(rounds.current)];
+    return blocks.flatMap((block) => (block ? this.fences(block) : []));
   }
 
   private fences(block: TreeBlock): Challenge[] {
@@ -166,13 +173,13 @@ export abstract class Claimant {
 
   /** The first that applies, in S16's order. */
   dueStep(estimate: TreeBlock): Step | undefined {
-    const { node, signer } = this;
+    const { signer } = this;
     if (signer.voting && this.isFenced(estimate)) return () => signer.fallSilent();
     if (this.isAdmissionDue) return () => this.admit();
     return (
       this.dropping() ??
       this.withdrawing() ??
-      this.takingBack([...this.fences(node.tree.head), ...this.fences(estimate)]) ??
+      this.takingBack(this.fencesInSight) ??
       this.regaining() ??
       this.drawing() ??
       this.waiting()

@@ -1,5 +1,6 @@
 /** Carrying claims and withdrawals whole to a member, whose heartbeat gets them echoed (N12.1). */
 
+import { asCarried } from "../consensus/commitments.js";
 import type { Node } from "../node/node.js";
 import { sample } from "./addresses.js";
 import { chooseCarriers } from "./folding.js";
@@ -36,7 +37,7 @@ export class ClaimGossip {
       const isOld = clock.timer >= atTimer + KEPT_UNITS * slots.U;
       if (isOld || peer.closedBy) this.kept.delete(peer);
     }
-    for (const signer of carriers) signer.carried ??= this.take()?.challenge;
+    for (const signer of carriers) signer.carried ??= asCarried(this.take()?.challenge);
     if (clock.timer >= this.sentAtTimer + slots.U) this.send(carriers.length === 0);
   }
 

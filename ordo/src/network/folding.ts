@@ -3,6 +3,7 @@
 import type { Challenge } from "../codec/block.js";
 import { encode, toHex } from "../codec/scale.js";
 import { blake2b } from "../crypto.js";
+import { asCarried } from "../consensus/commitments.js";
 import type { Node } from "../node/node.js";
 import { sample } from "./addresses.js";
 import { FoldedList, MAX_FOLDED, MAX_HOPS, type Message } from "./messages.js";
@@ -134,7 +135,7 @@ export class Folding {
     const hops = Math.max(...asking.map(([, { hops }]) => hops)) - 1;
     const [carrier] = consensus.beaters;
     if (carrier) {
-      carrier.fold = fold;
+      carrier.fold = asCarried(fold);
       this.node.wake();
     } else if (hops >= 0) {
       const asked = new Map(

@@ -65,11 +65,10 @@ export class Signer {
   }
 
   /** S7: `untrusted` tells the others not to count on this key's position, or on its log. */
-  standingAt({ clock, position, rounds, tree }: View): number {
+  standingAt({ clock, position }: View): number {
     const claimant = this.claimant!;
     if (!claimant.trustsLog || this.log.isAheadOf(position) || this.yields(clock)) return UNTRUSTED;
-    const estimate = rounds.estimate(position.round - 1);
-    if (claimant.isFenced(tree.head) || claimant.isFenced(estimate)) return UNTRUSTED;
+    if (claimant.fencesInSight.length > 0) return UNTRUSTED;
     return this.voting ? VOTING : TRUSTED;
   }
 

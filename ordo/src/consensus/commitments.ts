@@ -1,0 +1,47 @@
+/**
+ * In a stall a heartbeat names its key's precommit (S7.1). That vote may have finalized a standby's claim,
+ * and the replaced process must not count such a member as a backer (S4).
+ */
+
+import { ZERO_CHALLENGE, type Challenge, type Hash } from "../codec/block.js";
+import { PRECOMMIT, UNTRUSTED } from "../codec/votes.js";
+import type { Signer } from "../signing/signer.js";
+import { LEASE_UNITS } from "./slots.js";
+import type { BlockTree, TreeBlock } from "./tree.js";
+import type { View } from "./view.js";
+
+const PREFIX = "0xffffffff";
+/** Of the run, and of the target's hash. */
+const PART_DIGITS = 12;
+
+const nameOf = (hash: Hash) => hash.slice(2, 2 + PART_DIGITS);
+
+export const isCommitment = (value: Challenge) => value.startsWith(PREFIX);
+
+/** A peer must not be able to put a commitment in this node's heartbeat. */
+export const asCarried = (value?: Challenge) =>
+  value && isCommitment(value) ? ZERO_CHALLENGE : value;
+
+/** Nothing unless the key is committed, when it beats for that slot. */
+export function commitmentOf(node: View, signer: Signer, slot: number): Challenge | undefined {
+  const { clock, position, slots, tree } = node;
+  const finalized = tree.finalized.header;
+  if (slot + clock.nearSlots <= finalized.slot + slots.inSlots(LEASE_UNITS)) return undefined;
+  const vote = signer.log.find({ ...position, kind: PRECOMMIT });
+  if (vote?.kind !== PRECOMMIT || vote.targetNumber <= finalized.number) return undefined;
+  if (signer.standingAt(node) === UNTRUSTED) return undefined;
+  const run = signer.admitted ? "0".repeat(PART_DIGITS) : tree.run.slice(2);
+  return PREFIX + run + nameOf(vote.targetHash);
+}
+
+/** Gives the votable blocks that a commitment names. */
+export function votableByName(tree: BlockTree): (commitment: Challenge) => TreeBlock[] {
+  const byName = new Map<string, TreeBlock[]>();
+  const votable = [tree.finalized];
+  for (const block of votable) {
+    const name = nameOf(block.header.hash);
+    if (!byName.get(name)?.push(block)) byName.set(name, [block]);
+    for (const child of block.children) if (child.isVotable) votable.push(child);
+  }
+  return (commitment) => byName.get(commitment.slice(-PART_DIGITS)) ?? [];
+}
