@@ -9,3 +9,8 @@
 **Cost.** A node that sheds load from its start gives no such warning until it stops. A step of its own clock still shows at once.
 
 **Test.** `PeersTest.aStatusThatWasHeldUpDoesNotMakeItsSendersClockLookSlow`.
+
+## In Ordo
+
+Ordo warns after three readings in a row, but it took one Status for all three if its sender then fell silent. So six Ordos that were paused together warned of clocks 18 s apart.
+Each Status now counts once. The test is the second of `pause.test.ts`.

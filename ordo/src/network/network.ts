@@ -169,7 +169,10 @@ export class Network {
     const { timerSlot, timerUnit } = node.consensus.clock;
     if (timerUnit !== this.unit) {
       this.sentStatus = undefined;
-      node.time.compare(connected.flatMap((peer) => (peer.isVetted ? peer.leadMillis : [])));
+      node.time.compare(
+        connected.flatMap((peer) => (peer.isVetted ? (peer.leadMillis ?? []) : [])),
+      );
+      for (const peer of connected) peer.leadMillis = undefined;
       peers.emit("unit", timerUnit);
     }
     if (timerSlot !== this.slot) peers.emit("slot");

@@ -75,8 +75,8 @@ export class Peer extends Link {
   isPinned = false;
   /** Its last Status, which every peer past the handshake has. */
   status!: Message<"status">;
-  /** How far its wall clock was ahead of this node's, by that Status. */
-  leadMillis = 0;
+  /** How far its wall clock was ahead of this node's, by that Status. It is compared only once. */
+  leadMillis?: number;
 
   readonly pace = new Pace();
   /** The last blocks that it announced. */

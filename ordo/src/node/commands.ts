@@ -88,8 +88,15 @@ export async function printIdentity(config: Config): Promise<void> {
   console.log((await loadIdentity(config)).key);
 }
 
+/** Node.js undoes `nohup`, so a hangup stops only a node whose log goes to the terminal. */
+function whenToldToStop(): Promise<unknown> {
+  process.on("SIGHUP", () => {});
+  const signals = ["SIGTERM", "SIGINT", ...(process.stdout.isTTY ? ["SIGHUP"] : [])];
+  return Promise.race(signals.map((signal) => once(process, signal)));
+}
+
 export async function run(config: Config): Promise<void> {
-  const stopSignal = Promise.race([once(process, "SIGTERM"), once(process, "SIGINT")]);
+  const stopSignal = whenToldToStop();
   const store = await openStore(config);
   const signing =
     config.pairs.length > 0
