@@ -89,10 +89,31 @@ Where finality waits for the node there is no such block. So an old block that e
 **Cost.** A validator with the CPU for blocks, but not for votes as well, votes only part of the time. In that run it rested eight times in 70 s. A call for a nonce waits out the rest, or gets 4005 if F is older than 5U and 10 s.
 Refusing at once failed the test of a late joiner, which had just caught up.
 
-**Tests.** The first three of `arrears.test.ts`.
+**Tests.** The first four of `arrears.test.ts`.
 
 **With less CPU it still falls behind.** In one more run, at the same load, an Ordo shared a core with four Kestrels, and got 6% of it. Its F was 82 when the chain's was 260.
 Even while it rested it imported about one block a second, of the two that were made. It also imported nothing for 30 s between two rests.
-Our guess is that the rest lapsed while old messages still lay before the next justification. No cure was tried, and no test shows it.
+A restarted Ordo once imported nothing for 83 s (`catch-up-misses-deadline`). No record of that run is left.
 
-**Not traced.** A restarted Ordo once imported nothing for 83 s (`catch-up-misses-deadline`). No record of that run is left, and it may be the same fault as those 30 s.
+## Importing nothing
+
+**Found by** those two runs, and traced by reading at `c66272a4`. There were three causes.
+
+| Cause | Fix |
+|---|---|
+| It rested only once it was importing. But the bodies lay behind the votes in each connection, and until it rested it checked them all | It rests as soon as it learns of a higher decided block that is far ahead. If nothing comes of that, it stops after 5U, and that block does not make it rest again |
+| It asked for the next justification only after finalizing the last, and the rest could lapse first | It asks once its peers claim to be further past that block than its head is below it. The rest runs on the clock that stands still while the process is too late to read |
+| Votes were checked as they were read, so a slow node read ever older messages, and saw no Status that told it so | New votes get 32 ms of each turn of the event loop. A vetted peer's others wait, and once they are five rounds behind its Status, all but the last rounds are dropped |
+
+We thought of dropping the votes of any connection that has a backlog. A flood of transactions could then have stopped finality, so only rounds that their sender has left are dropped.
+
+Two Kestrels held 597 keys on the fast preset, at 200 transfers a second. Each build then had one key, and was held by short stops to 0.13 of a core, which is what a resting full node used. They ran side by side, once, for 80 s.
+
+| | Longest time with no import | Longest wait for finality |
+|---|---|---|
+| `c66272a4` | 12.8 s | 16.9 s |
+| Mended | 3.7 s | 8.4 s |
+
+**Cost.** A justification of a block that was given up (S12) silences each Ordo that gets it for 5U, once in each run of the process.
+
+**Tests.** The first two of `arrears.test.ts`, the last of `sync.test.ts`, and `deferred.test.ts`.

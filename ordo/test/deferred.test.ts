@@ -1,51 +1,52 @@
 /** Votes that a node has no time for keep it from nothing that lies behind them (N13). */
 
 import assert from "node:assert/strict";
-import { test, type TestContext } from "node:test";
-import { PRECOMMIT, PREVOTE, voteMessage } from "../src/codec/votes.js";
-import type { Message } from "../src/network/messages.js";
-import { dialler } from "./stranger.js";
-import { member, Testnet, until } from "./testnet.js";
+import { EventEmitter } from "node:events";
+import { PassThrough } from "node:stream";
+import { test } from "node:test";
+import { ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
+import { PREVOTE, voteMessage } from "../src/codec/votes.js";
+import { Consensus, emptyChain } from "../src/consensus/consensus.js";
+import { Peer } from "../src/network/peer.js";
+import { VoteGossip } from "../src/network/votes.js";
+import { FULL_PRESET, genesisHeader } from "./program.js";
+import { member, until } from "./testnet.js";
 
+const ROUNDS = 40;
 const pairs = Array.from({ length: 600 }, (_, index) => member(index));
-const EVERY_MEMBER = Buffer.alloc(pairs.length / 8, 255);
+const keys = pairs.map(({ key }) => key);
+const genesis = genesisHeader(FULL_PRESET, ZERO_HASH, keys);
 
-/** A node with no keys, and a member that sends it whole rounds, each after its Status. */
-async function start(context: TestContext) {
-  const net = new Testnet(pairs.length, { slotMillis: 3000 });
-  context.after(() => net.close());
-  const node = net.add([]).start();
-  await node.reaches("it answers", () => true);
-  const { peer, status } = await dialler(net.genesis, pairs[0])(node);
-  function votes(round: number, kind: number): Message<"votes"> {
-    const target = { targetHash: net.genesis.hash, targetNumber: 0 };
-    const ballot = { setId: status.setId, round, kind, ...target };
-    const message = voteMessage(ballot);
+/** A node with one vetted peer. All that `read` gives it comes in one turn of the event loop. */
+function start() {
+  const begun = { wallMillis: 2 ** 42, challenge: ZERO_CHALLENGE, isLaunch: false };
+  const consensus = new Consensus(genesis, emptyChain(genesis), [], begun);
+  const peer = new Peer(new PassThrough() as never, ZERO_HASH, "dialled", () => {});
+  peer.allowance.farRounds = ROUNDS;
+  const peers = Object.assign(new EventEmitter(), { connected: [peer] });
+  new VoteGossip({ consensus, on() {}, wake() {} } as never, peers as never);
+  function read(round: number, isForged = false): void {
+    const position = { setId: consensus.set.id, round };
+    const ballot = { ...position, kind: PREVOTE, targetHash: genesis.hash, targetNumber: 0 };
+    const message = isForged ? Buffer.of(0) : voteMessage(ballot);
     const signatures = pairs.map((pair) => pair.sign(message));
-    return { type: "votes", ...ballot, have: EVERY_MEMBER, included: EVERY_MEMBER, signatures };
+    const all = Buffer.alloc(pairs.length / 8, 255);
+    peer.status = position as never;
+    peers.emit("votes", peer, { ...ballot, have: all, included: all, signatures });
   }
-  /** One precommit of a round is forged, which shows whether that round is checked. */
-  function send(rounds: number, forged: number): void {
-    const messages = Array.from({ length: rounds }, (_, index) => index + 1).flatMap((round) => {
-      const precommits = votes(round, PRECOMMIT);
-      if (round === forged) precommits.signatures[0] = Buffer.alloc(64);
-      return [{ ...status, round }, votes(round, PREVOTE), precommits];
-    });
-    for (const message of messages) peer.send(message);
-  }
-  return { node, peer, send };
+  for (let round = 1; round < ROUNDS; round++) read(round);
+  return { rounds: consensus.rounds, peer, read };
 }
 
-test("it skips the rounds that a peer has long left, and follows the last", async (context) => {
-  const { node, peer, send } = await start(context);
-  send(60, 50);
-  await node.reaches("it has left the last round", ({ round }) => round === 61 || !!peer.closedBy);
-  assert.doesNotMatch(node.output, /bad signature/);
+test("it skips the rounds that a peer has long left, and checks the last", async () => {
+  const { rounds, read } = start();
+  read(ROUNDS);
+  await until("it has the last", () => rounds.votes(ROUNDS).length === pairs.length);
+  assert.ok(rounds.held.length < ROUNDS / 2, `it checked ${rounds.held.length} rounds`);
 });
 
-test("a forgery that had to wait still costs its sender the connection", async (context) => {
-  const { node, send } = await start(context);
-  send(4, 4);
-  await until("it is dropped", () => node.output.includes("a vote has a bad signature"));
-  await node.reaches("it still answers", () => true);
+test("a forgery that had to wait still costs its sender the connection", async () => {
+  const { peer, read } = start();
+  read(ROUNDS, true);
+  assert.match(await until("it is dropped", () => peer.closedBy), /bad signature/);
 });

@@ -18,7 +18,7 @@ type Votes = Message<"votes">;
 
 /** What is left is what the peer would send to a node that had just connected (N7). */
 function ofUse(queue: Votes[], { status }: Peer): Votes[] {
-  const isLate = queue[0].setId === status.setId && queue[0].round < status.round - LATE_ROUNDS;
+  const isLate = queue[0]?.setId === status.setId && queue[0].round < status.round - LATE_ROUNDS;
   return isLate ? queue.filter(({ round }) => round >= status.round - 1) : queue;
 }
 
@@ -45,12 +45,10 @@ export class DeferredVotes {
   offer(peer: Peer, message: Votes): void {
     const mayWait = peer.isVetted && message.signatures.length > 0;
     if (!mayWait || !this.isOutOfTime) return this.take(peer, message);
-    const queue = this.queues.get(peer) ?? [];
-    const signatures = queue.reduce((sum, it) => sum + it.signatures.length, 0);
-    if (queue.length >= MAX_MESSAGES || signatures >= MAX_SIGNATURES)
-      this.take(peer, queue.shift()!);
-    queue.push(message);
+    const queue = ofUse([...(this.queues.get(peer) ?? []), message], peer);
     this.queues.set(peer, queue);
+    const signatures = queue.reduce((sum, it) => sum + it.signatures.length, 0);
+    if (queue.length > MAX_MESSAGES || signatures > MAX_SIGNATURES) this.take(peer, queue.pop()!);
   }
 
   private beginTurn(): void {
