@@ -1,11 +1,15 @@
-# `request-behind-h2c-offer`: Ordo loses a request that is pipelined behind an offer of HTTP/2 (open)
+# `request-behind-h2c-offer`: Ordo lost a request that was pipelined behind an offer of HTTP/2
 
-**Found by** a tester of RPC, once, at `5d4a5efb`. The test below repeats it.
+**Found by** a tester of RPC, once, at `5d4a5efb`.
 
-**How it shows.** A client sends a request with `Upgrade: h2c`, and another before the first is answered. The second gets no answer. A client that waits to hear whether its offer was taken never meets this.
+**How it showed.** A client sent a request with `Upgrade: h2c`, and another before the first was answered. The second got no answer.
 
-**Cause.** By its behaviour, Node's HTTP parser stops at the end of a request that offers an upgrade, and drops the rest of that read if the offer is not taken.
+**Cause.** Node's HTTP parser stops at the end of a request that offers an upgrade. If the offer is not taken, Node's server drops the rest of that read.
 
-**Why it is left.** The server is not told where the parser stopped. Closing the connection after each offer would tell the client, but would cost a connection for each call of those that offer with every request, and never pipeline.
+**Fix.** The parser says how many bytes it took, so Ordo gives it the rest again (`rpc/upgrades.ts`).
 
-**Test.** `ordo/test/rpc.test.ts`, "a request that is sent along with an offer of HTTP/2 is answered", is expected to fail.
+**Not chosen.** Closing the connection after each offer would cost a connection for each call of those that offer with every request. Cutting the bytes where a request ends would take a second parser.
+
+**Cost.** It rests on a connection's `parser`, which Node does not document. The test fails if that changes.
+
+**Test.** `ordo/test/rpc.test.ts`, "requests that are sent along with offers of HTTP/2 are answered, in order".

@@ -106,15 +106,16 @@ test("a client that has shut its sending side gets an answer that has to wait", 
   assert.deepEqual(ids, ["0", "1"]);
 });
 
-test(
-  "a request that is sent along with an offer of HTTP/2 is answered",
-  { todo: "known bug request-behind-h2c-offer: the second is lost" },
-  async () => {
-    const offer = "Connection: Upgrade\r\nUpgrade: h2c\r\n";
-    const ids = await answeredIds(["system_name", [], offer], ["system_name", []]);
-    assert.deepEqual(ids, ["0", "1"], "the second is lost");
-  },
-);
+test("requests that are sent along with offers of HTTP/2 are answered, in order", async () => {
+  const offer = "Connection: Upgrade\r\nUpgrade: h2c\r\n";
+  const ids = await answeredIds(
+    ["chain_getHeader", [ZERO_HASH], offer],
+    ["system_name", ["x".repeat(10_000)], offer],
+    ["system_name", [], offer],
+    ["system_name", []],
+  );
+  assert.deepEqual(ids, ["0", "1", "2", "3"]);
+});
 
 test("a client follows a transfer to finality, and can prove its effect", async () => {
   const [alice, bob] = net.users;

@@ -1,7 +1,7 @@
 /** JSON-RPC 2.0 over WebSocket and HTTP POST (R1), on a port for all and one for the operator (R4). */
 
 import { once } from "node:events";
-import { createServer, IncomingMessage, type ServerResponse } from "node:http";
+import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import { isIP, type AddressInfo } from "node:net";
 import { join } from "node:path";
 import { WebSocketServer } from "ws";
@@ -20,6 +20,7 @@ import { foresee, submit, type Attempt } from "./payments.js";
 import { Reply } from "./reply.js";
 import { resultOf, Session } from "./session.js";
 import { topics } from "./subscriptions.js";
+import { readPastOffers, Request } from "./upgrades.js";
 import { Lacking, Postponed, Waits } from "./waits.js";
 
 const MAX_REQUEST_BYTES = 2 ** 24;
@@ -79,19 +80,6 @@ function respond(client: Client, response: ServerResponse, answer = ""): void {
     });
   }
   response.writeHead(answer ? 200 : 204, { "content-type": "application/json" }).end(answer);
-}
-
-/** Node would take any offer to upgrade, such as `h2c`, for a WebSocket's. Others may be ignored. */
-class Request extends IncomingMessage {
-  declare private offersUpgrade: boolean;
-
-  get upgrade(): boolean {
-    return this.offersUpgrade && this.headers.upgrade?.toLowerCase() === "websocket";
-  }
-
-  set upgrade(isOffered: boolean) {
-    this.offersUpgrade = isOffered;
-  }
 }
 
 export class RpcServer {
@@ -203,7 +191,11 @@ class Listener {
     // The server reads each connection through its intake, and not as fast as the bytes come.
     const [serve] = this.http.listeners("connection");
     this.http.removeAllListeners("connection");
-    this.http.on("connection", (socket) => serve.call(this.http, this.clients.add(socket).intake));
+    this.http.on("connection", (socket) => {
+      const { intake } = this.clients.add(socket);
+      serve.call(this.http, intake);
+      readPastOffers(intake);
+    });
     this.http.on("upgrade", (request, stream, head) => {
       if (!allows(request)) {
         stream.on("error", () => stream.destroy());
