@@ -1,12 +1,15 @@
 /** Long work on the one thread. It pauses often, so that a node can attend to its peers meanwhile. */
 
 import { setImmediate as breathe } from "node:timers/promises";
+import { Recent } from "./recent.js";
 
 const SLICE_MILLIS = 8;
 /** No longer wait than this makes a slice grow. */
 const MAX_MATCHED_MILLIS = 64;
 /** On a crowded machine a job can seem long only because the process had to wait for a core. */
 const MAX_REST_MILLIS = 200;
+/** Everyone waits out a rest, so what one long job owes is paid in parts of this length. */
+const USUAL_REST_MILLIS = 32;
 /** A job that seems longer was probably paused with the process, which is not its origin's doing. */
 const MAX_CHARGE_MILLIS = 1000;
 
@@ -43,32 +46,67 @@ export function waive(millis: number): void {
   waivedMillis += millis;
 }
 
-/** `usedMillis` is the time that its origin has had beyond its due. */
-type Queue = { jobs: (() => void)[]; usedMillis: number };
+/** What an origin has had lately. It halves whenever its queue has worked for so long. */
+type Usage = { millis: number; atMillis: number };
+const HALF_LIFE_MILLIS = 1000;
 
-/** Jobs by origin. Each origin gets as much time as any other, however long its jobs are. */
+/** `usedMillis` is the time that its origin has had beyond its due. */
+type Queue = { jobs: (() => void)[]; usedMillis: number; usage: Usage };
+
+/**
+ * Jobs by origin. Each origin gets as much time as any other, however long its jobs are. One that
+ * asks little may take every second turn, so that it need not wait for a whole round of a flood.
+ */
 export class FairQueue {
   private readonly origins = new Map<string, Queue>();
+  private readonly usages: Recent<Usage>;
+  private workedMillis = 0;
+  private wasOutOfTurn = false;
   length = 0;
 
+  constructor(rememberedOrigins = 4096) {
+    this.usages = new Recent(rememberedOrigins);
+  }
+
   add(origin: string, job: () => void): void {
-    if (!this.origins.has(origin)) this.origins.set(origin, { jobs: [], usedMillis: 0 });
+    if (!this.origins.has(origin)) {
+      const usage = this.usages.obtain(origin, () => ({ millis: 0, atMillis: 0 }));
+      this.count(usage, 0);
+      this.origins.set(origin, { jobs: [], usedMillis: 0, usage });
+    }
     this.origins.get(origin)!.jobs.push(job);
     this.length++;
   }
 
-  /** Runs a job of the origin that has had least, and says how long it took. */
-  runNext(): number {
-    let next!: Queue;
+  private count(usage: Usage, millis: number): void {
+    usage.millis /= 2 ** ((this.workedMillis - usage.atMillis) / HALF_LIFE_MILLIS);
+    usage.millis += millis;
+    usage.atMillis = this.workedMillis += millis;
+  }
+
+  private choose(): Queue {
+    let neediest!: Queue;
+    let lightest: Queue | undefined;
     for (const queue of this.origins.values()) {
-      if (queue.jobs.length > 0 && !(next?.usedMillis <= queue.usedMillis)) next = queue;
+      if (queue.jobs.length === 0) continue;
+      if (!neediest || queue.usedMillis < neediest.usedMillis) neediest = queue;
+      if (this.wasOutOfTurn || queue.usedMillis > SLICE_MILLIS) continue;
+      if (!lightest || queue.usage.millis < lightest.usage.millis) lightest = queue;
     }
+    this.wasOutOfTurn = !!lightest && 2 * lightest.usage.millis < neediest.usage.millis;
+    return this.wasOutOfTurn ? lightest! : neediest;
+  }
+
+  /** Runs one job, and says how long it took. */
+  runNext(): number {
+    const next = this.choose();
     const startMillis = performance.now() - waivedMillis;
     next.jobs.shift()!();
     const millis = performance.now() - waivedMillis - startMillis;
     this.length--;
     const chargedMillis = Math.min(millis, MAX_CHARGE_MILLIS);
     next.usedMillis += chargedMillis;
+    this.count(next.usage, chargedMillis);
     const dueMillis = chargedMillis / this.origins.size;
     for (const [origin, queue] of this.origins) {
       queue.usedMillis -= dueMillis;
@@ -124,7 +162,11 @@ export class Share {
     while (this.queue.length > 0) {
       const owedMillis = this.paidMillis - performance.now();
       if (owedMillis >= SLICE_MILLIS) {
-        await new Promise<void>((resolve) => setTimeout((this.endRest = resolve), owedMillis));
+        const millis = Math.max(
+          Math.min(owedMillis, USUAL_REST_MILLIS),
+          owedMillis - MAX_REST_MILLIS,
+        );
+        await new Promise<void>((resolve) => setTimeout((this.endRest = resolve), millis));
       }
       this.charge(this.queue.runNext());
     }

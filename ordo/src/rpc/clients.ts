@@ -12,6 +12,8 @@ import { FairQueue, inSlices, SHARES, type Steps } from "../steps.js";
 import type { Hash } from "../codec/block.js";
 
 const MAX_CONNECTIONS = 1024;
+/** Of one address, for sharing its time. */
+const REMEMBERED_CONNECTIONS = 16;
 const BUDGET_BYTES = 2 ** 27;
 /** Past this much of requests that wait their turns, the rest are left in their senders' sockets. */
 const READ_AHEAD_BYTES = 2 ** 23;
@@ -51,7 +53,7 @@ export class Client {
   readonly origin: string;
   readonly intake: Intake;
   /** Shared by the clients of one origin. */
-  turns = new FairQueue();
+  turns = new FairQueue(REMEMBERED_CONNECTIONS);
   /** Of its jobs, and of answers and notices that wait (R5). */
   keptBytes = 0;
   /** The part of that which is requests not yet begun. */
