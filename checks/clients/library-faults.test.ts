@@ -2,17 +2,19 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
+import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { WsProvider } from "dedot";
 import { WebSocketServer } from "ws";
-import { ROOT } from "./repository.js";
+import { inside } from "./repository.js";
 
-const inside = (path: string) => import(`${ROOT}checks/node_modules/${path}`);
 const { SubmittableExtrinsic } = await inside(
   "@dedot/api/extrinsic/submittable/SubmittableExtrinsic.js",
 );
+const { RpcClient } = await inside("@subsquid/rpc-client/lib/index.js");
 const { RpcDataSource } = await inside("@subsquid/substrate-data-raw/lib/datasource.js");
 
 const ends = (answer: Promise<unknown>) =>
@@ -109,5 +111,34 @@ test(
     feeds.chain_newHead(header);
     await done;
     assert.equal(fetched.length, 1, "it fetched nothing");
+  },
+);
+
+test(
+  "Subsquid asks again if a balancer gives its question to a node that lags",
+  { todo: "known bug indexer-exits-behind-balancer: it gave up" },
+  async (t) => {
+    const lagging = [{ error: { code: 4002, message: "Pruned" } }];
+    const balancer = createServer(async (request, response) => {
+      const { id, method } = (await json(request)) as { id: number; method: string };
+      const answer =
+        method === "chain_getFinalizedHead"
+          ? { result: "0x01" }
+          : (lagging.pop() ?? { result: { number: "0x1" } });
+      response.setHeader("content-type", "application/json");
+      response.end(JSON.stringify({ jsonrpc: "2.0", id, ...answer }));
+    });
+    await once(balancer.listen(0, "127.0.0.1"), "listening");
+    const url = `http://127.0.0.1:${(balancer.address() as AddressInfo).port}`;
+    const rpc = new RpcClient({ url, retryAttempts: Number.MAX_SAFE_INTEGER });
+    t.after(() => {
+      rpc.close();
+      balancer.close();
+    });
+    await assert.doesNotReject(
+      new RpcDataSource({ rpc }).getFinalizedHeight(),
+      /Pruned/,
+      "it gave up",
+    );
   },
 );

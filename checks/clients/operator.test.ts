@@ -61,6 +61,17 @@ describe("a network from bin/lab up", () => {
     lab.kill("SIGKILL");
   });
 
+  const todo = "known bug hosted-apps-refused: its page is refused";
+  test("the hosted Apps page can call its nodes", { todo }, async () => {
+    const { status } = await fetch(nodes[0].rpc.replace(/^ws/, "http"), {
+      method: "POST",
+      headers: { origin: "https://polkadot.js.org", "content-type": "application/json" },
+      body: request("system_name"),
+    });
+    assert.notEqual(status, 403, "its page is refused");
+    assert.equal(status, 200);
+  });
+
   test("every node has the accounts of network.json", async () => {
     const { accounts } = JSON.parse(readFileSync(`${folder}/network.json`, "utf8"));
     const [key] = account(u8aToHex(ed25519PairFromSeed(hexToU8a(accounts[0].seed)).publicKey), 0n);

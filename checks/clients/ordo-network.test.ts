@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { askForWhatWalletsMiss } from "./missed.js";
 import { Network } from "./network.js";
 import { connect, payNewAccount, sendUntilFinal } from "./payments.js";
 import { account, person } from "./wallet.js";
@@ -20,4 +21,6 @@ test("polkadot.js pays through four Ordo validators", { timeout: 300_000 }, asyn
     api.tx.balances.transferKeepAlive(carol.id, 1),
   );
   assert.equal(api.registry.findMetaError(dispatchError!.asModule).name, "ExistentialDeposit");
+
+  await askForWhatWalletsMiss(t, api, network.nodes[0], number);
 });

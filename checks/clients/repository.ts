@@ -20,3 +20,6 @@ export function launcher(command: Client | "lab" | "check-history"): string {
 export function program(version: 1 | 2 | 3 | 4 | 5, checkout = ROOT): Hex {
   return u8aToHex(readFileSync(`${checkout}runtime/build/tessera-v${version}.wasm`));
 }
+
+/** A file of a library, which that need not export. */
+export const inside = (path: string) => import(`${ROOT}checks/node_modules/${path}`);

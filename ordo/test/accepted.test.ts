@@ -120,6 +120,18 @@ test("what a bad program refuses is never invalid, and runs once the program is 
   assert.deepEqual([nextNonce("a"), ready()], [1, ["b 0 0 50"]]);
 });
 
+test(
+  "an account is given a nonce after an upgrade that refuses its payment",
+  { todo: "known bug set-aside-holds-nonce: it gets no nonce" },
+  async () => {
+    const { accept, move, finalize, nextNonce } = newPool();
+    assert.equal(accept("a 0 0 50"), undefined);
+    for (const _ of [1, 2, 3]) await move({ upgraded: 1 }, [], []);
+    await finalize({ upgraded: 1 }, []);
+    assert.equal(typeof nextNonce("a"), "number", "it gets no nonce");
+  },
+);
+
 test("a payment is kept if the program that took it fails later, with no block lost", async () => {
   const records = new Map<string, unknown>();
   const { node, watch, move, finalize, ready } = newPool(100, records);

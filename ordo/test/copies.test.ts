@@ -103,6 +103,19 @@ function holdTime(context: TestContext, seeking: Seeking) {
   };
 }
 
+const todo = "known bug old-keepers-give-nothing-back: nobody can give it back";
+test("a payment is accepted only once its node could get it back", { todo }, async (context) => {
+  const { seeking, join, send } = newNode();
+  const pass = holdTime(context, seeking);
+  const old = join("dialled", false);
+  const answer = send("a 0");
+  await pass(0);
+  old.says("a 0");
+  await pass(0);
+  const hasName = old.heard.some(({ type }) => type === "keepFor");
+  assert.ok(hasName || !answer.isSafe, "nobody can give it back");
+});
+
 test("vetted peers are asked in turns, and first one that has not failed", async (context) => {
   const { seeking, join, send } = newNode();
   const pass = holdTime(context, seeking);

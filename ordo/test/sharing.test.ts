@@ -70,3 +70,12 @@ test("a long batch takes turns with other clients", async (context) => {
   const turns = places.filter((place) => first < place && place < last).length;
   assert.ok(turns >= 10, `another client of its address had ${turns} turns`);
 });
+
+const todo = "known bug many-addresses-delay-ordo: the flood had";
+test("a flood gets no more time by having more addresses", { todo }, async (context) => {
+  const post = await serving(context);
+  const flooding = Array.from({ length: 30 }, (_, index) => post(`127.0.1.${1 + index}`, 500));
+  const [lone] = await Promise.all([post("127.0.0.9", 500), ...flooding]);
+  const floodCalls = lone.last + 1 - lone.first - 500;
+  assert.ok(floodCalls <= 510, `the flood had ${floodCalls} calls to its 500`);
+});

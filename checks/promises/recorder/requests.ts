@@ -8,7 +8,8 @@ import { view } from "./chain-view.js";
 import type { Connection, Machine } from "./machine.js";
 import { record } from "./run.js";
 
-const ABOUT_NONCES = ["system_accountNextIndex", "tessera_nonceFate"];
+/** The only question that ends a node's rest (spec R1.1). */
+const NEXT_NONCE = "system_accountNextIndex";
 
 /** The fields that begin each line about a request. */
 interface Asked {
@@ -33,7 +34,7 @@ export async function send(
 }
 
 export async function ask(node: Machine, method: string, ...params: unknown[]): Promise<any> {
-  if (node.hasNoWallets && ABOUT_NONCES.includes(method)) return undefined;
+  if (node.hasNoWallets && method === NEXT_NONCE) return undefined;
   return send(node, method, params, (asked, { result, error }) => {
     record("ask", { ...asked, params, error, result: shortened(method, params, result) });
     if (!result) return;
