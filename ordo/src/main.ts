@@ -20,6 +20,7 @@ Ordo is the reference node of Tessera.
 
   run --config FILE                       Run the node (docs/configuration.md)
   init --config FILE                      Load the genesis state, and exit
+    --discard-history                     Make a folder that keeps every state let old ones go
   identity --config FILE                  Print the identity that a signer must know this node by
   history export --config FILE --file F   Retire the keys, and write their history (spec S11)
   history import --config FILE --file F   Take over that history
@@ -47,6 +48,7 @@ async function main(): Promise<void> {
       file: { type: "string" },
       round: { type: "string" },
       "give-up-above": { type: "string" },
+      "discard-history": { type: "boolean" },
       seed: { type: "string", default: "1" },
       count: { type: "string", default: "Infinity" },
     },
@@ -70,7 +72,7 @@ async function main(): Promise<void> {
       // Connections that were still being dialled would hold the process for seconds more.
       return process.exit(0);
     case "init":
-      return init(config());
+      return init(config(), values["discard-history"]);
     case "identity":
       return printIdentity(config());
     case "history export":

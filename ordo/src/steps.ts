@@ -185,6 +185,7 @@ export const SHARES = {
   /** With short slots a block or a vote is nearly always in hand, and it must still keep up. */
   pool: new Share(1 / 2, 1 / 4),
   signer: new Share(1),
+  pruning: new Share(1 / 4),
 };
 
 export async function inSlices<T>(steps: Steps<T>, share?: Share, origin?: string): Promise<T> {

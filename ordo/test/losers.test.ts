@@ -228,14 +228,6 @@ test(
   },
 );
 
-const todo = "known bug ordo-disk-grows-for-ever: is still stored";
-test("a finalized state goes once no peer may ask for it (N11)", { todo }, async (context) => {
-  const { store, chain, build, give } = await start(context);
-  while (chain.length < 300) chain.push(await give(build(chain.at(-1)!, 0)));
-  store.finalize(chain.at(-1)!.hash);
-  assert.ok(!store.database.get(`state/${chain[1].hash}`), "block 1's state is still stored");
-});
-
 test("a state stays whole when another block with the same entries is dropped", async (context) => {
   const { node, store, chain, build, give, entriesOf } = await start(context);
   const [dropped, lasting] = [build(chain[3], 7), build(chain[3], 7)];

@@ -8,7 +8,7 @@ import { EMPTY, toHex, u64 } from "../codec/scale.js";
 import { Recent } from "../recent.js";
 import type { Steps } from "../steps.js";
 import type { Update } from "../trie/edit.js";
-import { digest, fromBinary, NO_ADDRESS, type Binary } from "../trie/node.js";
+import { digest, fromBinary, NO_ADDRESS, type Address, type Binary } from "../trie/node.js";
 import { isIntact, PAGE_BYTES } from "../trie/pages.js";
 import { Trie, type Entries } from "../trie/trie.js";
 import type { Database } from "./database.js";
@@ -16,12 +16,21 @@ import type { Database } from "./database.js";
 /** A page has the place that its number ends in, so new ones push out the oldest. */
 const CACHED_PAGES = 2 ** 14;
 const CACHE_BYTES = 2 ** 24;
+const WALKED_BYTES = 2 ** 20;
 const LAST_PAGE = "last-page";
+const OLDEST = "oldest-state";
+/** A folder that lacks it is an archive, as all were in earlier releases. */
+const PRUNES = "prunes";
 
-export const pageKey = (number: number) => `page/${number.toString(16).padStart(10, "0")}`;
+export const [PAGES, STATES] = ["page/", "state/"];
+export const pageKey = (number: number) => PAGES + number.toString(16).padStart(10, "0");
+
+export type Stored = Pick<Header, "hash" | "number" | "stateRoot"> & { address: Address };
 
 /** A state was dropped while it was being read (F10). That is no fault of the disk. */
 class DroppedState extends Error {}
+/** Or it is too old (N11). */
+export class PrunedState extends DroppedState {}
 
 /** Gives nothing if a state that the steps read is dropped meanwhile. */
 export function* unlessDropped<T>(steps: Steps<T>): Steps<T | undefined> {
@@ -41,34 +50,80 @@ export class States {
     (it) => 250 + it.length,
   );
   private readonly tries = new Recent<Trie>(16);
-  /** The blocks above F that this process was the first to store. The others stay for good. */
+  /** The blocks above F that this process was the first to store. The others wait to be pruned. */
   private readonly droppable = new Map<Hash, { number: number; pages: number[] }>();
   private lastPage: number;
+  /** No block with a lower number has its state. */
+  oldest: number;
 
   constructor(
     private readonly database: Database,
     private readonly isValid: (block: Hash) => boolean,
   ) {
     this.lastPage = database.read(u64, LAST_PAGE) ?? 0;
+    this.oldest = database.read(u64, OLDEST) ?? 0;
+  }
+
+  get isArchive(): boolean {
+    return !this.database.read(u64, PRUNES);
+  }
+
+  set isArchive(isArchive: boolean) {
+    this.database.write(u64, PRUNES, Number(!isArchive));
+  }
+
+  letGoBelow(number: number): void {
+    this.oldest = Math.max(this.oldest, number);
+    this.database.write(u64, OLDEST, this.oldest);
   }
 
   /** Damage can hide a key, and new pages must never replace old ones. */
   async check(): Promise<void> {
-    const [later] = await this.database.keys("page/", pageKey(this.lastPage), 1);
+    const [later] = await this.database.keys(PAGES, pageKey(this.lastPage), 1);
     if (later) throw this.database.damage(`${LAST_PAGE} is missing or old`);
   }
 
-  of({ hash, stateRoot }: Header): Trie {
-    return this.tries.obtain(hash, () => {
-      const address = this.database.read(u64, `state/${hash}`) ?? NO_ADDRESS;
-      return new Trie(stateRoot, address, this.entries(hash));
+  of(header: Header): Trie {
+    this.requireRecent(header.number);
+    return this.tries.obtain(header.hash, () => {
+      const stored = this.find(header);
+      return new Trie(stored.stateRoot, stored.address, this.entries(stored));
     });
   }
 
-  entries(block?: Hash): Entries {
+  /** For reading it once, whole, which would wash out the cache. */
+  forWalk(stored: Stored): Trie {
+    const pages = new Recent<Buffer, number>(WALKED_BYTES, ({ length }) => length);
+    const entries = this.entries(stored, (number, load) =>
+      pages.obtain(number, () => load(number)),
+    );
+    return new Trie(stored.stateRoot, stored.address, entries);
+  }
+
+  find({ hash, number, stateRoot }: Omit<Stored, "address">): Stored {
+    return {
+      hash,
+      number,
+      stateRoot,
+      address: this.database.read(u64, STATES + hash) ?? NO_ADDRESS,
+    };
+  }
+
+  private requireRecent(number: number): void {
+    if (number < this.oldest) throw new PrunedState(`its oldest state is of block ${this.oldest}`);
+  }
+
+  /** One that was dropped may have been stored again since, in other pages. */
+  private requireStored(stored: Stored): void {
+    this.requireRecent(stored.number);
+    if (this.isValid(stored.hash) && this.find(stored).address === stored.address) return;
+    throw new DroppedState(`${stored.hash} was dropped`);
+  }
+
+  entries(stored?: Stored, cached = this.page.bind(this)): Entries {
     const { cache, database } = this;
     const lacking = (what: string): never => {
-      if (block && !this.isValid(block)) throw new DroppedState(`${block} was dropped`);
+      if (stored) this.requireStored(stored);
       throw database.damage(`${what} is missing or altered`);
     };
     function readEntry(hash: Binary): Buffer {
@@ -81,7 +136,7 @@ export class States {
       return page && isIntact(page, number) ? page : lacking(pageKey(number));
     }
     return {
-      page: (number) => this.page(number, readPage),
+      page: (number) => cached(number, readPage),
       newPage: () => ++this.lastPage,
       byHash: (hash) => cache.obtain(hash, () => readEntry(hash)),
     };
@@ -107,7 +162,7 @@ export class States {
   /** If the block was stored before, its children may still use the pages of that time. */
   put({ hash, number }: Header, update: Pick<Update, "address" | "pages">, isFirst: boolean): void {
     this.putPages(update.pages);
-    this.database.write(u64, `state/${hash}`, update.address);
+    this.database.write(u64, STATES + hash, update.address);
     this.tries.delete(hash);
     const earlier = isFirst && number > 0 ? [] : this.droppable.get(hash)?.pages;
     if (earlier) this.droppable.set(hash, { number, pages: [...earlier, ...update.pages.keys()] });
@@ -120,7 +175,7 @@ export class States {
   /** Its descendants must go too. */
   drop(block: Hash): void {
     for (const number of this.droppable.get(block)!.pages) this.database.delete(pageKey(number));
-    this.database.delete(`state/${block}`);
+    this.database.delete(STATES + block);
     this.droppable.delete(block);
     this.tries.delete(block);
   }

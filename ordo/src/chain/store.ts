@@ -1,6 +1,6 @@
 /**
  * All that a node keeps of the chain: its blocks here, under readable names, and their states in
- * states.ts. Nothing final is pruned.
+ * states.ts. No final block is pruned.
  */
 
 import { Body, Hash, Header, withHashesOf, type Block, type Params } from "../codec/block.js";
@@ -69,6 +69,7 @@ export class ChainStore {
     const address = await loadState(file, genesis, database, this.states);
     // These come last, so a load that was cut short starts again.
     this.putValid({ header: genesis, body: [] }, { address, pages: new Map() });
+    this.states.isArchive = false;
     this.write(Hash, "number/0", genesis.hash);
     await database.flush();
   }

@@ -5,6 +5,7 @@ import { existsSync, readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { readGenesis } from "../chain/genesis.js";
+import { Pruning } from "../chain/pruning.js";
 import { ChainStore } from "../chain/store.js";
 import { describeSubstitute } from "../chain/substitutes.js";
 import type { Hash, Header } from "../codec/block.js";
@@ -53,7 +54,12 @@ async function openStore(config: Config): Promise<ChainStore> {
   const { data, genesis } = config;
   const folder = join(data, "chain");
   await makeFolder(folder);
-  return ChainStore.open(folder, genesis, { durable: true, executedBy: runningCode(config) });
+  const options = { durable: true, executedBy: runningCode(config) };
+  const store = await ChainStore.open(folder, genesis, options);
+  // The folder remembers, so that a forgotten setting destroys nothing.
+  if (config.isArchive) store.states.isArchive = true;
+  await store.database.flush();
+  return store;
 }
 
 /** S10: `auto_resume` counts only for a start. */
@@ -77,8 +83,16 @@ async function openAccepted({ data }: Config): Promise<Journal> {
   return journal;
 }
 
-export async function init(config: Config): Promise<void> {
+export async function init(config: Config, discardsHistory = false): Promise<void> {
+  if (discardsHistory && config.isArchive) {
+    throw new Error("--discard-history would prune an archive: first remove storage.archive");
+  }
   const store = await openStore(config);
+  if (discardsHistory) {
+    store.states.isArchive = false;
+    await new Pruning(store).prune();
+    await store.database.compact();
+  }
   report(`${config.data} holds the chain of genesis ${store.genesis.hash}`);
   await store.database.close();
 }
@@ -109,6 +123,11 @@ export async function run(config: Config): Promise<void> {
   const network = new Network(node, identity);
   const rpc = new RpcServer(node);
   report(`${config.name} starts from ${describe(store.finalized)}, ${config.pairs.length} keys`);
+  if (store.states.isArchive && !config.isArchive) {
+    report(
+      "its data folder keeps every state. To let old ones go, run ordo init --discard-history",
+    );
+  }
   for (const substitute of config.substitutes) report(describeSubstitute(substitute));
   await node.retryDivergence();
   await network.start();

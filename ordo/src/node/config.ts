@@ -134,6 +134,9 @@ export function readConfig(file: string) {
     substitutes: readSubstitutes(setting("substitutes", []), (code) =>
       readFileSync(resolve(dirname(file), code)),
     ),
+    // Keeps every state, and gains no speed. Off, since states take many times the disk that blocks
+    // do: set it for an indexer or an exchange. See journal/ordo-disk-grows-for-ever.md.
+    isArchive: setting("storage.archive", false),
     listen: address("network.listen", "0.0.0.0:30333"),
     advertise: pinnedOnly ? "" : setting("network.advertise", ""),
     bootNodes,

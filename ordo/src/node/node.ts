@@ -4,6 +4,7 @@
  */
 
 import type { Draft, Verdict } from "../chain/execution.js";
+import { Pruning } from "../chain/pruning.js";
 import type { ChainStore } from "../chain/store.js";
 import type { Body, Hash, Header, Key, UnsealedHeader } from "../codec/block.js";
 import { encode, toHex } from "../codec/scale.js";
@@ -66,6 +67,7 @@ export class Node extends Core {
   readonly failures: Failures = new Failures(this);
   private readonly reports: Reports = new Reports(this);
   private readonly arrears: Arrears = new Arrears(this.consensus);
+  private readonly pruning = new Pruning(this.store, SHARES.pruning);
   divergence?: Divergence;
   /** Set if a signer holds the keys. */
   pairing?: Pairing;
@@ -143,6 +145,7 @@ export class Node extends Core {
     await this.firing;
     await this.executor.job;
     await this.accepted.review.stop();
+    await this.pruning.stop();
     await this.keepers.noted;
     await this.pairing?.stop();
     clearTimeout(this.timer);
@@ -204,7 +207,7 @@ export class Node extends Core {
   }
 
   private giveWay(isPressed: boolean): void {
-    for (const share of [SHARES.clients, SHARES.pool]) share.giveWay(isPressed);
+    for (const share of [SHARES.clients, SHARES.pool, SHARES.pruning]) share.giveWay(isPressed);
   }
 
   async carryOut(effect: Effect): Promise<unknown> {
@@ -285,6 +288,7 @@ export class Node extends Core {
       const when = `in round ${justification.round}, ${millis} ms after its slot began`;
       report(`finalized ${describe(told.finalized)} ${when}`);
       this.emit("finalized", enacted, justification);
+      this.pruning.beginIfDue();
     }
     this.reportChanges();
     this.reports.review();

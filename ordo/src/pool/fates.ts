@@ -1,8 +1,9 @@
 /**
- * What used a sender's nonce (R1.2). Ordo has every final state, and an account's nonce never falls,
- * so it finds the block by bisection, and needs no index.
+ * What used a sender's nonce (R1.2). An account's nonce never falls, so Ordo finds the block by
+ * bisection among the states that it has, and needs no index.
  */
 
+import { unlessDropped } from "../chain/states.js";
 import type { Hash, Header, Key, Transaction } from "../codec/block.js";
 import { hashOf } from "../crypto.js";
 import type { Core } from "../node/core.js";
@@ -31,8 +32,12 @@ export class Fates {
     return hashes.has(hashOf(transaction)) ? block : undefined;
   }
 
-  /** For a nonce that is used at F. Gives nothing if no transaction has that name. */
-  *findingUse(sender: Key, nonce: number): Steps<Use | undefined> {
+  /** For a nonce that is used at F. Gives nothing if that was long ago, or by no transaction. */
+  findingUse(sender: Key, nonce: number): Steps<Use | undefined> {
+    return unlessDropped(this.searching(sender, nonce));
+  }
+
+  private *searching(sender: Key, nonce: number): Steps<Use | undefined> {
     const { chain, store, told } = this.node;
     const block = this.blockUsing(sender, nonce, told.finalized);
     if (!block) return undefined;
@@ -56,14 +61,15 @@ export class Fates {
   private blockUsing(sender: Key, nonce: number, top: Header): Header | undefined {
     const isUsedAt = (block: Header) => (this.node.chain.nonce(block, sender) ?? 0) > nonce;
     if (!isUsedAt(top)) return undefined;
-    let [used, unusedNumber] = [top, -1];
+    const { oldest } = this.node.store.states;
+    let [used, unusedNumber] = [top, oldest - 1];
     for (let step = 1; used.number > unusedNumber + 1; step *= 2) {
       const middle = Math.floor((unusedNumber + used.number) / 2);
       const block = this.ancestor(used, Math.max(used.number - step, middle));
       if (isUsedAt(block)) used = block;
       else unusedNumber = block.number;
     }
-    return used.number > 0 ? used : undefined;
+    return used.number > oldest ? used : undefined;
   }
 
   private ancestor(block: Header, number: number): Header {

@@ -174,6 +174,7 @@ export function* nonceFate(node: Node, account: unknown, nonceParam: unknown): W
   if (next === undefined) throw noNonce();
   if (next <= nonce) return { status: "unused", finalized };
   const use = yield* asWork(node.accepted.fates.findingUse(sender, nonce));
-  if (!use) throw new RpcError("pruned", "it is used, but by no transaction that has that name");
+  if (!use)
+    throw new RpcError("pruned", "it is used, but by no transaction that this node can name");
   return { status: "used", finalized, ...use, block: summary(use.block) };
 }

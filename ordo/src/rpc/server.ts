@@ -5,6 +5,7 @@ import { createServer, type IncomingMessage, type ServerResponse } from "node:ht
 import { isIP, type AddressInfo } from "node:net";
 import { join } from "node:path";
 import { WebSocketServer } from "ws";
+import { PrunedState } from "../chain/states.js";
 import type { Hash } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
 import { DiskFault, replaceFile } from "../disk.js";
@@ -120,6 +121,7 @@ function asHandler([name, method]: [string, Methods[string]]): [string, Handler]
     try {
       return yield* resultOf(method(...params));
     } catch (error) {
+      if (error instanceof PrunedState) throw new RpcError("pruned", error.message);
       if (!(error instanceof Lacking)) throw error;
       const leftMillis = cameMillis + BLOCK_MILLIS - performance.now();
       if (leftMillis <= 0 || waits.areMany) return error.giveUp();

@@ -20,7 +20,8 @@ export interface Pages {
   newPage(): number;
 }
 
-const pageOf = (pages: Pages, address: Address) => pages.page(Math.floor(address / OFFSETS));
+export const pageNumberOf = (address: Address) => Math.floor(address / OFFSETS);
+const pageOf = (pages: Pages, address: Address) => pages.page(pageNumberOf(address));
 const startOf = (address: Address) => (address & (OFFSETS - 1)) + LENGTH_BYTES;
 const endOf = (page: Buffer, start: number) =>
   start + page.readUIntLE(start - LENGTH_BYTES, LENGTH_BYTES);

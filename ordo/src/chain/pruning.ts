@@ -1,0 +1,112 @@
+/**
+ * Lets old states go (N11), by deleting the pages that no other state uses. Nothing is moved or
+ * counted, so a pass may be cut off anywhere. See journal/ordo-disk-grows-for-ever.md.
+ */
+
+import type { Hash } from "../codec/block.js";
+import { Slots } from "../consensus/slots.js";
+import { report } from "../report.js";
+import { inSlices, type Share, type Steps } from "../steps.js";
+import { Marks } from "../trie/marks.js";
+import { pageNumberOf } from "../trie/pages.js";
+import { pageKey, PAGES, STATES, unlessDropped, type Stored } from "./states.js";
+import type { ChainStore } from "./store.js";
+
+/** N11 asks for 256. But a nonce's fate is found by the states, and clients are promised this many. */
+const KEPT_UNITS = 4800;
+const KEYS_AT_ONCE = 1000;
+
+type Held = Stored & { parentHash: Hash };
+
+export class Pruning {
+  private isStopped = false;
+  /** Settles when none is under way. */
+  pass?: Promise<void>;
+
+  constructor(
+    private readonly store: ChainStore,
+    private readonly share?: Share,
+    private readonly keptBlocks = new Slots(store.params).inSlots(KEPT_UNITS),
+  ) {}
+
+  /** A pass reads all that is kept, so it waits until as much again can go. */
+  beginIfDue(): void {
+    const { finalized, states } = this.store;
+    if (states.isArchive || finalized.number < states.oldest + 2 * this.keptBlocks) return;
+    if (!this.isStopped) this.pass ??= this.prune().then(() => (this.pass = undefined));
+  }
+
+  async stop(): Promise<void> {
+    this.isStopped = true;
+    await this.pass;
+  }
+
+  async prune(): Promise<void> {
+    const { database, finalized, states } = this.store;
+    states.letGoBelow(finalized.number - this.keptBlocks);
+    const held = await this.listStates();
+    const oldestHash = this.store.finalizedHash(states.oldest);
+    const oldest = held.find(({ hash }) => hash === oldestHash);
+    if (!oldest) return;
+
+    // A state that came too late for the list adds only later pages to those of one that is in it.
+    const lastPage = pageNumberOf(oldest.address);
+    const marks = new Marks(lastPage);
+    await this.run(this.marking(marks, oldest, held));
+    await this.forEachKey(PAGES, pageKey(lastPage), (number) => {
+      if (!marks.isUsed(parseInt(number, 16))) database.delete(PAGES + number);
+    });
+    if (!this.isStopped) report(`let go of the states before block ${states.oldest}`);
+  }
+
+  /** All that stay, final or not, with parents first. */
+  private async listStates(): Promise<Held[]> {
+    const { database, states } = this.store;
+    const held: Held[] = [];
+    await database.flush();
+    await this.forEachKey(STATES, `${STATES}~`, (hash) => {
+      const header = this.store.header(hash);
+      // It was dropped just now.
+      if (!header) return;
+      if (header.number < states.oldest) database.delete(STATES + hash);
+      else held.push({ ...states.find(header), parentHash: header.parentHash });
+    });
+    return held.sort((a, b) => a.number - b.number);
+  }
+
+  private *marking(marks: Marks, oldest: Held, held: Held[]): Steps<void> {
+    const { states } = this.store;
+    const marked = new Map<Hash, Held>();
+    function* markingOne(state: Held, earlier?: Held): Steps<void> {
+      yield* marks.marking(states.forWalk(state), earlier && states.forWalk(earlier));
+      marked.set(state.hash, state);
+    }
+    yield* markingOne(oldest);
+    // If a parent is dropped meanwhile, so is its child (F10).
+    for (const state of held) {
+      yield* unlessDropped(markingOne(state, marked.get(state.parentHash) ?? oldest));
+    }
+  }
+
+  /** `visit` is given what follows the prefix. It may see some keys beyond the end. */
+  private async forEachKey(prefix: string, end: string, visit: (rest: string) => void) {
+    const { database } = this.store;
+    function* visiting(keys: string[]): Steps<void> {
+      for (const key of keys) yield visit(key.slice(prefix.length));
+    }
+    for (let last = prefix; last < end && !this.isStopped;) {
+      const keys = await database.keys(prefix, last, KEYS_AT_ONCE);
+      await this.run(visiting(keys));
+      await database.keepUp();
+      last = keys.at(-1) ?? end;
+    }
+  }
+
+  private run(steps: Steps<void>): Promise<void> {
+    return inSlices(this.untilStopped(steps), this.share);
+  }
+
+  private *untilStopped(steps: Steps<void>): Steps<void> {
+    while (!this.isStopped && !steps.next().done) yield;
+  }
+}
