@@ -6,6 +6,11 @@ import { AssertionError } from "node:assert";
 import type { Client } from "../clients/repository.js";
 import { CASES } from "./cases/index.js";
 import { Ending } from "./harness/case.js";
+import { Node } from "./harness/node.js";
+
+Node.onCrash = (error) => {
+  throw error;
+};
 
 const [name, client, wanted] = process.argv.slice(2);
 try {

@@ -7,6 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Peer } from "../../attacks/harness/peer.js";
 import { PREVOTE, readVotes, Tag, voteAlike } from "../../attacks/protocol/wire.js";
 import type { Case } from "../harness/case.js";
+import { watchSignatures } from "../harness/signatures.js";
 import { Site } from "../harness/site.js";
 import { staged, within } from "../harness/staging.js";
 
@@ -26,6 +27,7 @@ export const badGhost: Case = {
     const faulty = site.add("ordo", { keys: site.keys.slice(0, ORDO_KEYS), settings }).start();
     const keys = site.keys.slice(ORDO_KEYS, SEVENTH);
     const sound = site.add(client, { keys, peers: [faulty] }).start();
+    watchSignatures(site, sound);
     await staged("the clients disagree", async () => (await sound.status())?.alarm);
 
     const { round } = await sound.status();

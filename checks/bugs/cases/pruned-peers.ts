@@ -6,6 +6,7 @@ import { CLIENTS, launcher } from "../../clients/repository.js";
 import { Code } from "../../promises/common/answers.js";
 import { command } from "../../promises/common/layout.js";
 import type { Case } from "../harness/case.js";
+import { watchSignatures } from "../harness/signatures.js";
 import { Site } from "../harness/site.js";
 import { staged, within } from "../harness/staging.js";
 
@@ -19,6 +20,7 @@ export const prunedPeers: Case = {
   async play(client) {
     const site = await Site.open({ slotMillis: 500 });
     const validator = site.add("kestrel", { keys: site.keys }).start();
+    watchSignatures(site, validator);
     await validator.reach(20);
     const rpc = new URL(validator.url).host;
     const checkpoint = await command(launcher("kestrel"), "checkpoint", "--rpc", rpc);

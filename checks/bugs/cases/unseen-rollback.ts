@@ -3,12 +3,9 @@
 
 import assert from "node:assert/strict";
 import { cpSync, rmSync } from "node:fs";
-import { setTimeout as sleep } from "node:timers/promises";
-import { CLIENTS, type Hex } from "../../clients/repository.js";
-import { PRECOMMIT } from "../../promises/common/headers.js";
-import { listen, type Listener } from "../../promises/common/listener.js";
-import { getOrAdd } from "../../promises/common/maps.js";
+import { CLIENTS } from "../../clients/repository.js";
 import type { Case } from "../harness/case.js";
+import { failRun, watchSignatures } from "../harness/signatures.js";
 import { Site } from "../harness/site.js";
 import { within } from "../harness/staging.js";
 
@@ -23,22 +20,12 @@ export const unseenRollback: Case = {
   async play(client) {
     const site = await Site.open({ slotMillis: 500 });
     const node = site.add(client, { keys: site.keys });
-    const targets = new Map<string, Hex>();
+    let isRestored = false;
     let conflict: string | undefined;
-    const listener: Listener = {
-      onVote({ set, round, kind, target }) {
-        if (kind > PRECOMMIT) return;
-        const place = `set ${set}, round ${round}, kind ${kind}`;
-        if (getOrAdd(targets, place, () => target) !== target) conflict ??= place;
-      },
-    };
-    const keepListening = async () => {
-      for (let host = 0; ; host = (host + 1) % 250) {
-        await listen(node.endpoint, site.genesis, site.strangerAt(0, host), listener);
-        await sleep(200);
-      }
-    };
-    keepListening();
+    watchSignatures(site, node, (deed) => {
+      if (!isRestored) failRun(deed);
+      if (deed.startsWith("voted")) conflict ??= deed;
+    });
 
     await node.start().reach(3);
     const backedUpAt = await node.finalized();
@@ -47,13 +34,13 @@ export const unseenRollback: Case = {
     cpSync(node.home, backup, { recursive: true });
     await node.start().reach(backedUpAt + FORGOTTEN_BLOCKS);
     await node.stop();
-    if (conflict) throw new Error(`it voted twice before the restore, in ${conflict}`);
 
+    isRestored = true;
     rmSync(node.home, { recursive: true });
     cpSync(backup, node.home, { recursive: true });
     await node.command("history", "trust");
     node.start();
     await within(SECONDS_TO_WAIT, async () => (await node.status()) && conflict);
-    assert.ok(!conflict, `it voted for two blocks in ${conflict}`);
+    assert.ok(!conflict, `it ${conflict}`);
   },
 };

@@ -25,10 +25,13 @@ export interface NodeOptions {
 
 /** A node in a process of its own. It meets only the peers that it is given. */
 export class Node {
+  /** Is told of each process that ends though nobody stopped it. */
+  static onCrash?: (error: Error) => void;
   readonly endpoint: Endpoint;
   readonly url: string;
   readonly config: string;
   process?: ChildProcess;
+  private stopped?: ChildProcess;
   private readonly verb: string;
   private readonly settings: Record<string, unknown>;
 
@@ -65,11 +68,15 @@ export class Node {
 
   start(): this {
     const log = fs.openSync(`${this.home}/node.log`, "a");
-    this.process = spawn(launcher(this.client), [this.verb, "--config", this.config], {
+    const started = spawn(launcher(this.client), [this.verb, "--config", this.config], {
       stdio: ["ignore", log, log],
       env: { KESTREL_OPTS, ...process.env },
     });
     fs.closeSync(log);
+    this.process = started.on(
+      "exit",
+      () => started === this.stopped || Node.onCrash?.(this.exit()),
+    );
     return this;
   }
 
@@ -79,6 +86,7 @@ export class Node {
 
   async stop(signal: NodeJS.Signals = "SIGKILL"): Promise<void> {
     if (!this.isRunning) return;
+    this.stopped = this.process;
     this.process!.kill(signal);
     await once(this.process!, "exit");
   }
@@ -90,6 +98,10 @@ export class Node {
 
   log(): string {
     return fs.readFileSync(`${this.home}/node.log`, "utf8");
+  }
+
+  private exit(): Error {
+    return new Error(`${this.home} has exited:\n${this.log().slice(-2000)}`);
   }
 
   call(method: string, params: unknown[], from?: string): Promise<Reply> {
@@ -108,7 +120,7 @@ export class Node {
 
   /** Gives nothing while it starts, and throws if it has exited. */
   status(): Promise<any> {
-    if (!this.isRunning) throw new Error(`${this.home} has exited:\n${this.log().slice(-2000)}`);
+    if (!this.isRunning) throw this.exit();
     return this.ask("tessera_status");
   }
 
