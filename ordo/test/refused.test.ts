@@ -49,22 +49,33 @@ test("a replacement whose tip cannot be paid holds back no rival", async () => {
   assert.deepEqual(ready(), ["a 0 9 99", "a 1"]);
 });
 
-test(
-  "copies of unfunded accounts leave the room for nonce gaps, after a restart too",
-  { todo: "known bug unfunded-copies-fill-gap-room: they have taken its room" },
-  async () => {
-    const records = new Map<string, unknown>();
-    const { accepted, move } = newPool(1000, records, 64);
-    await move({ "a is broke": 1 }, [], []);
-    for (const text of run("a", 0, 100)) accepted.accept(transaction(text), fromPeer(text));
-    const { accept } = newPool(1000, records, 64);
-    assert.equal(
-      run("b", 20, 100).filter((text) => !accept(text, text)).length,
-      63,
-      "they have taken its room",
-    );
-  },
-);
+test("copies of unfunded accounts leave the room for nonce gaps, after a restart too", async () => {
+  const records = new Map<string, unknown>();
+  const { accepted, move } = newPool(1000, records, 64);
+  await move({ "a is broke": 1 }, [], []);
+  for (const text of run("a", 0, 100)) accepted.accept(transaction(text), fromPeer(text));
+  const { accept } = newPool(1000, records, 64);
+  assert.equal(
+    run("b", 20, 100).filter((text) => !accept(text, text)).length,
+    63,
+    "they have taken its room",
+  );
+});
+
+test("lasting copies of unfunded accounts have a bound, and shut out no funded one", async () => {
+  const records = new Map<string, unknown>();
+  const { accepted, move, finalize } = newPool(1000, records, 64);
+  const sizes = [];
+  for (let age = 0; age < 5; age++) {
+    const state = { number: 8192 * age, "a is broke": 1 };
+    await move(state, [], []);
+    await finalize(state, []);
+    for (const text of run("a", 100 * age, 100)) accepted.accept(transaction(text), fromPeer(text));
+    sizes.push(records.size);
+  }
+  assert.deepEqual(sizes, [63, 96, 96, 96, 96]);
+  assert.equal(newPool(1000, records, 64).accept("b 20"), undefined);
+});
 
 test("a keeper copies as many payments that wait for funds as an address can have accepted", async () => {
   const { accepted, move } = newPool(1000, undefined, 64);

@@ -4,7 +4,7 @@
  */
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
+import { EventEmitter, once } from "node:events";
 import * as fs from "node:fs";
 import { request } from "node:http";
 import { tmpdir } from "node:os";
@@ -13,6 +13,7 @@ import { json } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import type { Node } from "../src/node/node.js";
 import { RpcServer } from "../src/rpc/server.js";
+import { Waits } from "../src/rpc/waits.js";
 import { SHARES } from "../src/steps.js";
 import type { Json } from "./process.js";
 
@@ -78,4 +79,15 @@ test("a flood gets no more time by having more addresses", { todo }, async (cont
   const [lone] = await Promise.all([post("127.0.0.9", 500), ...flooding]);
   const floodCalls = lone.last + 1 - lone.first - 500;
   assert.ok(floodCalls <= 510, `the flood had ${floodCalls} calls to its 500`);
+});
+
+test("one address cannot use up the waits for blocks", async () => {
+  const node = new EventEmitter();
+  const waits = new Waits(node as unknown as Node);
+  const waiting = [];
+  while (waits.haveRoomFor("flood")) waiting.push(waits.forBlock("flood", () => true, 60_000));
+  assert.ok(waits.haveRoomFor("indexer"));
+  node.emit("head");
+  await Promise.all(waiting);
+  assert.ok(waits.haveRoomFor("flood"));
 });

@@ -133,7 +133,10 @@ export class Accepted extends EventEmitter<KeptEvents> {
     const isLasting = (validation?.lastBlock ?? Infinity) > told.head.number + LIFETIME_BLOCKS;
     const needsCredit = isLasting && depth > 0 && table.rooms.areOverdrawn;
     const hasLeader = !!this.review.leaderOf(table.record(name));
-    const room = table.rooms.find(transaction, origin, hasLeader ? Infinity : depth, needsCredit);
+    const room =
+      validation || block
+        ? table.rooms.find(transaction, origin, hasLeader ? Infinity : depth, needsCredit)
+        : table.rooms.findUnfunded(transaction, origin, !chain.eraOf(transaction));
     if (room === undefined) return needsCredit ? TOO_MANY_LASTING : NO_ROOM;
     const isNew = !block && !pool.entry(hash);
     if (isNew) {

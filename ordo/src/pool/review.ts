@@ -10,7 +10,7 @@ import { Births } from "./births.js";
 import { factsOf, NEVER, type Kept, type Reign } from "./kept.js";
 import type { Refusal } from "./pool.js";
 import { leastToReplace } from "./priority.js";
-import { LIFETIME_BLOCKS, NO_PLACE } from "./rooms.js";
+import { hasPlace, LIFETIME_BLOCKS, withoutPlace } from "./rooms.js";
 import type { PaymentRecord, Table } from "./table.js";
 
 /** Any transfer can end these refusals (X3). */
@@ -342,14 +342,14 @@ export class Review {
   }
 
   private isOld({ room, waitsSince = Infinity }: Kept): boolean {
-    return room !== NO_PLACE && this.node.told.finalized.number >= waitsSince + LIFETIME_BLOCKS;
+    return hasPlace(room) && this.node.told.finalized.number >= waitsSince + LIFETIME_BLOCKS;
   }
 
   /** R5.1. It is saved, or a restart would fill the reserves with such ones. */
   private age(kept: Kept): void {
     const { consensus, told } = this.node;
     if (consensus.answersClients) kept.waitsSince ??= told.finalized.number;
-    if (this.isOld(kept)) this.table.amend(kept, { room: NO_PLACE });
+    if (this.isOld(kept)) this.table.amend(kept, { room: withoutPlace(kept.room) });
   }
 
   async stop(): Promise<void> {

@@ -10,8 +10,11 @@ const CAPACITY = 2 ** 28;
 const DEPTHS = [Infinity, 16, Infinity, 1, 1];
 /** One that has waited for so many blocks gives its place up. */
 export const LIFETIME_BLOCKS = 8192;
+/** A second ordinary room, for copies that wait for funds, since anyone can sign those (N15.2). */
+const UNFUNDED_ROOM = DEPTHS.length;
 /** In place of a room, for one that has given its place up. */
 export const NO_PLACE = 255;
+const NO_UNFUNDED_PLACE = 254;
 const CREDIT_ROOM = 2;
 /** The other reserves are for small ones. */
 const LARGE_ROOM = 4;
@@ -22,12 +25,18 @@ const MAX_CREDITORS = 4096;
 const BURST_BYTES = 2 ** 24;
 const BURST_MILLIS = 4000;
 
+const isUnfunded = (room: number) => room === UNFUNDED_ROOM || room === NO_UNFUNDED_PLACE;
+export const withoutPlace = (room: number) => (isUnfunded(room) ? NO_UNFUNDED_PLACE : NO_PLACE);
+export const hasPlace = (room: number) => room !== withoutPlace(room);
+
 export class Rooms {
   private readonly all: Room[];
   /** What all the rooms hold together. */
   readonly capacity: number;
-  /** That, less all that is kept, with a place or without. */
+  /** What those of R5.1 hold, less all that is kept, with a place or without. */
   private spareWeight: number;
+  /** The same, for the unfunded ones. */
+  private spareUnfundedWeight: number;
   /** For each address, when the disk will have paid for what it wrote. */
   private readonly paidMillis = new Map<string, number>();
   /** Each place in `CREDIT_ROOM` uses one. The latest to gain come last. */
@@ -35,14 +44,16 @@ export class Rooms {
 
   constructor(capacity = CAPACITY) {
     const capacities = DEPTHS.map((_, room) => (room === 0 ? capacity : capacity / 8));
-    this.all = capacities.map((it) => new Room(it));
-    this.capacity = this.spareWeight = capacities.reduce((sum, it) => sum + it);
+    this.all = [...capacities, capacity].map((it) => new Room(it));
+    this.spareWeight = this.spareUnfundedWeight = capacities.reduce((sum, it) => sum + it);
+    this.capacity = this.spareWeight + capacity;
   }
 
   /** A negative weight gives room back. */
   take(room: number, origin: string, weight: number): void {
-    if (room !== NO_PLACE) this.all[room].take(origin, weight);
-    this.spareWeight -= weight;
+    if (hasPlace(room)) this.all[room].take(origin, weight);
+    if (isUnfunded(room)) this.spareUnfundedWeight -= weight;
+    else this.spareWeight -= weight;
   }
 
   get areOverdrawn(): boolean {
@@ -63,6 +74,11 @@ export class Rooms {
       (room === CREDIT_ROOM ? !!this.credits.get(origin) : !needsCredit);
     const room = this.all.findIndex((it, index) => mayUse(index) && hasSpace(it));
     return room < 0 ? undefined : room;
+  }
+
+  findUnfunded(transaction: Transaction, origin: string, isLasting: boolean): number | undefined {
+    if (isLasting && this.spareUnfundedWeight <= 0) return undefined;
+    return this.all[UNFUNDED_ROOM].fits(origin, weightOf(transaction)) ? UNFUNDED_ROOM : undefined;
   }
 
   /** For each write, with the room if it takes a place. */

@@ -117,15 +117,15 @@ export class RpcServer {
 }
 
 function asHandler([name, method]: [string, Methods[string]]): [string, Handler] {
-  function* handler(params: unknown[], { cameMillis, waits }: Caller): Work<unknown> {
+  function* handler(params: unknown[], { cameMillis, client, waits }: Caller): Work<unknown> {
     try {
       return yield* resultOf(method(...params));
     } catch (error) {
       if (error instanceof PrunedState) throw new RpcError("pruned", error.message);
       if (!(error instanceof Lacking)) throw error;
       const leftMillis = cameMillis + BLOCK_MILLIS - performance.now();
-      if (leftMillis <= 0 || waits.areMany) return error.giveUp();
-      throw new Postponed(waits.until(error.hasCome, leftMillis));
+      if (leftMillis <= 0 || !waits.haveRoomFor(client.origin)) return error.giveUp();
+      throw new Postponed(waits.forBlock(client.origin, error.hasCome, leftMillis));
     }
   }
   return [name, handler];

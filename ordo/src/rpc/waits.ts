@@ -1,8 +1,9 @@
 /** Calls that are made again once the node knows more (R1.1, R3.1, R3.2, R3.3, R5.7). */
 
+import { Room } from "../budget.js";
 import type { Node } from "../node/node.js";
 
-const MANY_WAITS = 4096;
+const MAX_BLOCK_WAITS = 8192;
 
 /** A method throws this, having changed nothing. It is called again once `until` has settled. */
 export class Postponed {
@@ -24,6 +25,7 @@ export class Lacking {
 
 export class Waits {
   private readonly checks = new Set<() => void>();
+  private readonly room = new Room(MAX_BLOCK_WAITS);
 
   constructor(node: Pick<Node, "on">) {
     const checkAll = () => this.checks.forEach((check) => check());
@@ -31,9 +33,15 @@ export class Waits {
     node.on("finalized", checkAll);
   }
 
-  /** Each is looked at after every block, so calls that need not wait are then answered at once. */
-  get areMany(): boolean {
-    return this.checks.size >= MANY_WAITS;
+  /** Each is looked at after every block, so a call that finds no room is answered at once. */
+  haveRoomFor(origin: string): boolean {
+    return this.room.fits(origin, 1);
+  }
+
+  async forBlock(origin: string, hasCome: () => boolean, millis: number): Promise<void> {
+    this.room.take(origin, 1);
+    await this.until(hasCome, millis);
+    this.room.take(origin, -1);
   }
 
   /** Settles once the head or F has moved so that this holds, or else after so long. */
