@@ -16,6 +16,8 @@ const { SubmittableExtrinsic } = await inside(
 );
 const { RpcClient } = await inside("@subsquid/rpc-client/lib/index.js");
 const { RpcDataSource } = await inside("@subsquid/substrate-data-raw/lib/datasource.js");
+const { Runner } = await inside("@subsquid/util-internal-processor-tools/lib/runner.js");
+const { coldIngest } = await inside("@subsquid/util-internal-ingest-tools/lib/cold.js");
 
 const ends = (answer: Promise<unknown>) =>
   Promise.race([Promise.allSettled([answer]).then(() => true), sleep(2000, false)]);
@@ -138,6 +140,48 @@ test(
     await assert.doesNotReject(
       new RpcDataSource({ rpc }).getFinalizedHeight(),
       /Pruned/,
+      "it gave up",
+    );
+  },
+);
+
+test(
+  "Subsquid starts though a node that lags then names a lower finalized block",
+  { todo: "known bug indexer-exits-behind-balancer: it gave up" },
+  async () => {
+    const heights = [2];
+    const getFinalizedHeight = async () => heights.pop() ?? 1;
+    const getSplit = async ({ range }: { range: { to: number } }) => [
+      { header: { height: range.to, hash: `0x0${range.to}` } },
+    ];
+    const nothing = new Proxy({}, { get: () => async () => ({}) });
+    const runner = new Runner({
+      requests: [{ range: { from: 0 }, request: {} }],
+      hotDataSource: {
+        getFinalizedHeight,
+        getFinalizedBlocks: (requests: object[], stopOnHead: boolean) =>
+          coldIngest({
+            getFinalizedHeight,
+            getSplit,
+            requests,
+            stopOnHead,
+            concurrency: 1,
+            splitSize: 10,
+            headPollInterval: 1,
+          }),
+        processHotBlocks: async () => {},
+      },
+      database: {
+        supportsHotBlocks: true,
+        connect: async () => ({ height: -1, hash: "0x", top: [] }),
+        transact: async () => {},
+      },
+      log: nothing,
+      prometheus: nothing,
+    });
+    await assert.doesNotReject(
+      runner.run(),
+      /nextRequestedBlock > chainFinalizedHeight/,
       "it gave up",
     );
   },
