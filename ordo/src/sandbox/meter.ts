@@ -9,6 +9,7 @@
 import { F64, functionType, I32, I64, NO_RESULT, Op, Section, WasmReader } from "./binary.js";
 import { leb, list, name, sized } from "./binary.js";
 import type { FunctionBody, Instruction } from "./body.js";
+import { withFewestLoops } from "./loops.js";
 import type { Module } from "./module.js";
 
 export const stack = { limit: 16_384 };
@@ -122,7 +123,7 @@ export class Meter {
       const operands = locals.flatMap((_, i) => [Op.LocalGet, i]);
       return [...code, ...this.charge(run.fuel, true), ...operands, Op.Call, ...extension, Op.End];
     }
-    for (const instruction of instructions) {
+    for (const instruction of withFewestLoops(instructions)) {
       run.fuel += instruction.fuel;
       run.code.push(...this.rewrite(instruction, ownFrames));
       if (!endsRun(instruction.opcode)) continue;
