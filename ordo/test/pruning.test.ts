@@ -1,6 +1,7 @@
 /** Old states go with all their pages, and no other state loses one (N11). */
 
 import assert from "node:assert/strict";
+import { readdirSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { Pruning } from "../src/chain/pruning.js";
@@ -22,11 +23,21 @@ async function start(context: TestContext, seed: number) {
   context.mock.method(console, "log", () => {});
   const net = new Testnet(1);
   const { data, genesis } = readConfig(net.add([]).config);
-  const open = () =>
-    ChainStore.open(join(data, "chain"), genesis, { durable: false, executedBy: ZERO_HASH });
+  const folder = join(data, "chain");
+  const open = () => ChainStore.open(folder, genesis, { durable: false, executedBy: ZERO_HASH });
   const random = new Random(seed);
   const blocks = new Map<Header, { parent: Header; writes: Writes; pairs: Writes }>();
-  const scene = { store: await open(), blocks, add, putState, grow, reopen, assertWhole, pages };
+  const scene = {
+    store: await open(),
+    folder,
+    blocks,
+    add,
+    putState,
+    grow,
+    reopen,
+    assertWhole,
+    pages,
+  };
   context.after(async () => {
     await scene.store.database.close();
     await net.close();
@@ -106,6 +117,17 @@ test("just the pages of the last states stay, and every block", async (context) 
     assert.throws(() => scene.store.state(first), PrunedState);
     for (const { hash } of scene.blocks.keys()) assert.deepEqual(scene.store.body(hash), []);
   }
+});
+
+test("the disk gets the space back", async (context) => {
+  const { store, folder, grow } = await start(context, 0);
+  const bytes = () =>
+    readdirSync(folder).reduce((sum, it) => sum + statSync(join(folder, it)).size, 0);
+  grow(500);
+  await store.database.compact();
+  const before = bytes();
+  await new Pruning(store, undefined, KEPT_BLOCKS).prune();
+  assert.ok(bytes() < before / 4, `${bytes()} of ${before} bytes stay`);
 });
 
 test("a fork that began at an old block keeps its recent states", async (context) => {

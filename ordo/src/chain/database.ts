@@ -209,10 +209,10 @@ export class Database {
     this.flushInBackground();
   }
 
-  /** Leaves one sorted level. Otherwise the first reads of a new database set off its compaction. */
-  async compact(): Promise<void> {
+  /** Frees what was deleted. In a new database, the first reads would set this off. */
+  async compact(from: Binary = "\0", to: Binary = "\xff".repeat(HASH_BYTES)): Promise<void> {
     await this.flush();
-    await this.level.compactRange(Buffer.of(0), Buffer.alloc(HASH_BYTES, 255));
+    await this.level.compactRange(fromBinary(from), fromBinary(to));
   }
 
   async close(): Promise<void> {

@@ -15,6 +15,8 @@ import type { ChainStore } from "./store.js";
 /** N11 asks for 256. But a nonce's fate is found by the states, and clients are promised this many. */
 const KEPT_UNITS = 4800;
 const KEYS_AT_ONCE = 1000;
+/** A stop must wait for so many pages. */
+const COMPACTED_AT_ONCE = 2 ** 15;
 
 type Held = Stored & { parentHash: Hash };
 
@@ -42,7 +44,7 @@ export class Pruning {
   }
 
   async prune(): Promise<void> {
-    const { database, finalized, states } = this.store;
+    const { finalized, states } = this.store;
     states.letGoBelow(finalized.number - this.keptBlocks);
     const held = await this.listStates();
     const oldestHash = this.store.finalizedHash(states.oldest);
@@ -53,9 +55,7 @@ export class Pruning {
     const lastPage = pageNumberOf(oldest.address);
     const marks = new Marks(lastPage);
     await this.run(this.marking(marks, oldest, held));
-    await this.forEachKey(PAGES, pageKey(lastPage), (number) => {
-      if (!marks.isUsed(parseInt(number, 16))) database.delete(PAGES + number);
-    });
+    await this.sweep(marks, pageKey(lastPage));
     if (!this.isStopped) report(`let go of the states before block ${states.oldest}`);
   }
 
@@ -85,6 +85,20 @@ export class Pruning {
     // If a parent is dropped meanwhile, so is its child (F10).
     for (const state of held) {
       yield* unlessDropped(markingOne(state, marked.get(state.parentHash) ?? oldest));
+    }
+  }
+
+  /** Left to itself, LevelDB seldom comes back to old pages, and so would not free their space. */
+  private async sweep(marks: Marks, end: string): Promise<void> {
+    const { database } = this.store;
+    const starts: string[] = [];
+    let count = 0;
+    await this.forEachKey(PAGES, end, (number) => {
+      if (count++ % COMPACTED_AT_ONCE === 0) starts.push(PAGES + number);
+      if (!marks.isUsed(parseInt(number, 16))) database.delete(PAGES + number);
+    });
+    for (const [index, start] of starts.entries()) {
+      if (!this.isStopped && start < end) await database.compact(start, starts[index + 1] ?? end);
     }
   }
 

@@ -91,7 +91,6 @@ export async function init(config: Config, discardsHistory = false): Promise<voi
   if (discardsHistory) {
     store.states.isArchive = false;
     await new Pruning(store).prune();
-    await store.database.compact();
   }
   report(`${config.data} holds the chain of genesis ${store.genesis.hash}`);
   await store.database.close();
