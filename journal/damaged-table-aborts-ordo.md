@@ -15,8 +15,10 @@ One that finds two checks every table. A supervised node that keeps aborting the
 
 | Option | Why not |
 |---|---|
-| Check every table at each start | Ordo prunes nothing, so a start would read the whole chain |
+| Check every table at each start | Ordo keeps every block, so a start would read the whole chain |
 | Check them after any unclean end | Every power cut would then keep a large node away for minutes |
+| Check a table before the first read of a key in it | LevelDB's compactions read tables too, on a thread of their own |
+| Check all tables in the background | A read can still come first, and a validator would stop for an old block that nobody asks for |
 | Handle SIGABRT | `abort` ends the process before Node runs a handler |
 | Build the binding with `verify_checksums` | The whole cure, but every install would need a C++ compiler and a patch |
 

@@ -48,4 +48,5 @@ A review of the history found these, and a tester of the operator's tools read t
 | Both checkers excused a forgotten nonce if any other node had lost its data, at any time | Only if that was before this node had recalled its own copies. A record does not say who was the keeper, so it can be no narrower |
 | Both excused error 4005 for any block above the finalized one | Only above the heads that the node named around that time, and while its finalized block may be 4U old (R3.3) |
 | The act `rest-then-pay` paid eight slots after a restart, and never checked that the node rested | It checks |
+| It asked a resting node for no nonce's fate, though only the next nonce ends a rest (R1.1) | It asks |
 | `checks/bugs` skipped a mended case whose node crashed, and any failure counted as an expected one | Both fail the run |

@@ -9,3 +9,6 @@
 A marked test that passes is listed, and does not fail the run. Some open bugs depend on a race, so that would be a test that fails now and then.
 
 **Tests.** `KnownBugTest`, and three in `runner/test/run.test.ts`.
+
+**What a case does not look at.** A node's crash failed a case only if that later asked the node for its status, and only one open case listened for signatures.
+Now any process that ends unasked fails its case, and each open case has a peer that listens for second votes and seals. Mended cases have no such peer, since several count a node's peers.

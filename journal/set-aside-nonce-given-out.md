@@ -16,3 +16,5 @@ That would have let a lying peer shut any account out, by handing a forged trans
 A true payment that comes back only as hearsay, while a bad program refuses it, is let go, since a forgery looks just the same. Its keeper still has it.
 
 **Test.** `SetAsideTest.itsNonceIsNotGivenOutButItsSenderMaySignAgainWithIt`, and `aStrangerCannotHoldANonceWithAForgeryThatItCallsACopy`.
+
+That wait is `set-aside-holds-nonce`, an expected failure in `ordo/test/accepted.test.ts`. It is left, since each nonce that the node could give is worse: the payment's own may be used twice, and the next may never be reached.
