@@ -6,10 +6,16 @@
 
 **Cause.** Each missing target had an equal turn at the requests, and 199 members can name 2,388. A real block that few peers had was found after 80 to 90 s.
 
-**Fix,** in Kestrel. A lookup's wait is weighed by the votes that name its block. Faulty members can name many blocks, or a few with many votes, so their share of the requests is at most their share of the votes whose blocks are missing.
-A real block with one vote waits as before.
+**Fix,** in Kestrel. Each member has one share of the requests, which is divided among its votes for missing blocks. A lookup's wait is weighed by the shares of those who name its block.
+At first each vote had a share. A real block with one vote then still waited as before, beside 2,388 others. By arithmetic it now has one request in 200.
 
-**Test.** `FetchingTest.aHeaderThatManyVotesNameGoesAheadOfOlderMadeUpOnes`.
+**Tests.** `FetchingTest.aHeaderThatManyVotesNameGoesAheadOfOlderMadeUpOnes` and `soDoesOneThatIsAllThatItsOnlyVoterNames`.
+
+**In Ordo** each pass drew eight of the missing targets at random. It now draws eight of the members whose targets are missing, and one target of each.
+So a faulty member has one share, however many blocks it makes up. By arithmetic, a real block with one vote gets 1 request in 200, where it got 1 in 2,389.
+
+**Test.** `sync.test.ts`, "votes for blocks that do not exist take only their voters' share of the requests". There 201 members name the real block.
+Before the fix 3,970 requests came first, in one run. The test allows 40.
 
 ## Made-up headers: open
 

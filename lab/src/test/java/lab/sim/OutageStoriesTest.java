@@ -2,6 +2,7 @@ package lab.sim;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.vote.Checkpoint;
@@ -48,7 +50,8 @@ class OutageStoriesTest {
         case "mistaken failover" -> story.startABackupInAStall();
         case "shared failover" -> story.restartAReplacedMachineOnASharedMirror();
         case "skip behind sentries" -> story.skipTheRound();
-        case "old folders" -> story.restoreOldFoldersOnOverAThird();
+        case "old folders" -> story.restoreOldFoldersOnOverAThird(false);
+        case "folders of an earlier term" -> story.restoreOldFoldersOnOverAThird(true);
         case "rolling outage" -> story.bringBackTheFirstToFail();
         default -> story.restartOverAThirdAfterALongStall();
       }
@@ -248,9 +251,14 @@ class OutageStoriesTest {
       members.forEach(world::start);
     }
 
-    void restoreOldFoldersOnOverAThird() {
+    void restoreOldFoldersOnOverAThird(boolean haveRestartedSince) {
       List<Machine> restored = members.subList(0, tolerated + 1);
       restored.forEach(machine -> machine.backUp(world.agenda.now()));
+      if (haveRestartedSince) {
+        stop(restored);
+        restored.forEach(world::start);
+        slotsUntilFinality();
+      }
       pass(5);
       stop(world.dice.percent(50) ? restored : members);
       restored.forEach(Story::restoreFolder);
@@ -399,6 +407,13 @@ class OutageStoriesTest {
   @Test
   void oldDataFoldersBesideIntactMirrorsDoNotHaltTheChain() {
     assertThat(tell("old folders")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  @KnownBug(value = "old-folders-halt-the-chain", failsWith = "Violation: not on [")
+  void norDoThoseFromBeforeTheirKeysLastAdmission() {
+    assertThat(assertDoesNotThrow(() -> tell("folders of an earlier term")))
+        .allMatch(slots -> slots <= 10);
   }
 
   @Test
