@@ -14,6 +14,6 @@ After a restart they go back into it. They are known by having been saved with n
 **Cost.** The most that strangers can make a node keep nearly doubles. The new room is 128 MiB by default.
 
 **What is left.** About 130 addresses can fill that second room. A payment that waits for funds, and whose keeper has gone, then has one copy until it is funded, or another peer has room.
-A keeper cannot tell such a payment from a stranger's, since both are signed by an empty account.
+A keeper cannot tell such a payment from a stranger's, since both are signed by an empty account. `AcceptedRoomTest.norDoTheyKeepOutAPaymentThatWaitsForFunds` is expected to fail.
 
-**Tests.** `AcceptedRoomTest.copiesOfUnfundedAccountsTakeNoRoomFromOthers`, which was an expected failure, and the three after it. Ordo's are "copies of unfunded accounts leave the room for nonce gaps, after a restart too", and the one on lasting copies.
+**Tests.** `AcceptedRoomTest.copiesOfUnfundedAccountsTakeNoRoomFromOthers`, which was an expected failure, and the two after it. Ordo's are "copies of unfunded accounts leave the room for nonce gaps, after a restart too", and the one on lasting copies.

@@ -3,6 +3,7 @@ package kestrel.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import kestrel.crypto.Hex;
 import kestrel.execution.RuntimeVersion;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.scale.DecodeException;
@@ -49,12 +50,26 @@ record ProposedProgram(byte[] code, long specVersion) {
   }
 
   void requireNewerThanRunning(RunningNode node) throws InterruptedException {
-    long running = node.ask("state_getRuntimeVersion").path("specVersion").asLong(0);
+    long running = runningVersion(node);
     if (specVersion <= running) {
       throw new OperatorError(
           "the program's spec_version is %d, and the chain's is already %d. Build it with a higher one"
               .formatted(specVersion, running));
     }
+  }
+
+  /** A substitute may go back to an earlier version, or keep this one with its metadata (X2.2). */
+  void requireFitToSubstitute(RunningNode node) throws InterruptedException {
+    String metadata = Hex.encode(section(WasmModule.parse(code), "tessera_metadata"));
+    if (specVersion == runningVersion(node)
+        && !metadata.equals(node.ask("state_getMetadata").asString(""))) {
+      throw new OperatorError(
+          "the program has the chain's spec_version, but other metadata. Build it with a higher one");
+    }
+  }
+
+  private static long runningVersion(RunningNode node) throws InterruptedException {
+    return node.ask("state_getRuntimeVersion").path("specVersion").asLong(0);
   }
 
   private static void checkMetadata(WasmModule module, String name, int format) {

@@ -46,6 +46,11 @@ public final class RehearseCommand implements Callable<Integer> {
   @Option(names = "--code", paramLabel = "WASM", description = "Try this program instead.")
   private @Nullable Path file;
 
+  @Option(
+      names = "--substitute",
+      description = "It is to be a substitute, which needs no higher version.")
+  private boolean isSubstitute;
+
   @Option(names = "--blocks", paramLabel = "N", description = "How many (${DEFAULT-VALUE}).")
   private int blocks = 20;
 
@@ -60,7 +65,11 @@ public final class RehearseCommand implements Callable<Integer> {
       throw new OperatorError("there is no finalized block to rehearse");
     }
     byte[] code = codeAt(last);
-    ProposedProgram.of(code).requireNewerThanRunning(node);
+    if (isSubstitute) {
+      ProposedProgram.of(code).requireFitToSubstitute(node);
+    } else {
+      ProposedProgram.of(code).requireNewerThanRunning(node);
+    }
     System.out.printf(
         "Rehearsing the program %s on blocks %d to %d.%n", Hash.of(code), first, last.number());
     int failed = 0;

@@ -1,17 +1,21 @@
 package kestrel.cli;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
 import kestrel.execution.TransactionName;
 import kestrel.node.config.Config;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
 import kestrel.store.disk.DurableFiles;
+import kestrel.wallet.Amounts;
 import kestrel.wallet.CallError;
 import kestrel.wallet.ProgramEvent;
 import kestrel.wallet.StorageItem;
@@ -274,6 +278,7 @@ final class Submission {
 
   private static void report(Included included) throws InterruptedException {
     String result = "Final, in block %d. This program does not say whether it succeeded.";
+    String effects = "";
     for (ProgramEvent event : included.events) {
       if (event.transaction() != included.index) {
         continue;
@@ -288,11 +293,27 @@ final class Submission {
             "it did nothing in block %d: %s"
                 .formatted(included.block.number(), CallError.NOT_SCHEDULED.explanation()));
       }
+      if (event.kind() == ProgramEvent.Kind.UNBONDED) {
+        effects = " It freed " + Amounts.format(freedBy(event, included.block)) + ".";
+      }
       if (event.kind() == ProgramEvent.Kind.EXTRINSIC_SUCCESS) {
         result = "Done, in block %d.";
       }
     }
-    System.out.println(result.formatted(included.block.number()));
+    System.out.println(result.formatted(included.block.number()) + effects);
+  }
+
+  /** The program frees no more than is staked, and succeeds all the same. */
+  private static BigInteger freedBy(ProgramEvent unbonded, RemoteBlock block) {
+    ScaleReader fields = new ScaleReader(unbonded.fields());
+    fields.skip(Key.BYTES);
+    BigInteger amount = Amounts.readU128(fields);
+    if (amount.signum() == 0) {
+      throw new OperatorError(
+          "it is final in block %d, but freed nothing. See the account's stake with: kestrel validator status"
+              .formatted(block.number()));
+    }
+    return amount;
   }
 
   /** A program of an earlier release lets a cancel succeed though it comes too late. */

@@ -109,7 +109,10 @@ public final class ValidatorCommand {
 
   @Command(name = "withdraw", description = "Frees stake whose lock has ended.")
   void withdraw(
-      @Parameters(paramLabel = "TSR", arity = "0..1", description = "By default, all of it.")
+      @Parameters(
+              paramLabel = "TSR",
+              arity = "0..1",
+              description = "The most to free. By default, all.")
           @Nullable BigInteger amount,
       @Mixin SendOptions sender)
       throws InterruptedException {

@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import kestrel.crypto.Hex;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.sandbox.WasmModule;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -14,9 +19,7 @@ class ProposedProgramTest {
   @ParameterizedTest
   @ValueSource(strings = {"tessera_metadata_v14", "tessera_metadata_v16"})
   void metadataThatCannotBeCheckedIsRefused(String name) throws IOException {
-    byte[] sound =
-        Files.readAllBytes(
-            Path.of(System.getProperty("repository.root"), "runtime/build/tessera-v4.wasm"));
+    byte[] sound = shipped();
     byte[] withSection =
         new ScaleWriter()
             .raw(sound)
@@ -28,5 +31,25 @@ class ProposedProgramTest {
 
     assertThat(ProposedProgram.of(sound).specVersion()).isEqualTo(4);
     assertThatThrownBy(() -> ProposedProgram.of(withSection)).hasMessageContaining(name);
+  }
+
+  @Test
+  void onlyASubstituteMayKeepTheRunningVersionAndOnlyWithItsMetadata() throws Exception {
+    ProposedProgram program = ProposedProgram.of(shipped());
+    byte[] metadata = ProposedProgram.section(WasmModule.parse(shipped()), "tessera_metadata");
+    Object version = Map.of("specVersion", program.specVersion());
+    var answers = List.of(version, version, Hex.encode(metadata), version, "0x00").iterator();
+    try (CannedNode running = new CannedNode(_ -> answers.next())) {
+      assertThatThrownBy(() -> program.requireNewerThanRunning(running.node()))
+          .hasMessageContaining("already 4");
+      program.requireFitToSubstitute(running.node());
+      assertThatThrownBy(() -> program.requireFitToSubstitute(running.node()))
+          .hasMessageContaining("other metadata");
+    }
+  }
+
+  private static byte[] shipped() throws IOException {
+    return Files.readAllBytes(
+        Path.of(System.getProperty("repository.root"), "runtime/build/tessera-v4.wasm"));
   }
 }

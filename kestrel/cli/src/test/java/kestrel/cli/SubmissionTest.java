@@ -212,6 +212,20 @@ class SubmissionTest {
     assertThat(blocks).hasSize(3);
   }
 
+  @Test
+  void aWithdrawalIsDoneOnlyIfItFreedSomething() {
+    storeUnbonded(0);
+    assertThatThrownBy(() -> run("submit", folder.resolve("signed").toString()))
+        .hasMessageContaining("freed nothing");
+    storeUnbonded(1);
+    run("submit", folder.resolve("signed").toString());
+  }
+
+  private void storeUnbonded(long amount) {
+    ScaleWriter event = new ScaleWriter().compact(1).u8(0).u32(0).u8(6).u8(1).raw(new byte[32]);
+    store(StorageItem.EVENTS.key(), event.u64(amount).u64(0).u8(0));
+  }
+
   private void bond() {
     run("bond", "1", "--account", folder.resolve("key").toString());
   }

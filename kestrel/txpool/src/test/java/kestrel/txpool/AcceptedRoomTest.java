@@ -107,6 +107,16 @@ class AcceptedRoomTest extends PoolFixture {
   }
 
   @Test
+  @KnownBug(value = "unfunded-copies-fill-gap-room", failsWith = "an honest peer's copy")
+  void norDoTheyKeepOutAPaymentThatWaitsForFunds() {
+    offerUnfundedCopies();
+    chain.broke.add(WALLET);
+    assertThat(pool.acceptCopy(sentBy(WALLET, 0, 0), "peer", CopyName.NOBODY).isTaken())
+        .as("an honest peer's copy")
+        .isTrue();
+  }
+
+  @Test
   void aPeerHasAsMuchRoomForCopiesThatWaitForFundsAsForOthers() {
     Shares ordinary = new Shares(4 * LIMITS.bytes());
     for (int i = 0; ordinary.tryTake("peer", PLACE_BYTES); i++) {
