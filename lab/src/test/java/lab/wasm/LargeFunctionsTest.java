@@ -57,27 +57,40 @@ class LargeFunctionsTest {
     assertCompiled(Code.of(Op.LOCAL_GET, 0, Op.BR_TABLE, 1, 0, 0));
   }
 
+  /** At level 3 the JVM's code counts its branches, and can be slower than the interpreter. */
+  @Test
+  void codeStopsCountingWithinAThousandTurns() throws IOException {
+    Code body = Code.of(Op.LOCAL_GET, 0).repeat(4000, Op.I32_CLZ).op(Op.LOCAL_SET, 0);
+    assertThat(compilersLogOf(body, 4000 * 1000))
+        .filteredOn(line -> line.startsWith("<nmethod ") && line.contains("method='program.Part"))
+        .anyMatch(line -> line.contains("level='1'"));
+  }
+
   private static Code increment(Code code, int local) {
     return code.op(Op.LOCAL_GET, local).i32(1).op(Op.I32_ADD, Op.LOCAL_SET, local);
   }
 
-  /** The body runs in an endless loop. */
   private void assertCompiled(Code body) throws IOException {
+    assertThat(compilersLogOf(body, 100_000_000))
+        .filteredOn(line -> line.startsWith("<failure ") || line.contains("method='program.Part"))
+        .noneMatch(line -> line.contains("out of virtual registers"))
+        .anyMatch(line -> line.startsWith("<nmethod "));
+  }
+
+  /** The body runs in an endless loop. */
+  private List<String> compilersLogOf(Code body, long fuel) throws IOException {
     Assembly program = new Assembly(List.of(), 1, Layout.HEAP);
     Code loop = Code.of(Op.LOOP, Op.VOID).raw(body.toBytes()).op(Op.BR, 0, Op.END).i64(0);
     int entry = program.function(program.type(Type.ENTRY), Body.of(LOCALS - 2, loop));
     Assembly.ENTRIES.forEach(name -> program.export(name, entry));
     ObjectNode call = Json.request("call").put("code", Hex.encode(program.encode()));
-    call.put("entry", RandomProgram.ENTRY).put("input", "0x").put("fuel", 100_000_000);
+    call.put("entry", RandomProgram.ENTRY).put("input", "0x").put("fuel", fuel);
 
     Path log = folder.resolve("compiled.xml");
     String flags = "KESTREL_OPTS='-Xbatch -XX:+LogCompilation -XX:LogFile=" + log + "' ";
     try (var kestrel = TargetProcess.start("kestrel", flags + Client.KESTREL.conformCommand())) {
       assertThat(kestrel.ask(call).path("aborted").asBoolean()).isTrue();
     }
-    assertThat(Files.readAllLines(log))
-        .filteredOn(line -> line.startsWith("<failure ") || line.contains("method='program.Part"))
-        .noneMatch(line -> line.contains("out of virtual registers"))
-        .anyMatch(line -> line.startsWith("<nmethod "));
+    return Files.readAllLines(log);
   }
 }
