@@ -13,3 +13,10 @@
 **Cost.** A payment that was replaced runs more often than it did. A new rival must still outbid the tip that cannot be paid, and so must the first payment at a node that keeps only the replacement.
 
 **Test.** `SetAsideTest.aReplacementWhoseTipCannotBePaidHoldsBackNoRivalAndLeadsOnceItCan`.
+
+## Still open
+
+A tester of the clients, at `c66272a4`, gave the replacement to every author, and the first payment to another node. The account then paid nothing until it was funded, in three runs of three. With the replacement at one author of four, it went on.
+
+It is left because such an author cannot tell which of the two was signed first. If it took the cheaper one, a later payment with no tip would displace an accepted one that only waits for funds.
+`SetAsideTest.norDoesItAtANodeThatKeepsOnlyTheReplacement` is expected to fail.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
 import org.junit.jupiter.api.Test;
@@ -108,6 +109,17 @@ class SetAsideTest extends PoolFixture {
     chain.tooDear.clear();
     extend();
     assertThat(candidates()).containsExactly(replacement);
+  }
+
+  @Test
+  @KnownBug(value = "unpayable-tip-holds-back-rivals", failsWith = "what it offers")
+  void norDoesItAtANodeThatKeepsOnlyTheReplacement() {
+    Transaction replacement = sentBy(1, 0, 9);
+    watch(replacement);
+    chain.tooDear.add(replacement);
+    finalizeEmptyBlocks(4);
+    pool.offer(immortal);
+    assertThat(candidates()).as("what it offers").containsExactly(immortal);
   }
 
   private void assertOutlastsAFault(
