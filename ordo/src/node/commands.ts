@@ -5,6 +5,7 @@ import { existsSync, readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { readGenesis } from "../chain/genesis.js";
+import { Pruning } from "../chain/pruning.js";
 import { ChainStore } from "../chain/store.js";
 import { describeSubstitute } from "../chain/substitutes.js";
 import type { Hash, Header } from "../codec/block.js";
@@ -53,7 +54,12 @@ async function openStore(config: Config): Promise<ChainStore> {
   const { data, genesis } = config;
   const folder = join(data, "chain");
   await makeFolder(folder);
-  return ChainStore.open(folder, genesis, { durable: true, executedBy: runningCode(config) });
+  const options = { durable: true, executedBy: runningCode(config) };
+  const store = await ChainStore.open(folder, genesis, options);
+  // The folder remembers, so that a forgotten setting destroys nothing.
+  if (config.isArchive) store.states.isArchive = true;
+  await store.database.flush();
+  return store;
 }
 
 /** S10: `auto_resume` counts only for a start. */
@@ -77,8 +83,15 @@ async function openAccepted({ data }: Config): Promise<Journal> {
   return journal;
 }
 
-export async function init(config: Config): Promise<void> {
+export async function init(config: Config, discardsHistory = false): Promise<void> {
+  if (discardsHistory && config.isArchive) {
+    throw new Error("--discard-history would prune an archive: first remove storage.archive");
+  }
   const store = await openStore(config);
+  if (discardsHistory) {
+    store.states.isArchive = false;
+    await new Pruning(store).prune();
+  }
   report(`${config.data} holds the chain of genesis ${store.genesis.hash}`);
   await store.database.close();
 }
@@ -88,8 +101,15 @@ export async function printIdentity(config: Config): Promise<void> {
   console.log((await loadIdentity(config)).key);
 }
 
+/** Node.js undoes `nohup`, so a hangup stops only a node whose log goes to the terminal. */
+function whenToldToStop(): Promise<unknown> {
+  process.on("SIGHUP", () => {});
+  const signals = ["SIGTERM", "SIGINT", ...(process.stdout.isTTY ? ["SIGHUP"] : [])];
+  return Promise.race(signals.map((signal) => once(process, signal)));
+}
+
 export async function run(config: Config): Promise<void> {
-  const stopSignal = Promise.race([once(process, "SIGTERM"), once(process, "SIGINT")]);
+  const stopSignal = whenToldToStop();
   const store = await openStore(config);
   const signing =
     config.pairs.length > 0
@@ -109,6 +129,11 @@ export async function run(config: Config): Promise<void> {
   const network = new Network(node, identity);
   const rpc = new RpcServer(node);
   report(`${config.name} starts from ${describe(store.finalized)}, ${config.pairs.length} keys`);
+  if (store.states.isArchive && !config.isArchive) {
+    report(
+      "its data folder keeps every state. To let old ones go, run ordo init --discard-history",
+    );
+  }
   for (const substitute of config.substitutes) report(describeSubstitute(substitute));
   await node.retryDivergence();
   await network.start();
