@@ -20,7 +20,7 @@ Seconds for that `end` in a conformance target, one run each, on shared cores:
 | 300 functions of 800, which are not split: before | 4.6 | 2.5 | 4.2 | 2.3 |
 | After | 3.0 | 1.2 | 1.1 | 0.5 |
 
-Lowering them for split functions alone would have missed the second program.
+Lowering them for split functions alone would have missed the second program. The tester's real node now finalized 26 of 30, in one run.
 
 **Cost.** Code that is seldom run is compiled too. The first call is still slow.
 
