@@ -154,6 +154,7 @@ final class Failovers {
     }
     world.note(other, "shared mirrors");
     world.sharedMirrors.add(mirrorOf(other));
+    mirrorOf(other).failAfter(Long.MAX_VALUE); // The standby would not expect the other's fault.
     return mirrorOf(other);
   }
 
