@@ -15,6 +15,9 @@ final class Stalls {
   private static final int UNPROVED_UNITS = 8;
   private static final int CATCHING_UP_UNITS = 16;
 
+  /** Right clocks may be a second apart, of which a node allows its partner half (G3.3). */
+  private static final long SPARE_SKEW_MILLIS = 500;
+
   /** For one draft. Each of a slot's authors may give a sound node a new head. */
   private static final int MAX_HEADS_ASKED = 4;
 
@@ -48,6 +51,7 @@ final class Stalls {
       Seat.Open open = seat.open.get(kind);
       if (open == null
           || open.wish.isKeyless()
+          || open.isApproved
           || mayHaveLost(seat, open)
           || !isNeeded(seat, open.wish)
           || !seat.isPresent()
@@ -56,6 +60,7 @@ final class Stalls {
       } else if (counts && open.wait instanceof Reply.Wait wait) {
         boolean isExcused =
             (wait == Reply.Wait.BETTER && isCatchingUp(partner, nowMillis))
+                || (wait == Reply.Wait.TIME && mayClocksBeRight(open, nowMillis))
                 || ((wait == Reply.Wait.BLOCK || wait == Reply.Wait.VOTES) && isFetching);
         if ((wait == Reply.Wait.TIME || wait == Reply.Wait.BETTER)
             && partner.stillNeeds(open.wish)) {
@@ -159,6 +164,10 @@ final class Stalls {
     boolean isFetching = seat.fetchedMillis >= nowMillis - 2 * params.gossipMillis();
     seat.fetchingMillis += isFetching ? millis : 0;
     return isFetching && seat.fetchingMillis < CATCHING_UP_UNITS * params.unitMillis();
+  }
+
+  private boolean mayClocksBeRight(Seat.Open open, long nowMillis) {
+    return nowMillis - open.sinceMillis <= SPARE_SKEW_MILLIS + params.gossipMillis() / 4;
   }
 
   /** It shows the chain that it prefers only by its own wishes, and has none until then (G2). */

@@ -833,6 +833,40 @@ class PairSignerTest {
   }
 
   @Test
+  void aNodeThatReturnsInAStallMayPreferAnotherBlockThanWasSignedWithoutIt()
+      throws SignerException {
+    signer.disconnected(B);
+    Wish wish = prevote(5, 1);
+    say(A, wish);
+    assertThat(votes()).containsExactly(wish.base());
+
+    connect(B);
+    say(B, new Answer(wish.id(), Reply.Wait.BETTER));
+    pass(20 * 6000, A, B);
+
+    assertThat(isPresent(B)).isTrue();
+    assertThat(signer.status().disputes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 900})
+  void twoRightClocksRaiseNoAlarmHoweverFarApart(int waitMillis) throws SignerException {
+    params = ChainParams.preset(0, 1200);
+    signer = restart();
+    Wish wish = draft(11, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.TIME));
+    pass(waitMillis, A, B);
+    say(B, new Answer(wish.id(), Reply.Wait.WORK));
+
+    say(B, at(6, 11));
+    say(A, at(6, 11));
+    pass(300, A, B);
+
+    assertThat(last(A, Pair.class).isInDispute()).isEqualTo(waitMillis > 500);
+  }
+
+  @Test
   void aNodeThatIsAloneCannotHaveAVoteSignedThatBarsEveryRealRound() throws SignerException {
     showEndOfSet(B, 6, 0, 1, 2);
     assertAFarVoteOfALoneNodeBarsNothing();
