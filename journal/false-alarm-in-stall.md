@@ -8,9 +8,10 @@
 
 **Fix.** A wish that was signed does not count.
 
-**Another of the kind,** found by reading. Right clocks may be a second apart, and a node allows its partner half of that. With slots of about a second, the rest was long enough for an alarm. So `time` does not count for a wish's first 500 ms + T/4.
+**Another of the kind,** found by reading. Right clocks may be a second apart, and a node allows its partner half of that. With slots of about a second, the rest was long enough for an alarm. So a `time` that becomes `work` within T + 500 ms does not count.
+We first excused every `time` for so long, and a test of a true alarm failed.
 These two match [the five false alarms of the simulator](false-alarm-after-heal.md#other-false-alarms), which were not played again.
 
-**Cost.** A clock that is up to a second behind its partner's raises no alarm.
+**Cost.** With short slots, a clock that is up to a second and T behind its partner's raises no alarm.
 
 **Test.** In `PairSignerTest`: `aNodeThatReturnsInAStallMayPreferAnotherBlockThanWasSignedWithoutIt` and `twoRightClocksRaiseNoAlarmHoweverFarApart`.

@@ -31,11 +31,16 @@ final class Stalls {
     this.dispute = dispute;
   }
 
-  /** A sound node may say "time" to a short draft for T, before it sets to work on it (G3.3). */
+  /**
+   * A sound node may wait for T with a short draft, or for its clock, before it sets to work
+   * (G3.3).
+   */
   void noteWait(Seat.Open open, Reply.Wait wait, long nowMillis) {
+    long soundMillis =
+        Math.max(2 * params.gossipMillis(), SPARE_SKEW_MILLIS + params.gossipMillis());
     if (open.wait == Reply.Wait.TIME
         && wait == Reply.Wait.WORK
-        && nowMillis - open.sinceMillis <= 2 * params.gossipMillis()) {
+        && nowMillis - open.sinceMillis <= soundMillis) {
       open.objectedMillis = 0;
     }
     open.wait = wait;
@@ -60,7 +65,6 @@ final class Stalls {
       } else if (counts && open.wait instanceof Reply.Wait wait) {
         boolean isExcused =
             (wait == Reply.Wait.BETTER && isCatchingUp(partner, nowMillis))
-                || (wait == Reply.Wait.TIME && mayClocksBeRight(open, nowMillis))
                 || ((wait == Reply.Wait.BLOCK || wait == Reply.Wait.VOTES) && isFetching);
         if ((wait == Reply.Wait.TIME || wait == Reply.Wait.BETTER)
             && partner.stillNeeds(open.wish)) {
@@ -164,10 +168,6 @@ final class Stalls {
     boolean isFetching = seat.fetchedMillis >= nowMillis - 2 * params.gossipMillis();
     seat.fetchingMillis += isFetching ? millis : 0;
     return isFetching && seat.fetchingMillis < CATCHING_UP_UNITS * params.unitMillis();
-  }
-
-  private boolean mayClocksBeRight(Seat.Open open, long nowMillis) {
-    return nowMillis - open.sinceMillis <= SPARE_SKEW_MILLIS + params.gossipMillis() / 4;
   }
 
   /** It shows the chain that it prefers only by its own wishes, and has none until then (G2). */
