@@ -1,10 +1,13 @@
-# `wrong-clock-sentry-drops-heartbeats`: open
+# `wrong-clock-sentry-drops-heartbeats`: keys could not resume behind sentries with wrong clocks
 
 **Found by** a tester of the network, by reading, at `5d4a5efb`.
 
-**Cause.** A node holds, and so relays, only heartbeats whose slot is near by its own clock (S7.2). A restarted validator whose sentries all have wrong clocks therefore cannot resume in a stall. Votes and blocks still pass.
+**Cause.** A node held, and so relayed, only heartbeats whose slot was near by its own clock (S7.2). A restarted validator whose sentries all had wrong clocks therefore could not resume in a stall.
 
-**Why it was left.** Nearness is also what stops old heartbeats from being replayed through the network. Relaying the others needs a second table with its own bound, in the spec and in both clients.
-One sentry with a right clock is enough, and the others report `wrong_clock`.
+**Fix.** In a stall, a node with no key holds heartbeats of any slot from F's on, as a led node does. We had thought that this needed a second table, but the one table already has its bound, and lets no far slot hide one that agrees. Each validator still judges them by its own clock.
 
-**Expected failure.** `FetchingTest.aNodeWhoseClockIsWrongStillRelaysHeartbeats`.
+**Cost.** In a stall, a stranger can have full nodes pass on an absent member's old heartbeats.
+
+**What is left.** A sentry whose clock is behind, but past F's slot, fetches no body of a later slot. By reading, the stall then lasts longer by that clock's error.
+
+**Test.** `OutageStoriesTest.keysResumeThoughEverySentrysClockIsAhead`, which halted without the fix. `FetchingTest`'s expected failure now begins with a stall, and passes. A test of `HoldingTest` that refuses a far slot now does so outside a stall.

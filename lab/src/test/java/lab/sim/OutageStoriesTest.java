@@ -38,7 +38,7 @@ class OutageStoriesTest {
               number,
               name.equals("waiting sets") ? 1 : 0,
               name.endsWith("failover"),
-              name.equals("skip behind sentries"));
+              name.endsWith("sentries"));
       switch (name) {
         case "restored machine" -> story.restoreAMachineThatVotedUnheard();
         case "failover" -> story.failOver(60);
@@ -50,6 +50,7 @@ class OutageStoriesTest {
         case "mistaken failover" -> story.startABackupInAStall();
         case "shared failover" -> story.restartAReplacedMachineOnASharedMirror();
         case "skip behind sentries" -> story.skipTheRound();
+        case "restart behind wrong sentries" -> story.restartBehindWrongClocks();
         case "old folders" -> story.restoreOldFoldersOnOverAThird(false);
         case "folders of an earlier term" -> story.restoreOldFoldersOnOverAThird(true);
         case "rolling outage" -> story.bringBackTheFirstToFail();
@@ -299,6 +300,15 @@ class OutageStoriesTest {
       members.forEach(world::start);
     }
 
+    void restartBehindWrongClocks() {
+      stop(world.machines);
+      long aheadMillis = world.slots(world.dice.oneOf(10, 600));
+      world.machines.stream()
+          .filter(each -> !members.contains(each))
+          .forEach(sentry -> sentry.wrongByMillis = aheadMillis);
+      world.machines.forEach(world::start);
+    }
+
     void bringBackTheFirstToFail() {
       stop(members.subList(0, tolerated));
       pass(10);
@@ -429,6 +439,11 @@ class OutageStoriesTest {
   @Test
   void aReplacedMachineThatSharesItsStandbysMirrorStaysSilent() {
     assertThat(tell("shared failover")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void keysResumeThoughEverySentrysClockIsAhead() {
+    assertThat(tell("restart behind wrong sentries", 4)).allMatch(slots -> slots <= 13);
   }
 
   @Test

@@ -15,7 +15,6 @@ import java.util.Queue;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
-import kestrel.crypto.KnownBug;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.engine.api.BlockStatus;
@@ -86,8 +85,8 @@ class FetchingTest {
   }
 
   @Test
-  @KnownBug(value = "wrong-clock-sentry-drops-heartbeats", failsWith = "what is relayed")
-  void aNodeWhoseClockIsWrongStillRelaysHeartbeats() {
+  void aNodeWhoseClockIsWrongStillRelaysHeartbeatsInAStall() {
+    story.pass(18_000);
     SigningKey member = story.members.getFirst();
     Beat beat =
         new Beat(story.firstRound, 100, story.genesis.hash(), Challenge.NONE, Beat.Standing.VOTING);

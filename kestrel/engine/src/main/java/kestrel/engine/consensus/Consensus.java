@@ -126,7 +126,7 @@ public final class Consensus implements SyncView, SyncInputs {
     progress = new ChainProgress(genesis.params(), tree, clock, start.launch() && clock.slot() < 0);
     placement = new HeaderAdmission(genesis, limits, tree, outbox);
     votes = new VotePool(start, limits, tree, placement, outbox);
-    heartbeats = new HeartbeatPool(genesis.params(), clock, tree, votes, outbox);
+    heartbeats = new HeartbeatPool(genesis.params(), clock, tree, votes, outbox, this::onlyRelays);
     savedHeaders = new SavedHeaders(tree, placement);
     writes = new WriteSequencer(votes, savedHeaders, outbox);
     keys = new LocalValidators(start, clock, tree, progress, votes, heartbeats, writes);
@@ -514,6 +514,10 @@ public final class Consensus implements SyncView, SyncInputs {
       outbox.ask(new Effect.Execute(block.header));
     }
     return block != null;
+  }
+
+  private boolean onlyRelays() {
+    return keys.isEmpty() && progress.hasFinalityStalled();
   }
 
   private long highestSlotHeard() {

@@ -1,11 +1,13 @@
 package kestrel.engine.validator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.LiveBlock;
@@ -165,11 +167,20 @@ public final class ClaimRules {
 
   /** S15. */
   private boolean stopAtFence(LocalValidator own) {
-    boolean mustStop = own.voting && own.isFenced(keys.estimate());
+    boolean mustStop = own.voting && (own.isFenced(keys.estimate()) || isStalledAtKnownClaims(own));
     if (mustStop) {
       keys.silence(own);
     }
     return mustStop;
+  }
+
+  /** They fence only an admitted key, which would vouch for nobody while the stall lasted. */
+  private boolean isStalledAtKnownClaims(LocalValidator own) {
+    return progress.hasFinalityStalled()
+        && keys.seesForeignClaim(own)
+        && Stream.of(tree.head(), requireNonNullElse(keys.ghost(), tree.head()))
+            .flatMap(block -> own.claimant.counted.inChainOf(block).stream())
+            .noneMatch(claim -> own.claimant.isOvertakenBy(claim, own.log.term()));
   }
 
   /** S14. */

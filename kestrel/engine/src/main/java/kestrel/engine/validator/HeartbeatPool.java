@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
@@ -41,7 +42,7 @@ public final class HeartbeatPool {
   }
 
   /** All that decides whether a heartbeat is near, and whether it agrees. */
-  private record Nearness(long slot, long satOutSlot, long ledFromSlot) {}
+  private record Nearness(long slot, long satOutSlot, long anyFromSlot) {}
 
   private final ChainParams params;
   private final long keptMillis;
@@ -51,6 +52,9 @@ public final class HeartbeatPool {
   private final BlockTree tree;
   private final VotePool votes;
   private final Outbox outbox;
+
+  /** In a stall, with no key. Its own clock must not then keep the members apart. */
+  private final BooleanSupplier onlyRelays;
 
   /** No list is empty. */
   private final Map<Key, List<Held>> byMember = new LinkedHashMap<>();
@@ -68,7 +72,12 @@ public final class HeartbeatPool {
   private long expiryMillis = Long.MAX_VALUE;
 
   public HeartbeatPool(
-      ChainParams params, SlotClock clock, BlockTree tree, VotePool votes, Outbox outbox) {
+      ChainParams params,
+      SlotClock clock,
+      BlockTree tree,
+      VotePool votes,
+      Outbox outbox,
+      BooleanSupplier onlyRelays) {
     this.params = params;
     this.keptMillis = KEPT_UNITS * params.unitMillis();
     this.nearSlots = clock.nearSlots();
@@ -77,6 +86,7 @@ public final class HeartbeatPool {
     this.tree = tree;
     this.votes = votes;
     this.outbox = outbox;
+    this.onlyRelays = onlyRelays;
   }
 
   /** Whoever is told no drops the heartbeat, so the reason is noted here. */
@@ -155,7 +165,7 @@ public final class HeartbeatPool {
 
   private Nearness nearness() {
     long satOutSlot = clock.satOutMillis() == 0 ? clock.slot() : clock.wallSlot();
-    return new Nearness(clock.slot(), satOutSlot, clock.isLed() ? clock.finalizedSlot() : -1);
+    return new Nearness(clock.slot(), satOutSlot, takesAnySlot() ? clock.finalizedSlot() : -1);
   }
 
   private void dropStale(Map<Key, List<Held>> byKey) {
@@ -272,6 +282,8 @@ public final class HeartbeatPool {
   public List<Key> beating() {
     return byMember.entrySet().stream()
         .filter(entry -> slotOf(entry.getValue()) >= clock.slot() - params.slotsIn(1))
+        .filter(entry ->
+            clock.isLed() || !onlyRelays.getAsBoolean() || agreeing.contains(entry.getKey()))
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -298,7 +310,11 @@ public final class HeartbeatPool {
     return clock.slot() >= 0
         && (agrees(beat)
             || (clock.satOutMillis() != 0 && Math.abs(beat.slot() - clock.wallSlot()) <= nearSlots)
-            || (clock.isLed() && beat.slot() >= clock.finalizedSlot()));
+            || (takesAnySlot() && beat.slot() >= clock.finalizedSlot()));
+  }
+
+  private boolean takesAnySlot() {
+    return clock.isLed() || onlyRelays.getAsBoolean();
   }
 
   boolean agrees(Beat beat) {

@@ -164,6 +164,7 @@ class HoldingTest {
   @Test
   void aMembersLatestHeartbeatsAreHeldAndPassedOnUntilTheSetEnds() {
     story.atSlot(5);
+    story.restart(); // In a stall it would hold those of far slots too.
     story.node.takeNews();
     story.beatIn(5, 0);
     story.beatIn(4, 0, 1);

@@ -13,6 +13,8 @@ import kestrel.engine.validator.Tenure;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.Claim;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.vote.Beat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -177,6 +179,37 @@ class TakeoverTest {
     standby.finalizeBy(claiming, 1, 2, 3);
     standby.idle(5);
     assertThat(standby.isVoting()).isFalse();
+  }
+
+  /** Others that have restarted can then resume on its word. */
+  @Test
+  void anAdmittedKeyVouchesAgainOnceAClaimInItsHeadIsWithdrawn() {
+    Claim claim = old.claimElsewhere();
+    old.nextBlock();
+    old.idle(17, 1, 2);
+
+    Challenge withdrawal = old.secretOf(0).withdrawalOf(claim);
+    old.node.heartbeats(List.of(old.heartbeatOf(1, old.node.clock().slot() + 1, withdrawal)));
+    old.idle(4, 1, 2);
+
+    assertThat(old.beats.getLast().beat().standing()).isEqualTo(Beat.Standing.VOTING);
+  }
+
+  @Test
+  void soItDoesInAStallIfThatClaimIsOfItsOwnLastRun() {
+    Claim earlier = old.secretOf(0).claim(old.finalized().number() + 4, 7);
+    SigningLog log = old.logOf(0);
+    Story next = old.secondMachine(log.withTerm(log.term().logging(earlier)));
+    original.chain.forEach(next::valid);
+    next.endRound(old.node.position().round() - 1, original.chain.getLast());
+    next.work(4);
+    assertThat(next.keyState().tenure()).isEqualTo(Tenure.ADMITTED);
+    next.echoOnce(earlier.toChallenge());
+    next.nextBlock();
+
+    next.idle(8, 1, 2);
+
+    assertThat(next.beats.getLast().beat().standing()).isEqualTo(Beat.Standing.VOTING);
   }
 
   @Test
