@@ -13,8 +13,6 @@ A delay of over 2 s on most links, from their first Status or for over 200 s wit
 
 **Tests.** `PeersTest.aStatusThatWasHeldUpDoesNotMakeItsSendersClockLookSlow`, and the two after it. The first used to demand that 8 s which had lasted for 6 s be believed, which is this bug.
 
-**Test.** `PeersTest.aStatusThatWasHeldUpDoesNotMakeItsSendersClockLookSlow`.
-
 ## In Ordo
 
 Ordo warns after three readings in a row, but it took one Status for all three if its sender then fell silent. So six Ordos that were paused together warned of clocks 18 s apart.

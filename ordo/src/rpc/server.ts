@@ -1,10 +1,11 @@
 /** JSON-RPC 2.0 over WebSocket and HTTP POST (R1), on a port for all and one for the operator (R4). */
 
 import { once } from "node:events";
-import { createServer, IncomingMessage, type ServerResponse } from "node:http";
+import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import { isIP, type AddressInfo } from "node:net";
 import { join } from "node:path";
 import { WebSocketServer } from "ws";
+import { PrunedState } from "../chain/states.js";
 import type { Hash } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
 import { DiskFault, replaceFile } from "../disk.js";
@@ -20,6 +21,7 @@ import { foresee, submit, type Attempt } from "./payments.js";
 import { Reply } from "./reply.js";
 import { resultOf, Session } from "./session.js";
 import { topics } from "./subscriptions.js";
+import { readPastOffers, Request } from "./upgrades.js";
 import { Lacking, Postponed, Waits } from "./waits.js";
 
 const MAX_REQUEST_BYTES = 2 ** 24;
@@ -81,19 +83,6 @@ function respond(client: Client, response: ServerResponse, answer = ""): void {
   response.writeHead(answer ? 200 : 204, { "content-type": "application/json" }).end(answer);
 }
 
-/** Node would take any offer to upgrade, such as `h2c`, for a WebSocket's. Others may be ignored. */
-class Request extends IncomingMessage {
-  declare private offersUpgrade: boolean;
-
-  get upgrade(): boolean {
-    return this.offersUpgrade && this.headers.upgrade?.toLowerCase() === "websocket";
-  }
-
-  set upgrade(isOffered: boolean) {
-    this.offersUpgrade = isOffered;
-  }
-}
-
 export class RpcServer {
   private readonly clients = new Clients();
   private readonly open: Listener;
@@ -128,14 +117,15 @@ export class RpcServer {
 }
 
 function asHandler([name, method]: [string, Methods[string]]): [string, Handler] {
-  function* handler(params: unknown[], { cameMillis, waits }: Caller): Work<unknown> {
+  function* handler(params: unknown[], { cameMillis, client, waits }: Caller): Work<unknown> {
     try {
       return yield* resultOf(method(...params));
     } catch (error) {
+      if (error instanceof PrunedState) throw new RpcError("pruned", error.message);
       if (!(error instanceof Lacking)) throw error;
       const leftMillis = cameMillis + BLOCK_MILLIS - performance.now();
-      if (leftMillis <= 0 || waits.areMany) return error.giveUp();
-      throw new Postponed(waits.until(error.hasCome, leftMillis));
+      if (leftMillis <= 0 || !waits.haveRoomFor(client.origin)) return error.giveUp();
+      throw new Postponed(waits.forBlock(client.origin, error.hasCome, leftMillis));
     }
   }
   return [name, handler];
@@ -203,7 +193,11 @@ class Listener {
     // The server reads each connection through its intake, and not as fast as the bytes come.
     const [serve] = this.http.listeners("connection");
     this.http.removeAllListeners("connection");
-    this.http.on("connection", (socket) => serve.call(this.http, this.clients.add(socket).intake));
+    this.http.on("connection", (socket) => {
+      const { intake } = this.clients.add(socket);
+      serve.call(this.http, intake);
+      readPastOffers(intake);
+    });
     this.http.on("upgrade", (request, stream, head) => {
       if (!allows(request)) {
         stream.on("error", () => stream.destroy());
