@@ -16,4 +16,4 @@ A delay of over 2 s on most links, from their first Status or for over 200 s wit
 ## In Ordo
 
 Ordo warns after three readings in a row, but it took one Status for all three if its sender then fell silent. So six Ordos that were paused together warned of clocks 18 s apart.
-Each Status now counts once. The test is the second of `pause.test.ts`.
+Each Status now counts once. One that was short of CPU warned too, since it read ever later, so Ordo follows a fall as slowly as Kestrel does. The tests are the last two of `pause.test.ts`.

@@ -29,3 +29,16 @@ test("one late Status, from a peer that then says nothing, is no sign of a wrong
   await node.stop("SIGTERM");
   assert.doesNotMatch(node.output, /Check this machine's time/);
 });
+
+test("nor are Statuses that come ever later", async (context) => {
+  const net = testnet(context);
+  const node = net.add([]).start();
+  await node.reaches("it answers", () => true);
+  const { peer, status, hears } = await dialler(net.genesis, member(0))(node);
+  for (let sent = 1; sent <= 14; sent++) {
+    peer.send({ ...status, wallMillis: status.wallMillis + sent });
+    await hears("status", sent);
+  }
+  await node.stop("SIGTERM");
+  assert.doesNotMatch(node.output, /Check this machine's time/);
+});

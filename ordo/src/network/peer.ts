@@ -19,6 +19,7 @@ import {
   type Message,
 } from "./messages.js";
 import { Pace } from "./pace.js";
+import { PeerClock } from "./peer-clock.js";
 
 export const MAX_OUTSTANDING = 16;
 /** Others are asked long before this, but a late answer is still taken (N6). */
@@ -77,6 +78,7 @@ export class Peer extends Link {
   status!: Message<"status">;
   /** How far its wall clock was ahead of this node's, by that Status. It is compared only once. */
   leadMillis?: number;
+  readonly clock = new PeerClock();
 
   readonly pace = new Pace();
   /** The last blocks that it announced. */

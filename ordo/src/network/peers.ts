@@ -513,7 +513,7 @@ export class Peers extends EventEmitter<Events> {
       ensure(message.type === "status", "Status must follow Hello");
       const earlier = peer.status;
       peer.status = message;
-      peer.leadMillis = message.wallMillis - this.node.now();
+      peer.leadMillis = peer.clock.read(message.wallMillis) - this.node.now();
       if (!earlier) this.admit(peer);
       if (this.connected.has(peer)) this.emit("status", peer, earlier);
     } else if (message.type === "peers") {

@@ -74,7 +74,8 @@ export class Wants {
     const lagsInBlocks = [...tree.unexecuted].some((block) => {
       const isFar =
         block.header.number > tree.head.header.number + slots.perUnit && !tree.isEarly(block);
-      return isFar && block.firstNotValid?.status === "whole";
+      const next = isFar ? block.firstNotValid : undefined;
+      return next?.status === "whole" && !next.isWithheld;
     });
     const lagsInVotes = [...rounds.polls].some(([round, polls]) => {
       return round > rounds.current + 1 && polls.some(({ byMember }) => byMember.size > set.f);
