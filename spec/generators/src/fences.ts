@@ -125,6 +125,18 @@ const GIVING_WAY: Stories = {
     return s.valid(block).votes(s.both(OTHERS, 1, block), { voting: [], claims: [s.claim(4, 1)] });
   },
 
+  "S15: in a stall, so does one that only the head counts": (s) => {
+    s.start({ own: [4], log: { term: NO_TERM, claims: [s.claim(4, 0, SECOND)] } }).tick(1);
+    const head = s.child(s.genesis, 1);
+    s.valid(head).finalize(head, 1).tick(2);
+    s.valid(s.child(head, 2, { echo: [s.claim(4, 0, SECOND)] }));
+    return s.tick(4, -1, { voting: [4] }).tick(4, 0, { voting: [], claims: [s.claim(4, 2)] });
+  },
+  "S15: but not one that the log does not know": (s) => {
+    s.start({ own: [4], log: { term: NO_TERM } }).tick(1);
+    return s.valid(claimed(s, 4)).tick(9, 0, { voting: [4] });
+  },
+
   "S15: F's passing a foreign claim makes the log untrusted": passed(() => ({}), false),
   "S15: unless the log knows it": passed((s) => ({ claims: [s.claim(0, 0, SECOND)] }), true),
   "S13: or a greater one of that run": passed((s) => ({ claims: [s.claim(0, 9, SECOND)] }), true),
