@@ -8,7 +8,7 @@ import type { Challenge, Key } from "../codec/block.js";
 import type { KeyPair } from "../crypto.js";
 import { compareClaims, runOf } from "../signing/claim.js";
 import type { SigningLog } from "../signing/log.js";
-import type { Clock } from "./clock.js";
+import { STALL_UNITS, type Clock } from "./clock.js";
 import { isInWindow, type Counted, type Move } from "./counting.js";
 import { comparePositions, type Position } from "./set.js";
 import { ABSENCE_UNITS, LEASE_UNITS } from "./slots.js";
@@ -98,12 +98,16 @@ export abstract class Claimant {
   /** S7, S15.1: the claims that fence the head, E(r-1) or g(r). */
   get fencesInSight(): Challenge[] {
     const { rounds, tree } = this.node;
-    const blocks = [tree.head, rounds.estimate(rounds.current - 1), rounds.ghost(rounds.current)];
-    return blocks.flatMap((block) => (block ? this.fences(block) : []));
+    return this.fences(
+      tree.head,
+      rounds.estimate(rounds.current - 1),
+      rounds.ghost(rounds.current),
+    );
   }
 
-  private fences(block: TreeBlock): Challenge[] {
-    return this.countedBy(block).filter((claim) => this.isForeign(claim));
+  private fences(...blocks: (TreeBlock | undefined)[]): Challenge[] {
+    const counted = blocks.flatMap((block) => (block ? this.countedBy(block) : []));
+    return counted.filter((claim) => this.isForeign(claim));
   }
 
   protected countedBy(block: TreeBlock): Challenge[] {
@@ -174,7 +178,8 @@ export abstract class Claimant {
   /** The first that applies, in S16's order. */
   dueStep(estimate: TreeBlock): Step | undefined {
     const { signer } = this;
-    if (signer.voting && this.isFenced(estimate)) return () => signer.fallSilent();
+    if ((signer.voting && this.isFenced(estimate)) || this.isHeldByKnownClaims)
+      return () => signer.fallSilent();
     if (this.isAdmissionDue) return () => this.admit();
     return (
       this.dropping() ??
@@ -184,6 +189,14 @@ export abstract class Claimant {
       this.drawing() ??
       this.waiting()
     );
+  }
+
+  /** S15: those fence no silent key, and in a stall the others may need this one to vouch (S8). */
+  private get isHeldByKnownClaims(): boolean {
+    const { clock, rounds, tree } = this.node;
+    if (!this.signer.admitted || !clock.hasStoodFor(STALL_UNITS)) return false;
+    const fences = this.fences(tree.head, rounds.ghost(rounds.current));
+    return fences.length > 0 && fences.every((claim) => this.signer.log.knows(claim));
   }
 
   /** S14 */

@@ -138,12 +138,7 @@ export class Consensus {
     if (chain.highSlot) this.clock.resumeAt(chain.highSlot);
     this.rounds = new Rounds(this.tree, chain.set, 1);
     this.justifications = chain.justifications;
-    this.heartbeats = new Heartbeats(
-      this.clock,
-      chain.set,
-      (key) => this.isIncoming(key),
-      this.turns,
-    );
+    this.heartbeats = new Heartbeats(this.clock, chain.set, this, this.turns);
     this.startClaimants(signers.filter(({ pair }) => pair));
     this.startKeys(start.isLaunch);
     for (const signer of signers) if (start.isAdmitted && signer.voting) signer.admit();

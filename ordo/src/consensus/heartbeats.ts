@@ -2,7 +2,7 @@
 
 import { ZERO_CHALLENGE, type Header, type Key } from "../codec/block.js";
 import { textOf, TRUSTED, type Heartbeat } from "../codec/votes.js";
-import type { Clock } from "./clock.js";
+import { STALL_UNITS, type Clock } from "./clock.js";
 import type { ValidatorSet } from "./set.js";
 import { STALE_UNITS } from "./slots.js";
 import type { Turns } from "./turns.js";
@@ -25,7 +25,7 @@ export class Heartbeats {
   constructor(
     private readonly clock: Clock,
     private set: ValidatorSet,
-    private readonly isIncoming: (key: Key) => boolean,
+    private readonly node: { isIncoming(key: Key): boolean; readonly signers: unknown[] },
     private readonly turns: Turns,
   ) {}
 
@@ -54,7 +54,8 @@ export class Heartbeats {
 
   /** All but the signature, so that a heartbeat that is already held costs no check. */
   wants(beat: Heartbeat): boolean {
-    if (!this.isNear(beat) || !(this.set.has(beat.key) || this.isIncoming(beat.key))) return false;
+    if (!this.isNear(beat) || !(this.set.has(beat.key) || this.node.isIncoming(beat.key)))
+      return false;
     // One from far ahead, which anyone can replay, must not hide one that agrees.
     const rivals = this.of(beat.key).filter((held) => {
       return held.slot >= beat.slot && (this.agrees(held) || !this.agrees(beat));
@@ -136,8 +137,13 @@ export class Heartbeats {
     return (
       this.isCloseTo(slot, beat) ||
       (isSittingOut && this.isCloseTo(slots.at(wall), beat)) ||
-      (isLed && beat.slot >= finalizedSlot)
+      ((isLed || this.relaysAny) && beat.slot >= finalizedSlot)
     );
+  }
+
+  /** In a stall a sentry must pass heartbeats on, whatever its own clock says (N8). */
+  private get relaysAny(): boolean {
+    return this.node.signers.length === 0 && this.clock.hasStoodFor(STALL_UNITS);
   }
 
   private isCloseTo(slot: number, beat: Heartbeat): boolean {
