@@ -249,6 +249,26 @@ test("answers that wait behind an unread one on an HTTP connection count toward 
   await node.finalizesMore();
 });
 
+test("a browser is told that an allowed page may post and read, and that no other may", async () => {
+  async function ask(method: string, origin: string, address = node.rpcAddress) {
+    const headers = { origin, "access-control-request-headers": "content-type" };
+    const [response] = await once(
+      request(`http://${address}`, { method, headers }).end(),
+      "response",
+    );
+    const allowed = (what: string) => response.resume().headers[`access-control-allow-${what}`];
+    return [
+      response.statusCode,
+      ...["origin", "methods", "headers"].flatMap((it) => allowed(it) ?? []),
+    ];
+  }
+  const page = "http://localhost:3000";
+  assert.deepEqual(await ask("OPTIONS", page), [204, page, "POST", "content-type"]);
+  assert.deepEqual(await ask("POST", page), [200, page]);
+  assert.deepEqual(await ask("OPTIONS", "https://wallet.example"), [403]);
+  assert.deepEqual(await ask("OPTIONS", page, node.operatorAddress), [403]);
+});
+
 test("web pages and foreign names are refused, unless the operator allows them", async () => {
   const open = net.add([], {}, { origins: ["https://wallet.example"], hosts: ["*"] }).start();
   await open.reaches("it answers", () => true);

@@ -2,17 +2,18 @@
 
 import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
-import { isIP, type AddressInfo } from "node:net";
+import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { WebSocketServer } from "ws";
 import { PrunedState } from "../chain/states.js";
 import type { Hash } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
 import { DiskFault, replaceFile } from "../disk.js";
-import { formatAddress, isLoopback } from "../network/addresses.js";
+import { formatAddress } from "../network/addresses.js";
 import type { Config } from "../node/config.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
+import { admit, isAllowed } from "./access.js";
 import { Clients, type Client, type Work } from "./clients.js";
 import { answerTo, isId, parseKeepingIds } from "./ids.js";
 import { MAX_ANSWER_BYTES, methods, operatorMethods, type Methods } from "./methods.js";
@@ -55,21 +56,6 @@ type Handler = (params: unknown[], caller: Caller, reply: Reply) => unknown;
 /** Nothing for a notification. */
 type Text = string | undefined;
 type Answer = Text | Promise<Text>;
-
-function hostIn(url: string): string {
-  return URL.canParse(url) ? new URL(url).hostname.replace(/^\[|\]$/g, "") : "";
-}
-
-/** R4: a web page can reach this port from the operator's own browser, under a name of its own. */
-function isAllowed({ headers: { origin, host = "localhost" } }: IncomingMessage, config: Config) {
-  const lists = (list: string[], ...names: string[]) =>
-    list.some((it) => it === "*" || names.includes(it.toLowerCase()));
-  const [page, name] = [hostIn(origin ?? "http://localhost"), hostIn(`http://${host}`)];
-  return (
-    (page === "localhost" || isLoopback(page) || lists(config.rpcOrigins, origin!)) &&
-    (name === "localhost" || isIP(name) > 0 || lists(config.rpcHosts, name, host))
-  );
-}
 
 function respond(client: Client, response: ServerResponse, answer = ""): void {
   if (!response.socket) {
@@ -242,10 +228,7 @@ class Listener {
   }
 
   private post(request: IncomingMessage, response: ServerResponse): void {
-    if (!this.allows(request)) {
-      return void response.writeHead(403).end("Refused: see rpc.origins and rpc.hosts\n");
-    }
-    if (request.method !== "POST") return void response.writeHead(405, { allow: "POST" }).end();
+    if (!admit(request, response, this.allows(request))) return;
     const client = this.clients.get(request.socket);
     if (!client) return;
     const chunks: Buffer[] = [];
