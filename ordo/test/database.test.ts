@@ -101,7 +101,34 @@ test("so is one of an old table, in a large database", { todo }, async (context)
   await (await withOldTableDamaged(context)).assertRefused(/is corrupt/);
 });
 
-test("that one is named once two starts have died early", async (context) => {
+test("that one is named soon after the start, though nothing reads it", async (context) => {
+  const { folder } = await withOldTableDamaged(context);
+  const database = await Database.open(folder, true, "Advice");
+  await database.checked;
+  assert.throws(() => database.put("record/new", VALUE), /is corrupt.*\.ldb.*Advice/);
+  await database.close();
+});
+
+test("a table that is compacted away before its check is not taken for damaged", async (context) => {
+  const { folder, write } = await stored(context);
+  await write(60, undefined, Buffer.alloc(2 ** 22, 7));
+  const { readFile } = fs.promises;
+  let compacted!: Promise<void>;
+  context.mock.method(fs.promises, "readFile", async (path: string) => {
+    await new Promise(setImmediate).then(() => compacted);
+    return readFile(path);
+  });
+  syncBuiltinESMExports();
+  context.after(() => stopMocking(context));
+  const database = await Database.open(folder, true, "Advice");
+  for (let index = 0; index < 80; index++) database.delete(`record/${1e6 + index}`);
+  await (compacted = database.compact());
+  await database.checked;
+  assert.doesNotThrow(() => database.put("record/new", VALUE));
+  await database.close();
+});
+
+test("an old table's damage stops a start once two have died early", async (context) => {
   const { folder, assertRefused } = await withOldTableDamaged(context);
   const module = new URL("../src/chain/database.js", import.meta.url);
   const dying = `import("${module}")

@@ -17,7 +17,7 @@ import {
   withChecksum,
 } from "../disk.js";
 import { fromBinary, HASH_BYTES, type Binary } from "../trie/node.js";
-import { holdsData, openEmpty, recoverAside } from "./recovery.js";
+import { checkSlowly, holdsData, openEmpty, recoverAside } from "./recovery.js";
 import { Start } from "./starts.js";
 
 const FLUSH_DELAY_MILLIS = 50;
@@ -67,6 +67,9 @@ export class Database {
   private log?: { path: string; bytes: number };
   private hasVitalFile = false;
   private counted?: Start;
+  private readonly closing = new AbortController();
+  /** Settles once its older tables have been checked. If one is damaged, the next write fails. */
+  checked?: Promise<void>;
 
   private constructor(
     private readonly folder: string,
@@ -91,13 +94,15 @@ export class Database {
       mkdirSync(directory, { recursive: true });
       if (!holdsData(directory)) return await at(directory, true).start(openEmpty);
       const { followsEarlyEnds } = (counted = new Start(directory));
-      await recoverAside(directory, followsEarlyEnds, async (trial) =>
+      const unchecked = await recoverAside(directory, followsEarlyEnds, async (trial) =>
         (await at(trial).start()).close(),
       );
       if (followsEarlyEnds) await counted.forgetEarlier();
       const database = at(directory);
       database.counted = counted;
-      return await database.start();
+      await database.start();
+      database.checked = database.check(unchecked);
+      return database;
     } catch (error) {
       await counted?.withdraw();
       throw faultOf(directory, advice, error);
@@ -124,6 +129,13 @@ export class Database {
     throw this.damage(
       `a part of its log is lost (if no peer has that, delete only ${VITAL_BATCH} to go on without it)`,
     );
+  }
+
+  private async check(tables: string[]): Promise<void> {
+    const { signal } = this.closing;
+    await checkSlowly(this.folder, tables, signal).catch((error) => {
+      if (!signal.aborted) this.failure ??= this.fault(error);
+    });
   }
 
   damage(what: string): DiskFault {
@@ -216,6 +228,7 @@ export class Database {
   }
 
   async close(): Promise<void> {
+    this.closing.abort();
     await this.flush().finally(() => this.level.close());
     await this.counted?.noteSuccess();
   }

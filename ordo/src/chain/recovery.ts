@@ -7,6 +7,7 @@
 import { ClassicLevel } from "classic-level";
 import * as fs from "node:fs";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { DecodeError } from "../codec/scale.js";
 import { readIfPresent, removeFile, renameFile, syncFolder } from "../disk.js";
 import { checkTable, readManifest } from "./level-files.js";
@@ -16,6 +17,8 @@ const FIRST_CURRENT = "MANIFEST-000001\n";
 const DATA_FILE = /^\d+\.(log|ldb)$/;
 /** Of the newest tables. To check them all would make a start as long as the chain. */
 const CHECKED_BYTES = 2 ** 27;
+/** The others are checked while the node runs, with a rest of a millisecond for so many bytes. */
+const BYTES_PER_MILLI = 20_000;
 
 /** Its message begins as LevelDB's own do. */
 const corruption = (what: string) => new Error(`Corruption: ${what}`);
@@ -43,6 +46,7 @@ export function holdsData(folder: string): boolean {
 /**
  * Leaves the folder with an empty log, so that opening it can lose nothing.
  * `recover` opens and closes the database in the folder that it is given, and throws if it is not whole.
+ * Gives the tables that it has not checked.
  */
 export async function recoverAside(
   folder: string,
@@ -60,8 +64,8 @@ export async function recoverAside(
       const path = join(folder, name);
       if (name.startsWith(TRIAL) && path !== trial) fs.rmSync(path, { recursive: true });
     }
-    for (const name of checkedFiles(folder, checksAll))
-      fs.symlinkSync(`../${name}`, join(trial, name));
+    const { files, unchecked } = checkFiles(folder, checksAll);
+    for (const name of files) fs.symlinkSync(`../${name}`, join(trial, name));
     // LevelDB tells only its own log what it has passed over. A failed read is no damage.
     const told = () => fs.readFileSync(join(trial, "LOG"), "utf8").replaceAll(trial, folder);
     await recover(trial).finally(() => {
@@ -72,22 +76,25 @@ export async function recoverAside(
       console.error(`${folder}: its last writes were damaged or cut short, and are dropped`);
     }
     await adopt(trial, folder);
+    return unchecked;
   } finally {
     await lock.close();
     fs.rmSync(trial, { recursive: true, force: true });
   }
 }
 
-/** Those that recovery reads. It writes to none of them. */
-function checkedFiles(folder: string, checksAll: boolean): string[] {
-  function parsed<T>(name: string, parse: (file: Buffer) => T): T {
-    const file = readNamed(join(folder, name));
-    try {
-      return parse(file);
-    } catch (error) {
-      throw error instanceof DecodeError ? corruption(`${name}: ${error.message}`) : error;
-    }
+function parseFile<T>(name: string, file: Buffer, parse: (file: Buffer) => T): T {
+  try {
+    return parse(file);
+  } catch (error) {
+    throw error instanceof DecodeError ? corruption(`${name}: ${error.message}`) : error;
   }
+}
+
+/** Those that recovery reads. It writes to none of them. */
+function checkFiles(folder: string, checksAll: boolean) {
+  const parsed = <T>(name: string, parse: (file: Buffer) => T) =>
+    parseFile(name, readNamed(join(folder, name)), parse);
   const manifest = parsed("CURRENT", String).trimEnd();
   if (!/^MANIFEST-\d+$/.test(manifest)) throw corruption("CURRENT names no manifest");
   const { tables, log } = parsed(manifest, readManifest);
@@ -97,12 +104,22 @@ function checkedFiles(folder: string, checksAll: boolean): string[] {
   }
   const newestFirst = tables.sort((a, b) => b - a).map((number) => fileName(number, "ldb"));
   if (checksAll) console.error(`${folder}: the last starts ended early, so every table is checked`);
-  let bytes = 0;
-  for (const name of newestFirst) {
+  const unchecked = [...newestFirst];
+  for (let bytes = 0; unchecked.length > 0 && (checksAll || bytes < CHECKED_BYTES);) {
+    const name = unchecked.shift()!;
     parsed(name, checkTable);
-    if ((bytes += fs.statSync(join(folder, name)).size) >= CHECKED_BYTES && !checksAll) break;
+    bytes += fs.statSync(join(folder, name)).size;
   }
-  return ["CURRENT", manifest, ...logs, ...newestFirst];
+  return { files: ["CURRENT", manifest, ...logs, ...newestFirst], unchecked };
+}
+
+/** For an open database, whose compactions delete tables meanwhile. */
+export async function checkSlowly(folder: string, tables: string[], signal: AbortSignal) {
+  for (const name of tables) {
+    const file = await readIfPresent(join(folder, name));
+    if (file) parseFile(name, file, checkTable);
+    await sleep((file?.length ?? 0) / BYTES_PER_MILLI, undefined, { signal });
+  }
 }
 
 function readNamed(path: string): Buffer {
