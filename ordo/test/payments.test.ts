@@ -84,6 +84,7 @@ test("the block that used a nonce is found at any depth, in few calls", () => {
   const store = {
     header: (hash: string) => header(Number(hash)),
     finalizedHash: String,
+    states: { oldest: 0 },
     body: (hash: string) => [Buffer.from("-1"), Buffer.from(String(Number(hash) / 3))],
   };
   const told = { head: header(3010), finalized: header(3000) };
@@ -95,6 +96,10 @@ test("the block that used a nonce is found at any depth, in few calls", () => {
   assert.equal(finish(fates.findingUse("a", 0)), undefined);
   const holders = ["1003", "1004", "1003.0"].map((it) => fates.blockHolding(Buffer.from(it)));
   assert.deepEqual(holders, [header(3009), undefined, undefined]);
+
+  store.states.oldest = 300;
+  const numbers = [99, 100, 101].map((nonce) => finish(fates.findingUse("a", nonce))?.block.number);
+  assert.deepEqual(numbers, [undefined, undefined, 303]);
 });
 
 test("with a program that names nothing, a name is read from the usual layout", () => {

@@ -23,7 +23,10 @@ const ROWS: [RegExp, Partial<Needs>][] = [
   [/^runtime\//, { cores: 1 }],
 
   [/^ordo\//, { seconds: 15, uses: ["runtime"] }],
-  [/^ordo\/test\/(clock|history|keepers|pairing|prices|recall|routes|rpc|trust)\./, { seconds: 90 }],
+  [
+    /^ordo\/test\/(clock|history|keepers|pairing|prices|recall|routes|rpc|trust)\./,
+    { seconds: 90 },
+  ],
   [/^ordo\/test\/network\./, { cores: 3, seconds: 300 }],
 
   [/^kestrel\/(node|statesync|store|conformance)\//, { seconds: 10 }],
