@@ -66,3 +66,10 @@ A lying partner can use each slot that agrees only once, so it can add a few suc
 ## Late payments on the full preset
 
 Three such runs were [one bug](new-pair-alone-makes-no-blocks.md), which is mended. One more came in 1,350 runs: 561022/21, at `2cfddb82`. A pair was seated just as its slow node became absent. The set needed its key, and the sound node had to resume, which took four slots. That is [`seated-before-admitted`](seated-before-admitted.md).
+
+## Two more runs, at `c66272a4`
+
+Each has an expected failure in `SimulatorTest`.
+
+- **33012/201, a late alarm on the full preset.** The bug struck while one of the set's two keys was resuming. Both nodes agree on a pass, so they first differed 4.8 s later, with slots of 3 s. Until then there was nothing to report.
+- **33016/-42, late payments on the fast preset.** While one client refused at random, finality paused for 3.9 s. [False refusals cannot be mended](#what-cannot-be-mended).

@@ -94,6 +94,24 @@ class SimulatorTest {
     assertThat(replay(PairSimulator.class, 561022, 21).broken()).isNull();
   }
 
+  @Test
+  @KnownBug(value = "pair-misses", failsWith = "payments go on despite one client's bug")
+  void andWhileOneClientRefusesAtRandomOnTheFastPreset() {
+    assertThat(replay(PairSimulator.class, 33016, -42).broken()).isNull();
+  }
+
+  @Test
+  @KnownBug(value = "pair-misses", failsWith = "a stall raises the alarm within two slots")
+  void aPairsAlarmIsOnTimeThoughTheBugStrikesWhileAKeyPasses() {
+    assertThat(replay(PairSimulator.class, 33012, 201).broken()).isNull();
+  }
+
+  @Test
+  @KnownBug(value = "led-sets-resume-slowly", failsWith = "within 10 slots of right clocks")
+  void finalityIsBackInTimeThoughSetsHavePiledUpInTheFuture() {
+    assertThat(replay(Simulator.class, 33021, -78).broken()).isNull();
+  }
+
   @ParameterizedTest
   @CsvSource({"550902, 357", "550905, 726", "550905, 891"})
   void pairsThatAreSeatedJustAfterALaunchAuthorAtOnce(long seed, long run) {
