@@ -15,3 +15,4 @@ These two match [the five false alarms of the simulator](false-alarm-after-heal.
 **Cost.** With short slots, a clock that is up to a second and T behind its partner's raises no alarm.
 
 **Test.** In `PairSignerTest`: `aNodeThatReturnsInAStallMayPreferAnotherBlockThanWasSignedWithoutIt` and `twoRightClocksRaiseNoAlarmHoweverFarApart`.
+The tester's script then raised no alarm in 4 of 4 restarts.

@@ -10,3 +10,4 @@ Reporting every such key would be simpler, but a signer would then stay unhealth
 **Cost.** One Show from each node in every 4U, only while such a key may be seated. A node that has joined cannot show its set, so behind it a key that has left counts as missing until the next change of set.
 
 **Test.** `PairSignerTest.aSeatedKeyThatWasNotFoundIsMissedUnlessItVotesElsewhere`, and the one after it.
+A real signer of two keys, started with one, said `missing_keys`, and was healthy again with both.

@@ -9,5 +9,6 @@
 **Cost.** In a stall, a stranger can have full nodes pass on an absent member's old heartbeats.
 
 **What is left.** A sentry whose clock is behind, but past F's slot, fetches no body of a later slot. By reading, the stall then lasts longer by that clock's error.
+And at such a sentry no heartbeat agrees, so a member's old one from far ahead, if someone replays it, hides its true ones.
 
 **Test.** `OutageStoriesTest.keysResumeThoughEverySentrysClockIsAhead`, which halted without the fix. `FetchingTest`'s expected failure now begins with a stall, and passes. A test of `HoldingTest` that refuses a far slot now does so outside a stall.
