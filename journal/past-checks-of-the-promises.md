@@ -4,6 +4,148 @@ This was the page of results until 8 January 2027, and "current" and "latest" sp
 
 [The list of promises](../docs/promises.md) is checked in two ways: by `bin/promises`, and by the lab's scenarios.
 
+## 8 January 2027, at `399882a5` and `bc9e513e`
+
+**The records broke only P11, by the known limit `unseen-rollback`.** P20 and P69 fall with it. No accepted transaction was lost, no answer was wrong, and no new bug was found.
+Five records played all 42 usual acts between them. Nothing broke in 346 power cuts under load (147 of a Kestrel, 144 of an Ordo and 55 of a signer), or in three upgrades from `25bae47e`.
+
+The runs were made on 8 January 2027, on new seeds, by a tester who wrote none of the changes since the check before. Some are at `399882a5`, and the rest at `bc9e513e`, after the last change for speed.
+Two or more networks at once shared 6 cores with other jobs, at a load of 25 to 65 on 32 cores. The records and cuts had slots of 1 s on the full preset, and 500 ms on the fast one.
+
+### The verdicts
+
+The counts are pieces of evidence, in three records on the full preset and two on the fast one.
+"Held" speaks only of these runs. The last column names [open bugs](../README.md#known-issues) and [limits](../docs/limits.md), staged here or not, and the list has each promise's other known breaches.
+
+| | Promise | Verdict | Full | Fast | Open bugs and limits |
+|---|---|---|---|---|---|
+| P1 | One block for each finalized height | Held | 384,816 | 214,272 |  |
+| P2 | One chain | Held | 209,045 | 120,212 | `offence-without-evidence` |
+| P3 | Finality is real | Held | 16,637 | 13,076 |  |
+| P4 | Same execution | Held | 99,631 | 46,743 |  |
+| P5 | Same fork choice and votes | Not exercised |  |  |  |
+| P6 | Finalized blocks are well formed | Held | 7,087 | 4,574 |  |
+| P7 | An upgrade switches at one block | Held | 29,913 | 15,455 |  |
+| P8 | A reorg rolls back exactly | Held |  | 15,098 |  |
+| P9 | One block a slot | Held | 1,227 | 1,176 | `failover`, `other-ways-to-sign-twice`, `unseen-rollback` |
+| P10 | One vote a round | Held | 24,433 | 22,761 | `unseen-rollback` |
+| P11 | Durable before sent | **Broken** by `unseen-rollback` (note 1). Held through every power cut | 112 broken of 122,602 | 482 broken of 108,826 | `unseen-rollback` |
+| P12 | An old or empty disk does not vote | Held | 90 | 28 | `lost-chain-signs-and-accepts`, `unseen-rollback` |
+| P13 | A twin is noticed | Held: 274 checks in the trial `standby` |  |  | `failover` |
+| P14 | Moving a key is safe | Held | 196 |  |  |
+| P15 | No honest validator is punished | Held | 269 | 431 | As P9 and P10 |
+| P16 | Finalized height never falls | Held, also in 287 audits after a cut or a kill | 164,861 | 93,117 |  |
+| P17 | Finalized state survives | Held. In the power cuts 745 states were also proved | 41,316 | 18,190 |  |
+| P18 | An old or empty disk does not answer | Held | 103,212 | 48,230 |  |
+| P19 | Caught up means fresh | Held | 74,959 | 30,117 |  |
+| P20 | Faults cost time, never a right answer | **Broken,** by P11. No read or receipt was wrong |  |  | As P9 to P12 |
+| P21 | A node recovers by itself | Held, within 39.7 s | 473 | 297 | `pruned-peers`, `untrusted-pair-stalls` |
+| P22 | A node neither crashes nor hangs | Held | 628,323 | 310,993 |  |
+| P23 | Wrong clocks are harmless | Held | 3 |  | `clock-step-past-lock` |
+| P24 | Finalized reads never change | Held | 73,608 | 33,898 |  |
+| P25 | Finalized reads are right | Held | 94,579 | 47,908 |  |
+| P26 | Reads at the head come from one valid block | Held | 63,381 | 32,713 |  |
+| P27 | Null means "does not exist" | Held | 24,365 | 12,871 |  |
+| P28 | Errors are the documented ones | Held | 612,371 | 321,889 |  |
+| P29 | History is kept for as long as stated | Held | 93,881 | 46,266 |  |
+| P30 | Proofs are true | Held | 16,630 | 8,432 |  |
+| P31 | The finalized feed has no gaps | Held | 10,578 | 10,508 |  |
+| P32 | The other feeds are true | Held | 21,907 | 20,546 |  |
+| P33 | The next nonce is usable | Held | 210,105 | 102,033 |  |
+| P34 | Accepted means kept | Held. In the power cuts all 16,087 were finalized | 41,235 | 21,098 |  |
+| P35 | Accepted transactions move with the operator | Held | 40 |  |  |
+| P36 | Receipts are honest | Held | 67,932 | 34,405 |  |
+| P37 | "Invalid" is final | Held, on next to no evidence | 2 |  |  |
+| P38 | A watch tells the truth, in order, and ends | Held | 143,741 | 72,818 |  |
+| P39 | A refusal is true | Held | 51,006 | 24,876 |  |
+| P40 | Finality pauses only without a quorum | Held. The longest pause with a quorum was 6.8 s | 500 | 316 | `untrusted-pair-stalls`, `bad-ghost-outlasts-the-patch`, `bad-upgrade` |
+| P41 | Divergence stops the node | Held | 103 |  |  |
+| P42 | No false halt | Held | 71,478 | 35,032 |  |
+| P43 | Conflicting finality is reported | Held: 8 checks in the trial `conflicting-finality` |  |  |  |
+| P44 | A node joins safely | Held | 4,893 | 2,687 |  |
+| P45 | A pair signs only what both nodes accept, and never twice | Held | 2,072 | 1,972 |  |
+| P46 | A pair outlives one of its nodes | Held | 3 | 1 | `lone-node-held-back` |
+| P47 | A pair's disagreement is safe and loud | Not exercised |  |  |  |
+| P48 | Nothing is replayed and no money is made | Held | 40,385 | 20,386 |  |
+| P49 | A signature fixes the most that it costs | Held in part: 7,980 fees in `rolling-upgrade` |  |  |  |
+| P50 | A new set can finalize | Held |  | 2 |  |
+| P51 | Signing twice is punished, and stake stays locked until it can be | Not exercised |  |  | `offence-without-evidence`, `cheap-heads` |
+| P52 | Only the council upgrades, and with notice | Held: 30 checks in the trial `council` |  |  | `bad-upgrade` |
+| P53 | No peer can stop or starve a node | Not exercised |  |  | `packed-key-updates` |
+| P54 | No client can starve another | Not exercised |  |  | `transfer-flood` |
+| P55 | RPC and keys are private by default | Not exercised |  |  |  |
+| P56 | The sandbox is deterministic and closed | Not exercised |  |  |  |
+| P57 | A bad disk is never a wrong answer | Not exercised |  |  |  |
+| P58 | Kestrel is Java, and independent of Ordo | Not exercised |  |  |  |
+| P59 | Sending again is no error | Held | 1,160 | 636 |  |
+| P60 | A node that was away for longer than the lock trusts no old keys | Held: 12 checks in the trial `long-absence` |  |  |  |
+| P61 | Only a higher tip replaces | Held | 178 | 131 |  |
+| P62 | One payment is not confirmed twice | Held | 2,471 | 1,320 |  |
+| P63 | A nonce's fate is true | Held | 15,748 | 8,071 |  |
+| P64 | The chain says which process holds a key | Held in part: 12 takeovers from a frozen process in `standby`, with no load |  |  | `failover` |
+| P65 | A node gets back what it had accepted | Held, as P33, P34 and P61. `rpc.keepers` was not set |  |  |  |
+| P66 | The guide's recipe pays exactly once | Not exercised |  |  |  |
+| P67 | New software needs no command, and loses nothing | Held in part: `rolling-upgrade`, three times |  |  |  |
+| P68 | An upgrade has a higher version, and metadata | Not exercised |  |  |  |
+| P69 | The fast preset keeps every promise | As the column Fast: **broken** only by P11 |  |  |  |
+| P70 | Sentries hide a validator, and it outlives either of two | Held in part: finality, and not the hiding | 1 |  |  |
+| P71 | A full node that rests costs nobody anything | Held | 1 |  |  |
+| P72 | A library that connects too soon is made to wait | Held | 31,133 | 15,955 |  |
+| P73 | A public node limits each client, also through a proxy | Not exercised |  |  |  |
+| P74 | An archive keeps everything, and finds any transaction | Not exercised |  |  |  |
+| P75 | A snapshot needs no trust | Not exercised |  |  |  |
+| P76 | A node cannot lie to the light client | Not exercised |  |  |  |
+| P77 | An ECDSA account can spend, and nobody can give its payment a second hash | Not exercised |  |  |  |
+| P78 | A substitute restarts a halted chain, and undoes nothing | Held in part: the case `bad-upgrade`, on each client. No bad setting was tried |  |  |  |
+| P79 | A payment that comes too soon gets a true answer | Held, on little evidence (note 2) |  |  |  |
+| P80 | A key does not resume past blocks that it has not read | Not exercised |  |  |  |
+| P81 | A pair's signer learns of a standby that took over while it was away | Not exercised |  |  | Both nodes restart first |
+| P82 | A halt that needs an operator has a way out | Not exercised |  |  |  |
+
+1. **Machines that were restored with their mirrors forgot what they had signed since,** on both clients. Twice a key then passed beside a vote that it had forgotten, which spec S8.1 allows, and P10's check excuses.
+2. **Kestrels accepted 63 payments that were sent while they were still catching up,** within 5.6 s, and answered two with 4006. Another 9,620 got 4001, from either client. The checker judges these under P18, P34 and P39, and they were counted apart from it.
+
+### The runs
+
+Each is `bin/promises` with those words and `--seed`, but for the last two. No run is left out.
+
+| Run | Commit | Seed | Result |
+|---|---|---|---|
+| `record`, 16 acts | `399882a5` | 210301 | Held. 500 blocks, 17,392 transactions, and 86 starts, 17 of them on an old or empty disk |
+| `record --preset fast`, 9 acts | `399882a5` | 210303 | Held. 398 blocks, 6,595 transactions, and 39 starts (6) |
+| `record`, 12 acts | `399882a5` | 211101 | **Failed** P11, 112 times (note 1). 315 blocks, 11,576 transactions, and 60 starts (29) |
+| `record --preset fast`, 16 acts | `bc9e513e` | 212101 | **Failed** P11, 482 times (note 1). 683 blocks, 13,791 transactions, 69 starts (14), and a reorg of 50 blocks or more on three nodes |
+| `record`, 12 acts | `bc9e513e` | 212102 | Held. 324 blocks, 11,417 transactions, and 83 starts (17) |
+| `power-cuts --minutes 5` | `399882a5` | 210302 | Held. 137 cuts, 22 of the signer. All 5,555 accepted transactions were finalized. 530 were sought on their node's disk, and 353 on their keeper's |
+| `power-cuts --minutes 4 --preset fast` | `399882a5` | 211102 | Held. 98 cuts, 14 of the signer. All 4,481 were finalized. 353 and 153 were sought |
+| `power-cuts --minutes 4.5` | `bc9e513e` | 212106 | Held. 111 cuts, 19 of the signer. All 6,051 were finalized. 791 and 490 were sought |
+| `power-cuts --first-starts o0,signer` | `bc9e513e` | 213501 | Held. 126 more cuts of an Ordo, and 22 of the signer, with no load |
+| `power-cuts --minutes 0.7 --syncs none` | `bc9e513e` | 213502 | The control, which failed as it must. Both clients and the signer forgot signatures, and accepted transactions were lost |
+| `trials standby` | `399882a5` | | Held on both clients |
+| `trials` | `bc9e513e` | | All four held on both clients |
+| `lab run` of `rolling-upgrade` | `bc9e513e` | 212103 to 212105 | All three passed. 7,980 transactions, none lost. The longest pauses were 1.4, 1.3 and 1.5 slots |
+| The case `bad-upgrade`, with a substitute | `bc9e513e` | | Held on both clients |
+
+<details><summary>The acts of each record, for <code>--acts</code></summary>
+
+- 210301: `calm,kill-all,kill-one,accept-and-die,signer-faults,empty-disk,pair-loses-a-node,old-data,kill-while-starting,join,pair-restarts-in-a-long-stall,old-data-in-a-stall,journal-lost-beside-its-keeper,stop-all,switch-client,empty-chains-in-a-stall`
+- 210303: `short`
+- 211101: `calm,old-chain,old-machine,pair-restarts-with-a-laggard,one-keeps-its-chain,old-machine-in-a-stall,old-data-on-over-a-third,journal-lost-while-cut-off,divergence,old-data-slow-clock,journal-lost,kill-over-a-third`
+- 212101: `calm,kill-all,signer-faults,empty-disk,pair-loses-a-node,kill-while-starting,old-chain,reorg,journal-lost-beside-its-keeper,old-data-in-a-stall,join,set-change,kill-third,pause-short,pause-all,accept-and-die`
+- 212102: `calm,kill-one,upgrade,chaos,sentries,rest-then-pay,clock-steps,cut-off,cut-half-one-way,clock-glitch,empty-chain,kill-all`
+
+</details>
+
+### Not exercised
+
+- The promises so marked, and the cases of open bugs. Of the new rules, no run staged a takeover in blocks that a node had skipped (P80), or while a signer was away (P81).
+- The acts `long-absence` and `long-absence-with-payments`. Of the 42 usual ones, 35 ran on the full preset and 21 on the fast one.
+- Cuts of a Kestrel's first start, and cuts of a full node.
+- The fuzzers, `doctor`, `bin/attack`, `bin/fuzz`, `lab diff`, `lab scripts`, simulated runs, and all other scenarios.
+- In a record: a failover, a substitute, `rpc.keepers`, floods, failing disks, slow links, and slots of 6 s.
+- Full blocks, or a large state. The load was under 40 transactions a second, so a cut may seldom have met a Kestrel that had several blocks under way.
+- Any change after `bc9e513e`.
+
 ## 8 January 2027, at `480cbca0` and `de773276`
 
 **The records broke P38, by the new bug `late-usurped`, and P11, by the open bug `unseen-rollback`.** P20 falls with P11. No accepted transaction was lost, and no answer was wrong.
