@@ -117,3 +117,20 @@ Two Kestrels held 597 keys on the fast preset, at 200 transfers a second. Each b
 **Cost.** A justification of a block that was given up (S12) silences each Ordo that gets it for 5U, once in each run of the process.
 
 **Tests.** The first two of `arrears.test.ts`, the last of `sync.test.ts`, and `deferred.test.ts`.
+
+### With a sixteenth of a core
+
+Those three fixes were not enough. In `fast/starved.toml`, with its strong nodes squeezed onto two cores, Ordo got 0.07 of a core. It twice imported nothing for 21 s, and finalized nothing in the last 90 s.
+A probe in a second run showed why: it was reading its connections up to 73 s late, so each answer took up to a minute.
+
+| Cause | Fix |
+|---|---|
+| Reading rests after 24 ms by the clock, which was about 2 ms of CPU, and each rest lasted for a whole slow turn of the event loop | After a rest that overran by over 64 ms, vetted peers are read for as long, up to 256 ms |
+| Until it had read its proof, it went on asking four peers for every vote, and eight for transactions | While it is late for over half of each U, and its head is over 2U old, it wants votes from one peer, and only reports |
+
+The next run also had only two strong nodes, and lasted for 90 s, so it is no like-for-like comparison. Reading was up to 27 s late, and then came back to 2 s. The longest time with no import was 11 s, and the checker passed.
+
+**Cost.** Such a node pools and relays no payments meanwhile. **Tests.** The first two of `swamped.test.ts`.
+
+**Open: it still falls behind there,** by 66 s at the end of that run. While it rested, executing had 23% of the thread, and checking justifications 24%. By arithmetic it would keep up if executing had about 70%.
+An import's slice stops growing at 256 ms, since with longer turns peers would take the node for silent (N3). Sparing the justifications that come late was not tried. The last test of `swamped.test.ts` is expected to fail.

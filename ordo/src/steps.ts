@@ -124,12 +124,15 @@ export class Share {
   private readonly queue = new FairQueue();
   /** When the jobs so far will have been paid for by resting. */
   private paidMillis = 0;
+  private freeUntilMillis = 0;
   private isYielding = false;
   private endRest?: () => void;
 
   constructor(
     private readonly fraction: number,
     private readonly yieldingFraction = YIELDING_FRACTION,
+    /** With little CPU every rest overruns. It then goes on for as long, up to this, before the next. */
+    private readonly makeUpMillis = 0,
   ) {}
 
   /** While less than the share is asked for, the job runs at once. */
@@ -166,9 +169,14 @@ export class Share {
           Math.min(owedMillis, USUAL_REST_MILLIS),
           owedMillis - MAX_REST_MILLIS,
         );
+        const dueMillis = performance.now() + millis;
         await new Promise<void>((resolve) => setTimeout((this.endRest = resolve), millis));
+        const lateMillis = performance.now() - dueMillis;
+        if (lateMillis > MAX_MATCHED_MILLIS)
+          this.freeUntilMillis = performance.now() + Math.min(lateMillis, this.makeUpMillis);
       }
-      this.charge(this.queue.runNext());
+      const jobMillis = this.queue.runNext();
+      if (performance.now() >= this.freeUntilMillis) this.charge(jobMillis);
     }
   }
 }
@@ -179,7 +187,7 @@ export class Share {
  */
 export const SHARES = {
   strangers: new Share(1 / 4),
-  vetted: new Share(3 / 4),
+  vetted: new Share(3 / 4, YIELDING_FRACTION, 4 * MAX_MATCHED_MILLIS),
   sync: new Share(1 / 8),
   clients: new Share(3 / 4),
   /** With short slots a block or a vote is nearly always in hand, and it must still keep up. */

@@ -4,6 +4,7 @@ import { EMPTY, toHex } from "../codec/scale.js";
 import { STALL_UNITS } from "../consensus/clock.js";
 import type { Node } from "../node/node.js";
 import { higher, lower, REPORT_PRIORITY } from "../pool/priority.js";
+import { attentiveMillis } from "../steps.js";
 import { sample } from "./addresses.js";
 import { EVERYONE, toBitmap } from "./members.js";
 import type { Peer } from "./peer.js";
@@ -14,6 +15,7 @@ const KEPT_SOURCES = 3;
 const VOTE_SOURCES = 4;
 const OFFER_SOURCES = 8;
 const BLOCKS_WANTED = 2;
+const OLD_HEAD_UNITS = 2;
 
 const NOTHING = { entries: false, offers: false, leastPriority: null, members: EMPTY };
 
@@ -24,6 +26,9 @@ export class Wants {
   private sources: Peer[] = [];
   /** While the node sheds load, what would not get into the next few is not wanted. */
   private outbidding = 0n;
+  /** For over half of the last U, the process was too late to read. */
+  private isShortOfCpu = false;
+  private unitBegan = { millis: performance.now(), attentiveMillis: attentiveMillis() };
 
   constructor(
     private readonly node: Node,
@@ -35,6 +40,7 @@ export class Wants {
   }
 
   onUnit(): void {
+    this.noteAttention();
     const { connected } = this.peers;
     const shuffled = sample(connected, connected.size).filter(isSource);
     const best = shuffled.toSorted((a, b) => b.credit - a.credit || b.firsts - a.firsts);
@@ -45,6 +51,20 @@ export class Wants {
     const most = executor.mostTransactions();
     const isShedding = most < store.params.maxTransactions;
     this.outbidding = isShedding ? pool.priorityWithin(BLOCKS_WANTED * most) : 0n;
+  }
+
+  private noteAttention(): void {
+    const began = this.unitBegan;
+    const now = { millis: performance.now(), attentiveMillis: attentiveMillis() };
+    this.isShortOfCpu =
+      2 * (now.attentiveMillis - began.attentiveMillis) < now.millis - began.millis;
+    this.unitBegan = now;
+  }
+
+  /** What would show it to be behind may lie unread, under all that it has asked for. */
+  private get isSwamped(): boolean {
+    const { slot, slots, tree } = this.node.consensus;
+    return this.isShortOfCpu && tree.head.header.slot < slot - slots.inSlots(OLD_HEAD_UNITS);
   }
 
   /** Sends a Wants, unless the last one still holds. */
@@ -61,10 +81,11 @@ export class Wants {
     if (isSource(peer) && !this.sources.includes(peer) && this.sources.length < OFFER_SOURCES)
       this.sources.push(peer);
     const offers = this.sources.includes(peer) || peer.route.asks;
-    const entries = this.sources.slice(0, VOTE_SOURCES).includes(peer);
+    const entries = this.sources.slice(0, this.isSwamped ? 1 : VOTE_SOURCES).includes(peer);
     const members = entries ? EVERYONE : this.unheard(peer);
     const worthwhile = higher(this.outbidding, this.node.pool.leastPriority(peer.origin));
-    const leastPriority = this.isBehind ? REPORT_PRIORITY : lower(worthwhile, REPORT_PRIORITY);
+    const leastPriority =
+      this.isSwamped || this.isBehind ? REPORT_PRIORITY : lower(worthwhile, REPORT_PRIORITY);
     return { entries, offers, leastPriority, members };
   }
 
