@@ -11,8 +11,10 @@ That this is what the first two runs met is a guess.
 
 **Fix.** A node whose log goes to a terminal stops in good order at a hangup. Any other ignores it.
 
-**Cost.** `ordo run | tee` outlives its terminal.
+**`ordo-dies-of-closed-log`.** A tester of that fix found that `ordo run | tee` then crashed at its next line, since the pipe had closed. A failed write to the log is now ignored.
 
-**Test.** The first of `pause.test.ts`.
+**Cost.** Such a node outlives its terminal, and its log is lost.
+
+**Tests.** The first two of `pause.test.ts`.
 
 **Wrong guesses.** We first looked in the dialling, in the rest of N13, and at the waits of 16U in S15, and found nothing.

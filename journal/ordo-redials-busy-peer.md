@@ -1,14 +1,13 @@
-# `ordo-redials-busy-peer`: Ordo made a dial that N5 forbids
+# `ordo-redials-busy-peer`: Ordo makes a dial that N5 forbids (open)
 
 **Found by** a reader of the spec, at `dd0540eb`.
 
-**How it showed.** By reading. In a stall Ordo dialled a boot name again every 15 s, whatever blocks its peer lacked.
-It ended the new connection at the handshake if that led to the same peer. But a listener may by then have given up the old one (N1), with a block that a slow link was carrying.
+**How it showed.** Only by reading. In a stall Ordo dials a boot name again every 15 s, whatever blocks its peer lacks.
+It ends the new connection before its Hello if that has led to the same peer. An Ordo that listens keeps the old one, but N1 lets a listener give that up sooner, with a block that a slow link is carrying.
 
 **Cause.** Ordo's mend for [`pool-name-split-never-heals`](ordo-pool-name.md) was written before N5 had its condition.
 
-**Fix.** It dials only if that peer's Status gives the same F, and a head that lacks no block over 5U old.
+**What failed.** `f6e0a3db` followed N5 to the letter. A tester of the network then showed `stuck-peer-holds-boot-name`: a node whose one name had led to a diverged peer never dialled it again, and followed nothing.
+That is worse, so the change was undone. The tester's case then came back in 3 s.
 
-**Cost.** As in Kestrel, a name whose peer stays behind for good is not dialled again.
-
-**Test.** `redial.test.ts`.
+**Tests.** `redial.test.ts`. Its last is expected to fail.

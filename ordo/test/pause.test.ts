@@ -19,6 +19,13 @@ test("a paused node with no terminal outlasts the hangup that its shell's exit s
   assert.equal(await node.stop("SIGTERM"), 0);
 });
 
+test("it also outlasts the reader of its log", async (context) => {
+  const node = testnet(context).addTrusted([0]).start();
+  await node.finalizesMore();
+  node["child"]!.stdout!.destroy();
+  await node.finalizesMore(5);
+});
+
 test("one late Status, from a peer that then says nothing, is no sign of a wrong clock", async (context) => {
   const net = testnet(context);
   const node = net.add([]).start();

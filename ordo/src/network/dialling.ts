@@ -2,11 +2,8 @@
 
 import { lookup } from "node:dns";
 import { createConnection, type LookupFunction, type Socket } from "node:net";
-import type { Consensus } from "../consensus/consensus.js";
-import { STALE_UNITS } from "../consensus/slots.js";
 import { report } from "../report.js";
 import { isPrivate, parseAddress, type Contact } from "./addresses.js";
-import type { Message } from "./messages.js";
 
 /** For one address, until it has been a peer again. */
 const MAX_REASONS = 8;
@@ -36,19 +33,6 @@ export function call(contact: Contact, ownHost: string): Socket {
     noDelay: true,
   });
   return socket.on("error", ({ message }) => noteFailure(contact, message));
-}
-
-/** N5: otherwise a slow link may be carrying a block, which a second dial of that peer could lose. */
-export function hasSameBlocks(
-  { slot, slots, tree }: Consensus,
-  status: Message<"status">,
-): boolean {
-  if (status.finalized !== tree.finalized.header.hash) return false;
-  for (const { header } of tree.head.chain()) {
-    if (header.hash === status.head) return true;
-    if (header.slot < slot - slots.inSlots(STALE_UNITS)) break;
-  }
-  return false;
 }
 
 /** Only for the addresses that the node depends on, since anyone can tell it of others. */

@@ -23,7 +23,7 @@ import {
   parseAddress,
 } from "./addresses.js";
 import { fairSample, sample, type Contact } from "./addresses.js";
-import { call, hasSameBlocks, noteFailure } from "./dialling.js";
+import { call, noteFailure } from "./dialling.js";
 import { featuresIn, withFeatures } from "./features.js";
 import { remoteIdentity, type Identity } from "./identity.js";
 import { MAX_ADDRESSES, REQUESTS, VERSION, type Message, type MessageType } from "./messages.js";
@@ -345,9 +345,7 @@ export class Peers extends EventEmitter<Events> {
       (it) => !isIP(parseAddress(it)!.host),
     )) {
       const contact = this.book.contacts.get(address)!;
-      if (performance.now() < contact.dialledMillis + POOL_MILLIS) continue;
-      const peer = [...this.connected].find(({ identity }) => identity === contact.identity);
-      if (!peer || hasSameBlocks(this.node.consensus, peer.status)) this.dial(contact, true);
+      if (performance.now() >= contact.dialledMillis + POOL_MILLIS) this.dial(contact, true);
     }
   }
 

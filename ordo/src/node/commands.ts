@@ -110,6 +110,8 @@ function whenToldToStop(): Promise<unknown> {
 
 export async function run(config: Config): Promise<void> {
   const stopSignal = whenToldToStop();
+  // A validator must outlive whatever reads its log.
+  for (const stream of [process.stdout, process.stderr]) stream.on("error", () => {});
   const store = await openStore(config);
   const signing =
     config.pairs.length > 0
