@@ -4,6 +4,7 @@ import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
@@ -73,6 +74,16 @@ class CommitmentsTest {
 
     away.prevote(block, 1, 2, 3);
     assertThat(sealsBackedBy(first)).isNotEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "side-off-its-ghost", failsWith = "the side's seals")
+  void aSideGoesOnSealingThoughItsBestForkLacksTheGhost() {
+    Header block = precommitABlock();
+    away.prevote(away.valid(block), 1, 2, 3);
+    moveToTheOtherFork(first);
+
+    assertThat(sealsBackedBy(first)).as("the side's seals").isNotEmpty();
   }
 
   @Test
