@@ -24,6 +24,7 @@ A stranger whose own record was as long as theirs, such as a Hello with 170 keys
 
 **Fix.** The JDK has no setting or callback for key updates. But it asks the security providers for a function at every derivation. `KeyDerivations` stands first among them, offers nothing, and fails the connection at a record's 65th derivation.
 TLS allows a record one key update, which takes six. A full record had 9,828 keys derived, or twice that if it asked for answers.
+On real nodes, just after 32 subnets had each sent such a record, a newcomer's message of 17 kB and a request behind it took 0.11 s. At `5d4a5efb` they took 6.5 s. That is one run each.
 
 | Option | Why not |
 |---|---|
