@@ -106,15 +106,16 @@ test("a client that has shut its sending side gets an answer that has to wait", 
   assert.deepEqual(ids, ["0", "1"]);
 });
 
-test(
-  "a request that is sent along with an offer of HTTP/2 is answered",
-  { todo: "known bug request-behind-h2c-offer: the second is lost" },
-  async () => {
-    const offer = "Connection: Upgrade\r\nUpgrade: h2c\r\n";
-    const ids = await answeredIds(["system_name", [], offer], ["system_name", []]);
-    assert.deepEqual(ids, ["0", "1"], "the second is lost");
-  },
-);
+test("requests that are sent along with offers of HTTP/2 are answered, in order", async () => {
+  const offer = "Connection: Upgrade\r\nUpgrade: h2c\r\n";
+  const ids = await answeredIds(
+    ["chain_getHeader", [ZERO_HASH], offer],
+    ["system_name", ["x".repeat(10_000)], offer],
+    ["system_name", [], offer],
+    ["system_name", []],
+  );
+  assert.deepEqual(ids, ["0", "1", "2", "3"]);
+});
 
 test("a client follows a transfer to finality, and can prove its effect", async () => {
   const [alice, bob] = net.users;
@@ -246,6 +247,26 @@ test("answers that wait behind an unread one on an HTTP connection count toward 
     return idler.destroyed;
   }).finally(() => idler.destroy());
   await node.finalizesMore();
+});
+
+test("a browser is told that an allowed page may post and read, and that no other may", async () => {
+  async function ask(method: string, origin: string, address = node.rpcAddress) {
+    const headers = { origin, "access-control-request-headers": "content-type" };
+    const [response] = await once(
+      request(`http://${address}`, { method, headers }).end(),
+      "response",
+    );
+    const allowed = (what: string) => response.resume().headers[`access-control-allow-${what}`];
+    return [
+      response.statusCode,
+      ...["origin", "methods", "headers"].flatMap((it) => allowed(it) ?? []),
+    ];
+  }
+  const page = "http://localhost:3000";
+  assert.deepEqual(await ask("OPTIONS", page), [204, page, "POST", "content-type"]);
+  assert.deepEqual(await ask("POST", page), [200, page]);
+  assert.deepEqual(await ask("OPTIONS", "https://wallet.example"), [403]);
+  assert.deepEqual(await ask("OPTIONS", page, node.operatorAddress), [403]);
 });
 
 test("web pages and foreign names are refused, unless the operator allows them", async () => {

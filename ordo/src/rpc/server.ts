@@ -1,17 +1,19 @@
 /** JSON-RPC 2.0 over WebSocket and HTTP POST (R1), on a port for all and one for the operator (R4). */
 
 import { once } from "node:events";
-import { createServer, IncomingMessage, type ServerResponse } from "node:http";
-import { isIP, type AddressInfo } from "node:net";
+import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { WebSocketServer } from "ws";
+import { PrunedState } from "../chain/states.js";
 import type { Hash } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
 import { DiskFault, replaceFile } from "../disk.js";
-import { formatAddress, isLoopback } from "../network/addresses.js";
+import { formatAddress } from "../network/addresses.js";
 import type { Config } from "../node/config.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
+import { admit, isAllowed } from "./access.js";
 import { Clients, type Client, type Work } from "./clients.js";
 import { answerTo, isId, parseKeepingIds } from "./ids.js";
 import { MAX_ANSWER_BYTES, methods, operatorMethods, type Methods } from "./methods.js";
@@ -20,6 +22,7 @@ import { foresee, submit, type Attempt } from "./payments.js";
 import { Reply } from "./reply.js";
 import { resultOf, Session } from "./session.js";
 import { topics } from "./subscriptions.js";
+import { readPastOffers, Request } from "./upgrades.js";
 import { Lacking, Postponed, Waits } from "./waits.js";
 
 const MAX_REQUEST_BYTES = 2 ** 24;
@@ -54,21 +57,6 @@ type Handler = (params: unknown[], caller: Caller, reply: Reply) => unknown;
 type Text = string | undefined;
 type Answer = Text | Promise<Text>;
 
-function hostIn(url: string): string {
-  return URL.canParse(url) ? new URL(url).hostname.replace(/^\[|\]$/g, "") : "";
-}
-
-/** R4: a web page can reach this port from the operator's own browser, under a name of its own. */
-function isAllowed({ headers: { origin, host = "localhost" } }: IncomingMessage, config: Config) {
-  const lists = (list: string[], ...names: string[]) =>
-    list.some((it) => it === "*" || names.includes(it.toLowerCase()));
-  const [page, name] = [hostIn(origin ?? "http://localhost"), hostIn(`http://${host}`)];
-  return (
-    (page === "localhost" || isLoopback(page) || lists(config.rpcOrigins, origin!)) &&
-    (name === "localhost" || isIP(name) > 0 || lists(config.rpcHosts, name, host))
-  );
-}
-
 function respond(client: Client, response: ServerResponse, answer = ""): void {
   if (!response.socket) {
     const { length } = answer;
@@ -79,19 +67,6 @@ function respond(client: Client, response: ServerResponse, answer = ""): void {
     });
   }
   response.writeHead(answer ? 200 : 204, { "content-type": "application/json" }).end(answer);
-}
-
-/** Node would take any offer to upgrade, such as `h2c`, for a WebSocket's. Others may be ignored. */
-class Request extends IncomingMessage {
-  declare private offersUpgrade: boolean;
-
-  get upgrade(): boolean {
-    return this.offersUpgrade && this.headers.upgrade?.toLowerCase() === "websocket";
-  }
-
-  set upgrade(isOffered: boolean) {
-    this.offersUpgrade = isOffered;
-  }
 }
 
 export class RpcServer {
@@ -128,14 +103,15 @@ export class RpcServer {
 }
 
 function asHandler([name, method]: [string, Methods[string]]): [string, Handler] {
-  function* handler(params: unknown[], { cameMillis, waits }: Caller): Work<unknown> {
+  function* handler(params: unknown[], { cameMillis, client, waits }: Caller): Work<unknown> {
     try {
       return yield* resultOf(method(...params));
     } catch (error) {
+      if (error instanceof PrunedState) throw new RpcError("pruned", error.message);
       if (!(error instanceof Lacking)) throw error;
       const leftMillis = cameMillis + BLOCK_MILLIS - performance.now();
-      if (leftMillis <= 0 || waits.areMany) return error.giveUp();
-      throw new Postponed(waits.until(error.hasCome, leftMillis));
+      if (leftMillis <= 0 || !waits.haveRoomFor(client.origin)) return error.giveUp();
+      throw new Postponed(waits.forBlock(client.origin, error.hasCome, leftMillis));
     }
   }
   return [name, handler];
@@ -203,7 +179,11 @@ class Listener {
     // The server reads each connection through its intake, and not as fast as the bytes come.
     const [serve] = this.http.listeners("connection");
     this.http.removeAllListeners("connection");
-    this.http.on("connection", (socket) => serve.call(this.http, this.clients.add(socket).intake));
+    this.http.on("connection", (socket) => {
+      const { intake } = this.clients.add(socket);
+      serve.call(this.http, intake);
+      readPastOffers(intake);
+    });
     this.http.on("upgrade", (request, stream, head) => {
       if (!allows(request)) {
         stream.on("error", () => stream.destroy());
@@ -248,10 +228,7 @@ class Listener {
   }
 
   private post(request: IncomingMessage, response: ServerResponse): void {
-    if (!this.allows(request)) {
-      return void response.writeHead(403).end("Refused: see rpc.origins and rpc.hosts\n");
-    }
-    if (request.method !== "POST") return void response.writeHead(405, { allow: "POST" }).end();
+    if (!admit(request, response, this.allows(request))) return;
     const client = this.clients.get(request.socket);
     if (!client) return;
     const chunks: Buffer[] = [];

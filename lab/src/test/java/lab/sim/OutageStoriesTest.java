@@ -2,6 +2,7 @@ package lab.sim;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.vote.Checkpoint;
@@ -36,7 +38,7 @@ class OutageStoriesTest {
               number,
               name.equals("waiting sets") ? 1 : 0,
               name.endsWith("failover"),
-              name.equals("skip behind sentries"));
+              name.endsWith("sentries"));
       switch (name) {
         case "restored machine" -> story.restoreAMachineThatVotedUnheard();
         case "failover" -> story.failOver(60);
@@ -48,7 +50,9 @@ class OutageStoriesTest {
         case "mistaken failover" -> story.startABackupInAStall();
         case "shared failover" -> story.restartAReplacedMachineOnASharedMirror();
         case "skip behind sentries" -> story.skipTheRound();
-        case "old folders" -> story.restoreOldFoldersOnOverAThird();
+        case "restart behind wrong sentries" -> story.restartBehindWrongClocks();
+        case "old folders" -> story.restoreOldFoldersOnOverAThird(false);
+        case "folders of an earlier term" -> story.restoreOldFoldersOnOverAThird(true);
         case "rolling outage" -> story.bringBackTheFirstToFail();
         default -> story.restartOverAThirdAfterALongStall();
       }
@@ -248,9 +252,14 @@ class OutageStoriesTest {
       members.forEach(world::start);
     }
 
-    void restoreOldFoldersOnOverAThird() {
+    void restoreOldFoldersOnOverAThird(boolean haveRestartedSince) {
       List<Machine> restored = members.subList(0, tolerated + 1);
       restored.forEach(machine -> machine.backUp(world.agenda.now()));
+      if (haveRestartedSince) {
+        stop(restored);
+        restored.forEach(world::start);
+        slotsUntilFinality();
+      }
       pass(5);
       stop(world.dice.percent(50) ? restored : members);
       restored.forEach(Story::restoreFolder);
@@ -289,6 +298,15 @@ class OutageStoriesTest {
         }
       }
       members.forEach(world::start);
+    }
+
+    void restartBehindWrongClocks() {
+      stop(world.machines);
+      long aheadMillis = world.slots(world.dice.oneOf(10, 600));
+      world.machines.stream()
+          .filter(each -> !members.contains(each))
+          .forEach(sentry -> sentry.wrongByMillis = aheadMillis);
+      world.machines.forEach(world::start);
     }
 
     void bringBackTheFirstToFail() {
@@ -402,6 +420,13 @@ class OutageStoriesTest {
   }
 
   @Test
+  @KnownBug(value = "old-folders-halt-the-chain", failsWith = "Violation: not on [")
+  void norDoThoseFromBeforeTheirKeysLastAdmission() {
+    assertThat(assertDoesNotThrow(() -> tell("folders of an earlier term")))
+        .allMatch(slots -> slots <= 10);
+  }
+
+  @Test
   void keysThatWereDownLongBeforeTheStallCanEndIt() {
     assertThat(tell("rolling outage")).allMatch(slots -> slots <= 10);
   }
@@ -414,6 +439,11 @@ class OutageStoriesTest {
   @Test
   void aReplacedMachineThatSharesItsStandbysMirrorStaysSilent() {
     assertThat(tell("shared failover")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void keysResumeThoughEverySentrysClockIsAhead() {
+    assertThat(tell("restart behind wrong sentries", 4)).allMatch(slots -> slots <= 13);
   }
 
   @Test

@@ -1,11 +1,13 @@
 package kestrel.engine.validator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.LiveBlock;
@@ -136,11 +138,9 @@ public final class ClaimRules {
   public boolean fire() {
     noteQuorumHeard();
     boolean any = false;
-    LiveBlock head = tree.head();
-    LiveBlock estimate = keys.estimate();
     for (LocalValidator own : keys.active()) {
       // Nearly always so, and this is asked of every key after every input.
-      boolean isAtWork = own.isAdmitted() && !own.isFenced(head) && !own.isFenced(estimate);
+      boolean isAtWork = own.isAdmitted() && !keys.seesForeignClaim(own);
       any |= !isAtWork && fire(own, own.claimant);
     }
     return any;
@@ -167,11 +167,20 @@ public final class ClaimRules {
 
   /** S15. */
   private boolean stopAtFence(LocalValidator own) {
-    boolean mustStop = own.voting && own.isFenced(keys.estimate());
+    boolean mustStop = own.voting && (own.isFenced(keys.estimate()) || isStalledAtKnownClaims(own));
     if (mustStop) {
       keys.silence(own);
     }
     return mustStop;
+  }
+
+  /** They fence only an admitted key, which would vouch for nobody while the stall lasted. */
+  private boolean isStalledAtKnownClaims(LocalValidator own) {
+    return progress.hasFinalityStalled()
+        && keys.seesForeignClaim(own)
+        && Stream.of(tree.head(), requireNonNullElse(keys.ghost(), tree.head()))
+            .flatMap(block -> own.claimant.counted.inChainOf(block).stream())
+            .noneMatch(claim -> own.claimant.isOvertakenBy(claim, own.log.term()));
   }
 
   /** S14. */
@@ -219,7 +228,7 @@ public final class ClaimRules {
   private boolean takeBack(LocalValidator own, Claimant claimant) {
     // A pair's node starts anew once it is overtaken, and so forgets the block that fenced it.
     boolean isOvertaken = own instanceof SharedValidator shared && shared.overtaker() != null;
-    if (!isOvertaken && !own.isFenced(tree.head()) && !own.isFenced(keys.estimate())) {
+    if (!isOvertaken && !keys.seesForeignClaim(own)) {
       return false;
     }
     boolean any = false;

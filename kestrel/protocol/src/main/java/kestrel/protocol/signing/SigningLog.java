@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
@@ -77,6 +78,16 @@ public record SigningLog(
       }
     }
     return false;
+  }
+
+  /** What it has precommitted at this position, or null. A pass does not count. */
+  public @Nullable BlockId precommittedAt(Position position) {
+    for (Ballot vote : votes) {
+      if (vote.kind() == VoteKind.PRECOMMIT && vote.position().equals(position)) {
+        return vote.target();
+      }
+    }
+    return null;
   }
 
   /** S6: the key signed this, and the log should know it but does not. */

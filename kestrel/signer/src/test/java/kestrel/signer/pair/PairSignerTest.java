@@ -833,6 +833,40 @@ class PairSignerTest {
   }
 
   @Test
+  void aNodeThatReturnsInAStallMayPreferAnotherBlockThanWasSignedWithoutIt()
+      throws SignerException {
+    signer.disconnected(B);
+    Wish wish = prevote(5, 1);
+    say(A, wish);
+    assertThat(votes()).containsExactly(wish.base());
+
+    connect(B);
+    say(B, new Answer(wish.id(), Reply.Wait.BETTER));
+    pass(20 * 6000, A, B);
+
+    assertThat(isPresent(B)).isTrue();
+    assertThat(signer.status().disputes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 900})
+  void twoRightClocksRaiseNoAlarmHoweverFarApart(int waitMillis) throws SignerException {
+    params = ChainParams.preset(0, 1200);
+    signer = restart();
+    Wish wish = draft(11, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.TIME));
+    pass(waitMillis, A, B);
+    say(B, new Answer(wish.id(), Reply.Wait.WORK));
+
+    say(B, at(6, 11));
+    say(A, at(6, 11));
+    pass(300, A, B);
+
+    assertThat(last(A, Pair.class).isInDispute()).isEqualTo(waitMillis > 500);
+  }
+
+  @Test
   void aNodeThatIsAloneCannotHaveAVoteSignedThatBarsEveryRealRound() throws SignerException {
     showEndOfSet(B, 6, 0, 1, 2);
     assertAFarVoteOfALoneNodeBarsNothing();
@@ -1539,6 +1573,55 @@ class PairSignerTest {
             new Ballot(new Position(6, 1L << 40), VoteKind.PREVOTE, BLOCK), List.of(KEY)));
 
     assertThat(votes()).as("far votes").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSeatedKeyThatWasNotFoundIsMissedUnlessItVotesElsewhere(boolean isFailingOver)
+      throws SignerException {
+    failsOver = isFailingOver;
+    restartWithALogOf(MEMBERS.getFirst().key());
+    assertThat(signer.status().missingKeys()).isOne();
+    assertThat(heard(A, AskVotes.class)).contains(new AskVotes(7));
+
+    say(A, new ShowVotes(precommits(7, 4, BLOCK, 0, 1, 2)));
+    assertThat(signer.status().missingKeys()).isZero();
+
+    pass(17 * 6000, A, B);
+    assertThat(signer.status().missingKeys()).isOne();
+  }
+
+  @Test
+  void oneThatHasLeftTheSetIsNot() throws SignerException {
+    restartWithALogOf(Signer.keyOf(hash(101).toBytes()));
+
+    assertThat(signer.status().missingKeys()).isZero();
+  }
+
+  private void restartWithALogOf(Key gone) throws SignerException {
+    disk.cutPower(0);
+    SlashingProtection.open(GENESIS, List.of(KEY, gone), disk, mirror, true).close();
+    signer = restart();
+    pass(5 * 6000, A, B);
+    showEndOfSet(A, 6, 0, 1, 2);
+    showEndOfSet(B, 6, 0, 1, 2);
+  }
+
+  @Test
+  @KnownBug(value = "patched-nodes-slow-their-pairs", failsWith = "votes within a slot")
+  void aNodeThatIsPatchedInADisputeDoesNotSetThePaceWhileItIsCold() throws SignerException {
+    refuse(prevote(5, 1));
+    signer.disconnected(B);
+    connect(B);
+    pass(12_000, A, B);
+    assertThat(isPresent(B)).isTrue();
+
+    Wish wish = prevote(5, 2);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.WORK));
+    pass(6000, A, B);
+
+    assertThat(votes()).as("votes within a slot").containsExactly(wish.base());
   }
 
   @Test
