@@ -35,3 +35,19 @@ The run was void, since it never reached its stall.
 
 On six cores, with the mends, seed 1 took every step, and failed only on time. The two emptied nodes took over 30 s to return, and finality came back 26 s after the quorum, against 17.
 No other check was violated, and none of 6,905 transactions was lost.
+
+## Four scenarios at once on eight cores, at `c66272a4`
+
+All four failed. No check of agreement, signatures or answers' content was violated, and every stall ended by itself.
+
+| Run and seed | What failed | Who was wrong |
+|---|---|---|
+| `all-faults`, 3204 | Finality stood for 188 s "with a quorum" | The crowding. Only 10 of 19 keys voted. Five had untrusted logs, three of them [from an old folder](old-folders-halt-the-chain.md). The nodes of the other four were killed again and again before they had resumed |
+| | Payments were "accepted and lost" | The nodes were late, and the checker's word misleads. Authors that were shedding load put 8 transactions in a block, of 128, which it takes for room. No stock wallet's untipped payment got into blocks 56 to 111. The three that we followed were told `invalid` once their eras had ended |
+| | The fees of 40 blocks could not be read | The lab. It was still reading them when its own step killed every node, and it does not ask again. That makes a run void |
+| `old-disk`, 3205 | Finality stood for 131 s, returns were late, and an Ordo left questions unanswered | The nodes were late. Those that restarted took 79 s to vote in the current round |
+| | 1,512 transactions were "lost" | They were unfinished when the run ended, 20 s after the stall. The checker found none lost by its node |
+| `bad-disk`, 3206 | Three late returns, and pauses of 18 and 15 s | The nodes were late |
+| `rolling-upgrade-5d4a5efb`, 3201 | A pause of 4.1 slots, against 3 | The nodes were late |
+
+Alone on eight cores, on later commits, `old-disk` and the upgrade passed with those seeds.

@@ -157,8 +157,13 @@ final class ChainRecord {
     return shard >= 0;
   }
 
-  boolean isFetching() {
-    return !fetching.isEmpty();
+  /** Waits until nothing is being fetched, or no block has come for so long. */
+  void awaitFetches(long patienceMillis) throws InterruptedException {
+    int before;
+    do {
+      before = headers.size() + bodies.size();
+      Host.awaitUntil(System.currentTimeMillis() + patienceMillis, fetching::isEmpty);
+    } while (headers.size() + bodies.size() > before);
   }
 
   /** Null if the block is lower than that, or a header on the way is missing. */

@@ -333,7 +333,7 @@ public final class Host implements AutoCloseable {
     }
     Activities.onAll(nodes, this::askWhatIsKept);
     Thread.sleep(site.isTimed() ? FETCH_MILLIS : 0);
-    awaitUntil(System.currentTimeMillis() + FETCH_MILLIS, () -> !chain.isFetching());
+    chain.awaitFetches(FETCH_MILLIS);
   }
 
   /** A next nonce shows whether an unfinished transaction is still kept, or is lost (spec R1.1). */
@@ -373,8 +373,7 @@ public final class Host implements AutoCloseable {
         .toList();
   }
 
-  private static void awaitUntil(long deadlineMillis, BooleanSupplier done)
-      throws InterruptedException {
+  static void awaitUntil(long deadlineMillis, BooleanSupplier done) throws InterruptedException {
     while (!done.getAsBoolean() && System.currentTimeMillis() < deadlineMillis) {
       Thread.sleep(POLL_MILLIS);
     }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Signature;
@@ -96,6 +97,31 @@ class RunnerTest {
       chain.saw(change, node.rpc());
       chain.sawFinalized(child(change, null), node.rpc());
       assertThat(asked.poll(30, SECONDS)).isEqualTo(change.hash());
+    }
+  }
+
+  @Test
+  void aRunEndsOnlyOnceItsRecordHasStoppedGrowing() throws IOException, InterruptedException {
+    Header genesis = Header.genesis(ChainParams.preset(0, 1_000), SET, Hash.ZERO);
+    List<Header> blocks =
+        Stream.iterate(genesis, parent -> child(parent, null)).skip(1).limit(30).toList();
+    try (Recorder record = new Recorder(folder.resolve("record"));
+        Activities activities = new Activities(record)) {
+      Site site = site(new Venue.Hosts(List.of("localhost"), 0));
+      ChainRecord chain = new ChainRecord(site, genesis, record, activities, List::of);
+      chain.saw(blocks.getLast(), null);
+      activities.start(
+          "a slow node",
+          () -> {
+            for (Header block : blocks.reversed()) {
+              chain.saw(block, null);
+              Thread.sleep(100);
+            }
+          });
+
+      chain.awaitFetches(2_000);
+
+      assertThat(chain.upTo(blocks.getLast().id())).hasSize(30);
     }
   }
 
