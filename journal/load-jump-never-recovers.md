@@ -15,8 +15,23 @@ A node's consensus thread and its compiler each had about a quarter of its time.
 | The same, at 500 ms | 15 to 18 | 32 s | 23,985 |
 
 **What failed.** Slowing the RPC threads (`1bd77909`) kept finality going under the load, but the backlog drained later, and reads timed out. In four runs the lab could not even record the blocks.
-The checker then reported finality with no justification, which came from that gap in the record. We removed it. Refusing new payments before they are validated was not tried.
+The checker then reported finality with no justification, which came from that gap in the record. We removed it.
 
 **Payments counted as lost.** In one collapsed run the checker said that nodes had lost accepted payments. We traced one: its node still kept it, and it had missed three blocks while the node shed load. No node was seen to have forgotten one.
 
-**Not done.** `fast/overload.toml` and `fast/busy-kestrel.toml` need 32 cores, and were not run. No small test shows the collapse, since it is a matter of time.
+## At full size
+
+At `c66272a4`, on 32 cores, with one seed each, `fast/overload.toml` and both `many/*-one-machine.toml` passed, with no violation. `fast/busy-kestrel.toml` recovered from its jump within 40 s and lost nothing, but missed its p99: 4.5 s against 1.5.
+
+## What is left, and why
+
+Four cold validators and the lab on two cores still collapse. No one thread is at fault: consensus had a sixth of the time, and the threads that serve clients and the pool over a third.
+
+| One run each | F after 67 s | Longest pause, in slots | What else |
+|---|---|---|---|
+| `451bfa6d` | 12 | 31 | All was final 38 s after the load |
+| Room for 2,048 accepted payments, so that the rest are refused | 4 | Not kept | The wallets sent them again, and 11,670 still waited 68 s after the load |
+| Service threads at nice 10, and background ones at 15 | 69 | 6 | All was final within 18 s. But 25 of 262 questions went unanswered, and one node's subscriber heard of no finality for over 10 s |
+
+So priorities cure the stall, and shut clients out instead, as resting the RPC threads did. A nice value also counts against every other process on the machine, and a thread that inherits it cannot undo it.
+We kept neither. Refusing payments before they are validated was not tried. No small test shows the collapse, since it is a matter of time.

@@ -25,8 +25,12 @@ The starved Ordo still fell behind in all three of those runs.
 
 **Cost.** Such a node votes only in turns. A key that restarts some blocks behind begins its waits of 2T only once it has imported them. That was not timed: `start-to-voting.toml` would show it.
 
-**`kestrel-validators-never-vote`.** We did not have that run's record. A node that is 80 s behind votes only in rounds that its peers have dropped, which would explain it, but that is a guess.
+**`starved-node-votes-in-turns`** is that cost, and is left. A key may prevote only once it has checked a quorum's votes of the round before, and precommit only after a quorum's prevotes. A node with no time for that could vote only on others' word.
+A round that needs its key waits for it, so it is then in no arrears. The expected failure is `VoterTest.aKeyVotesThoughItsNodeIsInArrears`.
 
-**The large scenarios** have versions for one machine, in `lab/scenarios/many`. A cut-down `whole-one-machine.toml`, with 16 nodes on three cores at 30 a second, took every step and had no violation.
+**`kestrel-validators-never-vote`.** We did not have that run's record. A node that is 80 s behind votes only in rounds that its peers have dropped, which would explain it, but that is a guess.
+It has not shown since the fix. `fast/starved.toml` passed at `e5d923ff`, with the check that keys vote.
+
+**The large scenarios** have versions for one machine, in `lab/scenarios/many`. Both passed at `c66272a4`, with one seed each. They have 600 keys, but only 21 and 40 processes.
 
 **Tests.** `ArrearsTest`, `TwinsTest.timeSpentRestingInArrearsDoesNotCountAsListening` and `EventLoopTest.theNodesOwnWorkOvertakesWhatPeersHaveCaused`.
