@@ -10,6 +10,6 @@
 
 Our first mend spared only a peer that was ahead, and so [starved a slow one](redial-starves-slow-peer.md).
 
-**Cost.** A handshake for each name every 25 s of a stall. A name whose peer stays behind for good is not dialled again.
+**Cost.** A handshake for each name every 25 s of a stall. A name whose peer stays behind [is dialled more seldom](stuck-peer-holds-boot-name.md).
 
 **Tests.** The two of `BootAddressTest` that begin `inAStallAName`. Both testers' scripts passed once with Kestrels. [Ordo's side](ordo-pool-name.md) has its own entry.

@@ -9,7 +9,7 @@
 **Fix** (`f139fed9`). The name is dialled again only while the peer's Status gives the node's F, and a head on the node's chain above which no block is over 5U old (N5). The tester's script then passed once with Kestrels.
 Ordo [keeps the old connection](ordo-pool-name.md) instead (`80594e35`).
 
-**Cost.** A name whose peer stays behind for good is not dialled again.
+**Cost.** A name whose peer stayed behind for good was not dialled again, which [was a bug too](stuck-peer-holds-boot-name.md).
 
 **Test.** `BootAddressTest.inAStallANameIsNotDialledAgainWhileItsPeerLacksAnOldBlock`.
 

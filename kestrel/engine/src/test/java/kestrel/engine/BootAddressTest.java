@@ -2,6 +2,7 @@ package kestrel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
@@ -38,6 +39,31 @@ class BootAddressTest {
     }
 
     assertThat(stalled.take(Effect.Dial.class)).isEmpty();
+  }
+
+  @Test
+  void butIfThatLastsItIsAfterPausesThatDouble() {
+    Address boot = new Address("pool.example", 1);
+    PeerStory stalled = new PeerStory(boot);
+    stalled.pass(100);
+    PeerId stuck = stalled.peer("test", PeerStory.identity(1), boot);
+    Header lacked = stalled.blockOfSlotOne().header();
+    stalled.hear(stalled.greetedPeer(), new Announce(lacked, List.of()));
+    stalled.handle(new Event.Executed(lacked.hash(), true));
+    stalled.sleep(6 * PeerStory.SLOT_MILLIS);
+    stalled.take(Effect.Dial.class);
+
+    List<Long> minutes = new ArrayList<>();
+    for (int slot = 0; slot < 100; slot++) {
+      stalled.hear(stuck, stalled.atGenesis);
+      stalled.pass(PeerStory.SLOT_MILLIS);
+      if (!stalled.take(Effect.Dial.class).isEmpty()) {
+        minutes.add(stalled.now() / 60_000);
+        stuck = stalled.peer("test", PeerStory.identity(1), boot);
+      }
+    }
+
+    assertThat(minutes).containsExactly(2L, 4L, 9L);
   }
 
   @ParameterizedTest

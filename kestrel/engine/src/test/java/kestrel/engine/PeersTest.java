@@ -143,12 +143,22 @@ class PeersTest {
   @Test
   void aListenerClosesTheOlderOfTwoOnlyAfterFiveSeconds() {
     PeerId older = bench.connect(PeerStory.identity(1), false);
-    bench.connect(PeerStory.identity(1), false);
+    bench.peer("test", PeerStory.identity(1), null);
 
     bench.pass(4999);
     assertThat(bench.dropped()).isEmpty();
     bench.pass(1);
     assertThat(bench.dropped()).containsExactly(older);
+  }
+
+  @Test
+  void aSecondCallThatSendsNoHelloCostsTheFirstNothing() {
+    PeerId older = bench.peer("test", PeerStory.identity(1), null);
+    bench.connect(PeerStory.identity(1), false);
+
+    bench.pass(6000);
+
+    assertThat(bench.dropped()).doesNotContain(older);
   }
 
   @Test

@@ -27,6 +27,8 @@ final class Dialler {
   /** After this long, a boot node's address may lead elsewhere. */
   private static final long LAPSE_MILLIS = 25_000;
 
+  private static final long UNLEVEL_LAPSE_MILLIS = 120_000;
+
   private static final long PACE_MILLIS = 20;
 
   /** A book full of dead addresses would otherwise be gone through, and dialled, without end. */
@@ -124,12 +126,20 @@ final class Dialler {
 
   /** If it reaches the same peer, the old connection ends (N1), with all that was on its way. */
   private boolean mayLeadToABetterPeer(Address boot) {
-    AddressBook.Entry entry = book.entryOf(boot);
+    long sinceMillis = context.now() - book.entryOf(boot).reachedMillis;
     return boot.isName()
-        && context.now() - entry.reachedMillis >= LAPSE_MILLIS
         && room.isStalled()
         && context.peers().stream()
-            .anyMatch(peer -> book.leadsTo(boot, peer.identity) && isLevelWith(peer));
+            .anyMatch(
+                peer -> book.leadsTo(boot, peer.identity) && sinceMillis >= lapseMillis(peer));
+  }
+
+  /** A peer that differs may be slow, or stuck. Pauses that double leave time for any block. */
+  private long lapseMillis(Peer peer) {
+    long stalledSlots = context.slot() - context.consensus.checkpoint().header().slot();
+    return isLevelWith(peer)
+        ? LAPSE_MILLIS
+        : Math.max(UNLEVEL_LAPSE_MILLIS, stalledSlots * context.params.slotMillis() / 2);
   }
 
   /** Neither lacks a block that the other has, but for the newest, which a Status may not show. */

@@ -199,6 +199,9 @@ public final class PeerConnections {
       throw new Misbehaviour("its genesis is " + hello.genesisHash());
     }
     peer.hello = hello;
+    if (!peer.wasDialled() && !outlivesDuplicates(peer)) {
+      return;
+    }
     peer.features = Feature.listedIn(hello.client());
     List<Hello.Proof> proofs = worthChecking(peer, hello.proofs());
     context.charge(peer, proofs.size() * Prices.SIGNATURE);
@@ -358,14 +361,18 @@ public final class PeerConnections {
   private boolean outlivesDuplicates(Peer newer) {
     boolean dialled = newer.dialled != null;
     boolean isLower = context.settings.identity().compareTo(newer.identity) < 0;
-    for (Peer older : List.copyOf(context.connections.values())) {
-      if (older.id.equals(newer.id) || !older.identity.equals(newer.identity)) {
-        continue;
+    for (Peer older : connectionsOf(newer.identity)) {
+      if (older.id.equals(newer.id)) {
+        break;
       }
       boolean sameDialler = dialled == (older.dialled != null);
       if (!sameDialler && dialled != isLower) {
         close(newer, "there is another connection");
         return false;
+      }
+      if (!dialled && newer.hello == null) {
+        // The caller may only be seeing where a name leads (N5).
+        continue;
       }
       if (sameDialler && !dialled && older.standing != Peer.Standing.LEAVING) {
         closeAfter(older, OLDER_CONNECTION_MILLIS, "there is a newer connection");
