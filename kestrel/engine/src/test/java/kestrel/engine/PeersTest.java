@@ -133,7 +133,7 @@ class PeersTest {
   @Test
   void ofTwoConnectionsTheOneDialledByTheLowerIdentityStays() {
     PeerId toLower = bench.connect(PeerStory.identity(1), true);
-    bench.connect(PeerStory.identity(1), false);
+    bench.peer("test", PeerStory.identity(1), null);
     bench.connect(PeerStory.identity(200), true);
     PeerId fromHigher = bench.connect(PeerStory.identity(200), false);
 
