@@ -18,11 +18,17 @@ Each author has one such block, so a faulty one can now keep two forks where it 
 | The search for blocks to drop visited every live block after each import | Imports share it: one search for every 256th of the live blocks, which drops up to 64 |
 | A fork was fetched from its top, and headers that wait may have only 32 MiB. So one of over about 100,000 blocks could never be reached | Once 1,024 wait, Ordo fetches that peer's chain upward from F, at most 1,024 ahead of execution. Its top so far counts as leading |
 
-The same run now changes forks within 30 s. With forks of 150,000, on crowded cores, it had imported 8,221 blocks at about 70 a second when it was stopped. The tester's own case takes 20 minutes, and was not run again.
+The same run now changes forks within 30 s. With forks of 150,000, on crowded cores, it had imported 8,221 blocks at about 70 a second when it was stopped.
 
 **Cost.** Each peer can make a node hold one more fork while it is connected.
 
 **Test.** `sync.test.ts`, "a long fork is fetched from its foot".
+
+**Open: the tester's own case still fails,** in both of two runs, one on crowded cores and one not. In the second, the losing Ordo imported about 8,200 of 14,700 blocks in the 150 s that are allowed.
+It slowed from 90 a second to about 25, while the other side made 16, since that case has slots of 60 ms. So it may never get there. A chain of either preset makes at most 2 a second.
+
+The cause is not traced. Two copies of those nodes, whose keys were silent, imported about 125 a second on half a core each, when their forks were half as long. The voting nodes also went through five empty rounds a second.
+By reading, each slot, each firing of the rules and each pass of sync visits every live block. The last test of `sync.test.ts` shows the first of those, and is expected to fail. No cure was tried, for want of time.
 
 ## In Kestrel
 
