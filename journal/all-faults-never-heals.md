@@ -23,10 +23,10 @@ With the signer's three keys, each of those rounds would have had a quorum, and 
 **It still fails on four cores,** in two ways:
 
 - After the step `everyone`, finality took 27 s to return, where 23 are allowed. The 14 nodes took 7 to 12 s to start.
-- The flood raised the price only to 1.25, where the scenario asks for 2. That is not traced.
+- The flood raised the price only to 1.25, where the scenario asks for 2. [Later runs show why it can](all-faults-misses-price.md).
 
 The 8,250 violations of an earlier run were not seen again.
 
-The runs behind `overload-never-drained` and `overloaded-short-slots-starve-accepted`, and seed 3 of `fast/mixed-rows.toml`, were not staged again. For the second, [a restart had shown](fast-preset.md#were-transactions-lost) that nothing was lost.
+The other suspected runs have [a file of their own](overload-never-drained.md).
 
 **Afterwards.** The stall can come again, since the fix above [was undone](old-folders-halt-the-chain.md#that-fix-was-undone).

@@ -11,6 +11,9 @@ Each was found by trying the node as an operator or a chain's developer would, o
 | `backfill-import-adds-nothing` | `db import` of blocks below a join said "Read 93 blocks", exited with 0, and added none | It says what it added and left out. It fails if it added nothing, or the node is an archive | `TroubleTest` |
 | `upgrade-keeps-version`, `upgrade-without-metadata` | Both passed the rehearsal and were enacted, and indexers then failed for good | The program refuses them, and so do `rehearse`, `council approve` and `council schedule` | The same, and `StakingTest` |
 
+The scripts that first showed the last two bugs no longer stage them. Their sound program is rehearsed with no payment from outside the council, [which `rehearse` now needs](rehearse-counts-council-call.md). Copies that make one hold.
+`checks/bugs/cases/rehearse-skips-wallet-payments.ts` has a real node refuse both programs, each for its reason, and pass a sound one. "an upgrade needs a higher version, and metadata", in `runtime/test/upgrade.test.ts`, has the chain refuse them.
+
 ## Choices
 
 **Syncing.** One call that writes and syncs would be simpler, but the journal of accepted transactions writes two files before it syncs either, and the simulated disk fails between the two steps on purpose.

@@ -35,11 +35,11 @@ export const rehearsal: Case = {
   async play(client) {
     const site = await Site.open({ slotMillis: 2000 });
     const node = site.add(client, { keys: site.keys }).start();
-    const rehearse = (code: Uint8Array) => {
+    const rehearse = (code: Uint8Array, ...flags: string[]) => {
       const file = `${node.home}/next.wasm`;
       writeFileSync(file, code);
       const against = `'${launcher("ordo")}' conform`;
-      return node.command("rehearse", "--against", against, "--code", file, "--blocks", "200");
+      return node.command("rehearse", "--against", against, "--code", file, "--blocks", "200", ...flags);
     };
     await node.reach(2);
     await assert.rejects(rehearse(unhex(program(2))), { code: 1, stdout: /no payment went/ });
@@ -53,6 +53,11 @@ export const rehearsal: Case = {
 
     await assert.rejects(rehearse(abortingEachDispatch()), { code: 1, stdout: /now aborts/ });
     assert.doesNotMatch(await rehearse(unhex(program(2))), /left out/);
+    await assert.rejects(rehearse(unhex(program(1))), { code: 1, stderr: /is already 1/ });
+    assert.match(await rehearse(unhex(program(1)), "--substitute"), /Passed/);
+    const text = Buffer.from(unhex(program(2))).toString("latin1");
+    const unnamed = Buffer.from(text.replaceAll("tessera_metadata", "tessera_anything"), "latin1");
+    await assert.rejects(rehearse(unnamed), { code: 1, stderr: /no section tessera_metadata/ });
     for (const format of [14, 15]) {
       await assert.rejects(rehearse(withBrokenMetadata(format)), { code: 1, stderr: /not decode/ });
     }
