@@ -15,6 +15,9 @@ final class Stalls {
   private static final int UNPROVED_UNITS = 8;
   private static final int CATCHING_UP_UNITS = 16;
 
+  /** Right clocks may be a second apart, of which a node allows its partner half (G3.3). */
+  private static final long SPARE_SKEW_MILLIS = 500;
+
   /** For one draft. Each of a slot's authors may give a sound node a new head. */
   private static final int MAX_HEADS_ASKED = 4;
 
@@ -28,11 +31,16 @@ final class Stalls {
     this.dispute = dispute;
   }
 
-  /** A sound node may say "time" to a short draft for T, before it sets to work on it (G3.3). */
+  /**
+   * A sound node may wait for T with a short draft, or for its clock, before it sets to work
+   * (G3.3).
+   */
   void noteWait(Seat.Open open, Reply.Wait wait, long nowMillis) {
+    long soundMillis =
+        Math.max(2 * params.gossipMillis(), SPARE_SKEW_MILLIS + params.gossipMillis());
     if (open.wait == Reply.Wait.TIME
         && wait == Reply.Wait.WORK
-        && nowMillis - open.sinceMillis <= 2 * params.gossipMillis()) {
+        && nowMillis - open.sinceMillis <= soundMillis) {
       open.objectedMillis = 0;
     }
     open.wait = wait;
@@ -48,6 +56,7 @@ final class Stalls {
       Seat.Open open = seat.open.get(kind);
       if (open == null
           || open.wish.isKeyless()
+          || open.isApproved
           || mayHaveLost(seat, open)
           || !isNeeded(seat, open.wish)
           || !seat.isPresent()
