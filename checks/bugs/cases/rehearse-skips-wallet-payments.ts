@@ -39,7 +39,16 @@ export const rehearsal: Case = {
       const file = `${node.home}/next.wasm`;
       writeFileSync(file, code);
       const against = `'${launcher("ordo")}' conform`;
-      return node.command("rehearse", "--against", against, "--code", file, "--blocks", "200", ...flags);
+      return node.command(
+        "rehearse",
+        "--against",
+        against,
+        "--code",
+        file,
+        "--blocks",
+        "200",
+        ...flags,
+      );
     };
     await node.reach(2);
     await assert.rejects(rehearse(unhex(program(2))), { code: 1, stdout: /no payment went/ });
