@@ -57,7 +57,11 @@ final class ChainRecord {
   private final Set<Header> changes = ConcurrentHashMap.newKeySet();
 
   private final Set<String> fetching = ConcurrentHashMap.newKeySet();
-  private final Semaphore fetches = new Semaphore(CONCURRENT_FETCHES);
+  private final Semaphore firstTries = new Semaphore(CONCURRENT_FETCHES, true);
+
+  /** Each node takes 2 s to say that it lacks a lost block (R3.3), so these queue apart. */
+  private final Semaphore searches = new Semaphore(CONCURRENT_FETCHES, true);
+
   private final Supplier<List<RpcClient>> sources;
 
   ChainRecord(
@@ -245,16 +249,17 @@ final class ChainRecord {
         .start(
             "fetching " + what,
             () -> {
-              boolean found = first != null && tryOn(List.of(first), attempt);
+              boolean found = first != null && tryOn(List.of(first), attempt, firstTries);
               for (int round = 0; !found && round < FETCH_ROUNDS; round++) {
                 Thread.sleep(round == 0 && first != null ? 0 : RETRY_MILLIS);
-                found = tryOn(sources.get(), attempt);
+                found = tryOn(sources.get(), attempt, searches);
               }
             })
         .thenRun(() -> fetching.remove(what));
   }
 
-  private boolean tryOn(List<RpcClient> nodes, Predicate<RpcClient> attempt)
+  private static boolean tryOn(
+      List<RpcClient> nodes, Predicate<RpcClient> attempt, Semaphore fetches)
       throws InterruptedException {
     for (RpcClient rpc : nodes) {
       fetches.acquire();
