@@ -50,3 +50,8 @@ A review of the history found these, and a tester of the operator's tools read t
 | The act `rest-then-pay` paid eight slots after a restart, and never checked that the node rested | It checks |
 | It asked a resting node for no nonce's fate, though only the next nonce ends a rest (R1.1) | It asks |
 | `checks/bugs` skipped a mended case whose node crashed, and any failure counted as an expected one | Both fail the run |
+
+## 4005 before genesis
+
+The promises' checker refused 4005 for a block above the head from a node that had waited four slots for genesis. It judged by the wall clock alone, but R3's present slot also counts `finality_age`, which runs from the process's start.
+The checker now counts that too, and only while the node's F is genesis.

@@ -6,9 +6,17 @@
 
 **Cause,** by reading. Addresses take equal turns in a share of one thread, and clients get a sixteenth of it while a vote or a block is in hand. A bystander waits for one turn of each other address, and for the rests between them. On a crowded core each takes longer.
 
-**Why it is left.** At a new head, all subscribers have work at once, so nothing tells the bystander from the flood until each has had a turn. A larger share would be taken from votes.
+**Fix, of two causes.** An origin that has asked little of late may take every second turn, within its equal share. And the rest that one long step has earned is taken in parts of 32 ms.
+On a made-up clock, a bystander among 50 flooders waited 400 ms, and now at most 8. The longest rest was 195 ms. The cost is that a busy origin may wait for twice as many turns.
 
-**Test.** `bin/attack watch-flood --client ordo` judges the wait. With the whole network on three cores it was 40 ms, and with `--deep` 51 and 85 ms, on seeds 1 and 2. No test shows the bug, since only timing does.
+**Tests.** `ordo/test/steps.test.ts` has those two, which failed before. Before the fix, `bin/attack watch-flood --client ordo` gave 40 ms with the whole network on three cores, and with `--deep` 51 and 85 ms, on seeds 1 and 2.
+
+**Still open.** The fix has not been measured on real nodes that are short of CPU, so other causes may remain.
+
+## `many-addresses-delay-ordo`
+
+Once a flood takes all of RPC's share, a busy wallet gets only as much as each of the flood's addresses. It is left, since R4 demands equal shares, and only validating a transaction tells a flood from wallets.
+`ordo/test/sharing.test.ts`, "a flood gets no more time by having more addresses", is expected to fail.
 
 ## A fault in the attacks
 

@@ -92,9 +92,14 @@ export class NextNonces {
     return this.highestSlot(line, Math.min(finality.caughtUpAt(runs.of(line)), line.time));
   }
 
-  /** Whether the node's F may have been 4U old by its wall clock. U is at least a slot (spec R3.3). */
+  /** Whether the node's F may have been 4U old. U is at least a slot (spec R3.3). */
   mayBeBehind(line: Line): boolean {
-    return this.highestSlot(line, line.time) >= (this.finalizedAt(line)?.slot ?? 0) + 4;
+    const { runs } = this.evidence;
+    const finalized = this.finalizedAt(line);
+    // The present slot counts `finality_age`, which runs from a start before genesis too (spec R3).
+    const ageSlots = (line.time - runs.of(line).time) / chainSlotMillis(runs.setup.options);
+    if (finalized?.number === 0 && ageSlots >= 4) return true;
+    return this.highestSlot(line, line.time) >= (finalized?.slot ?? 0) + 4;
   }
 
   /** The highest slot that the node's wall clock can have shown in this run, by that time. */
