@@ -161,13 +161,21 @@ final class ChainRecord {
     return shard >= 0;
   }
 
-  /** Waits until nothing is being fetched, or no block has come for so long. */
+  /** Waits until nothing is being fetched, or no block up to the head has come for so long. */
   void awaitFetches(long patienceMillis) throws InterruptedException {
-    int before;
+    long head = headers.values().stream().mapToLong(Header::number).max().orElse(0);
+    long before;
     do {
-      before = headers.size() + bodies.size();
+      before = partsUpTo(head);
       Host.awaitUntil(System.currentTimeMillis() + patienceMillis, fetching::isEmpty);
-    } while (headers.size() + bodies.size() > before);
+    } while (partsUpTo(head) > before);
+  }
+
+  private long partsUpTo(long number) {
+    return headers.values().stream()
+        .filter(header -> header.number() <= number)
+        .mapToLong(header -> bodies.contains(header.hash()) ? 2 : 1)
+        .sum();
   }
 
   /** Null if the block is lower than that, or a header on the way is missing. */

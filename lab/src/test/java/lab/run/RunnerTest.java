@@ -125,6 +125,31 @@ class RunnerTest {
     }
   }
 
+  @Test
+  void aRunEndsThoughItsChainGoesOnGrowing() throws IOException, InterruptedException {
+    Header genesis = Header.genesis(ChainParams.preset(0, 1_000), SET, Hash.ZERO);
+    List<Header> blocks =
+        Stream.iterate(genesis, parent -> child(parent, null)).skip(1).limit(600).toList();
+    try (Recorder record = new Recorder(folder.resolve("record"));
+        Activities activities = new Activities(record)) {
+      Site site = site(new Venue.Hosts(List.of("localhost"), 0));
+      ChainRecord chain = new ChainRecord(site, genesis, record, activities, List::of);
+      chain.saw(blocks.getFirst(), null);
+      activities.start(
+          "authors",
+          () -> {
+            for (Header block : blocks) {
+              chain.saw(block, null);
+              Thread.sleep(50);
+            }
+          });
+
+      chain.awaitFetches(500);
+
+      assertThat(chain.upTo(blocks.getLast().id())).isEmpty();
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"NEVER, false", "UNTIL_FINAL, true"})
   void onlyAWalletThatResendsSubmitsAnAcceptedTransactionAgain(
