@@ -16,4 +16,4 @@ The other way is to hang up before the Hello if the dial has reached the same pe
 
 **Cost.** A Kestrel follows nothing for those 2 minutes, or for as long again as the stall had lasted. A block that is on its way at a dial is fetched again.
 
-**Tests.** `BootAddressTest.butIfThatLastsItIsAfterPausesThatDouble` and `PeersTest.aSecondCallThatSendsNoHelloCostsTheFirstNothing`.
+**Tests.** `BootAddressTest.butIfThatLastsItIsAfterPausesThatDouble` and `PeersTest.aSecondCallThatSendsNoHelloCostsTheFirstNothing`. In one run of the tester's case, given 170 s in place of its 75, a Kestrel was back after 103 s.
