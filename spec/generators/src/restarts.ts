@@ -6,6 +6,7 @@ import { TRUSTED, unknown, UNTRUSTED, type Block, type Log, type Stories } from 
 import { PASSES } from "./passes.js";
 import { SEALS } from "./seals.js";
 import { COMMITMENTS } from "./commitments.js";
+import { HANDOVERS } from "./handovers.js";
 import { TWINS } from "./twins.js";
 import { H, type Vector } from "./vector.js";
 
@@ -574,6 +575,7 @@ export function restarts(): Iterable<Vector> {
     ...BEATING,
     ...SEALS,
     ...COMMITMENTS,
+    ...HANDOVERS,
     ...PASSES,
   });
 }
