@@ -1,6 +1,8 @@
 package lab.sim;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -28,6 +30,9 @@ final class DrawnSets implements Rules {
   private final boolean hasSeeds;
   private final Header genesis;
 
+  /** What a story has the change blocks of these numbers announce. */
+  private final Map<Long, ValidatorSet> staged = new HashMap<>();
+
   DrawnSets(Scenario scenario, Dice dice) {
     this.scenario = scenario;
     this.seeds = Stream.generate(() -> dice.hash().toBytes()).limit(scenario.validators()).toList();
@@ -39,6 +44,10 @@ final class DrawnSets implements Rules {
     this.hasSeeds = dice.percent(70);
     Hash stateRoot = dice.hash();
     this.genesis = Header.genesis(scenario.params(), draw(0, stateRoot), stateRoot);
+  }
+
+  void stage(long number, List<Key> members) {
+    staged.put(number, new ValidatorSet(members));
   }
 
   @Override
@@ -79,6 +88,9 @@ final class DrawnSets implements Rules {
   }
 
   private ValidatorSet draw(long number, Hash root) {
+    if (staged.get(number) instanceof ValidatorSet set) {
+      return set;
+    }
     List<Key> candidates = number < foundersUntilBlock ? founders : keys;
     Dice dice = new Dice(root.w0(), 0);
     int size = (int) dice.between(scenario.smallestSet(), candidates.size());

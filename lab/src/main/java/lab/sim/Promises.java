@@ -335,6 +335,10 @@ final class Promises {
     return forgottenSlots;
   }
 
+  List<Vote> castBy(Machine machine) {
+    return recordOf(machine).votes;
+  }
+
   /** A traitor seals its blocks by hand. */
   boolean wasSealedByAnEngine(UnsealedHeader block) {
     return seals.containsValue(block);

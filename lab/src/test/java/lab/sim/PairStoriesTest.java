@@ -43,6 +43,7 @@ class PairStoriesTest {
         case "keyless signer" -> story.giveASignerItsKeyBackInAStall();
         case "flapping links" -> story.restartASignerWhoseLinksFlappedInAStall();
         case "deaf nodes" -> story.endAStallWhileOneNodeOfEachPairIsDeaf();
+        case "deaf nodes after a stall" -> story.goOnAfterThatStall();
         case "restarted signer" -> story.restartASigner();
         case "restored signer" -> story.restartAll(true);
         default -> story.restartAll(false);
@@ -206,6 +207,23 @@ class PairStoriesTest {
       return slotsUntilFinality();
     }
 
+    /** The round that ends it takes F up by more than a lease, and the deaf nodes miss its end. */
+    long goOnAfterThatStall() {
+      List<Machine> deaf = world.signers.stream().map(each -> each.nodes.getLast()).toList();
+      world.wires.isolateOnly(deaf);
+      List<SimulatedSigner> away = world.signers.subList(0, 2);
+      away.forEach(each -> each.stop(true));
+      pass(10);
+      away.forEach(SimulatedSigner::start);
+      long slots = slotsUntilFinality();
+      pass(8);
+      assertThat(world.signers)
+          .map(each -> requireNonNull(each.status()).dispute())
+          .as("the alarms")
+          .containsOnly("");
+      return slots;
+    }
+
     long restartASigner() {
       signer.stop(true);
       signer.start();
@@ -323,6 +341,11 @@ class PairStoriesTest {
   @Test
   void aStallEndsThoughOneNodeOfEachPairHasNoPeers() {
     assertThat(tell("deaf nodes", 6)).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void andNoSuchPairThenRaisesAnAlarm() {
+    assertThat(tell("deaf nodes after a stall", 6)).allMatch(slots -> slots <= 10);
   }
 
   @Test

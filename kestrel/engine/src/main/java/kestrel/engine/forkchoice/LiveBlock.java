@@ -62,6 +62,9 @@ public final class LiveBlock {
   /** The nearest change block below it, or else F: the one that says who may author it. */
   private LiveBlock authorsFrom = this;
 
+  /** The lowest change block above F in its chain, which may be itself. */
+  private @Nullable LiveBlock firstChange;
+
   private int blocksAboveFinalized;
   private long bytesAboveFinalized;
 
@@ -80,6 +83,7 @@ public final class LiveBlock {
     bytesAboveFinalized = parent.bytesAboveFinalized + header.size();
     authorsFrom =
         parent.isFinalized() || parent.header.announcement() != null ? parent : parent.authorsFrom;
+    firstChange = isInCurrentSet() && header.announcement() != null ? this : parent.firstChange;
     boolean isWithinReach = Ballot.isWithinReach(blocksAboveFinalized, bytesAboveFinalized);
     highestVotable = isInCurrentSet() && isWithinReach ? this : parent.highestVotable;
   }
@@ -91,6 +95,7 @@ public final class LiveBlock {
     blocksAboveFinalized = 0;
     bytesAboveFinalized = 0;
     authorsFrom = this;
+    firstChange = null;
   }
 
   public long number() {
@@ -135,6 +140,11 @@ public final class LiveBlock {
   /** F8: whether it is the current set's to finalize, with no change block between it and F. */
   public boolean isInCurrentSet() {
     return authorsFrom.isFinalized();
+  }
+
+  /** The block of its chain that would end the current set. */
+  public @Nullable LiveBlock firstChange() {
+    return firstChange;
   }
 
   public boolean areChildrenInCurrentSet() {

@@ -185,10 +185,7 @@ final class PartnerWishes {
     return switch (wish) {
       case Wish.ToVote vote -> claims.objectionTo(vote.keys(), claims.estimate());
       case Wish.ToSeal seal when !seals.mayPartnerSeal(seal.key(), seal.slot()) -> {
-        // Those that are past it back nobody, and it may have no peer to catch up from.
-        if (parts.heartbeats().isAnyPast(votes.position())) {
-          lackVotes();
-        }
+        lackVotes(); // Its F or its round may be behind, and it may have no peer to catch up from.
         yield Reply.Wait.BETTER;
       }
       case Wish.ToSeal seal -> claims.objectionTo(List.of(seal.key()), base);

@@ -14,11 +14,13 @@ import kestrel.engine.api.Drop;
 import kestrel.engine.api.News;
 import kestrel.engine.api.Outbox;
 import kestrel.engine.forkchoice.BlockTree;
+import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.VotePool;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
@@ -59,7 +61,7 @@ public final class HeartbeatPool {
   /** No list is empty. */
   private final Map<Key, List<Held>> byMember = new LinkedHashMap<>();
 
-  /** S7: likewise, of keys that are not members. These count for nothing but to show a twin. */
+  /** S7: likewise, of keys that are not members. These only show a twin, or back a key (S4). */
   private final Map<Key, List<Held>> calls = new LinkedHashMap<>();
 
   /** The members that have a heartbeat which agrees. */
@@ -138,9 +140,21 @@ public final class HeartbeatPool {
     return isNew;
   }
 
-  /** S7: whether the key may author a child of the head, though it is no member yet. */
+  /**
+   * S7: whether the key is no member yet, but may author a child of the head, or be in the next
+   * set.
+   */
   public boolean isIncoming(Key key) {
-    return !votes.set().contains(key) && tree.head().nextAuthors.contains(key);
+    return !votes.set().contains(key)
+        && (tree.head().nextAuthors.contains(key)
+            || pendingChanges().anyMatch(change -> change.nextAuthors.contains(key)));
+  }
+
+  /** S7. */
+  Stream<LiveBlock> pendingChanges() {
+    long round = votes.position().round();
+    return Stream.of(votes.view(round - 1).estimate(), votes.view(round).ghost(), tree.head())
+        .flatMap(block -> Stream.ofNullable(block == null ? null : block.firstChange()));
   }
 
   private Map<Key, List<Held>> placeOf(Key key) {
@@ -209,11 +223,19 @@ public final class HeartbeatPool {
     }
   }
 
-  /** S4: how many members have not gone on without a key of this node. */
-  long countBackers(boolean isKeyMember, Predicate<Beat> isUpToDate) {
+  /**
+   * S4: how many of that set, this one or the next, have not gone on without a key of this node.
+   */
+  long countBackers(ValidatorSet set, boolean isKeyMember, Predicate<Beat> isUpToDate) {
     Position here = votes.position();
     Position furthest = isKeyMember ? here : new Position(here.setId(), Long.MAX_VALUE);
-    return countMembers(beat -> isLevel(beat, furthest) && isUpToDate.test(beat));
+    return Stream.concat(byMember.entrySet().stream(), calls.entrySet().stream())
+        .filter(entry -> set.contains(entry.getKey()))
+        .filter(entry ->
+            entry.getValue().stream()
+                .map(Held::beat)
+                .anyMatch(beat -> isLevel(beat, furthest) && isUpToDate.test(beat)))
+        .count();
   }
 
   /** G3: whether more than f members are level, so that the network has not left this node. */
@@ -244,11 +266,6 @@ public final class HeartbeatPool {
     return byMember.values().stream()
         .filter(held -> held.stream().map(Held::beat).anyMatch(counts))
         .count();
-  }
-
-  /** G13.1. */
-  public boolean isAnyPast(Position position) {
-    return beats().anyMatch(beat -> beat.position().isAfter(position));
   }
 
   /** N12.1. */

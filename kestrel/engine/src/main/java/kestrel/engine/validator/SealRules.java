@@ -14,6 +14,7 @@ import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.VotePool;
+import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.signing.Commitment;
 import kestrel.protocol.vote.Beat;
 
@@ -48,17 +49,28 @@ public record SealRules(
     if (!keys.isBorneOut(slot)) {
       return false;
     }
-    return (own.voting && !keys.isPastLease(key, slot)) || isBacked(own, own.voting, commitments());
+    if (own.voting && !keys.isPastLease(key, slot)) {
+      return true;
+    }
+    Commitments commitments = commitments();
+    Map<LiveBlock, Boolean> barring = new HashMap<>();
+    Predicate<LiveBlock> bars =
+        block -> barring.computeIfAbsent(block, _ -> bars(block, own, commitments));
+    boolean isBarred =
+        isHeldToItsRound(own)
+            ? bars.test(estimate) || (ghost != null && bars.test(ghost))
+            : heartbeats.pendingChanges().anyMatch(bars);
+    return !isBarred && isBacked(own, own.voting, commitments, bars);
   }
 
   /**
    * G13.1: the partner may be voting where this node is not, but its lease ends as soon. A node
-   * with no peers may never get the blocks that commitments name.
+   * with no peers may never get the blocks that commitments name, nor the next set's calls.
    */
   public boolean mayPartnerSeal(Key key, long slot) {
     return !(keys.find(key) instanceof LocalValidator own)
         || !keys.isPastLease(key, slot)
-        || isBacked(own, true, (_, _) -> true);
+        || isBacked(own, true, (_, _) -> true, _ -> false);
   }
 
   private Commitments commitments() {
@@ -76,30 +88,46 @@ public record SealRules(
             || votable.getOrDefault(carried, List.of()).stream().anyMatch(such);
   }
 
-  private boolean isBacked(LocalValidator own, boolean isVoting, Commitments commitments) {
-    LiveBlock estimate = keys.estimate();
-    LiveBlock ghost = keys.ghost();
+  /** This set may have ended unawares, and the next may need none of it to go on with a standby. */
+  private boolean bars(LiveBlock block, LocalValidator own, Commitments commitments) {
+    ValidatorSet next = block.nextAuthors;
+    return LocalValidators.endsSet(block)
+        && backers(next, own, abreast(own, commitments).or(informed(commitments)))
+            <= next.tolerated();
+  }
+
+  private boolean isBacked(
+      LocalValidator own, boolean isVoting, Commitments commitments, Predicate<LiveBlock> bars) {
     // More than f keep this set from going on with a standby, but not the next set.
     boolean needsQuorum =
         !isVoting
             || clock.isLed()
             || tree.finalized().number() == 0
-            || LocalValidators.endsSet(estimate)
-            || LocalValidators.endsSet(ghost);
-    // One that is behind may be a process that has itself been replaced, even in this very round.
-    Predicate<Beat> isAbreast =
-        beat ->
-            !votes.position().isAfter(beat.position())
-                && commitments.allow(
-                    beat, block -> own.claimant.secret.hasRead(block) && !own.isFenced(block));
-    LiveBlock prevoted = requireNonNullElse(ghost, tree.finalized());
-    Predicate<Beat> isInformed =
-        beat ->
-            hasRead(beat, estimate)
-                && hasRead(beat, prevoted)
-                && commitments.allow(beat, prevoted::isAtOrAbove);
-    return isBackedByQuorum(own, isAbreast.or(isInformed))
-        || (!needsQuorum && backers(own, isAbreast.and(isInformed)) > votes.set().tolerated());
+            || LocalValidators.endsSet(keys.estimate())
+            || LocalValidators.endsSet(keys.ghost());
+    Predicate<Beat> isAbreast = abreast(own, commitments);
+    Predicate<Beat> isInformed = informed(commitments);
+    ValidatorSet set = votes.set();
+    return isBackedByQuorum(
+            own, isAbreast.or(isInformed).and(beat -> commitments.allow(beat, bars.negate())))
+        || (!needsQuorum && backers(set, own, isAbreast.and(isInformed)) > set.tolerated());
+  }
+
+  /** One that is behind may be a process that has itself been replaced, even in this very round. */
+  private Predicate<Beat> abreast(LocalValidator own, Commitments commitments) {
+    return beat ->
+        !votes.position().isAfter(beat.position())
+            && commitments.allow(
+                beat, block -> own.claimant.secret.hasRead(block) && !own.isFenced(block));
+  }
+
+  private Predicate<Beat> informed(Commitments commitments) {
+    LiveBlock estimate = keys.estimate();
+    LiveBlock prevoted = requireNonNullElse(keys.ghost(), tree.finalized());
+    return beat ->
+        hasRead(beat, estimate)
+            && hasRead(beat, prevoted)
+            && commitments.allow(beat, prevoted::isAtOrAbove);
   }
 
   /** S5. */
@@ -127,7 +155,8 @@ public record SealRules(
 
   /** It is asked of every silent key after every input, and there are seldom so many heartbeats. */
   private boolean isBackedByQuorum(LocalValidator own, Predicate<Beat> isUpToDate) {
-    return heartbeats.hasQuorum(_ -> true) && backers(own, isUpToDate) >= votes.set().threshold();
+    return heartbeats.hasQuorum(_ -> true)
+        && backers(votes.set(), own, isUpToDate) >= votes.set().threshold();
   }
 
   /** Its sender would then say {@code untrusted}, had a claim up to this block replaced it (S7). */
@@ -135,7 +164,12 @@ public record SealRules(
     return tree.find(beat.head()) instanceof LiveBlock head && head.isAtOrAbove(block);
   }
 
-  private long backers(LocalValidator own, Predicate<Beat> isUpToDate) {
-    return heartbeats.countBackers(keys.isMember(own) && !progress.isLeftOut(), isUpToDate);
+  private long backers(ValidatorSet set, LocalValidator own, Predicate<Beat> isUpToDate) {
+    return heartbeats.countBackers(set, isHeldToItsRound(own), isUpToDate);
+  }
+
+  /** Otherwise members in later rounds back it too, whose estimates the node does not know. */
+  private boolean isHeldToItsRound(LocalValidator own) {
+    return keys.isMember(own) && !progress.isLeftOut();
   }
 }

@@ -21,6 +21,7 @@ import kestrel.protocol.pair.ClaimMessage.Admitted;
 import kestrel.protocol.pair.ClaimMessage.Overtaken;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage.Answer;
+import kestrel.protocol.pair.SignerMessage.AskVotes;
 import kestrel.protocol.pair.SignerMessage.Keys;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Partner;
@@ -315,6 +316,8 @@ class PairClaimsTest {
 
     story.fromSigner(draft);
     assertThat(story.toSigner(Answer.class).getLast().reply()).isEqualTo(Reply.Wait.BETTER);
+    story.at(story.now + Story.T / 4);
+    assertThat(story.toSigner(AskVotes.class)).as("since its F may be behind").isNotEmpty();
 
     story.beat(1, 2);
     assertThat(story.toSigner(Answer.class).getLast().reply()).isEqualTo(Reply.CONSENT);
