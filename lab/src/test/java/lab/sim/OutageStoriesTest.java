@@ -51,6 +51,7 @@ class OutageStoriesTest {
         case "shared failover" -> story.restartAReplacedMachineOnASharedMirror();
         case "skip behind sentries" -> story.skipTheRound();
         case "restart behind wrong sentries" -> story.restartBehindWrongClocks();
+        case "restart behind slow sentries" -> story.restartBehindSlowClocks();
         case "old folders" -> story.restoreOldFoldersOnOverAThird(false);
         case "folders of an earlier term" -> story.restoreOldFoldersOnOverAThird(true);
         case "rolling outage" -> story.bringBackTheFirstToFail();
@@ -309,6 +310,16 @@ class OutageStoriesTest {
       world.machines.forEach(world::start);
     }
 
+    /** The outage is longer than their error, so they are still past F's slot. */
+    void restartBehindSlowClocks() {
+      stop(world.machines);
+      pass(30);
+      world.machines.stream()
+          .filter(each -> !members.contains(each))
+          .forEach(sentry -> sentry.wrongByMillis = -world.slots(15));
+      world.machines.forEach(world::start);
+    }
+
     void bringBackTheFirstToFail() {
       stop(members.subList(0, tolerated));
       pass(10);
@@ -444,6 +455,12 @@ class OutageStoriesTest {
   @Test
   void keysResumeThoughEverySentrysClockIsAhead() {
     assertThat(tell("restart behind wrong sentries", 4)).allMatch(slots -> slots <= 13);
+  }
+
+  @Test
+  @KnownBug(value = "wrong-clock-sentry-drops-heartbeats", failsWith = "Violation: not on [")
+  void orBehind() {
+    assertThat(assertDoesNotThrow(() -> tell("restart behind slow sentries", 1))).allMatch(slots -> slots <= 13);
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.validator.Tenure;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.vote.Position;
@@ -39,6 +40,7 @@ class PairStoriesTest {
         case "frozen signer" -> story.thawASignerAsItsStandbyIsCutOff();
         case "cut pair" -> story.bringAPairBackAsItsStandbyIsCutOff();
         case "pair on standby" -> story.failOverToAPair();
+        case "late pair on standby" -> story.failOverToAPairEarlyInASlot();
         case "half a pair on standby" -> story.restartAPairThatTookOverWithOneNode();
         case "keyless signer" -> story.giveASignerItsKeyBackInAStall();
         case "flapping links" -> story.restartASignerWhoseLinksFlappedInAStall();
@@ -154,6 +156,15 @@ class PairStoriesTest {
       pass(world.dice.oneOf(2, 20, 45));
       mendAndSeeItGiveWay();
       return slots;
+    }
+
+    /** Its quiet then ends just too late for a slot's block. */
+    long failOverToAPairEarlyInASlot() {
+      long slot = world.params.slotAt(world.agenda.now()) + 1;
+      world.agenda.runUntil(world.params.slotStartMillis(slot) + world.slots(1) / 12);
+      world.wires.isolateOnly(List.of(single));
+      signer.start();
+      return slotsUntilTheSignerVotes();
     }
 
     long restartAPairThatTookOverWithOneNode() {
@@ -306,6 +317,12 @@ class PairStoriesTest {
   @Test
   void aPairWithAnEmptySignerTakesTheKeyFromANodeThatIsCutOff() {
     assertThat(tell("pair on standby")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  @KnownBug(value = "pair-standby-votes-late", failsWith = "slots to vote")
+  void itVotesWithinFiveSlots() {
+    assertThat(tell("late pair on standby")).as("slots to vote").allMatch(slots -> slots <= 5);
   }
 
   @Test

@@ -8,6 +8,7 @@ import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.signing.Commitment;
 import kestrel.protocol.vote.Beat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +96,21 @@ class CommitmentsTest {
     first.idle(8);
 
     assertThat(first.beats.getLast().beat().standing()).isEqualTo(Beat.Standing.UNTRUSTED);
+  }
+
+  /** Its commitment names the ghost, so that alone does not show that a key has read the ghost. */
+  @Test
+  void norDoesOneThatHasSinceLostThatBlock() {
+    away.echoOnce(away.secretOf(1).claim(1, 7).toChallenge());
+    Header block = precommitABlock();
+    away.prevote(away.valid(block), 1, 2, 3);
+    first.restartFromGenesis(null);
+    first.finalizeBy(first.valid(away.finalized()), 0, 1, 2, 3);
+
+    assertThat(sealsBackedBy(first)).isEmpty();
+    Beat last = first.beats.getLast().beat();
+    assertThat(last.standing()).isEqualTo(Beat.Standing.SILENT);
+    assertThat(Commitment.in(last.challenge())).isEqualTo(Commitment.to(block.hash()));
   }
 
   @Test

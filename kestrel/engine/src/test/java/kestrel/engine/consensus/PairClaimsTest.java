@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.validator.Tenure;
@@ -342,6 +343,26 @@ class PairClaimsTest {
             vote.position().equals(story.node.position()) && vote.kind().stage() == PRECOMMIT)
         .containsOnly(
             new Ballot(story.node.position(), PRECOMMIT.passed(), story.finalized().id()));
+  }
+
+  /** Member 3 is down, and the others precommitted the block before the partner came back. */
+  @Test
+  @KnownBug(value = "returning-node-bans-prevoted-block", failsWith = "a wish in the next round")
+  void soItDoesTheNextRoundIfThatBlockIsTheEstimate() {
+    story.slowDown(Effect.Build.class::isInstance);
+    beAdmitted();
+    Header block = story.nextBlock();
+    Position before = story.node.position();
+    story.fromSigner(new Voted(story.vote(key, new Ballot(before, PREVOTE, block.id()))));
+    story.fromSigner(new Pair(Partner.PRESENT, false, List.of(block.hash()), "a dispute"));
+    story.finalizeBy(block, 1, 2);
+    Ballot pass = new Ballot(before, PRECOMMIT.passed(), story.finalized().id());
+    story.fromSigner(new Voted(story.vote(key, pass)));
+    assertThat(story.node.position().isAfter(before)).isTrue();
+
+    story.idle(20, 1, 2);
+
+    assertThat(wishedPositions()).as("a wish in the next round").contains(story.node.position());
   }
 
   /** Member 3 prevotes a standby's claim, and precommits below it. */

@@ -293,6 +293,21 @@ class TakeoverTest {
     assertThat(old.keyState().trusted()).as("trusted again").isTrue();
   }
 
+  /** After the restart, nothing tells why its log is untrusted. */
+  @Test
+  void butNotIfItsLogAlsoLackedAVote() {
+    Claim claim = old.claimElsewhere();
+    old.finalizeBy(old.nextBlock(), 1, 2, 3);
+    old.prevote(old.finalized(), 0);
+    old.restart();
+
+    Challenge withdrawal = old.secretOf(0).withdrawalOf(claim);
+    old.node.heartbeats(List.of(old.heartbeatOf(1, old.node.clock().slot(), withdrawal)));
+    old.idle(4, 1, 2);
+
+    assertThat(old.keyState().trusted()).isFalse();
+  }
+
   @Test
   @KnownBug(value = "lacked-vote-halts-the-chain", failsWith = "votes again")
   void aKeyWhoseLogLacksAVoteThatPeersHoldComesBackInAStall() {
