@@ -228,9 +228,7 @@ public final class ClaimRules {
   private boolean takeBack(LocalValidator own, Claimant claimant) {
     // A pair's node starts anew once it is overtaken, and so forgets the block that fenced it.
     boolean isOvertaken = own instanceof SharedValidator shared && shared.overtaker() != null;
-    // A claim below the F of the start may have taken the trust.
-    boolean mayHaveBeen = !own.log.trusted() && !own.claimant.hasBeenVoting();
-    if (!isOvertaken && !mayHaveBeen && !keys.seesForeignClaim(own)) {
+    if (!isOvertaken && !keys.seesForeignClaim(own)) {
       return false;
     }
     boolean any = false;
@@ -238,7 +236,6 @@ public final class ClaimRules {
       if (claimant.secret.withdrawnBy(held.beat().challenge()) instanceof Claim claim
           && !own.log.term().logging(claim).equals(own.log.term())) {
         keys.order(own, new SigningRequest.LogClaim(own.key, claim));
-        own.mayRegainTrust |= mayHaveBeen;
         any = true;
       }
     }

@@ -125,9 +125,8 @@ public record SealRules(
     LiveBlock estimate = keys.estimate();
     LiveBlock prevoted = requireNonNullElse(keys.ghost(), tree.finalized());
     return beat ->
-        ((hasRead(beat, estimate) && hasRead(beat, prevoted))
-                || (beat.position().equals(votes.position())
-                    && Commitment.to(prevoted.header.hash()).equals(Commitment.in(beat.challenge()))))
+        hasRead(beat, estimate)
+            && hasRead(beat, prevoted)
             && commitments.allow(beat, prevoted::isAtOrAbove);
   }
 
