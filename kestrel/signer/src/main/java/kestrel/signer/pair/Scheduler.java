@@ -123,8 +123,7 @@ final class Scheduler {
 
   void receive(Seat seat, SignerMessage message) {
     attendance.heard(seat, nowMillis);
-    // Each value that is read costs two hashes for every key.
-    int count = message instanceof ClaimMessage.Read read ? Math.max(read.values().size(), 1) : 1;
+    int count = message instanceof ClaimMessage.Read read ? seat.weightOf(read) : 1;
     seat.isFlooding = IntStream.range(0, count).anyMatch(_ -> !seat.messages.take(nowMillis));
     if (seat.isFlooding) {
       attendance.flooded(seat);

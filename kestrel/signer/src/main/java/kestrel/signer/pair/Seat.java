@@ -13,6 +13,7 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.pair.ClaimMessage;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Progress;
@@ -28,6 +29,8 @@ final class Seat {
 
   private static final int MAX_BANS = 16_384;
   private static final int BANS_TOLD = 64;
+
+  private static final int LOOKUPS_IN_MESSAGE = 8;
 
   /** Several times what a sound node sends for 600 keys. */
   private static final int MESSAGES_IN_TICK = 2048;
@@ -76,6 +79,7 @@ final class Seat {
   final Allowance draws;
   final Allowance backers;
   final SignedBeats beats;
+  private final int keys;
 
   /** For each block that it has asked for, until when lacking it is no fault of its own. */
   final Map<Hash, Long> excusedUntilMillis = new BoundedMap<>(16);
@@ -188,6 +192,13 @@ final class Seat {
     this.drafts = new Allowance(8, 1, tickMillis);
     this.backers = new Allowance(8, 1, tickMillis);
     this.beats = new SignedBeats(params, keys);
+    this.keys = keys;
+  }
+
+  /** G13.2: in messages. Each value costs two hashes for every key. */
+  int weightOf(ClaimMessage.Read read) {
+    int lookups = read.values().size() * Math.clamp(keys, 1, LOOKUPS_IN_MESSAGE);
+    return Math.max(Math.ceilDiv(lookups, LOOKUPS_IN_MESSAGE), 1);
   }
 
   void disconnect() {

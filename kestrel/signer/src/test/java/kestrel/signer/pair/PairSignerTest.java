@@ -1541,15 +1541,30 @@ class PairSignerTest {
   }
 
   @Test
-  @KnownBug(value = "share-counts-messages", failsWith = "floods")
   void aNodeThatOnlyReadsAFaultyAuthorsEchoesDoesNotFlood() {
-    List<Challenge> echo = LongStream.range(0, 2000).mapToObj(n -> new Challenge(0, n)).toList();
+    readFullEchoes(7);
+    assertThat(signer.isFlooding(A)).as("it floods").isFalse();
 
-    for (int block = 0; block < 7; block++) {
-      signer.receive(A, new ClaimMessage.Read(block, echo));
-    }
+    readFullEchoes(43);
+    assertThat(signer.isFlooding(A)).as("its share has a bound").isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "share-counts-messages", failsWith = "floods")
+  void norIfItsSignerHasManyKeys() throws SignerException {
+    seeds = IntStream.range(0, 8).mapToObj(i -> hash(100 + i).toBytes()).toList();
+    restart();
+
+    readFullEchoes(7);
 
     assertThat(signer.isFlooding(A)).as("it floods").isFalse();
+  }
+
+  private void readFullEchoes(int blocks) {
+    List<Challenge> echo = LongStream.range(0, 2000).mapToObj(n -> new Challenge(0, n)).toList();
+    for (int block = 0; block < blocks; block++) {
+      signer.receive(A, new ClaimMessage.Read(block, echo));
+    }
   }
 
   @Test
