@@ -14,4 +14,5 @@ We first had it wait for the round's timer. The test still failed: with its only
 
 **What is left.** If fewer than t keys oppose the block, it stays the estimate, since it may be final somewhere. A refusal of that block still needs an operator's choice, as [the limits](../docs/limits.md#halts-that-need-an-operator) say.
 
-**Test.** `PairClaimsTest.aKeyEndsARoundWhoseGhostItsPartnerHasSinceRefused`, which now also names the ballot.
+**Test.** `PairClaimsTest.aKeyEndsARoundWhoseGhostItsPartnerHasSinceRefused`, which now also names the ballot. `soItDoesTheNextRoundIfThatBlockIsTheEstimate` shows what is left, and is expected to fail.
+No rule can mend it: the key must vote at or above a block that may be final, and its signer gets the same messages if the refusal is true.

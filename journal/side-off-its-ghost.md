@@ -4,7 +4,10 @@
 
 **Cause.** Short of a quorum, a backer's head must have g(r) (S4), which shows that the backer has read it. Fork choice ignores votes (B6), so no head may have it.
 
-**Why it is left.** It was found too late for a changed rule of sealing to be tested. A cure is left to try: a key now says `untrusted` if its ghost is fenced, so [a commitment](replaced-machines-back-each-other.md#in-the-very-round) that names g(r) shows as much as a head does.
-That would not cover a backer that has only passed, or a fork that lacks E(r-1).
+**What failed.** A key says `untrusted` if its ghost is fenced. So `827e1cbd` took [a commitment](replaced-machines-back-each-other.md#in-the-very-round) that names g(r) to show as much as a head does, and the expected failure passed.
+But a commitment comes from the log. A key that had precommitted its own standby's claim, and then lost its chain, named that block without having read it. Its side sealed seven blocks, which a standby could have sealed too. `CommitmentsTest.norDoesOneThatHasSinceLostThatBlock` now guards against that.
+
+**Why it is left.** Counting only admitted keys would not do, since a pair's node commits to what its partner has precommitted. A safe cure needs a heartbeat to say that it has read the block, and a pair's check of drafts to count that (G13.1).
+It would still not cover a backer that has only passed, or a fork that lacks E(r-1).
 
 **Test.** `CommitmentsTest.aSideGoesOnSealingThoughItsBestForkLacksTheGhost` is expected to fail.

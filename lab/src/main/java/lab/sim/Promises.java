@@ -335,6 +335,10 @@ final class Promises {
     return forgottenSlots;
   }
 
+  int countSealsOf(Machine machine) {
+    return recordOf(machine).slots.size();
+  }
+
   List<Vote> castBy(Machine machine) {
     return recordOf(machine).votes;
   }

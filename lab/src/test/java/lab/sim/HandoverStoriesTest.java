@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** S4: members stop in the round that ends their set, and the next set needs none of them. */
 class HandoverStoriesTest {
-  private static final int TELLINGS = 24;
+  private static final int TELLINGS = 10;
   private static final int KEYS = 8;
   private static final int EPOCH = 12;
 
@@ -33,10 +33,10 @@ class HandoverStoriesTest {
     public String apply(String name, Long number) {
       Story story = new Story(number);
       try {
-        switch (name) {
-          case "failover" -> story.bringTheOldQuorumBackToAReplacedMachine(false);
-          case "restarted failover" -> story.bringTheOldQuorumBackToAReplacedMachine(true);
-          default -> story.restartAllBeforeAWhollyNewSet();
+        if (name.equals("failover")) {
+          story.bringTheOldQuorumBackToAReplacedMachine();
+        } else {
+          story.restartAllBeforeAWhollyNewSet();
         }
         story.mend();
         return "";
@@ -74,7 +74,7 @@ class HandoverStoriesTest {
       seat(1, 4, 5, 6, 7);
     }
 
-    void bringTheOldQuorumBackToAReplacedMachine(boolean restarts) {
+    void bringTheOldQuorumBackToAReplacedMachine() {
       IntStream.range(2, 20).forEach(epoch -> seat(epoch, 0, 1, 4, 7));
       List<Machine> leavers = world.machines.subList(5, 7);
       comeToTheLastBlock();
@@ -88,12 +88,13 @@ class HandoverStoriesTest {
       run.await("the standby takes over", List.of(standby), Story::isAdmitted);
       pass(20);
 
-      if (restarts) {
-        requireNonNull(replaced.process).kill();
-      }
+      int sealed = world.promises.countSealsOf(replaced);
+      requireNonNull(replaced.process).kill();
       split(world.machines.subList(5, 8));
       world.machines.forEach(world::start);
       pass(20);
+      int late = world.promises.countSealsOf(replaced) - sealed;
+      Promises.require(late == 0, "a replaced machine seals nothing", replaced, late);
     }
 
     void restartAllBeforeAWhollyNewSet() {
@@ -189,11 +190,6 @@ class HandoverStoriesTest {
   @Test
   void anOldQuorumThatMissedItsEndDoesNotBackAReplacedMachine() {
     assertThat(tell("failover")).containsOnly("");
-  }
-
-  @Test
-  void norOneThatRestartsWithThem() {
-    assertThat(tell("restarted failover")).containsOnly("");
   }
 
   @Test

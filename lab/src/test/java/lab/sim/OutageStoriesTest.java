@@ -460,7 +460,8 @@ class OutageStoriesTest {
   @Test
   @KnownBug(value = "wrong-clock-sentry-drops-heartbeats", failsWith = "Violation: not on [")
   void orBehind() {
-    assertThat(assertDoesNotThrow(() -> tell("restart behind slow sentries", 1))).allMatch(slots -> slots <= 13);
+    assertThat(assertDoesNotThrow(() -> tell("restart behind slow sentries", 1)))
+        .allMatch(slots -> slots <= 13);
   }
 
   @Test

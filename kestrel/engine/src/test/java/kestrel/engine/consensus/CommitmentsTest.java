@@ -4,10 +4,12 @@ import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import kestrel.crypto.Key;
 import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.signing.Commitment;
 import kestrel.protocol.vote.Beat;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,6 +89,27 @@ class CommitmentsTest {
     assertThat(sealsBackedBy(first)).as("the side's seals").isNotEmpty();
   }
 
+  /** Member 3's standby and two newcomers are a quorum of the next set. */
+  @Test
+  @KnownBug(value = "old-quorum-backs-replaced-machine", failsWith = "seals beside the next set")
+  void aMemberThatItsSetsLastBlockHasReplacedLiftsNoBar() {
+    Story unaware = new Story(4, 3);
+    unaware.slowDown(Effect.Build.class::isInstance);
+    unaware.now = Story.PARAMS.slotStartMillis(1);
+    unaware.finalizeBy(unaware.valid(away.finalized()), 0, 1, 2, 3);
+    List<Key> next =
+        List.of(
+            away.set.member(0),
+            away.set.member(3),
+            away.strangers(0).member(0),
+            away.strangers(1).member(0));
+    away.echoOnce(away.secretOf(3).claim(1, 7).toChallenge());
+    away.headerOnly(precommit(away.block(away.finalized(), 2, 0, new ValidatorSet(next))));
+    assertThat(sealsBackedBy(first, second)).isEmpty();
+
+    assertThat(sealsBackedBy(first, second, unaware)).as("seals beside the next set").isEmpty();
+  }
+
   @Test
   void aKeyThatHasPrecommittedItsOwnStandbysClaimBacksNobodyFromAnotherFork() {
     away.echoOnce(away.secretOf(1).claim(1, 7).toChallenge());
@@ -138,7 +161,10 @@ class CommitmentsTest {
   }
 
   private Header precommitABlock() {
-    Header block = away.block(away.finalized(), 2);
+    return precommit(away.block(away.finalized(), 2));
+  }
+
+  private Header precommit(Header block) {
     for (Story each : List.of(first, second)) {
       each.now = Story.PARAMS.slotStartMillis(2);
       each.prevote(each.valid(block), each.equals(first) ? 2 : 1, 3);
