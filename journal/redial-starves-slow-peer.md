@@ -9,8 +9,8 @@
 **Fix** (`f139fed9`). The name is dialled again only while the peer's Status gives the node's F, and a head on the node's chain above which no block is over 5U old (N5). The tester's script then passed once with Kestrels.
 Ordo [keeps the old connection](ordo-pool-name.md) instead (`80594e35`).
 
-**Cost.** A name whose peer stayed behind for good was not dialled again, which [was a bug too](stuck-peer-holds-boot-name.md).
+**Cost.** A name whose peer stayed behind for good was not dialled again, which [was a bug too](stuck-peer-holds-boot-name.md). Its mend has replaced this one: the dial now ends before it can cost a connection.
 
-**Test.** `BootAddressTest.inAStallANameIsNotDialledAgainWhileItsPeerLacksAnOldBlock`.
+**Tests.** Those of that mend.
 
-This entry was written later, from those commits. They do not say whether the test was seen to fail without the fix.
+This entry was written later, from those commits. They do not say whether the first test was seen to fail without the fix.

@@ -4,16 +4,18 @@
 
 **How it showed.** A node's one boot name had led to a peer that then diverged. The name came to lead only to a sound node, and for 75 s the node followed nothing.
 
-**Cause.** So as not to [starve a slow peer](redial-starves-slow-peer.md), N5 forbade dialling a name again while its peer's chain differed. That of a stopped peer always does.
+**Cause.** A dial that reached the same peer again ended the old connection (N1). So as not to [starve a slow peer](redial-starves-slow-peer.md), a name was therefore not dialled while its peer's chain differed. That of a stopped peer always does.
 
-**Fix.** N5 now demands one of two ways out. Kestrel dials after 2 minutes all the same, and then after pauses that double, so a slow block still gets through in the end.
-The other way is to hang up before the Hello if the dial has reached the same peer. A Kestrel that was called so used to close the old connection anyway. It now waits for the Hello.
+**Fix.** The dial is made harmless. In TLS 1.3 the listener shows its certificate first. If that is of a peer that is connected, Kestrel ends the handshake there, so the peer never learns who called, and keeps the old connection whatever its version.
+In a stall the name is then dialled every 25 s, whatever its peer claims. Two rules and a constant are gone.
 
-| Option | Why Kestrel does not take it |
+| Option | Why not |
 |---|---|
-| Hang up before the Hello | An older Kestrel would lose its connection at each dial |
+| Dial after 2 minutes, and then after pauses that double | That was the first mend. A Kestrel was back after 103 s, and a block that was on its way at a dial was fetched again |
+| Hang up after the handshake, before the Hello | An older Kestrel would lose its connection at each dial |
 | Dial only the name's other addresses | A peer with two addresses would lose it too |
 
-**Cost.** A Kestrel follows nothing for those 2 minutes, or for as long again as the stall had lasted. A block that is on its way at a dial is fetched again.
+**Cost.** In a stall, half a handshake every 25 s for each boot name.
 
-**Tests.** `BootAddressTest.butIfThatLastsItIsAfterPausesThatDouble` and `PeersTest.aSecondCallThatSendsNoHelloCostsTheFirstNothing`. In one run of the tester's case, given 170 s in place of its 75, a Kestrel was back after 103 s.
+**Tests.** `BootAddressTest.inAStallANameIsDialledEveryHalfMinuteThoughItsPeerIsStuckAndNoPeerLosesItsConnection` and `TransportTest.aPeerThatADialSparesSeesNoNewConnectionAndKeepsItsOld`.
+They replace the two tests of the rules that are gone.

@@ -372,7 +372,7 @@ final class SimulatedNode {
       case Effect.Vet _ -> {}
       case Effect.Pause _ -> world.count("peers in debt");
       case Effect.Send(PeerId peer, Message message) -> say(peer, message);
-      case Effect.Dial(Address address, _) -> world.wires.dial(this, address);
+      case Effect.Dial dial -> world.wires.dial(this, dial.address(), dial.spared());
       case Effect.Disconnect disconnect -> disconnect(disconnect);
       case Effect.Verify(SignatureCheck check) -> after(workMillis(), () -> handle(check.run()));
       case Effect.Serve serve -> after(workMillis(), () -> serve(serve));

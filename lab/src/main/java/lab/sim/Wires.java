@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
+import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Lane;
@@ -130,7 +132,7 @@ final class Wires {
     }
   }
 
-  void dial(SimulatedNode dialler, Address address) {
+  void dial(SimulatedNode dialler, Address address, Set<Key> spared) {
     if (Strangers.listenAt(address)) {
       dialler.after(1, () -> world.strangers.answerCall(dialler, address));
       return;
@@ -147,6 +149,8 @@ final class Wires {
         () -> {
           if (far.process == null) {
             dialler.handle(new Event.DialFailed(address, "refused"));
+          } else if (spared.contains(far.process.identity)) {
+            dialler.handle(new Event.DialNeedless(address));
           } else {
             connect(dialler, far.process, address);
           }

@@ -122,6 +122,7 @@ public final class Engine {
           complete(() -> consensus.wallClockMoved(moved.offsetMillis()));
       case Event.Connected connection -> protocol.connected(connection);
       case Event.DialFailed failure -> protocol.roster.dialFailed(failure);
+      case Event.DialNeedless needless -> protocol.roster.dialNeedless(needless);
       case Event.OfOperator order -> protocol.roster.obey(order);
       case Event.Disconnected end -> protocol.disconnected(end);
       case Event.Received received -> protocol.received(received);

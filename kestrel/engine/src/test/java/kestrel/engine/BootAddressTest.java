@@ -22,53 +22,36 @@ class BootAddressTest {
   private static final Address SECOND = new Address("second", 1);
 
   @Test
-  void inAStallANameIsNotDialledAgainWhileItsPeerLacksAnOldBlock() {
-    Address boot = new Address("pool.example", 1);
-    PeerStory stalled = new PeerStory(boot);
-    stalled.pass(100);
-    PeerId slow = stalled.peer("test", PeerStory.identity(1), boot);
-    Header lacked = stalled.blockOfSlotOne().header();
-    stalled.hear(stalled.greetedPeer(), new Announce(lacked, List.of()));
-    stalled.handle(new Event.Executed(lacked.hash(), true));
-    stalled.sleep(6 * PeerStory.SLOT_MILLIS);
-    stalled.take(Effect.Dial.class);
-
-    for (int slot = 0; slot < 12; slot++) {
-      stalled.hear(slow, stalled.atGenesis);
-      stalled.pass(PeerStory.SLOT_MILLIS);
-    }
-
-    assertThat(stalled.take(Effect.Dial.class)).isEmpty();
-  }
-
-  @Test
-  void butIfThatLastsItIsAfterPausesThatDouble() {
+  void inAStallANameIsDialledEveryHalfMinuteThoughItsPeerIsStuckAndNoPeerLosesItsConnection() {
     Address boot = new Address("pool.example", 1);
     PeerStory stalled = new PeerStory(boot);
     stalled.pass(100);
     PeerId stuck = stalled.peer("test", PeerStory.identity(1), boot);
+    PeerId other = stalled.peer("test", PeerStory.identity(2), null);
     Header lacked = stalled.blockOfSlotOne().header();
-    stalled.hear(stalled.greetedPeer(), new Announce(lacked, List.of()));
+    stalled.hear(other, new Announce(lacked, List.of()));
     stalled.handle(new Event.Executed(lacked.hash(), true));
-    stalled.sleep(6 * PeerStory.SLOT_MILLIS);
     stalled.take(Effect.Dial.class);
 
-    List<Long> minutes = new ArrayList<>();
-    for (int slot = 0; slot < 100; slot++) {
+    List<Long> seconds = new ArrayList<>();
+    for (int slot = 0; slot < 20; slot++) {
       stalled.hear(stuck, stalled.atGenesis);
+      stalled.hear(other, stalled.atGenesis);
       stalled.pass(PeerStory.SLOT_MILLIS);
-      if (!stalled.take(Effect.Dial.class).isEmpty()) {
-        minutes.add(stalled.now() / 60_000);
-        stuck = stalled.peer("test", PeerStory.identity(1), boot);
+      for (Effect.Dial dial : stalled.take(Effect.Dial.class)) {
+        seconds.add(stalled.now() / 1000);
+        assertThat(dial.spared())
+            .containsExactlyInAnyOrder(PeerStory.identity(1), PeerStory.identity(2));
+        stalled.handle(new Event.DialNeedless(boot));
       }
     }
 
-    assertThat(minutes).containsExactly(2L, 4L, 9L);
+    assertThat(seconds).containsExactly(36L, 66L, 96L, 126L);
   }
 
   @ParameterizedTest
-  @CsvSource({"pool.example, 0, true", "pool.example, 9, false", "10.0.0.1, 0, false"})
-  void inAStallANameIsDialledAgainUnlessItsPeerIsAhead(
+  @CsvSource({"pool.example, 0, true", "pool.example, 9, true", "10.0.0.1, 0, false"})
+  void inAStallOnlyANameIsDialledAgainWhateverItsPeerClaims(
       String host, long finalized, boolean isDialled) {
     Address boot = new Address(host, 1);
     PeerStory stalled = new PeerStory(boot);

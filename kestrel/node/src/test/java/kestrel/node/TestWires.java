@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Address;
@@ -80,10 +82,14 @@ final class TestWires implements PeerNetwork {
   }
 
   @Override
-  public void dial(Address address, boolean mayBePrivate) {
+  public void dial(Address address, boolean mayBePrivate, Set<Key> spared) {
     TestWires far = network.reachableAt(address).map(TestNode::wires).orElse(null);
     if (far == null || isCut) {
       events.accept(new Event.DialFailed(address, "it cannot be reached"));
+      return;
+    }
+    if (spared.contains(far.node.identity())) {
+      events.accept(new Event.DialNeedless(address));
       return;
     }
     FarEnd here = new FarEnd(this, new PeerId(++connectionsMade));

@@ -169,7 +169,7 @@ final class SyncLinks implements SyncPeers {
     List<String> names = bootNodes.stream().map(Address::toString).distinct().toList();
     for (Address address : bootNodes) {
       if (!blamed.contains(address) && inUse.add(address)) {
-        network.dial(address, true);
+        network.dial(address);
       }
     }
     for (long endSecond = second + GATHERING_SECONDS; ; wait()) {
@@ -335,7 +335,7 @@ final class SyncLinks implements SyncPeers {
     for (Address address :
         choices.subList(0, Math.clamp(MAX_PEERS - inUse.size(), 0, choices.size()))) {
       inUse.add(address);
-      network.dial(address, true);
+      network.dial(address);
     }
   }
 

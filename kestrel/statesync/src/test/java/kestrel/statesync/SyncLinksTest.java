@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -380,7 +381,7 @@ class SyncLinksTest {
 
   private final class Network implements PeerNetwork {
     @Override
-    public void dial(Address address, boolean mayBePrivate) {
+    public void dial(Address address, boolean mayBePrivate, Set<Key> spared) {
       dialled.add(address);
     }
 

@@ -24,6 +24,7 @@ import java.security.spec.EdECPrivateKeySpec;
 import java.security.spec.NamedParameterSpec;
 import java.time.Instant;
 import java.util.Date;
+import java.util.Set;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -120,7 +121,11 @@ public final class Identity {
   /** For a blocking socket. The handshake is still to come. */
   SSLSocket secure(Socket socket, boolean dialled) throws IOException {
     SSLSocket secured =
-        (SSLSocket) tls(dialled).context().getSocketFactory().createSocket(socket, null, -1, true);
+        (SSLSocket)
+            tls(dialled, Set.of())
+                .context()
+                .getSocketFactory()
+                .createSocket(socket, null, -1, true);
     secured.setUseClientMode(dialled);
     secured.setNeedClientAuth(!dialled);
     secured.setSSLParameters(withCheapGroups(secured.getSSLParameters(), dialled));
@@ -144,19 +149,23 @@ public final class Identity {
   }
 
   SslContext listenerTls() throws IOException {
-    return tls(false);
+    return tls(false, Set.of());
   }
 
   SslContext diallerTls() throws IOException {
-    return tls(true);
+    return diallerTls(Set.of());
   }
 
-  private JdkSslContext tls(boolean dialled) throws IOException {
+  SslContext diallerTls(Set<Key> spared) throws IOException {
+    return tls(true, spared);
+  }
+
+  private JdkSslContext tls(boolean dialled, Set<Key> spared) throws IOException {
     try {
       SSLContext context = SSLContext.getInstance(PROTOCOL);
       context.init(
           new KeyManager[] {new OneKey(secret, certificate)},
-          new TrustManager[] {new AnyEd25519Key()},
+          new TrustManager[] {new AnyEd25519Key(spared)},
           null);
       context.getClientSessionContext().setSessionCacheSize(1);
       context.getServerSessionContext().setSessionCacheSize(1);

@@ -1,5 +1,7 @@
 package kestrel.transport;
 
+import java.util.Set;
+import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Message;
@@ -12,9 +14,15 @@ import kestrel.protocol.wire.PeerId;
 public interface PeerNetwork {
   /**
    * Ends in one {@code Connected} or one {@code DialFailed}. It can refuse a host that turns out to
-   * be private or loopback (N5).
+   * be private or loopback (N5). If it leads to one of {@code spared}, it ends in {@code
+   * DialNeedless} instead, before that peer has learned who calls.
    */
-  void dial(Address address, boolean mayBePrivate);
+  void dial(Address address, boolean mayBePrivate, Set<Key> spared);
+
+  /** For an address that the operator gave. */
+  default void dial(Address address) {
+    dial(address, true, Set.of());
+  }
 
   boolean isConnected(PeerId peer);
 

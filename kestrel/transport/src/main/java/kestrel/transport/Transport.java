@@ -44,9 +44,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's sockets. Any thread may call it, and no method but {@link #close} blocks.
  *
- * <p>It reports {@code Connected}, {@code DialFailed}, {@code Received} and {@code Disconnected}
- * events. Each {@code Received} must be given back to {@link #handled}, or reading from that peer
- * stops. Calls that name a connection that has closed do nothing.
+ * <p>It reports {@code Connected}, {@code DialFailed}, {@code DialNeedless}, {@code Received} and
+ * {@code Disconnected} events. Each {@code Received} must be given back to {@link #handled}, or
+ * reading from that peer stops. Calls that name a connection that has closed do nothing.
  */
 public final class Transport implements PeerNetwork, AutoCloseable {
   private static final int MAX_CONNECTIONS = 512;
@@ -64,7 +64,7 @@ public final class Transport implements PeerNetwork, AutoCloseable {
   private final Share strangers = Share.ofStrangers(loop, strangersWorker);
   private final Map<PeerId, PeerConnection> connections = new ConcurrentHashMap<>();
   private final Set<PeerId> dialsOfSelf = new HashSet<>();
-  private final Key ownIdentity;
+  private final Identity identity;
   private final HandshakeLimiter handshakes = new HandshakeLimiter();
   private final Traffic traffic = new Traffic();
   private final Consumer<Event> events;
@@ -82,7 +82,7 @@ public final class Transport implements PeerNetwork, AutoCloseable {
    */
   public Transport(Identity identity, Address listen, Consumer<Event> events) throws IOException {
     this.events = events;
-    this.ownIdentity = identity.key();
+    this.identity = identity;
     this.listenerTls = identity.listenerTls();
     this.diallerTls = identity.diallerTls();
     ChannelFuture binding =
@@ -115,17 +115,17 @@ public final class Transport implements PeerNetwork, AutoCloseable {
     return connections.containsKey(peer);
   }
 
-  /** Ends in one {@code Connected} or one {@code DialFailed}. */
-  public void dial(Address address) {
-    dial(address, true);
-  }
-
   @Override
-  public void dial(Address address, boolean mayBePrivate) {
+  public void dial(Address address, boolean mayBePrivate, Set<Key> spared) {
     // Looking up a name blocks, which the thread that carries votes must never do.
     Thread.startVirtualThread(() -> {
       InetSocketAddress remote = lookUp(address);
-      onLoop(() -> connect(address, remote, mayBePrivate));
+      try {
+        SslContext tls = spared.isEmpty() ? diallerTls : identity.diallerTls(spared);
+        onLoop(() -> connect(address, remote, mayBePrivate, tls));
+      } catch (IOException e) {
+        events.accept(new Event.DialFailed(address, describe(e)));
+      }
     });
   }
 
@@ -212,11 +212,12 @@ public final class Transport implements PeerNetwork, AutoCloseable {
     strangersWorker.shutdownNow();
   }
 
+  private static Throwable rootOf(Throwable error) {
+    return error.getCause() == null ? error : rootOf(error.getCause());
+  }
+
   static String describe(Throwable error) {
-    Throwable cause = error;
-    while (cause.getCause() != null) {
-      cause = cause.getCause();
-    }
+    Throwable cause = rootOf(error);
     // Netty puts the name of the system call first.
     return cause.getMessage() == null
         ? cause.getClass().getSimpleName()
@@ -226,13 +227,14 @@ public final class Transport implements PeerNetwork, AutoCloseable {
   private void accept(SocketChannel channel) {
     if (connections.size() < MAX_CONNECTIONS
         && handshakes.admit(channel, channel.remoteAddress().getAddress())) {
-      shakeHands(channel, null);
+      shakeHands(channel, null, listenerTls);
     } else {
       channel.close();
     }
   }
 
-  private void connect(Address address, InetSocketAddress remote, boolean mayBePrivate) {
+  private void connect(
+      Address address, InetSocketAddress remote, boolean mayBePrivate, SslContext tls) {
     if (remote.isUnresolved()) {
       events.accept(new Event.DialFailed(address, "no such host"));
       return;
@@ -255,22 +257,20 @@ public final class Transport implements PeerNetwork, AutoCloseable {
     ChannelFuture connecting = dialler.connect(remote);
     connecting.addListener(_ -> {
       if (connecting.isSuccess()) {
-        shakeHands((SocketChannel) connecting.channel(), address);
+        shakeHands((SocketChannel) connecting.channel(), address, tls);
       } else {
         events.accept(new Event.DialFailed(address, describe(connecting.cause())));
       }
     });
   }
 
-  private void shakeHands(SocketChannel channel, @Nullable Address dialled) {
+  private void shakeHands(SocketChannel channel, @Nullable Address dialled, SslContext context) {
     SocketKind.tune(channel);
     boolean isDialled = dialled != null;
     Inflow inflow =
         new Inflow(channel, originOf(channel), isDialled ? vetted : strangers, isDialled);
     SslHandler tls =
-        Identity.withCheapGroups(
-            (isDialled ? diallerTls : listenerTls)
-                .newHandler(channel.alloc(), inflow::runHandshakeTask));
+        Identity.withCheapGroups(context.newHandler(channel.alloc(), inflow::runHandshakeTask));
     tls.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
     tls.setCloseNotifyFlushTimeoutMillis(200);
     tls.handshakeFuture()
@@ -278,6 +278,9 @@ public final class Transport implements PeerNetwork, AutoCloseable {
           handshakes.leave(channel);
           if (handshake.isSuccess()) {
             open(channel, tls, inflow, dialled);
+          } else if (dialled != null && rootOf(handshake.cause()) instanceof AnyEd25519Key.Spared) {
+            channel.close();
+            events.accept(new Event.DialNeedless(dialled));
           } else {
             refuse(channel, dialled, handshake.cause());
           }
@@ -298,7 +301,7 @@ public final class Transport implements PeerNetwork, AutoCloseable {
     channel.pipeline().remove(CloseOnError.class);
     connections.put(peer, new PeerConnection(peer, channel, inflow, events, traffic));
     channel.closeFuture().addListener(_ -> connections.remove(peer));
-    if (dialled != null && identity.equals(ownIdentity)) {
+    if (dialled != null && identity.equals(this.identity.key())) {
       dialsOfSelf.add(peer);
       channel.closeFuture().addListener(_ -> dialsOfSelf.remove(peer));
     }

@@ -12,6 +12,7 @@ import java.security.PublicKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.HexFormat;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLSocket;
 
@@ -38,7 +39,7 @@ final class NestedCertificate {
             SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .keyManager(keys.getPrivate(), parse(encode(keys.getPublic())))
-                .trustManager(new AnyEd25519Key())
+                .trustManager(new AnyEd25519Key(Set.of()))
                 .build();
     SSLSocket secured =
         (SSLSocket) tls.context().getSocketFactory().createSocket(socket, null, -1, false);

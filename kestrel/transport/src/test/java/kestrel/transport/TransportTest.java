@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -121,6 +122,19 @@ class TransportTest {
         .isEqualTo(
             new Event.Connected(
                 new PeerId(1), alice.identity.key(), LOOPBACK, null, bob.address()));
+  }
+
+  @Test
+  void aPeerThatADialSparesSeesNoNewConnectionAndKeepsItsOld() throws InterruptedException {
+    PeerId peer = aliceDialsBob();
+
+    alice.transport.dial(bob.address(), true, Set.of(bob.identity.key()));
+    assertThat(alice.next(Event.DialNeedless.class).address()).isEqualTo(bob.address());
+
+    alice.transport.send(peer, STATUS);
+    assertThat(bob.read()).isEqualTo(STATUS);
+    alice.transport.dial(bob.address(), true, Set.of(Identity.random().key()));
+    assertThat(bob.next(Event.Connected.class).peer()).isEqualTo(new PeerId(2));
   }
 
   @Test
@@ -278,7 +292,7 @@ class TransportTest {
 
   @Test
   void aNameThatWasHeardFromOutsideIsNotDialledIfItIsLoopback() throws InterruptedException {
-    alice.transport.dial(new Address("localhost", bob.transport.port()), false);
+    alice.transport.dial(new Address("localhost", bob.transport.port()), false, Set.of());
 
     assertThat(alice.next(Event.DialFailed.class).reason()).contains("private");
   }

@@ -190,7 +190,7 @@ final class TimedNode {
       case Effect.Vet _ -> {}
       case Effect.Pause _ -> meter.count("paused", 1);
       case Effect.Send(PeerId peer, Message message) -> uplink.send(peer, message);
-      case Effect.Dial(Address to, _) -> uplink.dial(cluster.nodeAt(to));
+      case Effect.Dial(Address to, _, _) -> uplink.dial(cluster.nodeAt(to));
       case Effect.Disconnect(PeerId peer, String reason, boolean misbehaved) -> {
         meter.count(misbehaved ? "punished: " + reason : "disconnected", 1);
         uplink.close(peer);

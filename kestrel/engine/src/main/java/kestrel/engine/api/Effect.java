@@ -130,8 +130,14 @@ public sealed interface Effect {
    * Connect to this address; answer that it is connected, or that the dial failed.
    *
    * @param mayBePrivate if false, the dial fails should the host be a private or loopback one (N5)
+   * @param spared peers that must not be connected to again: on reaching one, the answer is that
+   *     the dial was needless, and that peer sees no new connection
    */
-  record Dial(Address address, boolean mayBePrivate) implements Effect {}
+  record Dial(Address address, boolean mayBePrivate, Set<Key> spared) implements Effect {
+    public Dial(Address address, boolean mayBePrivate) {
+      this(address, mayBePrivate, Set.of());
+    }
+  }
 
   /** Hand over no message from this peer for so long, whatever was said before. Needs no answer. */
   record Pause(PeerId peer, long millis) implements Effect {}

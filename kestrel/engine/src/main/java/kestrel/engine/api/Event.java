@@ -63,6 +63,9 @@ public sealed interface Event {
   /** Answers {@link Effect.Dial}. */
   record DialFailed(Address address, String reason) implements Event {}
 
+  /** Answers an {@link Effect.Dial} that has led to a peer which it was to spare. */
+  record DialNeedless(Address address) implements Event {}
+
   /** What the operator says of a peer while the node runs. */
   sealed interface OfOperator extends Event {}
 

@@ -10,8 +10,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
-import kestrel.protocol.block.BlockId;
-import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.GetPeers;
@@ -26,8 +24,6 @@ final class Dialler {
 
   /** After this long, a boot node's address may lead elsewhere. */
   private static final long LAPSE_MILLIS = 25_000;
-
-  private static final long UNLEVEL_LAPSE_MILLIS = 120_000;
 
   private static final long PACE_MILLIS = 20;
 
@@ -59,10 +55,20 @@ final class Dialler {
   }
 
   void dialAgain(Address address) {
+    dialAgain(address, Set.of());
+  }
+
+  private void dialAgain(Address address, Set<Key> spared) {
     AddressBook.Entry entry = book.entryOf(address);
     if (book.pins.mayDial(entry) && !dialling.containsKey(address)) {
-      dial(entry);
+      dial(entry, spared);
     }
+  }
+
+  void needless(Address address) {
+    dialling.remove(address);
+    book.entryOf(address).reachedMillis = context.now();
+    reconsider();
   }
 
   void failed(Address address, String why) {
@@ -120,36 +126,22 @@ final class Dialler {
       dialSomeoneNew();
       context.settings.bootNodes().stream()
           .filter(this::mayLeadToABetterPeer)
-          .forEach(this::dialAgain);
+          // A second connection would end the first (N1), with any block that is on its way.
+          .forEach(boot -> dialAgain(boot, connected()));
     }
   }
 
-  /** If it reaches the same peer, the old connection ends (N1), with all that was on its way. */
   private boolean mayLeadToABetterPeer(Address boot) {
-    long sinceMillis = context.now() - book.entryOf(boot).reachedMillis;
     return boot.isName()
         && room.isStalled()
-        && context.peers().stream()
-            .anyMatch(
-                peer -> book.leadsTo(boot, peer.identity) && sinceMillis >= lapseMillis(peer));
+        && context.now() - book.entryOf(boot).reachedMillis >= LAPSE_MILLIS
+        && context.peers().stream().anyMatch(peer -> book.leadsTo(boot, peer.identity));
   }
 
-  /** A peer that differs may be slow, or stuck. Pauses that double leave time for any block. */
-  private long lapseMillis(Peer peer) {
-    long stalledSlots = context.slot() - context.consensus.checkpoint().header().slot();
-    return isLevelWith(peer)
-        ? LAPSE_MILLIS
-        : Math.max(UNLEVEL_LAPSE_MILLIS, stalledSlots * context.params.slotMillis() / 2);
-  }
-
-  /** Neither lacks a block that the other has, but for the newest, which a Status may not show. */
-  private boolean isLevelWith(Peer peer) {
-    BlockId head = peer.status().head();
-    return peer.status().finalized().number() == context.finalizedNumber()
-        && context.chain.headChainAt(head.number()) instanceof Header shared
-        && shared.id().equals(head)
-        && !(context.chain.headChainAt(head.number() + 1) instanceof Header next
-            && context.isOld(next));
+  private Set<Key> connected() {
+    Set<Key> connected = new HashSet<>();
+    context.connections.values().forEach(peer -> connected.add(peer.identity));
+    return connected;
   }
 
   /**
@@ -233,8 +225,7 @@ final class Dialler {
 
   /** A peer may claim another's address, so only a dial shows who is there. */
   private List<AddressBook.Entry> unconnected() {
-    Set<Key> connected = new HashSet<>();
-    context.connections.values().forEach(peer -> connected.add(peer.identity));
+    Set<Key> connected = connected();
     List<AddressBook.Entry> entries = new ArrayList<>();
     for (AddressBook.Entry entry : book.entries()) {
       if ((entry.isBoot || entry.wants > 0 || context.settings.discovery())
@@ -259,8 +250,12 @@ final class Dialler {
   }
 
   private void dial(AddressBook.Entry entry) {
+    dial(entry, Set.of());
+  }
+
+  private void dial(AddressBook.Entry entry, Set<Key> spared) {
     dialling.put(entry.address, entry);
-    context.emit(new Effect.Dial(entry.address, entry.isBoot || entry.mayBePrivate));
+    context.emit(new Effect.Dial(entry.address, entry.isBoot || entry.mayBePrivate, spared));
   }
 
   private void askForAddresses() {

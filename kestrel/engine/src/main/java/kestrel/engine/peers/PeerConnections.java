@@ -180,6 +180,10 @@ public final class PeerConnections {
     dialler.failed(failure.address(), failure.reason());
   }
 
+  public void dialNeedless(Event.DialNeedless needless) {
+    dialler.needless(needless.address());
+  }
+
   public void disconnected(Peer peer, Event.Disconnected end) {
     if (end.garbled()) {
       removeOffender(peer, end.reason());

@@ -31,7 +31,7 @@ public record PeerService(
   private static final LogAllowance DROPS = new LogAllowance();
 
   public void dial(Effect.Dial dial) {
-    transport.dial(dial.address(), dial.mayBePrivate());
+    transport.dial(dial.address(), dial.mayBePrivate(), dial.spared());
   }
 
   public void pause(Effect.Pause pause) {
