@@ -8,7 +8,7 @@ import { Consensus, emptyChain } from "../src/consensus/consensus.js";
 import { Rounds } from "../src/consensus/rounds.js";
 import { fire } from "../src/consensus/rules.js";
 import { ValidatorSet } from "../src/consensus/set.js";
-import type { TreeBlock } from "../src/consensus/tree.js";
+import type { TreeBlock } from "../src/consensus/tree-block.js";
 import { NO_WAY, type Message } from "../src/network/messages.js";
 import { Routes } from "../src/network/routes.js";
 import { Arrears } from "../src/node/arrears.js";

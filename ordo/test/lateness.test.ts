@@ -6,7 +6,7 @@ import { authors } from "../src/chain/schedule.js";
 import { sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
 import { Consensus, emptyChain } from "../src/consensus/consensus.js";
 import { fire } from "../src/consensus/rules.js";
-import type { Status } from "../src/consensus/tree.js";
+import type { Status } from "../src/consensus/tree-block.js";
 import type { KeyPair } from "../src/crypto.js";
 import type { Node } from "../src/node/node.js";
 import { Drafts } from "../src/pairing/drafts.js";

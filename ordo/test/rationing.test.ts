@@ -8,7 +8,7 @@ import { bytes, encode } from "../src/codec/scale.js";
 import { PREVOTE, voteMessage } from "../src/codec/votes.js";
 import type { Consensus } from "../src/consensus/consensus.js";
 import { giveTurns, nextToExecute } from "../src/consensus/rationing.js";
-import { TreeBlock } from "../src/consensus/tree.js";
+import { TreeBlock } from "../src/consensus/tree-block.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until } from "./testnet.js";
 

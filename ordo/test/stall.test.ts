@@ -9,7 +9,7 @@ import { Consensus, emptyChain, type Duty } from "../src/consensus/consensus.js"
 import { surplusLosers } from "../src/consensus/losers.js";
 import { back, wantsBody } from "../src/consensus/rationing.js";
 import { surplus } from "../src/consensus/surplus.js";
-import type { Status } from "../src/consensus/tree.js";
+import type { Status } from "../src/consensus/tree-block.js";
 import type { Peer } from "../src/network/peer.js";
 import { Sync } from "../src/network/sync.js";
 import type { Node } from "../src/node/node.js";

@@ -187,18 +187,3 @@ test("a node in arrears asks for the next justification before it has imported u
   await passUntil("it has had time to ask", () => ++passes > 4);
   assert.ok(asked.includes("getJustifications"));
 });
-
-test(
-  "a new slot costs no more after a long split",
-  { todo: "known bug long-split-never-heals: blocks were compared" },
-  (context) => {
-    const chain = chainOf(2000);
-    const { consensus, tree } = syncing(chain, genesis, () => {});
-    for (const header of chain) tree.add(header, "valid");
-    tree.keepTime();
-    const { mock } = context.mock.method(tree, "isBetter");
-    consensus.clock.advance(consensus.clock.wall + 60, 60);
-    tree.keepTime();
-    assert.ok(mock.callCount() < 200, `${mock.callCount()} blocks were compared`);
-  },
-);

@@ -8,7 +8,7 @@ import type { SavedChain, SavedRounds } from "../consensus/consensus.js";
 import { parseCheckpoint } from "../consensus/expiry.js";
 import type { Effect } from "../consensus/effects.js";
 import { fire } from "../consensus/rules.js";
-import type { Status } from "../consensus/tree.js";
+import type { Status } from "../consensus/tree-block.js";
 import { KeyPair } from "../crypto.js";
 import { SigningLog, type LogJson } from "../signing/log.js";
 import { Signer } from "../signing/signer.js";

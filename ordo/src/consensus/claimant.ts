@@ -12,7 +12,7 @@ import { STALL_UNITS, type Clock } from "./clock.js";
 import { isInWindow, type Counted, type Move } from "./counting.js";
 import { comparePositions, type Position } from "./set.js";
 import { ABSENCE_UNITS, LEASE_UNITS } from "./slots.js";
-import type { TreeBlock } from "./tree.js";
+import type { TreeBlock } from "./tree-block.js";
 import { countBackers, type View } from "./view.js";
 
 /** How far past the confirmed clock a key that has lost its log seals nothing. */

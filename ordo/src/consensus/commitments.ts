@@ -7,7 +7,8 @@ import { ZERO_CHALLENGE, type Challenge, type Hash } from "../codec/block.js";
 import { PRECOMMIT, UNTRUSTED } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
 import { LEASE_UNITS } from "./slots.js";
-import type { BlockTree, TreeBlock } from "./tree.js";
+import type { TreeBlock } from "./tree-block.js";
+import type { BlockTree } from "./tree.js";
 import type { View } from "./view.js";
 
 const PREFIX = "0xffffffff";

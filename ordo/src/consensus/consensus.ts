@@ -18,7 +18,8 @@ import { OwnClaimant } from "./own-claimant.js";
 import { Rounds } from "./rounds.js";
 import { ValidatorSet, type Position } from "./set.js";
 import { ABSENCE_UNITS, Slots, STALE_UNITS } from "./slots.js";
-import { BlockTree, type Status, type TreeBlock } from "./tree.js";
+import type { Status, TreeBlock } from "./tree-block.js";
+import { BlockTree } from "./tree.js";
 import { Turns } from "./turns.js";
 
 /** What sets one start apart from another (S2). */

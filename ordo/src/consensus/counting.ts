@@ -4,7 +4,7 @@ import type { Challenge, Header, Key } from "../codec/block.js";
 import { baseOf } from "../signing/claim.js";
 import type { Position } from "./set.js";
 import type { Slots } from "./slots.js";
-import type { TreeBlock } from "./tree.js";
+import type { TreeBlock } from "./tree-block.js";
 
 export interface Counted {
   readonly key: Key;

@@ -3,7 +3,7 @@
 import type { Header, Key, UnsealedHeader } from "../codec/block.js";
 import type { Ballot, Beat, Heartbeat, Justification, Vote } from "../codec/votes.js";
 import type { Duty } from "./consensus.js";
-import type { TreeBlock } from "./tree.js";
+import type { TreeBlock } from "./tree-block.js";
 
 export type Effect =
   /** S3.2, with the vote that is about to be signed. */

@@ -6,7 +6,8 @@
 import type { Hash, Header } from "../codec/block.js";
 import { fromHex, toHex } from "../codec/scale.js";
 import type { Clock } from "./clock.js";
-import type { BlockTree, TreeBlock } from "./tree.js";
+import type { TreeBlock } from "./tree-block.js";
+import type { BlockTree } from "./tree.js";
 
 const HASH_BYTES = 32;
 const LAST_SLOT = 10 ** 15 - 1;

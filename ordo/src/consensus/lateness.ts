@@ -3,7 +3,7 @@
  * since a fork wastes a block or a round. A script does not.
  */
 
-import type { TreeBlock } from "./tree.js";
+import type { TreeBlock } from "./tree-block.js";
 import type { View } from "./view.js";
 
 /** B7: a block on the head would lose to one that is not yet imported. */

@@ -5,7 +5,8 @@
 
 import type { Consensus } from "./consensus.js";
 import { holderOf, neededBlocks, surplus } from "./surplus.js";
-import type { BlockTree, TreeBlock } from "./tree.js";
+import type { TreeBlock } from "./tree-block.js";
+import type { BlockTree } from "./tree.js";
 
 const KEPT_LOSERS = 64;
 

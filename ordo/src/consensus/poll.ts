@@ -5,7 +5,8 @@
 
 import type { Hash } from "../codec/block.js";
 import type { Vote } from "../codec/votes.js";
-import type { BlockTree, TreeBlock } from "./tree.js";
+import type { TreeBlock } from "./tree-block.js";
+import type { BlockTree } from "./tree.js";
 
 const BITS: bigint[] = [];
 

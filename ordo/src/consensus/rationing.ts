@@ -6,7 +6,8 @@
 import { hasEmptyBody } from "../codec/block.js";
 import { CLOCK_SPREAD_MILLIS } from "./clock.js";
 import type { Consensus } from "./consensus.js";
-import type { BlockTree, TreeBlock } from "./tree.js";
+import type { TreeBlock } from "./tree-block.js";
+import type { BlockTree } from "./tree.js";
 
 const BODIES_PER_AUTHOR_AND_SLOT = 2;
 /** No honest author fills a block half as far above F (B7). */

@@ -3,7 +3,8 @@
 import { KINDS, passOf, PRECOMMIT, PREVOTE, PROPOSAL, type Vote } from "../codec/votes.js";
 import { Poll, Stage, type Target } from "./poll.js";
 import type { ValidatorSet } from "./set.js";
-import type { BlockTree, TreeBlock } from "./tree.js";
+import type { TreeBlock } from "./tree-block.js";
+import type { BlockTree } from "./tree.js";
 
 export class Rounds {
   /** For each round with a held vote, a poll for each kind. */

@@ -15,7 +15,7 @@ import { justify } from "./justification.js";
 import { claim, clear, resume, tellRejoined } from "./returning.js";
 import { maySeal } from "./seals.js";
 import { comparePositions } from "./set.js";
-import type { TreeBlock } from "./tree.js";
+import type { TreeBlock } from "./tree-block.js";
 import type { Effect, Firing } from "./effects.js";
 import { awaitsParent, awaitsRival } from "./lateness.js";
 
@@ -57,7 +57,7 @@ function* saveLogs(node: Consensus): Firing {
 
 /** B1.1 */
 function adopt({ clock, tree, turns, heartbeats, caughtUp }: Consensus): void {
-  const headers = [...tree.live.values()].map(({ header }) => header);
+  const headers = [...tree.tips].map(({ header }) => header);
   turns.keepTime();
   clock.adoptIfDue(
     [...headers, ...heartbeats.all].map(({ slot }) => slot),

@@ -7,7 +7,7 @@ import { isCommitment, votableByName } from "./commitments.js";
 import type { Consensus, Duty } from "./consensus.js";
 import { comparePositions } from "./set.js";
 import { LEASE_UNITS } from "./slots.js";
-import type { TreeBlock } from "./tree.js";
+import type { TreeBlock } from "./tree-block.js";
 import { countBackers } from "./view.js";
 
 export function maySeal(node: Consensus, { signer, parent, slot }: Duty): boolean {

@@ -5,7 +5,8 @@
 
 import { hasEmptyBody } from "../codec/block.js";
 import type { Consensus } from "./consensus.js";
-import { REACH_BYTES, type TreeBlock } from "./tree.js";
+import type { TreeBlock } from "./tree-block.js";
+import { REACH_BYTES } from "./tree.js";
 
 const BUDGET_BYTES = 2 ** 24;
 /** What is left after dropping, so that it is not done again for each new header. */
@@ -47,8 +48,8 @@ export function surplus(node: Consensus): TreeBlock[] {
 
 /** Those that are not whole, or are rejected or withheld, and all above those. Parents come first. */
 function doubtfulBlocks({ tree }: Consensus): TreeBlock[] {
-  const doubtful = new Set<TreeBlock>();
-  for (const block of tree.live.values()) {
+  const doubtful = new Set(tree.rejected);
+  for (const block of tree.unexecuted) {
     const { status, parent } = block;
     if (status === "header" || block.haltsExecution || doubtful.has(parent!)) doubtful.add(block);
   }

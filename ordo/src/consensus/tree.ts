@@ -6,9 +6,8 @@ import type { Hex } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
 import { runFor, runOf } from "../signing/claim.js";
 import type { Clock } from "./clock.js";
+import { TreeBlock, type Status } from "./tree-block.js";
 import type { Turns } from "./turns.js";
-
-export type Status = "header" | "whole" | "valid" | "rejected";
 
 /** F3: how far above F a vote can stand. */
 export const REACH = 64;
@@ -23,86 +22,6 @@ export function* upToBytes(headers: Iterable<Header>, bytes: number): Generator<
   }
 }
 
-export class TreeBlock {
-  status: Status = "header";
-  /** A verdict that was given before B5 could apply it. */
-  verdict?: "valid" | "rejected";
-  /** Absent in F, and while the header waits. */
-  parent?: TreeBlock;
-  children: TreeBlock[] = [];
-  author: Key = "";
-  /** S2. Settled when the block becomes live. */
-  isFresh = false;
-  /** This process sealed it. */
-  isOwn = false;
-  /** The set that authors this block's children (B2). */
-  nextAuthors: Key[] = [];
-  /** Those of them that were drawn for the last slot that was asked about. */
-  drawn?: { slot: number; authors: Key[] };
-  /** The highest votable block on this block's chain (F3). */
-  votable: TreeBlock = this;
-  /** The lowest change block strictly between F and this block. */
-  changeBelow?: TreeBlock;
-  /** The highest such block, which announced its author. */
-  announcer?: TreeBlock;
-  /** Of its header, and of its ancestors' above F. */
-  bytesAboveFinalized = 0;
-  /** A running node counts its author's blocks for its slot: all, and those that came before it. */
-  rivals = { count: 1 };
-  earlierRivals = 0;
-  /** F10: either makes its body needed, whatever its author has done. */
-  isBacked = false;
-  hasHadTurn = false;
-  /** F10: it leads to a block that is better than the head. */
-  isLeading = false;
-  /** It is in the saved rounds, and so is never dropped (S3.2). */
-  isSaved = false;
-  /** X2: it is valid, but upgrades with no mark. */
-  isUnmarkedUpgrade = false;
-
-  constructor(readonly header: Header) {}
-
-  get isVotable(): boolean {
-    return this.votable === this;
-  }
-
-  /** This block and its ancestors, down to F. */
-  *chain(): Generator<TreeBlock> {
-    for (let block: TreeBlock | undefined = this; block; block = block.parent) yield block;
-  }
-
-  /** The spec's "this ≥ ancestor". */
-  reaches(ancestor: TreeBlock): boolean {
-    let block: TreeBlock | undefined = this;
-    while (block && block.header.number > ancestor.header.number) block = block.parent;
-    return block === ancestor;
-  }
-
-  /** The lowest block of this chain that is not valid, if there is one. */
-  get firstNotValid(): TreeBlock | undefined {
-    if (this.status === "valid") return undefined;
-    let block: TreeBlock = this;
-    while (block.parent!.status !== "valid") block = block.parent!;
-    return block;
-  }
-
-  /** X2: earlier releases reject it, so it gets no verdict until an honest member has voted for it. */
-  get isWithheld(): boolean {
-    return this.isUnmarkedUpgrade && !this.isBacked;
-  }
-
-  get haltsExecution(): boolean {
-    return this.status === "rejected" || this.isWithheld;
-  }
-
-  get isReady(): boolean {
-    for (const block of this.chain()) {
-      if (block.status !== "whole" || block.isWithheld) return block.status === "valid";
-    }
-    return false;
-  }
-}
-
 export class BlockTree {
   finalized: TreeBlock;
   head: TreeBlock;
@@ -110,6 +29,11 @@ export class BlockTree {
   readonly live = new Map<Hash, TreeBlock>();
   /** The live blocks with no verdict, in the same order. They stay few through a long stall. */
   readonly unexecuted = new Set<TreeBlock>();
+  readonly rejected = new Set<TreeBlock>();
+  /** The live blocks with no child. */
+  readonly tips = new Set<TreeBlock>();
+  /** The valid live blocks with no valid child. Fork choice starts from these, and not from F. */
+  private readonly validTips = new Set<TreeBlock>();
   readonly waiting = new Map<Hash, TreeBlock>();
   readonly dead = new Map<Hash, Header>();
   readonly marks = new Map<TreeBlock, Justification>();
@@ -174,8 +98,16 @@ export class BlockTree {
   }
 
   isBanned(block: TreeBlock): boolean {
-    if (this.bans.size === 0) return false;
-    return [...block.chain()].some(({ header, parent }) => parent && this.bans.has(header.hash));
+    return this.bans.size > 0 && this.belowBans(block) !== block;
+  }
+
+  /** The highest block of that chain that is not banned. */
+  private belowBans(block: TreeBlock): TreeBlock {
+    for (const hash of this.bans) {
+      const banned = this.live.get(hash);
+      if (banned && block.reaches(banned)) block = banned.parent!;
+    }
+    return block;
   }
 
   /** Whether it may be built on and voted for. */
@@ -260,13 +192,23 @@ export class BlockTree {
     for (const block of dropped) {
       for (const child of block.children) dropped.add(child);
       this.live.delete(block.header.hash);
-      this.unexecuted.delete(block);
+      this.unlist(block);
       this.version++;
     }
     for (const parent of new Set(blocks.map(({ parent }) => parent!))) {
-      parent.children = parent.children.filter((child) => !dropped.has(child));
+      const children = (parent.children = parent.children.filter((child) => !dropped.has(child)));
+      if (parent === this.finalized || dropped.has(parent)) continue;
+      if (children.length === 0) this.tips.add(parent);
+      if (parent.status === "valid" && children.every(({ status }) => status !== "valid"))
+        this.validTips.add(parent);
     }
     return dropped;
+  }
+
+  /** It is no longer live. */
+  private unlist(block: TreeBlock): void {
+    for (const set of [this.unexecuted, this.rejected, this.tips, this.validTips])
+      set.delete(block);
   }
 
   /** Cases 1 and 2 of B4. */
@@ -296,10 +238,11 @@ export class BlockTree {
     const isNew = (value: Challenge) => this.freshValues.has(value) || runOf(value) === this.run;
     const isEchoed = parent.isFresh || !!header.echo?.some(isNew);
     block.isFresh = isEchoed && !this.reloaded.has(header.hash);
-    block.parent = parent;
     block.nextAuthors = header.announcement ?? parent.nextAuthors;
-    this.relateToFinalized(block);
+    this.relateToFinalized(block, parent);
     parent.children.push(block);
+    this.tips.delete(parent);
+    this.tips.add(block);
     this.live.set(header.hash, block);
     this.unexecuted.add(block);
     this.version++;
@@ -307,8 +250,8 @@ export class BlockTree {
     return true;
   }
 
-  private relateToFinalized(block: TreeBlock): void {
-    const parent = block.parent!;
+  private relateToFinalized(block: TreeBlock, parent: TreeBlock): void {
+    block.link(parent);
     const isChange = parent !== this.finalized && !!parent.header.announcement;
     block.changeBelow = parent.changeBelow ?? (isChange ? parent : undefined);
     block.announcer = isChange ? parent : parent.announcer;
@@ -334,6 +277,8 @@ export class BlockTree {
       block.status = block.verdict;
       this.hasRejected ||= block.verdict === "rejected";
       this.unexecuted.delete(block);
+      if (block.verdict === "valid") this.validTips.delete(block.parent);
+      (block.verdict === "valid" ? this.validTips : this.rejected).add(block);
       const mayLead = this.isUsable(block) && this.hasOpened(block);
       if (mayLead && this.isBetter(block.header, this.head.header)) this.head = block;
       pending.push(...block.children);
@@ -407,16 +352,13 @@ export class BlockTree {
     return best;
   }
 
-  /** The best among `base`, which is valid, and its valid descendants that are not early. */
+  /** The best among `base`, which is usable, and its valid descendants that are not early. */
   bestValidFrom(base: TreeBlock): TreeBlock {
-    const valid = [base];
-    for (const block of valid) {
-      for (const child of block.children) {
-        const isUsable = child.status === "valid" && !this.bans.has(child.header.hash);
-        if (isUsable && this.hasOpened(child)) valid.push(child);
-      }
-    }
-    return this.best(valid, () => true)!;
+    const tops = [...this.validTips].map((tip) => {
+      const top = this.belowBans(tip);
+      return top.lowest((block) => !this.hasOpened(block))?.parent ?? top;
+    });
+    return this.best(tops, (top) => top.reaches(base)) ?? base;
   }
 
   /** F3 */
@@ -439,16 +381,17 @@ export class BlockTree {
     this.live.clear();
     this.marks.delete(target);
     this.finalized = target.votable = target;
-    target.parent = target.changeBelow = target.announcer = undefined;
+    target.link(undefined);
+    target.changeBelow = target.announcer = undefined;
     target.bytesAboveFinalized = 0;
     for (const block of live) {
       if (block.parent && this.get(block.parent.header.hash)) {
-        this.relateToFinalized(block);
+        this.relateToFinalized(block, block.parent);
         this.live.set(block.header.hash, block);
       } else {
         dead.push(block.header);
         this.marks.delete(block);
-        this.unexecuted.delete(block);
+        this.unlist(block);
       }
     }
     for (const [holder, { header }] of this.stumps) {

@@ -2,7 +2,7 @@
 
 import type { Consensus } from "../consensus/consensus.js";
 import { STALE_UNITS } from "../consensus/slots.js";
-import type { TreeBlock } from "../consensus/tree.js";
+import type { TreeBlock } from "../consensus/tree-block.js";
 import { report } from "../report.js";
 import { attentiveMillis } from "../steps.js";
 

@@ -6,7 +6,7 @@ import type { Justification } from "../codec/votes.js";
 import { dropSurplus, surplusLosers } from "../consensus/losers.js";
 import { back, wantsBody } from "../consensus/rationing.js";
 import { STALE_UNITS } from "../consensus/slots.js";
-import type { TreeBlock } from "../consensus/tree.js";
+import type { TreeBlock } from "../consensus/tree-block.js";
 import { Recent } from "../recent.js";
 import { LeftOut } from "./left-out.js";
 import type { Core } from "./core.js";
@@ -182,10 +182,12 @@ export class Blocks {
     for (let n = number; n <= last && n < tree.finalized.header.number; n++) {
       hashes.push(store.finalizedHash(n)!);
     }
-    const above = [...tree.head.chain()].filter(({ header }) => {
-      return header.number >= number && header.number <= last;
-    });
-    return [...hashes, ...above.reverse().map(({ header }) => header.hash)];
+    const above: Hash[] = [];
+    for (const { header } of tree.head.ancestorAt(last)?.chain() ?? []) {
+      if (header.number < number) break;
+      above.push(header.hash);
+    }
+    return [...hashes, ...above.reverse()];
   }
 
   /** The way from one stored block to another: those left, descending, then those entered. */

@@ -5,7 +5,7 @@ import { drawMessages, drawOf } from "../chain/stake.js";
 import { ZERO_HASH, type Draw, type Header } from "../codec/block.js";
 import type { Duty } from "../consensus/consensus.js";
 import { isUndoubted, nextToExecute } from "../consensus/rationing.js";
-import type { TreeBlock } from "../consensus/tree.js";
+import type { TreeBlock } from "../consensus/tree-block.js";
 import { inGrowingSlices, inLongSlices, inSlices } from "../steps.js";
 import type { Blocks } from "./blocks.js";
 import type { Core } from "./core.js";

@@ -5,7 +5,7 @@ import { Body, isBodyOf, Header } from "../codec/block.js";
 import { LooseBody } from "../codec/malformed.js";
 import { encode, tryDecode } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
-import { TreeBlock } from "../consensus/tree.js";
+import { TreeBlock } from "../consensus/tree-block.js";
 import { describe, report } from "../report.js";
 import type { Core } from "./core.js";
 import type { Executor } from "./executor.js";

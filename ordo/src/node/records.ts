@@ -7,7 +7,8 @@ import { bytes, EMPTY, option, struct, text, u32, u64, vec, type Decoded } from 
 import { Justification } from "../codec/votes.js";
 import type { SavedChain } from "../consensus/consensus.js";
 import { ValidatorSet } from "../consensus/set.js";
-import type { BlockTree, Status } from "../consensus/tree.js";
+import type { Status } from "../consensus/tree-block.js";
+import type { BlockTree } from "../consensus/tree.js";
 
 /** Live headers are in the store, so their tips are enough. */
 const Tips = vec(Hash);
@@ -43,14 +44,13 @@ export class Records {
   }
 
   /** F11: one of these chains may be final elsewhere, and this its last copy. Nothing waits for the write. */
-  saveTips({ live, version }: BlockTree): void {
+  saveTips({ tips, version }: BlockTree): void {
     if (version === this.tipsVersion) return;
     this.tipsVersion = version;
-    const tips = [...live.values()].filter(({ children }) => children.length === 0);
     this.store.write(
       Tips,
       "record/tips",
-      tips.map(({ header }) => header.hash),
+      [...tips].map(({ header }) => header.hash),
     );
   }
 

@@ -4,7 +4,7 @@ import { periodIn, Presence, PresenceMessage, TwoSeals, TwoVotes } from "../chai
 import { Key, type Header, type Transaction } from "../codec/block.js";
 import { bytes, encode, fromHex, struct, vec } from "../codec/scale.js";
 import { isPass, type Vote } from "../codec/votes.js";
-import type { TreeBlock } from "../consensus/tree.js";
+import type { TreeBlock } from "../consensus/tree-block.js";
 import { Recent } from "../recent.js";
 import { report } from "../report.js";
 import type { Signer } from "../signing/signer.js";

@@ -3,7 +3,7 @@
 import { ZERO_CHALLENGE, type Challenge } from "../codec/block.js";
 import { Claimant, type Step } from "../consensus/claimant.js";
 import type { Consensus } from "../consensus/consensus.js";
-import type { TreeBlock } from "../consensus/tree.js";
+import type { TreeBlock } from "../consensus/tree-block.js";
 import { Recent } from "../recent.js";
 import { baseOf, compareClaims, runOf } from "../signing/claim.js";
 import type { Signer } from "../signing/signer.js";

@@ -6,7 +6,7 @@ import { isPass, PRECOMMIT, PROPOSAL, stageOf, UNTRUSTED, voteMessage } from "..
 import type { Ballot, Heartbeat } from "../codec/votes.js";
 import { hasLeaseOrBackers } from "../consensus/seals.js";
 import { comparePositions } from "../consensus/set.js";
-import type { TreeBlock } from "../consensus/tree.js";
+import type { TreeBlock } from "../consensus/tree-block.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";

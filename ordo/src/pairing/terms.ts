@@ -5,7 +5,7 @@ import { fromHex, type Hex } from "../codec/scale.js";
 import type { Vote } from "../codec/votes.js";
 import type { Consensus } from "../consensus/consensus.js";
 import { Counting, type Counted } from "../consensus/counting.js";
-import type { TreeBlock } from "../consensus/tree.js";
+import type { TreeBlock } from "../consensus/tree-block.js";
 import { Backlog } from "./backlog.js";
 import { PairClaimant } from "./claimant.js";
 import type { SignerLine } from "./line.js";
