@@ -25,8 +25,10 @@ const finalized = childOf(genesis, 1).header;
 /** To its partner's valid draft of that slot, while it holds members' heartbeats with those heads. */
 const consents = (slot: number, ...heads: Header[]) => consentsIn(1, slot, ...heads);
 
+const consentsIn = (...args: Parameters<typeof judging>) => judging(...args).consents;
+
 /** The heartbeats are of round 1. */
-function consentsIn(round: number, slot: number, ...heads: Header[]): boolean {
+function judging(round: number, slot: number, ...heads: Header[]) {
   const wallMillis = FULL_PRESET.genesisMillis + slot * FULL_PRESET.slotMillis;
   const start = { wallMillis, challenge: ZERO_CHALLENGE, isLaunch: false };
   const consensus = new Consensus(genesis, { ...emptyChain(genesis), finalized }, [], start);
@@ -37,9 +39,12 @@ function consentsIn(round: number, slot: number, ...heads: Header[]): boolean {
   consensus.enterRound(round);
   const drafts = { ownGoesFirst() {}, verdictOn: () => ({ verdict: "valid" }) };
   const unused = undefined as never;
-  const judge = new Judge({ consensus } as never, unused, drafts as never, unused, unused);
+  let asks = false;
+  const showing = { askForVotes: () => (asks = true) } as never;
+  const judge = new Judge({ consensus } as never, unused, drafts as never, showing, unused);
   const draft = { ...childOf(finalized, slot), isMatched: true };
-  return judge["judgeDraft"](draft as never, consensus.tree.finalized).type === "consent";
+  const { type } = judge["judgeDraft"](draft as never, consensus.tree.finalized);
+  return { consents: type === "consent", asks };
 }
 
 test("a pair's node consents to a draft past the lease only with more than f backers", () => {
@@ -65,4 +70,8 @@ test("one that is also a round behind may have been replaced, and counts towards
     ],
     [false, false, true],
   );
+});
+
+test("it asks for votes whenever it objects for the lease, since its own F may be behind", () => {
+  assert.deepEqual([judging(1, 7).asks, judging(1, 8).asks], [false, true]);
 });

@@ -14,8 +14,10 @@ const RENEW_UNITS = 4;
 export function beat(node: Consensus): Firing | undefined {
   const { clock, heartbeats, set } = node;
   if (clock.slot < 0) return undefined;
+  const { pendingChanges } = node;
+  const mayBeat = ({ key }: Signer) => set.has(key) || node.isIncoming(key, pendingChanges);
   const due = node.signers.flatMap((signer) => {
-    const beat = (set.has(signer.key) || node.isIncoming(signer.key)) && dueBeat(node, signer);
+    const beat = mayBeat(signer) && dueBeat(node, signer);
     return beat ? { signer, beat } : [];
   });
   if (due.length === 0) return undefined;

@@ -249,9 +249,19 @@ export class Consensus {
     return this.signers.filter(({ key }) => this.set.has(key));
   }
 
-  /** S7: it is no member, but its set authors the head's children. */
-  isIncoming(key: Key): boolean {
-    return !this.set.has(key) && this.tree.head.nextAuthors.includes(key);
+  /** S7: the change blocks that may be final elsewhere. */
+  get pendingChanges(): TreeBlock[] {
+    const { rounds, tree } = this;
+    const lowest = tree.head.changeBelow ?? tree.head;
+    return [rounds.estimate(rounds.current - 1), rounds.ghost(rounds.current), lowest].flatMap(
+      (block) => (block !== tree.finalized && block?.header.announcement ? block : []),
+    );
+  }
+
+  /** S7: it is no member, but its set authors the children of the head, or of a pending block. */
+  isIncoming(key: Key, pending = this.pendingChanges): boolean {
+    const isAnnounced = ({ nextAuthors }: TreeBlock) => nextAuthors.includes(key);
+    return !this.set.has(key) && [this.tree.head, ...pending].some(isAnnounced);
   }
 
   /** The saved round if the chain has come far enough for it (S3.2), and otherwise 0. */

@@ -17,7 +17,7 @@ type Held = Heartbeat & { atTimer: number };
 
 export class Heartbeats {
   readonly byMember = new Map<Key, Held[]>();
-  /** S7: those of incoming keys. They only let twins hear each other, and so are kept apart. */
+  /** S7: those of incoming keys. They count for little (S4, S6.2), and so are kept apart. */
   private readonly callsByKey = new Map<Key, Held[]>();
   /** The members that have had one held, in this process (S13.2). */
   readonly everHeld = new Set<Key>();

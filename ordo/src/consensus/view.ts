@@ -26,16 +26,15 @@ export interface View {
   logsChanged: boolean;
 }
 
-/** S4 */
-export function countBackers(
-  { heartbeats, position, set, isLeftOut }: View,
-  { key }: { key: Key },
-  isWanted = (_: Heartbeat) => true,
-) {
+/** S4: whether a held heartbeat backs that key. */
+export function backing({ heartbeats, position, set, isLeftOut }: View, { key }: { key: Key }) {
   const isLevel = (beat: Heartbeat) =>
     set.has(key) && !isLeftOut ? comparePositions(beat, position) <= 0 : beat.setId <= set.id;
-  return heartbeats.members(
-    (beat) =>
-      heartbeats.agrees(beat) && beat.standing !== UNTRUSTED && isLevel(beat) && isWanted(beat),
-  );
+  return (beat: Heartbeat) =>
+    heartbeats.agrees(beat) && beat.standing !== UNTRUSTED && isLevel(beat);
+}
+
+export function countBackers(view: View, signer: { key: Key }, isWanted = (_: Heartbeat) => true) {
+  const backs = backing(view, signer);
+  return view.heartbeats.members((beat) => backs(beat) && isWanted(beat));
 }

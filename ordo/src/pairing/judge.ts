@@ -194,7 +194,7 @@ export class Judge {
 
   /** G3.3 */
   private judgeDraft(draft: PartnerDraft, parent: TreeBlock): Answer {
-    const { clock, slots, genesis, heartbeats, position, tree } = this.node.consensus;
+    const { clock, slots, genesis, tree } = this.node.consensus;
     const { header, key } = draft;
     if (slots.start(header.slot) > clock.now + EARLY_DRAFT_MILLIS) return wait("time");
     const author = authors(genesis, parent.nextAuthors, parent.header, header.slot)[header.rank];
@@ -208,8 +208,8 @@ export class Judge {
     if (!verdict) return wait("work");
     if (verdict.verdict !== "valid") return refuse(header.hash, verdict.rule);
     if (hasLeaseOrBackers(this.node.consensus, draft, header.slot)) return CONSENT;
-    // A member that is past this node backs nothing here, until the node has come as far (G13.1).
-    if (heartbeats.members((it) => comparePositions(it, position) > 0)) this.showing.askForVotes();
+    // The partner's F may be higher, and so its lease longer (G13.1).
+    this.showing.askForVotes();
     return wait("better");
   }
 }
