@@ -24,11 +24,26 @@ The same run now changes forks within 30 s. With forks of 150,000, on crowded co
 
 **Test.** `sync.test.ts`, "a long fork is fetched from its foot".
 
-**Open: the tester's own case still fails,** in both of two runs, one on crowded cores and one not. In the second, the losing Ordo imported about 8,200 of 14,700 blocks in the 150 s that are allowed.
-It slowed from 90 a second to about 25, while the other side made 16, since that case has slots of 60 ms. So it may never get there. A chain of either preset makes at most 2 a second.
+**The tester's own case still failed,** in both of two runs. In the second, the losing Ordo imported about 8,200 of 14,700 blocks in the 150 s that are allowed.
+It slowed from 90 a second to about 25, while the other side made 16, since that case has slots of 60 ms. Copies of those nodes whose keys were silent had hidden this, since they neither sealed nor voted.
 
-The cause is not traced. Two copies of those nodes, whose keys were silent, imported about 125 a second on half a core each, when their forks were half as long. The voting nodes also went through five empty rounds a second.
-By reading, each slot, each firing of the rules and each pass of sync visits every live block. The last test of `sync.test.ts` shows the first of those, and is expected to fail. No cure was tried, for want of time.
+An empty block took under a millisecond to execute. The thread went to walks over every live block, which were found by reading. We took no profile, and mended them together, so we do not know each one's part.
+
+| When | The walk | Now |
+|---|---|---|
+| Each slot | Fork choice went up from F | It starts from the valid blocks that have no valid child |
+| Each new header | The tips to save, and the headers that count toward their budget, were picked out of all | The tree keeps its tips and its rejected blocks in sets |
+| Each firing of the rules before a prevote | The candidate's test of ancestry went down the head's chain | Each block also points to one far ancestor, as in a skew-binary list, so any ancestor is a logarithm of steps away |
+| Each request by number, and each test for a ban | The same walk | The same pointers |
+| Each firing while the node sits out a step of its clock | The slots of all live blocks were read | Those of the tips are, since slots rise along a chain |
+
+Keeping the old head until something better came would have saved more of fork choice, but a head must also go back when the clock does, or a block is banned.
+
+**Result.** The case holds. The losing Ordo imported 15,000 blocks at a steady 480 a second, and finality went on 33 s after the heal. Both nodes shared three cores with Ordo's test suite.
+
+**Cost.** A pointer for each live block. Each move of F still visits every live block, once for up to 64 that it finalizes.
+
+**Tests.** `tree.test.ts`. One counts the blocks that each of those events visits, which were 2,000 or 4,000 before. The other holds the short cuts against whole walks, through 6,000 random changes.
 
 ## In Kestrel
 
