@@ -40,6 +40,7 @@ An empty block took under a millisecond to execute. The thread went to walks ove
 Keeping the old head until something better came would have saved more of fork choice, but a head must also go back when the clock does, or a block is banned.
 
 **Result.** The case holds. The losing Ordo imported 15,000 blocks at a steady 480 a second, and finality went on 33 s after the heal. Both nodes shared three cores with Ordo's test suite.
+In a second run, beside a compiler, that took 60 s, and all the blocks of the split were final about 15 s later.
 
 **Cost.** A pointer for each live block. Each move of F still visits every live block, once for up to 64 that it finalizes.
 

@@ -1,13 +1,13 @@
 /** What a stranger can make a node do below its messages (N1, N4). */
 
 import assert from "node:assert/strict";
-import { createCipheriv, createHmac } from "node:crypto";
+import { createCipheriv, createHash, createHmac } from "node:crypto";
 import { once } from "node:events";
-import { createConnection } from "node:net";
+import { createConnection, createServer, type AddressInfo } from "node:net";
 import { Duplex } from "node:stream";
 import { after, before, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { connect } from "node:tls";
+import { connect, createServer as createTlsServer } from "node:tls";
 import { parseAddress } from "../src/network/addresses.js";
 import { identityOf, newIdentityKey } from "../src/network/identity.js";
 import { dialler } from "./stranger.js";
@@ -39,6 +39,37 @@ function keyUpdate(secret: Buffer): Buffer {
 test("a caller cannot choose a costly key exchange", async () => {
   const socket = connect({ ...tls, ...endpoint, ecdhCurve: "P-521" });
   await assert.rejects(once(socket, "secureConnect").finally(() => socket.destroy()));
+});
+
+/** Starts a node that dials that server, and no other. */
+async function beDialled(context: TestContext, server: ReturnType<typeof createServer>) {
+  await once(server.listen(0, endpoint.host), "listening");
+  const address = `${endpoint.host}:${(server.address() as AddressInfo).port}`;
+  const caller = net.add([], { boot_nodes: [address], discovery: false }).start();
+  context.after(() => caller.stop().then(() => server.close()));
+}
+
+test("nor can a listener", async (context) => {
+  const server = createTlsServer({ ...tls, ecdhCurve: "P-521" });
+  const outcome = new Promise((resolve) => {
+    server.on("secureConnection", () => resolve("agreed"));
+    server.on("tlsClientError", () => resolve("refused"));
+  });
+  await beDialled(context, server);
+  assert.equal(await outcome, "refused");
+});
+
+test("a node need not ask another to say its hello again, which costs a round trip", async (context) => {
+  const relay = createServer();
+  const called = once(relay, "connection");
+  await beDialled(context, relay);
+  const [caller] = await called;
+  const onward = createConnection(endpoint);
+  context.after(() => [caller, onward].forEach((socket) => socket.destroy()));
+  caller.on("error", () => {}).pipe(onward.on("error", () => {}));
+  const [answer] = await once(onward, "data");
+  // RFC 8446 marks such a request by this value, in the place of the server's random one.
+  assert.ok(!answer.includes(createHash("sha256").update("HelloRetryRequest").digest()));
 });
 
 /** Node cannot send odd records, so they are written past it, on the plain socket. */

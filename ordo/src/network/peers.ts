@@ -31,7 +31,7 @@ import { Ledger, Peer } from "./peer.js";
 import { RememberedPeers } from "./remembered.js";
 
 const HANDSHAKE_MILLIS = 5000;
-/** The cheapest. Others can cost a hundred times as much, and the caller chooses (N1). */
+/** The cheapest. Others can cost a hundred times as much, and a peer could choose them (N1). */
 const KEY_EXCHANGE = "X25519";
 /** N1: of key updates and tickets, and one more for each second. */
 const MAX_IDLE_RECORDS = 64;
@@ -126,10 +126,10 @@ export class Peers extends EventEmitter<Events> {
       }
       SHARES.strangers.run(() => socket.destroyed || this.secure(socket), queueOf(socket));
     });
-    this.dialling = createSecureContext(identity.tls);
+    const tls = { ...identity.tls, ecdhCurve: KEY_EXCHANGE };
+    this.dialling = createSecureContext(tls);
     // Without a name for its sessions, it would refuse a caller that resumes one.
-    const choices = { ecdhCurve: KEY_EXCHANGE, sessionIdContext: CLIENT.name };
-    this.answering = createSecureContext({ ...identity.tls, ...choices });
+    this.answering = createSecureContext({ ...tls, sessionIdContext: CLIENT.name });
     this.proveKeys();
     node.on("keys", () => this.proveKeys());
     for (const address of config.bootNodes) {
