@@ -225,7 +225,7 @@ export async function inGrowingSlices<T>(steps: Steps<T>, weight: () => number):
   for (;;) {
     const pausedMillis = performance.now();
     await breathe();
-    const waitMillis = Math.min(performance.now() - pausedMillis, 8 * MAX_MATCHED_MILLIS);
+    const waitMillis = Math.min(performance.now() - pausedMillis, MAX_MATCHED_MILLIS);
     const step = slice(steps, Math.max(weight() * waitMillis, SLICE_MILLIS));
     if (step.done) return step.value;
   }

@@ -383,19 +383,9 @@ export class Sync {
   }
 
   private getJustifications(peer: Peer) {
-    const { consensus } = this.node;
-    const setId = Math.min(consensus.set.id, peer.status.setId);
-    // A slow node has asked many times before it reads the first answer.
-    const isSpare = ({ announcement, number }: Header) =>
-      consensus.isInArrears &&
-      consensus.marked.length > 0 &&
-      !announcement &&
-      number < numberWorthProving(consensus);
-    return peer.request({ type: "getJustifications", setId }, ({ justified }) =>
-      this.keep(
-        peer,
-        justified.filter(({ header }) => !isSpare(header)),
-      ),
+    const setId = Math.min(this.node.consensus.set.id, peer.status.setId);
+    return peer.request({ type: "getJustifications", setId }, (it) =>
+      this.keep(peer, it.justified),
     );
   }
 
@@ -434,10 +424,10 @@ export class Sync {
         else if (!this.node.blocks.add(header, bodies ? body : null, sponsor) && !bodies) break;
       }
       // Each costs t signature checks, so of those that end no set only the highest is worth having,
-      // and not near a mark.
+      // and not just below a mark.
       const marks = [...this.node.tree.marks.keys()].map(({ header }) => header.number);
       const isCovered = ({ number }: Header) =>
-        marks.some((it) => Math.abs(it - number) <= JUSTIFIED_SPAN);
+        marks.some((it) => it > number && it <= number + JUSTIFIED_SPAN);
       const highest = blocks.findLast((it) => it.justification && !isCovered(it.header));
       const worthwhile = blocks.filter((one) => one.header.announcement || one === highest);
       this.keep(peer, worthwhile);
