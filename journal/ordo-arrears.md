@@ -132,5 +132,22 @@ The next run also had only two strong nodes, and lasted for 90 s, so it is no li
 
 **Cost.** Such a node pools and relays no payments meanwhile. **Tests.** The first two of `swamped.test.ts`.
 
-**Open: it still falls behind there,** by 66 s at the end of that run. While it rested, executing had 23% of the thread, and checking justifications 24%. By arithmetic it would keep up if executing had about 70%.
-An import's slice stops growing at 256 ms, since with longer turns peers would take the node for silent (N3). Sparing the justifications that come late was not tried. The last test of `swamped.test.ts` is expected to fail.
+**Open: it still falls behind there,** by 66 s at the end of that run. While it rested, executing had 23% of the thread, and checking justifications 24%.
+
+### An attempt that failed
+
+Two Kestrels held 598 keys on the fast preset, and made two blocks a second, at 300 payments a second. An Ordo with one key shared a core with a busy loop, at a lower priority, and got 0.085 of it.
+Each row is one run, with seed 1, and a profiler was on for the 55 s in which its shares were taken. The checker passed all three.
+
+| Build | Executing | Checking justifications | Blocks imported a second |
+|---|---|---|---|
+| As it is | 36% | 16% | About 1.1 |
+| Slices of up to 2 s, and no justification from among blocks if a mark is near | 32% | 16% | About 1.5, unevenly |
+| Also none that was asked for, and came too late to be of use (`fbe90050`) | 50% | 4% | About 1.6 |
+
+Most of those justifications answered requests that the node had repeated before it read the first answer. Sparing them helps, but it still fell behind, by a fifth of a second each second.
+
+**Why it is left.** By the last row, executing alone would take 85% of a sixteenth of a core. The node must also read its peers, write its database, and keep the copies that they entrust to it, which took about a tenth of the thread.
+So by arithmetic only faster execution can cure it. The attempt was removed, since it would change when every lagging node learns of finality, and mend nothing. Given its core back, the node caught up within 8 s, in the one run that lasted long enough to show it.
+
+The last test of `swamped.test.ts` is expected to fail.

@@ -12,6 +12,7 @@ On a made-up clock, a bystander among 50 flooders waited 400 ms, and now at most
 **Tests.** `ordo/test/steps.test.ts` has those two, which failed before. Before the fix, `bin/attack watch-flood --client ordo` gave 40 ms with the whole network on three cores, and with `--deep` 51 and 85 ms, on seeds 1 and 2.
 
 **Still open.** The fix has not been measured on real nodes that are short of CPU, so other causes may remain.
+With its whole network on two cores, `bin/attack --short made-up-offers` was withstood in one run, and Ordo fetched all 120 real offers. That attack does not time them.
 
 ## `many-addresses-delay-ordo`
 
