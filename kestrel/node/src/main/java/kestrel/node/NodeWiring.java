@@ -118,6 +118,7 @@ final class NodeWiring {
     if (divergences.stillDiverged()) {
       engine.restoreDivergence();
     }
+    engine.consensus().setOnTrial(divergences.isOnTrial());
     shadow = startShadowing();
     addresses = new SavedAddresses(config.data(), threads.executor(NodeThread.FILES));
     engine.pin(config.network().pinned(), config.network().pinnedOnly());
@@ -253,6 +254,7 @@ final class NodeWiring {
         effects::carryOut,
         event -> {
           Consensus consensus = engine.consensus();
+          consensus.setOnTrial(divergences.isOnTrial());
           effects.handled(event);
           copies.handled(event, engine);
           waking.follow(engine);

@@ -103,6 +103,7 @@ public final class Consensus implements SyncView, SyncInputs {
   private final boolean isConformanceTarget;
 
   private Voter voting;
+  private boolean isOnTrial;
   private long restsSinceMillis = Long.MAX_VALUE;
 
   /** The blocks by which F last moved, or is moving. */
@@ -262,6 +263,11 @@ public final class Consensus implements SyncView, SyncInputs {
   /** D3: an earlier run diverged, on a block that is still rejected. */
   public void stayDiverged() {
     finalizing.stayDiverged();
+  }
+
+  /** D3: while it fetches a rejected block that it has lost, a node imports and signs nothing. */
+  public void setOnTrial(boolean isOn) {
+    isOnTrial = isOn;
   }
 
   /** The driver holds the body of a header that it has given. */
@@ -433,7 +439,7 @@ public final class Consensus implements SyncView, SyncInputs {
     bodies.giveSurplusBlocksTheirTurns();
     finalizing.raiseAlarms();
     if (isDiverged() || !expiry.hasExpired()) {
-      holder.afterRules(voting, isDiverged());
+      holder.afterRules(voting, isDiverged() || isOnTrial);
     }
     return takeEffects();
   }
@@ -482,7 +488,7 @@ public final class Consensus implements SyncView, SyncInputs {
 
   /** Rules 6 to 13. */
   private boolean sign() {
-    if (restsSinceMillis != Long.MAX_VALUE) {
+    if (restsSinceMillis != Long.MAX_VALUE || isOnTrial) {
       return false;
     }
     return claims.fire()
@@ -843,8 +849,8 @@ public final class Consensus implements SyncView, SyncInputs {
         position(),
         isCaughtUp(),
         expiry.standing(),
-        isDiverged(),
-        !keys.hasFailed() && !isDiverged(),
+        isDiverged() || isOnTrial,
+        !keys.hasFailed() && !isDiverged() && !isOnTrial,
         keys.states(),
         List.of(
             ConsensusStatus.RoundTally.of(votes, VoteKind.PREVOTE),

@@ -330,9 +330,8 @@ public final class RemoteKeys implements KeyHolder {
   /** The partner is answered from a settled view. */
   @Override
   public void afterRules(Voter voter, boolean hasDiverged) {
-    if (hasDiverged) {
-      session.diverge();
-    } else {
+    session.setDiverged(hasDiverged);
+    if (!hasDiverged) {
       answers.giveWhatIsDue(voter);
       wishForHead();
       drafting.concedeIfBeaten();

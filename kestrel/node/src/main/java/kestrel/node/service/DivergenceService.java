@@ -52,6 +52,7 @@ public final class DivergenceService {
   private volatile @Nullable String conflict;
   private volatile boolean isConflictAtStake;
   private volatile @Nullable Divergence proof;
+  private volatile @Nullable Header onTrial;
 
   public DivergenceService(Blockchain chain, Path data, Threads threads) {
     this.threads = threads;
@@ -176,12 +177,26 @@ public final class DivergenceService {
       }
     } else if (!isValidByWitness(earlier.rejected())) {
       reportLost(earlier);
-      return true;
+      onTrial = earlier.rejected();
+      return false;
     }
     log.warn("{}, on which this node diverged, is valid now. Resuming.", earlier.rejected());
     chain.store().clearDivergence();
     proof = null;
     return false;
+  }
+
+  /** Whether the lost block has yet to be fetched, executed and finalized. */
+  public boolean isOnTrial() {
+    if (onTrial instanceof Header block
+        && block.hash().equals(chain.store().blocks().finalizedHash(block.number()))) {
+      log.warn("{}, on which this node diverged, is valid now. Resuming.", block);
+      chain.store().clearDivergence();
+      onTrial = null;
+      proof = null;
+      summary = null;
+    }
+    return onTrial != null;
   }
 
   /** The report has all that executing the block takes, and the block's hash vouches for it. */
