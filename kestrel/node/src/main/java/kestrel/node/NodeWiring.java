@@ -117,8 +117,9 @@ final class NodeWiring {
 
     if (divergences.stillDiverged()) {
       engine.restoreDivergence();
+    } else if (divergences.isOnTrial()) {
+      engine.consensus().beginTrial();
     }
-    engine.consensus().setOnTrial(divergences.isOnTrial());
     shadow = startShadowing();
     addresses = new SavedAddresses(config.data(), threads.executor(NodeThread.FILES));
     engine.pin(config.network().pinned(), config.network().pinnedOnly());
@@ -250,11 +251,15 @@ final class NodeWiring {
             loop::post,
             divergences::keepConflict);
 
+    boolean isOnTrial = divergences.isOnTrial();
     loop.start(
         effects::carryOut,
         event -> {
           Consensus consensus = engine.consensus();
-          consensus.setOnTrial(divergences.isOnTrial());
+          if (divergences.endTrialIfDecided()) {
+            consensus.endTrial();
+            callSigner();
+          }
           effects.handled(event);
           copies.handled(event, engine);
           waking.follow(engine);
@@ -267,6 +272,12 @@ final class NodeWiring {
           stake.handled(consensus, clock.timerMillis());
           conflicts.handled(event, consensus, clock.timerMillis());
         });
+    if (!isOnTrial) {
+      callSigner();
+    }
+  }
+
+  private void callSigner() {
     if (pair != null) {
       pair.start();
     }

@@ -55,6 +55,27 @@ class HiddenDivergenceTest {
     }
   }
 
+  @Test
+  void aNodeThatFetchesALostBlockAgainAndStillRejectsItStaysDiverged() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 1)) {
+      TestNode gateway = diverged(network, "state_root");
+      Block bad = new Block(child(network.genesis, Body.EMPTY), Body.EMPTY);
+      TestNode node = network.start();
+      TrustTest.divergeAndLoseTheBlock(
+          node, TrustTest.emptied(gateway.chain().importer().witness(bad, QUORUM.key())));
+
+      node.start();
+      network.runUntil(() -> node.chain().blocks().block(bad.hash()) != null);
+      network.runSlots(10);
+      assertThat(node.overview().condition()).isEqualTo(Condition.DIVERGED);
+      node.kill();
+      node.start();
+
+      assertThat(node.overview().condition()).isEqualTo(Condition.DIVERGED);
+      assertThat(node.durable()).isEqualTo(network.genesis);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"header", "body"})
   void aFinalizedBlockThatNeverComesInAReadableFormIsReportedAndStillFetched(String part)

@@ -51,8 +51,61 @@ class TrustTest {
 
   @Test
   void soDoesOneWhoseWitnessLacksWhatTheMendedExecutionReads() throws IOException {
-    assertResumesByReport(whole ->
-        new Witness(whole.genesis(), whole.parent(), whole.block(), whole.author(), List.of()));
+    assertResumesByReport(TrustTest::emptied);
+  }
+
+  @Test
+  void butItSignsNothingUntilItHasFinalizedThatBlock() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 1)) {
+      TestNode validator = network.start(0);
+      network.runUntil(() -> validator.durable().number() == 2);
+      Header parent = validator.durable();
+      Witness witness = emptied(witnessOfABadChild(validator));
+      divergeAndLoseTheBlock(validator, witness);
+
+      validator.start();
+      network.runSlots(20);
+
+      assertThat(validator.durable()).isEqualTo(parent);
+      assertThat(validator.rpc().call("tessera_status").at("/progress/head/number").asLong())
+          .isEqualTo(2);
+      assertThat(validator.overview().condition()).isEqualTo(Condition.DIVERGED);
+      assertThat(validator.rpc().call("tessera_status").at("/divergence/number").asLong())
+          .isEqualTo(3);
+    }
+  }
+
+  private static Witness witnessOfABadChild(TestNode validator) {
+    Header parent = validator.durable();
+    var fields =
+        new UnsealedHeader(
+            parent.hash(),
+            parent.number() + 1,
+            Hash.ZERO,
+            Body.EMPTY.root(),
+            parent.slot() + 1,
+            0,
+            null);
+    Header bad = fields.seal(SigningKey.fromSeed(TestNetwork.seed(0)).sign(fields.sealMessage()));
+    return validator.chain().importer().witness(new Block(bad, Body.EMPTY), TestNetwork.key(0));
+  }
+
+  static Witness emptied(Witness whole) {
+    return new Witness(whole.genesis(), whole.parent(), whole.block(), whole.author(), List.of());
+  }
+
+  /** Leaves the node stopped, with the record and the report, but not the block. */
+  static void divergeAndLoseTheBlock(TestNode node, Witness witness) throws IOException {
+    Header lost = witness.block().header();
+    Justification proof = new Justification(1, lost.id(), List.of(), List.of());
+    node.chain()
+        .store()
+        .saveDivergence(new Divergence(lost, "state_root", null, proof, 0, null).encode());
+    node.kill();
+    Path evidence = Files.createDirectories(node.config.data().resolve("evidence"));
+    Files.writeString(
+        evidence.resolve("divergence-" + lost.hash().brief() + ".json"),
+        "{\"witness\": \"%s\"}".formatted(Hex.encode(witness.encode())));
   }
 
   private void assertResumesByReport(UnaryOperator<Witness> asReported) throws IOException {
@@ -63,22 +116,15 @@ class TrustTest {
       Block block = requireNonNull(validator.chain().blocks().block(lost.hash()));
       Witness witness =
           validator.chain().importer().witness(block, validator.chain().blocks().authorOf(lost));
-      Justification proof = new Justification(1, lost.id(), List.of(), List.of());
-      TestNode node = network.add(Map.of());
-      node.start();
-      node.chain()
-          .store()
-          .saveDivergence(new Divergence(lost, "state_root", null, proof, 0, null).encode());
-      node.kill();
-      Path evidence = Files.createDirectories(node.config.data().resolve("evidence"));
-      Files.writeString(
-          evidence.resolve("divergence-" + lost.hash().brief() + ".json"),
-          "{\"witness\": \"%s\"}".formatted(Hex.encode(asReported.apply(witness).encode())));
+      TestNode node = network.start();
+      divergeAndLoseTheBlock(node, asReported.apply(witness));
 
       node.start();
 
       network.runUntil(() -> node.durable().number() > 2);
       assertThat(node.overview().condition()).as("its condition").isNotEqualTo(Condition.DIVERGED);
+      assertThat(node.rpc().call("tessera_status").get("divergence").isNull()).isTrue();
+      assertThat(node.chain().store().divergence()).isNull();
     }
   }
 

@@ -213,7 +213,7 @@ public final class Consensus implements SyncView, SyncInputs {
 
   /** N13: a node that rests in arrears hears no twin, and so signs nothing. */
   public void restInArrears(boolean rests) {
-    if (rests) {
+    if (rests || isOnTrial) {
       restsSinceMillis = Math.min(restsSinceMillis, clock.timerMillis());
     } else if (restsSinceMillis != Long.MAX_VALUE) {
       claims.listenAgain(restsSinceMillis);
@@ -265,9 +265,14 @@ public final class Consensus implements SyncView, SyncInputs {
     finalizing.stayDiverged();
   }
 
-  /** D3: while it fetches a rejected block that it has lost, a node imports and signs nothing. */
-  public void setOnTrial(boolean isOn) {
-    isOnTrial = isOn;
+  /** D3.4: a node that fetches a rejected block again rests until the trial ends. */
+  public void beginTrial() {
+    isOnTrial = true;
+    restInArrears(true);
+  }
+
+  public void endTrial() {
+    isOnTrial = false;
   }
 
   /** The driver holds the body of a header that it has given. */
@@ -439,7 +444,7 @@ public final class Consensus implements SyncView, SyncInputs {
     bodies.giveSurplusBlocksTheirTurns();
     finalizing.raiseAlarms();
     if (isDiverged() || !expiry.hasExpired()) {
-      holder.afterRules(voting, isDiverged() || isOnTrial);
+      holder.afterRules(voting, isDiverged());
     }
     return takeEffects();
   }
@@ -488,7 +493,7 @@ public final class Consensus implements SyncView, SyncInputs {
 
   /** Rules 6 to 13. */
   private boolean sign() {
-    if (restsSinceMillis != Long.MAX_VALUE || isOnTrial) {
+    if (restsSinceMillis != Long.MAX_VALUE) {
       return false;
     }
     return claims.fire()

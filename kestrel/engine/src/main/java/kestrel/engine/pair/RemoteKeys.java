@@ -330,8 +330,9 @@ public final class RemoteKeys implements KeyHolder {
   /** The partner is answered from a settled view. */
   @Override
   public void afterRules(Voter voter, boolean hasDiverged) {
-    session.setDiverged(hasDiverged);
-    if (!hasDiverged) {
+    if (hasDiverged) {
+      session.diverge();
+    } else {
       answers.giveWhatIsDue(voter);
       wishForHead();
       drafting.concedeIfBeaten();

@@ -76,8 +76,8 @@ final class SignerSession {
   }
 
   /** A node that has diverged follows the chain no more, and its partner must not wait for it. */
-  void setDiverged(boolean has) {
-    hasDiverged = has;
+  void diverge() {
+    hasDiverged = true;
   }
 
   void send(SignerMessage message) {

@@ -27,8 +27,6 @@ import kestrel.protocol.block.BlockFault;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.block.Witness;
-import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.vote.Equivocation;
 import kestrel.protocol.vote.ValidJustification;
@@ -53,6 +51,7 @@ public final class DivergenceService {
   private volatile boolean isConflictAtStake;
   private volatile @Nullable Divergence proof;
   private volatile @Nullable Header onTrial;
+  private boolean hasDivergedAnew;
 
   public DivergenceService(Blockchain chain, Path data, Threads threads) {
     this.threads = threads;
@@ -158,64 +157,76 @@ public final class DivergenceService {
     report(found);
   }
 
-  private void saveProof(Divergence found, List<Header> toTarget) {
+  private synchronized void saveProof(Divergence found, List<Header> toTarget) {
+    hasDivergedAnew = true;
     toTarget.forEach(chain.store().blocks()::put);
     chain.store().saveDivergence(found.encode());
     proof = found;
   }
 
-  /** D3, at start: tries the block again, and says whether the node is still diverged. */
+  /** D3, at start: tries the block again, and says whether the node must import nothing. */
   public boolean stillDiverged() {
     Divergence earlier = Divergence.savedIn(chain.store());
     if (earlier == null) {
       return false;
     }
     proof = earlier;
+    Header rejected = earlier.rejected();
     if (canTryAgain(earlier)) {
       if (reportIfRejected(earlier)) {
         return true;
       }
-    } else if (!isValidByWitness(earlier.rejected())) {
-      reportLost(earlier);
-      onTrial = earlier.rejected();
+      resume(rejected);
       return false;
     }
-    log.warn("{}, on which this node diverged, is valid now. Resuming.", earlier.rejected());
-    chain.store().clearDivergence();
-    proof = null;
-    return false;
+    Path file = reportFile(rejected).toAbsolutePath();
+    summary = earlier.summary(Files.exists(file) ? file : null);
+    WitnessVerdict verdict = WitnessVerdict.of(rejected, file, chain.importer());
+    switch (verdict) {
+      case VALID -> resume(rejected);
+      case READS_MORE -> beginTrial(rejected);
+      case NO_SIGN_OF_A_MEND -> reportLost(earlier);
+    }
+    return verdict == WitnessVerdict.NO_SIGN_OF_A_MEND;
   }
 
-  /** Whether the lost block has yet to be fetched, executed and finalized. */
+  private void beginTrial(Header rejected) {
+    onTrial = rejected;
+    log.warn(
+        "The database has lost {}, on which this node diverged, and executing it now reads more"
+            + " than its report holds. The node fetches the chain again, and signs nothing until"
+            + " it has found that block valid.",
+        rejected);
+  }
+
+  /** D3.4: whether it fetches a rejected block again, and must sign nothing meanwhile. */
   public boolean isOnTrial() {
-    if (onTrial instanceof Header block
-        && block.hash().equals(chain.store().blocks().finalizedHash(block.number()))) {
-      log.warn("{}, on which this node diverged, is valid now. Resuming.", block);
-      chain.store().clearDivergence();
-      onTrial = null;
-      proof = null;
-      summary = null;
-    }
     return onTrial != null;
   }
 
-  /** The report has all that executing the block takes, and the block's hash vouches for it. */
-  private boolean isValidByWitness(Header header) {
-    Path file = reportFile(header);
-    try {
-      Witness witness =
-          Witness.decode(
-              Hex.decode(Json.parse(Files.readString(file)).required("witness").asString()));
-      return witness.block().header().equals(header)
-          && chain.importer().replay(witness) instanceof Verdict.Valid;
-    } catch (IOException
-        | JacksonException
-        | IllegalArgumentException
-        | DecodeException
-        | LocalFault e) {
-      log.warn("{} holds no witness that can be replayed: {}", file, e.toString());
+  /** True just once: when the block has become final here, or the node has diverged anew. */
+  public boolean endTrialIfDecided() {
+    if (!(onTrial instanceof Header block)) {
       return false;
     }
+    // The lock keeps the record of a new divergence from being deleted.
+    synchronized (this) {
+      if (!hasDivergedAnew) {
+        if (!block.hash().equals(chain.store().blocks().finalizedHash(block.number()))) {
+          return false;
+        }
+        resume(block);
+      }
+    }
+    onTrial = null;
+    return true;
+  }
+
+  private void resume(Header rejected) {
+    log.warn("{}, on which this node diverged, is valid now. Resuming.", rejected);
+    chain.store().clearDivergence();
+    proof = null;
+    summary = null;
   }
 
   private boolean reportIfRejected(Divergence earlier) {
@@ -246,8 +257,6 @@ public final class DivergenceService {
   }
 
   private void reportLost(Divergence earlier) {
-    Path file = reportFile(earlier.rejected()).toAbsolutePath();
-    summary = earlier.summary(Files.exists(file) ? file : null);
     log.error(
         "DIVERGED: a quorum finalized {}, which this node rejected by rule {}. The database has"
             + " since lost that block, so it cannot be tried again. Once the cause is mended, stop"
