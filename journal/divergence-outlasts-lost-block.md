@@ -4,13 +4,23 @@
 
 **Cause.** A diverged node resumes once the block proves valid (D3). If damage had taken that block, or the state below it, there was nothing to execute.
 
-**Fix.** It then executes the witness in its report, which needs no database. If that is valid it resumes, and fetches and executes the chain as usual.
+**First fix.** It then executes the witness in its report, which needs no database. If that is valid it resumes, and fetches and executes the chain as usual.
+But a mended execution may read more than the failed one did, which [a tester showed](lost-block-witness-is-short.md) with a substitute.
 
-**What is left.** It still waits for its operator, and names the file to delete, if the report is lost too, or it diverged on a header and has lost the parent.
-So it does if the mended execution reads more than the failed one did, which a tester showed with a substitute, in two runs of two.
-Resuming unasked would be `forgotten-divergence` again. Fetching the chain anew while still refusing to sign would cure all three.
+**Second fix.** Such a node now fetches the chain again, and signs nothing until it has finalized that very block (D3.4). Meanwhile it keeps the record, and shows the divergence. If it rejects the block again, it has diverged anew.
 
-**Why that is left.** It needs a third state in both clients and in a pair's signer, diverged but importing, which D3 forbids. It would spare one command to an operator who is already mending that node, and whom the log tells what to do.
-A smaller cure is to resume when the replay misses a node, since the execution must have changed. But that does not show that the block is valid now, and a damaged witness looks the same.
+| Tried | Verdict |
+|---|---|
+| Resume when the replay reads more | Not built. That does not show that the block is valid, and a damaged witness looks the same |
+| Fetch in silence whenever the block is lost (`b012a364`) | It fails `aDivergenceOutlastsTheLossOfItsBlocks`: a node that nobody has mended imports again, against P41 |
+| Tell a signer "diverged", and later take that back (the same commit) | By reading: what the node asks meanwhile is dropped, and never asked again. That includes whether a heartbeat is a twin's |
+| **Fetch in silence only if the replay reads more, and dial the signer afterwards** | Chosen. The silence is that of a node in arrears (N13), and a late signer is nothing new |
 
-**Test.** `TrustTest.aNodeThatHasLostTheRejectedBlockJudgesItAgainByItsReport`, and the expected failure after it.
+**Cost.** A node whose witness is damaged too may import up to the rejected block, though it is not mended. It signs nothing.
+
+**What stays so.** With no witness, as when the report is lost too or a header was at fault, nothing shows a mend. P41 then asks that the node stay stopped, and its log names the file to delete.
+
+**Tests.** In `TrustTest`, `aNodeThatHasLostTheRejectedBlockJudgesItAgainByItsReport` and the two after it. The first of those two was an expected failure. It now looks at the node's condition once the node has passed the block, since it must show the divergence until then.
+The second fails if the node may sign. `HiddenDivergenceTest` has a node that still rejects the block.
+
+**On real nodes,** a validator diverged for want of a substitute, and its database was put back to block 1. It stayed stopped without the substitute, and voted within 4 s of a start with it. That ran once with its own key, and once behind a signer with no partner.

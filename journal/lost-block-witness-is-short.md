@@ -1,11 +1,11 @@
-# `lost-block-witness-is-short`: a report's witness lacked what the mended execution reads (open)
+# `lost-block-witness-is-short`: a report's witness lacked what the mended execution reads
 
-**Found by** a tester of `d4198764`, the mend of [`divergence-outlasts-lost-block`](divergence-outlasts-lost-block.md). This file was written later, from the history.
+**Found by** a tester of `d4198764`, the first mend of [`divergence-outlasts-lost-block`](divergence-outlasts-lost-block.md). This file was written later, from the history.
 
 **How it showed.** A diverged node that had lost the rejected block was given a substitute, and stayed stopped, in two runs of two.
 
 **Cause.** A witness holds what the failed execution read (X8). The substitute read more.
 
-**It is not mended.** It is what is left of that bug, whose file says why.
+**Fix.** The second in that bug's file.
 
-**Test.** `TrustTest.soDoesOneWhoseWitnessLacksWhatTheMendedExecutionReads`, from `524e191c`, is expected to fail.
+**Test.** `TrustTest.soDoesOneWhoseWitnessLacksWhatTheMendedExecutionReads`.

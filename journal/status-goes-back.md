@@ -36,6 +36,20 @@ Ordo now follows R3.1 too. The test is "a refusal that a missing block could cha
 
 ## Still open: `status-progress-goes-back`
 
-`progress` is lower after a start on an old disk. A machine that is restored whole has the inputs of one that never got further, so it cannot show the higher figure. Nor would that be true: the field says what the node holds.
-The only other answer is none until it has caught up. But R1 has promised since `5d4a5efb` that `progress` always has both blocks, and scripts that follow a sync read it just then. So it stays, beside `caughtUp: false` and a null `finalized`, which is the node's answer about finality.
+`progress` is lower after a start on an old disk. **No cure keeps the documents,** since these three cannot all hold:
+
+1. `tessera_status` always answers (P28), and `progress` always has both blocks (R1, since before `5d4a5efb`).
+2. `progress.finalized` is a block that has been finalized.
+3. It is never lower than before.
+
+Take a machine that is backed up at block 10, and two futures. In one the chain halts there, and the machine restarts. In the other it finalizes block 20, and is then restored from the backup.
+Ask both before any peer has spoken. They have the same disk and the same inputs, so by 1 they name the same block. By 2, in the first future, that is at most block 10. In the second, that breaks 3.
+
+| Other way | What it breaks |
+|---|---|
+| Null, or no answer, until the node is caught up | 1, at every start, since none can be told from a restore. A node that restarts in a stall would show no block at all. Yet the way back from a bad program needs that block's hash just then |
+| Show the block in `data/highest-finalized`, where only the chain folder went back | It would pass the test below, and leave the case above. `finalized` would be above `head`, and name a block that the node cannot serve. A script that follows a sync would take that for done |
+| Keep that note in the mirror too | The same, and a restored machine still has an old one |
+
+So it stays, beside `caughtUp: false` and a null `finalized`, which is the node's answer about finality. That one never goes back.
 `DurabilityTest.theProgressOfANodeThatLostItsChainDoesNotGoBack` is expected to fail.

@@ -21,4 +21,9 @@ Operators who build their substitute with the same two sections do keep both ans
 **A second reader** tried two more ways, on paper. Answering by the stored program at n, and serving block n + 1 in its layouts, would need a translation between two arbitrary programs, and the proofs would no longer match.
 Refusing these questions at a block until its child is final would keep P24, but no wallet could then start on a halted chain, or ask about the newest final block of a sound one.
 
+**A third reader** found that the argument holds for the metadata and the version, and that it had left out two things.
+
+- Queries at n, such as a fee's quote by `state_call`, change too, even if the two sections are the same. The same two demands meet there: wallets on a halted chain ask at n, and it is the substitute that will charge them.
+- A block n + 1 that no program runs would let the substitute begin above what is final. But its state would still hold the events of n, which indexers would count twice, and only the program knows where those are. It would also be a new kind of block, which every earlier node rejects.
+
 **Test.** `RpcMethodsTest.aSubstituteChangesNoAnswerAboutTheFinalBlockOnWhichItBegins` is expected to fail.
