@@ -8,7 +8,7 @@ import { Random } from "../../clients/random.js";
 import type { Hex } from "../../history/scale.js";
 import { Signer } from "../protocol/transactions.js";
 import { readVotes, slotOf, Tag } from "../protocol/wire.js";
-import { Payments } from "./payments.js";
+import { type PausedNode, Payments } from "./payments.js";
 import { type Endpoint, Peer } from "./peer.js";
 import { Session } from "./rpc.js";
 import { currentSlot, sleepUntil, waitFor } from "./time.js";
@@ -20,6 +20,7 @@ export interface Plan {
   nodes: { url: string; endpoint: Endpoint }[];
   /** The indices of the members that Kestrel runs. */
   kestrelMembers: number[];
+  paused?: PausedNode;
   senderSeeds: Hex[];
   address: string;
   seed: string;
@@ -63,7 +64,8 @@ async function followFinality(url: string, index: number): Promise<Session> {
 
 async function measure(sessions: Session[]): Promise<Measurements> {
   const senders = plan.senderSeeds.map((seed) => new Signer(seed));
-  const payments = new Payments(plan.genesis, senders, sessions, new Random(plan.seed));
+  const random = new Random(plan.seed);
+  const payments = new Payments(plan.genesis, senders, sessions, random, plan.paused);
   let isOver = false;
   parentPort!.on("message", () => (isOver = true));
   parentPort!.postMessage("ready");

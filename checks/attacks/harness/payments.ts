@@ -1,7 +1,8 @@
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Random } from "../../clients/random.js";
 import type { Hex } from "../../history/scale.js";
 import { accountKey, call, readAccount, type Signer, TSR } from "../protocol/transactions.js";
-import type { Session } from "./rpc.js";
+import type { Reply, Session } from "./rpc.js";
 
 interface Payment {
   /** From when it was due to be sent until it was final and checked. */
@@ -10,6 +11,15 @@ interface Payment {
 }
 
 const [PAID, PENDING] = ["paid", "never finalized"];
+const NOT_TAKEN = 1016;
+const RESEND_MILLIS = 250;
+
+/** The node that an attack pauses. Its peers drop it, so it wakes with none for a copy (R5.3). */
+export interface PausedNode {
+  index: number;
+  /** How long it may refuse a payment for that reason. */
+  redialMillis: number;
+}
 
 /** Honest transfers with no tip, each of a different sum to a new account. */
 export class Payments {
@@ -19,8 +29,9 @@ export class Payments {
   constructor(
     private readonly genesis: Hex,
     private readonly senders: Signer[],
-    private readonly sessions: Session[],
+    private readonly sessions: Pick<Session, "call">[],
     private readonly random: Random,
+    private readonly paused?: PausedNode,
   ) {}
 
   /** A few senders are far busier than the rest. Each keeps to one node. */
@@ -47,8 +58,17 @@ export class Payments {
       else if (readAccount(read.result).free !== value) payment.fate = "paid the wrong sum";
       else Object.assign(payment, { millis: Date.now() - dueMillis, fate: PAID });
     };
-    const { error } = await session.call("author_submitAndWatchExtrinsic", [transaction], follow);
-    if (error) payment.fate = `refused by node ${node} (${error.message})`;
+    const submit = () => session.call("author_submitAndWatchExtrinsic", [transaction], follow);
+    let { error } = await submit();
+    const lastTry = Date.now() + (node === this.paused?.index ? this.paused.redialMillis : 0);
+    while (isForWantOfPeers(error) && Date.now() < lastTry) {
+      await sleep(RESEND_MILLIS);
+      ({ error } = await submit());
+    }
+    if (error) {
+      const why = [error.message, error.data].filter(Boolean).join(": ");
+      payment.fate = `refused by node ${node} (${why})`;
+    }
   }
 
   get isSettled(): boolean {
@@ -63,4 +83,8 @@ export class Payments {
     const times = this.sent.map(({ millis }) => millis).sort((a, b) => a - b);
     return { sent: times.length, failed, p99Millis: times[Math.ceil(0.99 * times.length) - 1] };
   }
+}
+
+function isForWantOfPeers(error: Reply["error"]): boolean {
+  return error?.code === NOT_TAKEN && String(error.data).includes("no peer");
 }

@@ -30,6 +30,8 @@ export const FORMS = {
 };
 
 const HONEST_SENDERS = 24;
+/** One slot of the full form. */
+const REDIAL_MILLIS = 6000;
 
 export interface TrialSettings {
   form: keyof typeof FORMS;
@@ -134,6 +136,9 @@ function honestPlan(attack: Attack, network: Network, { form, seed }: TrialSetti
     kestrelMembers: kestrels.flatMap(({ settings }) =>
       settings.keys.map((key) => members.indexOf(key)),
     ),
+    paused: attack.stallsFinality
+      ? { index: nodes.length - 1, redialMillis: REDIAL_MILLIS }
+      : undefined,
     senderSeeds: network.takeAccounts(HONEST_SENDERS).map((sender) => sender.seed),
     address: `${network.takeSubnet()}.0.1`,
     seed: `${seed}/${attack.name}`,
