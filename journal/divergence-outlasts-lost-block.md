@@ -7,7 +7,7 @@
 **First fix.** It then executes the witness in its report, which needs no database. If that is valid it resumes, and fetches and executes the chain as usual.
 But a mended execution may read more than the failed one did, which [a tester showed](lost-block-witness-is-short.md) with a substitute.
 
-**Second fix.** Such a node now fetches the chain again, and signs nothing until it has finalized that very block (D3.4). Meanwhile it keeps the record, and shows the divergence. If it rejects the block again, it has diverged anew.
+**Second fix.** Such a node now fetches the chain again, and signs nothing until it has finalized that very block (D3). Meanwhile it keeps the record, and shows the divergence. If it rejects the block again, it has diverged anew.
 
 | Tried | Verdict |
 |---|---|

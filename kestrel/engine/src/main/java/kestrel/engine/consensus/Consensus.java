@@ -265,7 +265,7 @@ public final class Consensus implements SyncView, SyncInputs {
     finalizing.stayDiverged();
   }
 
-  /** D3.4: a node that fetches a rejected block again rests until the trial ends. */
+  /** D3: a node that fetches a rejected block again rests until the trial ends. */
   public void beginTrial() {
     isOnTrial = true;
     restInArrears(true);

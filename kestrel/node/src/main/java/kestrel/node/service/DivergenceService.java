@@ -199,7 +199,7 @@ public final class DivergenceService {
         rejected);
   }
 
-  /** D3.4: whether it fetches a rejected block again, and must sign nothing meanwhile. */
+  /** D3: whether it fetches a rejected block again, and must sign nothing meanwhile. */
   public boolean isOnTrial() {
     return onTrial != null;
   }

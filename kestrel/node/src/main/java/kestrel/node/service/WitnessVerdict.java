@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 
-/** What a divergence's report says now of a block that the database has lost (D3.4). */
+/** What a divergence's report says now of a block that the database has lost (D3). */
 enum WitnessVerdict {
   VALID,
   /** The witness holds all that the failed execution read, so this one goes another way. */
