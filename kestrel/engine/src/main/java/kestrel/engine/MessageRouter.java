@@ -264,6 +264,10 @@ public final class MessageRouter {
     heartbeats.sendSoon();
   }
 
+  boolean isOverloaded() {
+    return context.load.isShedding() && context.load.isFinalityLagging();
+  }
+
   boolean isResting() {
     return !context.followsVotes();
   }
