@@ -197,10 +197,6 @@ public final class Engine {
     return protocol.copies.hasCandidate();
   }
 
-  public boolean isOverloaded() {
-    return protocol.isOverloaded();
-  }
-
   /** Whether it takes no gossip of transactions (N13.1). */
   public boolean isResting() {
     return protocol.isResting();

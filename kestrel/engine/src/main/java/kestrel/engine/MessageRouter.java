@@ -264,10 +264,6 @@ public final class MessageRouter {
     heartbeats.sendSoon();
   }
 
-  boolean isOverloaded() {
-    return context.load.isShedding() && context.load.isFinalityLagging();
-  }
-
   boolean isResting() {
     return !context.followsVotes();
   }

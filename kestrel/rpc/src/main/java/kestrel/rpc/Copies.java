@@ -14,9 +14,6 @@ public interface Copies {
 
   Standing standing();
 
-  /** Whether the node's own work is late, and finality too. */
-  boolean isOverloaded();
-
   /** Whether the node waits for keepers, and so may not know all that it has accepted (R5.5). */
   boolean isRecalling();
 

@@ -67,9 +67,6 @@ record PoolMethods(
   }
 
   private void expect(List<Arguments> calls) {
-    if (copies.isOverloaded()) {
-      return;
-    }
     if (view.standing().caughtUp() || early.areTakenIn(presentSlot.getAsLong())) {
       pool.expect(calls.stream().map(PoolMethods::transactionIn).toList());
     }
@@ -207,9 +204,6 @@ record PoolMethods(
     String address = submission.arguments.address();
     Watcher watcher = submission.watcher;
     Header finalized = view.caughtUp().finalized();
-    if (copies.isOverloaded() && !pool.holds(transaction)) {
-      throw Errors.poolFull("this node is overloaded");
-    }
     pool.reach(finalized);
     SubmitResult result =
         standing == Copies.Standing.ALONE

@@ -138,10 +138,6 @@ public final class TransactionPool {
     }
   }
 
-  public synchronized boolean holds(Transaction transaction) {
-    return knows(transaction.hash()) || records.get(transaction.hash()) != null;
-  }
-
   private boolean isNew(Transaction transaction) {
     return transaction.encodedLength() <= Transaction.MAX_BYTES
         && !knows(transaction.hash())

@@ -47,8 +47,6 @@ public final class CopyService implements Copies {
 
   private volatile boolean isSufficient;
   private volatile boolean hasCandidate;
-  private volatile boolean isOverloaded;
-  private static final boolean REFUSES_EARLY = Boolean.getBoolean("kestrel.refusesEarly");
 
   /** The pool must have restored its journal. */
   public CopyService(
@@ -95,7 +93,6 @@ public final class CopyService implements Copies {
       holdClientsUntil(inquired);
     }
     hasCandidate = engine.hasCandidate();
-    isOverloaded = REFUSES_EARLY && engine.isOverloaded();
     if (event instanceof Event.Tick || event instanceof Event.Finalized) {
       isSufficient = list.named().isEmpty() && engine.consensus().isSufficient();
     }
@@ -130,11 +127,6 @@ public final class CopyService implements Copies {
       return Standing.HAS_CANDIDATE;
     }
     return isSufficient ? Standing.SUFFICIENT : Standing.ALONE;
-  }
-
-  @Override
-  public boolean isOverloaded() {
-    return isOverloaded;
   }
 
   @Override
