@@ -335,6 +335,14 @@ final class Promises {
     return forgottenSlots;
   }
 
+  int countSealsOf(Machine machine) {
+    return recordOf(machine).slots.size();
+  }
+
+  List<Vote> castBy(Machine machine) {
+    return recordOf(machine).votes;
+  }
+
   /** A traitor seals its blocks by hand. */
   boolean wasSealedByAnEngine(UnsealedHeader block) {
     return seals.containsValue(block);
