@@ -37,7 +37,7 @@ import tools.jackson.databind.node.ObjectNode;
  * the body on those that the plan picked.
  */
 final class ChainRecord {
-  private static final int CONCURRENT_FETCHES = 8;
+  static final int CONCURRENT_FETCHES = 8;
   private static final int FETCH_ROUNDS = 60;
   private static final long RETRY_MILLIS = 1_000;
 

@@ -1,8 +1,12 @@
 package lab.run;
 
+import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
@@ -12,6 +16,7 @@ import kestrel.protocol.scale.ScaleReader;
 import kestrel.wallet.Amounts;
 import kestrel.wallet.ProgramEvent;
 import kestrel.wallet.StorageItem;
+import lab.load.Endpoint;
 import lab.load.FeeQueries;
 import lab.load.FinalizedBlocks;
 import lab.record.Recorder;
@@ -30,6 +35,8 @@ final class FeeRecord {
   }
 
   private final Recorder record;
+  private final List<Endpoint> nodes;
+  private final Queue<FinalizedBlocks.Found> unread = new ArrayDeque<>();
   private final Map<Key, String> streams = new ConcurrentHashMap<>();
   private final Map<Key, Integer> finalized = new ConcurrentHashMap<>();
   private final Map<Hash, Long> quotes = new ConcurrentHashMap<>();
@@ -37,8 +44,9 @@ final class FeeRecord {
   /** By stream, since the last line. Guarded by this. */
   private final Map<String, ObjectNode> byStream = new HashMap<>();
 
-  FeeRecord(Recorder record) {
+  FeeRecord(Recorder record, List<Endpoint> nodes) {
     this.record = record;
+    this.nodes = nodes;
   }
 
   void follow(Key sender, String stream) {
@@ -60,13 +68,46 @@ final class FeeRecord {
     return finalized.getOrDefault(sender, 0);
   }
 
-  void add(FinalizedBlocks.Found block, FeeQueries node) {
+  /** Records these blocks, after any that no node could answer for when it was last asked. */
+  void add(List<FinalizedBlocks.Found> blocks) {
     if (streams.isEmpty()) {
       return;
     }
-    List<ProgramEvent> events =
-        node.read(StorageItem.EVENTS, block.hash()).map(ProgramEvent::decodeAll).orElse(List.of());
-    write(block, events, node.priceAt(block.hash()));
+    synchronized (unread) {
+      unread.addAll(blocks);
+      while (!unread.isEmpty() && read(unread.element())) {
+        unread.remove();
+      }
+    }
+  }
+
+  /** Voids the run if a block's fees are still missing. */
+  void close() {
+    synchronized (unread) {
+      add(List.of());
+      if (!unread.isEmpty()) {
+        record.problem("no node gave the fees of block " + unread.element().number());
+      }
+    }
+  }
+
+  /** The node that had the block is asked first. */
+  private boolean read(FinalizedBlocks.Found block) {
+    Comparator<Endpoint> order = Comparator.comparing(node -> !node.name().equals(block.node()));
+    for (Endpoint endpoint : nodes.stream().sorted(order).toList()) {
+      FeeQueries node = new FeeQueries(endpoint.rpc());
+      try {
+        List<ProgramEvent> events =
+            node.read(StorageItem.EVENTS, block.hash())
+                .map(ProgramEvent::decodeAll)
+                .orElse(List.of());
+        write(block, events, node.priceAt(block.hash()));
+        return true;
+      } catch (CompletionException downOrCatchingUp) {
+        // The next node may have it.
+      }
+    }
+    return false;
   }
 
   private synchronized void write(

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -19,7 +18,6 @@ import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Transaction;
 import lab.load.Endpoint;
-import lab.load.FeeQueries;
 import lab.load.FinalNonces;
 import lab.load.FinalizedBlocks;
 import lab.load.Spend;
@@ -44,7 +42,6 @@ public final class Load implements AutoCloseable {
   private record Route(List<LiveNode> through, Resending resending) {}
 
   private final Recorder record;
-  private final List<LiveNode> nodes;
   private final boolean mayLosePower;
   private final boolean hasStreams;
   private final LongAccumulator longestWaitMillis = new LongAccumulator(Math::max, 0);
@@ -62,11 +59,10 @@ public final class Load implements AutoCloseable {
     this.record = record;
     this.mayLosePower = site.scenario().periods().resumes() > 0;
     this.hasStreams = site.scenario().streams().stream().anyMatch(site::sends);
-    this.nodes = nodes;
-    this.chain =
-        new FinalizedBlocks(
-            endpoints(nodes.stream().filter(node -> !node.home().isMutant()).toList()));
-    this.fees = new FeeRecord(record);
+    List<Endpoint> sound =
+        endpoints(nodes.stream().filter(node -> !node.home().isMutant()).toList());
+    this.chain = new FinalizedBlocks(sound);
+    this.fees = new FeeRecord(record, sound);
   }
 
   FeeRecord fees() {
@@ -142,32 +138,24 @@ public final class Load implements AutoCloseable {
     if (!hasStreams && wallets.isEmpty()) {
       return;
     }
-    for (FinalizedBlocks.Found block : chain.poll()) {
+    List<FinalizedBlocks.Found> blocks = chain.poll();
+    for (FinalizedBlocks.Found block : blocks) {
       Ticket.Notice notice =
           new Ticket.Notice(block.node(), block.hash(), System.currentTimeMillis());
       for (Wallet wallet : wallets.values()) {
         block.transactions().forEach(transaction -> wallet.found(transaction.hash(), notice));
       }
       nonces.add(block);
-      recordFees(block);
     }
+    fees.add(blocks);
     recordEnded(false);
-  }
-
-  private void recordFees(FinalizedBlocks.Found block) {
-    LiveNode node =
-        nodes.stream().filter(each -> each.name().equals(block.node())).findAny().orElseThrow();
-    try {
-      fees.add(block, new FeeQueries(node.endpoint().rpc()));
-    } catch (CompletionException lost) {
-      record.problem("the fees of block " + block.number() + " could not be read: " + lost);
-    }
   }
 
   @Override
   public void close() {
     wallets.values().forEach(Wallet::close);
     recordEnded(true);
+    fees.close();
   }
 
   private synchronized void recordEnded(boolean all) {

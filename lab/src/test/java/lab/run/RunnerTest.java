@@ -1,19 +1,24 @@
 package lab.run;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Signature;
@@ -25,8 +30,10 @@ import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.wire.Address;
 import kestrel.rpc.json.Methods;
+import kestrel.rpc.json.RpcError;
 import lab.ledger.Accounts;
 import lab.load.Endpoint;
+import lab.load.FinalizedBlocks;
 import lab.load.Wallet;
 import lab.record.Recorder;
 import lab.scenario.Member;
@@ -37,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The parts of a run whose faults would let a scenario pass falsely, or fail wrongly. */
 class RunnerTest {
@@ -150,6 +158,68 @@ class RunnerTest {
     }
   }
 
+  @Test
+  void searchesForLostBlocksLeaveRoomToFetchANewOne() throws IOException, InterruptedException {
+    Header genesis = Header.genesis(ChainParams.preset(0, 1_000), SET, Hash.ZERO);
+    List<Header> blocks =
+        Stream.iterate(genesis, parent -> child(parent, null)).skip(1).limit(20).toList();
+    BlockingQueue<Hash> searched = new LinkedBlockingQueue<>();
+    BlockingQueue<Hash> fetched = new LinkedBlockingQueue<>();
+    try (FakeNode slow = FakeNode.serving(neverAnswering(searched));
+        FakeNode author = FakeNode.serving(neverAnswering(fetched));
+        Recorder record = new Recorder(folder.resolve("record"));
+        Activities activities = new Activities(record)) {
+      Site site = site(new Venue.Hosts(List.of("localhost"), 0));
+      ChainRecord chain =
+          new ChainRecord(site, genesis, record, activities, () -> List.of(slow.rpc()));
+      blocks.subList(0, 19).forEach(lost -> chain.saw(lost, null));
+      for (int i = 0; i < ChainRecord.CONCURRENT_FETCHES; i++) {
+        assertThat(searched.poll(30, SECONDS)).isNotNull();
+      }
+
+      chain.saw(blocks.getLast(), author.rpc());
+
+      assertThat(fetched.poll(30, SECONDS)).isEqualTo(blocks.getLast().hash());
+      assertThat(searched).as("searches that began once another had given up").isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theDeathOfANodeVoidsARunOnlyIfNoOtherEverGivesItsBlocksFees(boolean isBack)
+      throws IOException {
+    AtomicBoolean isCaughtUp = new AtomicBoolean();
+    Methods methods = new Methods();
+    methods.add(
+        "state_getStorage",
+        _ -> {
+          if (!isCaughtUp.get()) {
+            throw RpcError.internal("it is catching up");
+          }
+          return null;
+        });
+    FakeNode dead = FakeNode.serving(methods);
+    dead.server().close();
+    try (dead;
+        FakeNode other = FakeNode.serving(methods);
+        Recorder record = new Recorder(folder.resolve("record"))) {
+      FeeRecord fees =
+          new FeeRecord(
+              record,
+              List.of(new Endpoint("dead", dead.rpc()), new Endpoint("other", other.rpc())));
+      fees.follow(SET.member(0), "stream");
+
+      fees.add(List.of(new FinalizedBlocks.Found("dead", Hash.ZERO, 1, List.of())));
+      isCaughtUp.set(isBack);
+      fees.close();
+    }
+    try (InputStream lines = new GZIPInputStream(Files.newInputStream(folder.resolve("record")))) {
+      assertThat(new String(lines.readAllBytes(), UTF_8).lines())
+          .map(line -> Json.parse(line).get("type").asString())
+          .containsExactly(isBack ? "fees" : "problem");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"NEVER, false", "UNTIL_FINAL, true"})
   void onlyAWalletThatResendsSubmitsAnAcceptedTransactionAgain(
@@ -171,6 +241,18 @@ class RunnerTest {
       assertThat(submissions.poll(30, SECONDS)).isNotNull();
       assertThat(submissions.poll(again ? 30 : 1, SECONDS) != null).isEqualTo(again);
     }
+  }
+
+  /** Notes which bodies are asked for. */
+  private static Methods neverAnswering(BlockingQueue<Hash> asked) {
+    Methods methods = new Methods();
+    methods.add(
+        "chain_getBlock",
+        arguments -> {
+          asked.add(arguments.parsed(0, Hash::fromHex));
+          return new CompletableFuture<>();
+        });
+    return methods;
   }
 
   private Site site(Venue venue) {
