@@ -8,4 +8,4 @@
 
 **Fix.** A question to the node that named a block has places of its own, and both queues are in order of arrival.
 
-**Test.** None yet. The short form passed afterwards, but it lost no block. The whole scenario was not run again.
+**Test.** `RunnerTest.searchesForLostBlocksLeaveRoomToFetchANewOne`, which fails with one queue for both. The scenario's next run, with that seed, had a whole record.

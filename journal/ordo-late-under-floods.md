@@ -20,4 +20,6 @@ Once a flood takes all of RPC's share, a busy wallet gets only as much as each o
 
 ## A fault in the attacks
 
-With `--deep`, the middle node dialled nobody. So it had no keeper, and refused every payment with 1016, which counted as a breach of any attack. It now names the relays as boot nodes.
+With `--deep`, the middle node dialled nobody. So it had no keeper, and refused every payment with 1016, which counted as a breach of any attack.
+The first mend had it name the relays as boot nodes. A second reader found that weaker: its honest peers were then vetted, and no longer shared a budget with the attacker.
+It now dials only one more node, its keeper, which has no other peer. So all blocks and votes come to it from strangers again.

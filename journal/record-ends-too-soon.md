@@ -8,7 +8,7 @@
 
 **Fix.** It waits for as long as one up to the head of that moment comes in every 5 s. No check or deadline of a scenario has changed.
 
-**What failed.** At `bb484951` new blocks counted too. A rehearsal whose fetches never all ended then ran for eleven minutes, until we stopped it. Why they did not end is not traced.
+**What failed.** At `bb484951` new blocks counted too. A rehearsal whose fetches never all ended then ran for eleven minutes, until we stopped it. By reading, no fetch hung. After the run's end the lab still hears of blocks as a peer, and waits 1 s before it asks for a block that no node's RPC has named. With slots of 1 s, the next fetch had always begun before the last one ended.
 
 **Cost.** A slow run ends later.
 
