@@ -18,4 +18,4 @@ In a stall the name is then dialled every 25 s, whatever its peer claims. Two ru
 **Cost.** In a stall, half a handshake every 25 s for each boot name.
 
 **Tests.** `BootAddressTest.inAStallANameIsDialledEveryHalfMinuteThoughItsPeerIsStuckAndNoPeerLosesItsConnection` and `TransportTest.aPeerThatADialSparesSeesNoNewConnectionAndKeepsItsOld`.
-They replace the two tests of the rules that are gone.
+Each failed with its part of the fix taken out. They replace the two tests of the rules that are gone. In one run of the tester's case, a Kestrel was back after 32 s, most of which it took to see the stall.
