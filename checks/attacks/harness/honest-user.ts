@@ -18,6 +18,8 @@ export interface Plan {
   genesis: Hex;
   clock: Clock;
   nodes: { url: string; endpoint: Endpoint }[];
+  /** The index of the node that the attack pauses, if any. */
+  pausedNode?: number;
   /** The indices of the members that Kestrel runs. */
   kestrelMembers: number[];
   senderSeeds: Hex[];
@@ -63,7 +65,13 @@ async function followFinality(url: string, index: number): Promise<Session> {
 
 async function measure(sessions: Session[]): Promise<Measurements> {
   const senders = plan.senderSeeds.map((seed) => new Signer(seed));
-  const payments = new Payments(plan.genesis, senders, sessions, new Random(plan.seed));
+  const payments = new Payments(
+    plan.genesis,
+    senders,
+    sessions,
+    new Random(plan.seed),
+    plan.pausedNode,
+  );
   let isOver = false;
   parentPort!.on("message", () => (isOver = true));
   parentPort!.postMessage("ready");

@@ -1,7 +1,8 @@
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Random } from "../../clients/random.js";
 import type { Hex } from "../../history/scale.js";
 import { accountKey, call, readAccount, type Signer, TSR } from "../protocol/transactions.js";
-import type { Session } from "./rpc.js";
+import type { Reply, Session } from "./rpc.js";
 
 interface Payment {
   /** From when it was due to be sent until it was final and checked. */
@@ -10,6 +11,7 @@ interface Payment {
 }
 
 const [PAID, PENDING] = ["paid", "never finalized"];
+const RESEND_MILLIS = 500;
 
 /** Honest transfers with no tip, each of a different sum to a new account. */
 export class Payments {
@@ -21,6 +23,8 @@ export class Payments {
     private readonly senders: Signer[],
     private readonly sessions: Session[],
     private readonly random: Random,
+    /** The node that the attack itself pauses, if any. */
+    private readonly pausedNode?: number,
   ) {}
 
   /** A few senders are far busier than the rest. Each keeps to one node. */
@@ -47,8 +51,13 @@ export class Payments {
       else if (readAccount(read.result).free !== value) payment.fate = "paid the wrong sum";
       else Object.assign(payment, { millis: Date.now() - dueMillis, fate: PAID });
     };
-    const { error } = await session.call("author_submitAndWatchExtrinsic", [transaction], follow);
-    if (error) payment.fate = `refused by node ${node} (${error.message})`;
+    const submit = () => session.call("author_submitAndWatchExtrinsic", [transaction], follow);
+    let { error } = await submit();
+    while (node === this.pausedNode && isForWantOfPeers(error)) {
+      await sleep(RESEND_MILLIS);
+      ({ error } = await submit());
+    }
+    if (error) payment.fate = `refused by node ${node} (${error.message}: ${error.data})`;
   }
 
   get isSettled(): boolean {
@@ -63,4 +72,9 @@ export class Payments {
     const times = this.sent.map(({ millis }) => millis).sort((a, b) => a - b);
     return { sent: times.length, failed, p99Millis: times[Math.ceil(0.99 * times.length) - 1] };
   }
+}
+
+/** A node that wakes from a long pause has lost its peers, and must refuse until one is back (spec R5.3). */
+function isForWantOfPeers(error: Reply["error"]): boolean {
+  return error?.code === 1016 && String(error.data).includes("no peer");
 }

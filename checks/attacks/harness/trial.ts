@@ -131,6 +131,7 @@ function honestPlan(attack: Attack, network: Network, { form, seed }: TrialSetti
     genesis,
     clock,
     nodes: nodes.map(({ url, settings }) => ({ url, endpoint: settings.endpoint })),
+    ...(attack.stallsFinality ? { pausedNode: nodes.length - 1 } : {}),
     kestrelMembers: kestrels.flatMap(({ settings }) =>
       settings.keys.map((key) => members.indexOf(key)),
     ),
