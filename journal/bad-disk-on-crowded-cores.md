@@ -51,5 +51,7 @@ All four failed. No check of agreement, signatures or answers' content was viola
 | `rolling-upgrade-5d4a5efb`, 3201 | A pause of 4.1 slots, against 3 | The nodes were late |
 
 Alone on eight cores, on later commits, `old-disk` and the upgrade passed with those seeds.
-`all-faults` had no violation, but missed `price.peak`, with 1.0 against 2. We have not traced that. Its pause of 139 slots was its own partition.
+`all-faults` had no violation, but missed `price.peak`, with 1.0 against 2. [That was the scenario's](all-faults-misses-price.md). Its pause of 139 slots was its own partition.
 Its 519 "lost" transactions were all of the two streams that need not finalize, those that race a rival and those that expire in the stall. The checker found none lost by its node.
+
+**No expected failure.** These runs fail only by deadlines, on too few cores, and each takes minutes. A test of that would pass on a quicker machine.

@@ -36,4 +36,4 @@ Four cold validators and the lab on two cores still collapse. No one thread is a
 So priorities cure the stall, and shut clients out instead, as resting the RPC threads did. A nice value also counts against every other process on the machine, and a thread that inherits it cannot undo it.
 We kept neither. Refusing payments before they are validated was not tried. No small test shows the collapse, since it is a matter of time.
 
-On 32 cores, `fast/overload.toml` and `fast/busy-kestrel.toml` [later recovered](overload-never-drained.md). No small test shows the collapse, since it is a matter of time.
+On 32 cores, `fast/overload.toml` and `fast/busy-kestrel.toml` [later recovered](overload-never-drained.md).

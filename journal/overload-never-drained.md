@@ -25,5 +25,6 @@ The first two ran at `c66272a4`, and the rest a few commits later. `collapse.tom
 | Long pauses | The nodes', for want of CPU. In the longest, of 40 s, the three Ordos were about 90 blocks [behind](ordo-arrears.md), and held half of the keys. The others were not traced |
 
 **Not explained.** The four violations of `fast/mixed-rows.toml`, on seed 3 with slots of 400 ms. Their kind was not kept, and they have not come again: at `7ca0782d`, or at `5d4a5efb` on 32 cores, where all 92,563 transactions were finalized.
+Nor is the cause known of [two stalls on seed 2](../docs/results/fast.md#what-went-wrong). Neither has an expected failure, since we know of nothing that brings either about.
 
 **Test.** `fast/collapse.toml`, which is too long for `bin/test`.

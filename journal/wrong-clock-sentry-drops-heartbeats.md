@@ -8,7 +8,18 @@
 
 **Cost.** In a stall, a stranger can have full nodes pass on an absent member's old heartbeats.
 
-**What is left.** A sentry whose clock is behind, but past F's slot, fetches no body of a later slot. By reading, the stall then lasts longer by that clock's error.
-And at such a sentry no heartbeat agrees, so a member's old one from far ahead, if someone replays it, hides its true ones.
+**What is left.** A sentry whose clock is behind, but past F's slot, fetches no body of a later slot, so blocks pass it late by that clock's error.
+We had thought that the stall then lasts longer by as much. It is worse. In the simulator, all nodes restarted after 40 slots, with every member behind a sentry of its own:
+
+| Every sentry's clock is behind by | Slots until finality |
+|---|---|
+| Nothing | At most 13, in four runs |
+| 6 slots | 9, 12, 37 and 80 |
+| 30 slots | It had not returned after over 700, in one run. The members had different heads, and their keys stayed silent |
+
+That was not run on real nodes. The cure that we see is for a sentry in a stall to fetch and pass on blocks of any slot. But its clock is what bounds a faulty author's blocks of [far slots](far-slots.md), so that needs another bound, in both clients. It was not tried.
+The expected failure is `OutageStoriesTest.soTheyDoThoughEverySentrysClockIsBehind`.
+
+At such a sentry, too, no heartbeat agrees, so a member's old one from far ahead, if someone replays it, hides its true ones.
 
 **Test.** `OutageStoriesTest.keysResumeThoughEverySentrysClockIsAhead`, which halted without the fix. `FetchingTest`'s expected failure now begins with a stall, and passes. A test of `HoldingTest` that refuses a far slot now does so outside a stall.

@@ -51,6 +51,8 @@ class OutageStoriesTest {
         case "shared failover" -> story.restartAReplacedMachineOnASharedMirror();
         case "skip behind sentries" -> story.skipTheRound();
         case "restart behind wrong sentries" -> story.restartBehindWrongClocks();
+        case "late restart behind slow sentries" -> story.restartLateBehindSlowClocks(30);
+        case "late restart behind right sentries" -> story.restartLateBehindSlowClocks(0);
         case "old folders" -> story.restoreOldFoldersOnOverAThird(false);
         case "folders of an earlier term" -> story.restoreOldFoldersOnOverAThird(true);
         case "rolling outage" -> story.bringBackTheFirstToFail();
@@ -302,7 +304,17 @@ class OutageStoriesTest {
 
     void restartBehindWrongClocks() {
       stop(world.machines);
-      long aheadMillis = world.slots(world.dice.oneOf(10, 600));
+      startWithSentriesAheadBy(world.slots(world.dice.oneOf(10, 600)));
+    }
+
+    /** The outage is longer than the clocks' error, so they are still past F's slot. */
+    void restartLateBehindSlowClocks(int behindSlots) {
+      stop(world.machines);
+      pass(40);
+      startWithSentriesAheadBy(-world.slots(behindSlots));
+    }
+
+    private void startWithSentriesAheadBy(long aheadMillis) {
       world.machines.stream()
           .filter(each -> !members.contains(each))
           .forEach(sentry -> sentry.wrongByMillis = aheadMillis);
@@ -444,6 +456,18 @@ class OutageStoriesTest {
   @Test
   void keysResumeThoughEverySentrysClockIsAhead() {
     assertThat(tell("restart behind wrong sentries", 4)).allMatch(slots -> slots <= 13);
+  }
+
+  @Test
+  void keysResumeBehindSentriesAfterALongOutage() {
+    assertThat(tell("late restart behind right sentries", 4)).allMatch(slots -> slots <= 13);
+  }
+
+  @Test
+  @KnownBug(value = "wrong-clock-sentry-drops-heartbeats", failsWith = "Violation: not on [")
+  void soTheyDoThoughEverySentrysClockIsBehind() {
+    assertThat(assertDoesNotThrow(() -> tell("late restart behind slow sentries", 4)))
+        .allMatch(slots -> slots <= 13);
   }
 
   @Test
