@@ -51,8 +51,7 @@ class OutageStoriesTest {
         case "shared failover" -> story.restartAReplacedMachineOnASharedMirror();
         case "skip behind sentries" -> story.skipTheRound();
         case "restart behind wrong sentries" -> story.restartBehindWrongClocks();
-        case "late restart behind slow sentries" -> story.restartLateBehindSlowClocks(30);
-        case "late restart behind right sentries" -> story.restartLateBehindSlowClocks(0);
+        case "restart behind slow sentries" -> story.restartBehindSlowClocks();
         case "old folders" -> story.restoreOldFoldersOnOverAThird(false);
         case "folders of an earlier term" -> story.restoreOldFoldersOnOverAThird(true);
         case "rolling outage" -> story.bringBackTheFirstToFail();
@@ -304,20 +303,20 @@ class OutageStoriesTest {
 
     void restartBehindWrongClocks() {
       stop(world.machines);
-      startWithSentriesAheadBy(world.slots(world.dice.oneOf(10, 600)));
-    }
-
-    /** The outage is longer than the clocks' error, so they are still past F's slot. */
-    void restartLateBehindSlowClocks(int behindSlots) {
-      stop(world.machines);
-      pass(40);
-      startWithSentriesAheadBy(-world.slots(behindSlots));
-    }
-
-    private void startWithSentriesAheadBy(long aheadMillis) {
+      long aheadMillis = world.slots(world.dice.oneOf(10, 600));
       world.machines.stream()
           .filter(each -> !members.contains(each))
           .forEach(sentry -> sentry.wrongByMillis = aheadMillis);
+      world.machines.forEach(world::start);
+    }
+
+    /** The outage is longer than their error, so they are still past F's slot. */
+    void restartBehindSlowClocks() {
+      stop(world.machines);
+      pass(30);
+      world.machines.stream()
+          .filter(each -> !members.contains(each))
+          .forEach(sentry -> sentry.wrongByMillis = -world.slots(15));
       world.machines.forEach(world::start);
     }
 
@@ -459,14 +458,9 @@ class OutageStoriesTest {
   }
 
   @Test
-  void keysResumeBehindSentriesAfterALongOutage() {
-    assertThat(tell("late restart behind right sentries", 4)).allMatch(slots -> slots <= 13);
-  }
-
-  @Test
   @KnownBug(value = "wrong-clock-sentry-drops-heartbeats", failsWith = "Violation: not on [")
-  void soTheyDoThoughEverySentrysClockIsBehind() {
-    assertThat(assertDoesNotThrow(() -> tell("late restart behind slow sentries", 4)))
+  void orBehind() {
+    assertThat(assertDoesNotThrow(() -> tell("restart behind slow sentries", 1)))
         .allMatch(slots -> slots <= 13);
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.validator.Tenure;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.vote.Position;
@@ -39,10 +40,12 @@ class PairStoriesTest {
         case "frozen signer" -> story.thawASignerAsItsStandbyIsCutOff();
         case "cut pair" -> story.bringAPairBackAsItsStandbyIsCutOff();
         case "pair on standby" -> story.failOverToAPair();
+        case "late pair on standby" -> story.failOverToAPairEarlyInASlot();
         case "half a pair on standby" -> story.restartAPairThatTookOverWithOneNode();
         case "keyless signer" -> story.giveASignerItsKeyBackInAStall();
         case "flapping links" -> story.restartASignerWhoseLinksFlappedInAStall();
         case "deaf nodes" -> story.endAStallWhileOneNodeOfEachPairIsDeaf();
+        case "deaf nodes after a stall" -> story.goOnAfterThatStall();
         case "restarted signer" -> story.restartASigner();
         case "restored signer" -> story.restartAll(true);
         default -> story.restartAll(false);
@@ -155,6 +158,15 @@ class PairStoriesTest {
       return slots;
     }
 
+    /** Its quiet then ends just too late for a slot's block. */
+    long failOverToAPairEarlyInASlot() {
+      long slot = world.params.slotAt(world.agenda.now()) + 1;
+      world.agenda.runUntil(world.params.slotStartMillis(slot) + world.slots(1) / 12);
+      world.wires.isolateOnly(List.of(single));
+      signer.start();
+      return slotsUntilTheSignerVotes();
+    }
+
     long restartAPairThatTookOverWithOneNode() {
       requireNonNull(single.process).kill();
       Machine late = signer.nodes.getLast();
@@ -204,6 +216,23 @@ class PairStoriesTest {
       pass(world.dice.oneOf(13, 20, 40));
       world.wires.isolateOnly(deaf);
       return slotsUntilFinality();
+    }
+
+    /** The round that ends it takes F up by more than a lease, and the deaf nodes miss its end. */
+    long goOnAfterThatStall() {
+      List<Machine> deaf = world.signers.stream().map(each -> each.nodes.getLast()).toList();
+      world.wires.isolateOnly(deaf);
+      List<SimulatedSigner> away = world.signers.subList(0, 2);
+      away.forEach(each -> each.stop(true));
+      pass(10);
+      away.forEach(SimulatedSigner::start);
+      long slots = slotsUntilFinality();
+      pass(8);
+      assertThat(world.signers)
+          .map(each -> requireNonNull(each.status()).dispute())
+          .as("the alarms")
+          .containsOnly("");
+      return slots;
     }
 
     long restartASigner() {
@@ -291,6 +320,12 @@ class PairStoriesTest {
   }
 
   @Test
+  @KnownBug(value = "pair-standby-votes-late", failsWith = "slots to vote")
+  void itVotesWithinFiveSlots() {
+    assertThat(tell("late pair on standby")).as("slots to vote").allMatch(slots -> slots <= 5);
+  }
+
+  @Test
   void aRestartedSignerVotesWithinFiveSlots() {
     assertThat(tell("restarted signer")).allMatch(slots -> slots <= 5);
   }
@@ -323,6 +358,11 @@ class PairStoriesTest {
   @Test
   void aStallEndsThoughOneNodeOfEachPairHasNoPeers() {
     assertThat(tell("deaf nodes", 6)).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void andNoSuchPairThenRaisesAnAlarm() {
+    assertThat(tell("deaf nodes after a stall", 6)).allMatch(slots -> slots <= 10);
   }
 
   @Test
