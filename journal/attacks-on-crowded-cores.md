@@ -1,15 +1,6 @@
 # Attacks that got through: who was wrong
 
-## `false-invalid`: the attack, which is mended
-
-**Found by** its full form, with seed 3301, at `e5d923ff`, `f01af494` and `5d4a5efb`. The third node refused honest payments with 1016, and their senders' later ones were never finalized.
-
-**Cause.** The attack stalls finality by pausing that node, and the honest user goes on paying through it. After a long pause the node wakes with no peer, and R5.3 demands that refusal until one is back. The user never sent a refused payment again, which left a gap in its nonces.
-How long the pause lasts is chance. With five more slots of it, 162 payments were refused, each because "this node has no peer to keep a second copy".
-
-**Fix.** The user sends the same bytes again after that one refusal, from the node that the attack pauses. Every payment must still be finalized, and any other error is still a breach.
-
-**Test.** The same longer attack was then withstood, in one run on Kestrel. No shorter one shows it, since the peers must first give the node up.
+`false-invalid` [was the attack's own fault](false-invalid-blames-woken-node.md), and is mended.
 
 ## `ghost-tips`: the CPU
 
