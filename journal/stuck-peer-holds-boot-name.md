@@ -19,3 +19,4 @@ In a stall the name is then dialled every 25 s, whatever its peer claims. Two ru
 
 **Tests.** `BootAddressTest.inAStallANameIsDialledEveryHalfMinuteThoughItsPeerIsStuckAndNoPeerLosesItsConnection` and `TransportTest.aPeerThatADialSparesSeesNoNewConnectionAndKeepsItsOld`.
 Each failed with its part of the fix taken out. They replace the two tests of the rules that are gone. In one run of the tester's case, a Kestrel was back after 32 s, most of which it took to see the stall.
+In a stall of 80 s, a Kestrel dialled its name three times, and its first connection lasted. That was one run with a Kestrel of this version behind the name, and one with a Kestrel of `5d4a5efb`.
