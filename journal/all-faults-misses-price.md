@@ -12,7 +12,7 @@
 Spacing those payments evenly would not have done either: the faults had bunched three that were sent over 8 s.
 
 **Fix.** The flood tips a quarter of its quote, and so counts for all of its 45 slots. The untipped payments begin at slot 42, at 0.6 a second for 0.5, so there are as many, and they meet the flood for 23 slots.
-No fault, deadline or condition of passing has changed. Untipped payments at a flood's start are left to `floods/untipped.toml`.
+Seed 3204 then passed on eight cores, in one run. No fault, deadline or condition of passing has changed. Untipped payments at a flood's start are left to `floods/untipped.toml`.
 
 **For want of CPU** it can still miss. With seed 1 on three shared cores, overloaded authors made blocks of 8 to 64, so during the flood no more than three in a row were full.
 
