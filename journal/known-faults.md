@@ -19,7 +19,7 @@ What was seen of each fault up to `4c4be946`, with its figures and our guesses. 
 - **Finality once took 10.7 slots to return after clocks were set right,** where the bound is 10. To see: `bin/lab sim --seed 42003 --replay 3753`, at `5e603f76`.
   Blocks from a time of fast clocks filled the three slots after F, so no fresh block could be made, and a restarted key could not resume. True time then reached F's slot, so the nodes ceased to be led, went back four slots, and lived through them again.
   Staying led would part them from nodes that restart. We know of no safe cure.
-- Another run with wrong clocks took 43 s where 33 are allowed: the new set's only member built nothing for 14 slots, on a led clock. It is not traced. To see: `bin/lab sim --seed 914404 --replay 243`, at `84d9bf92`.
+- Another run with wrong clocks took 43 s where 33 are allowed: the new set's only member built nothing for 14 slots, on a led clock. [A rule that has since gone](chain-in-the-future.md) was the cause. To see: `bin/lab sim --seed 914404 --replay 243`, at `84d9bf92`.
 - **A machine that is restored with its mirror can seal a slot again in a stall,** if its clock had been fast or is now behind, and the chain shows no seal that it has forgotten ([why](other-ways-to-sign-twice.md)). Both clients did, with clocks 8 to 11 s behind. To see: `WrongClocksTest`.
 - The slot after a change of set could split a healthy network, as it did in 3 of 28 such slots. All authors now count as heard in that slot (B8), which has been simulated, but not measured on real nodes.
 

@@ -44,6 +44,8 @@ A refuser that had consented to the same block could be known for the faulty one
 
 A node's share still counts messages and not bytes. A sound node may send eight full blocks in each T, and trials besides, so a limit that spares it would hardly slow a flood, and a lower one would make it absent in a dispute.
 
+While one node is absent, the other's bug is signed. That has no expected failure, since no behaviour is right in both cases: the signer gets the same messages from a sound node whose partner has crashed, and must sign for that one.
+
 ## In Ordo
 
 Ordo listens for 2T from a partner's heartbeat of a later slot (G8.1, step 5). Scripts have no signer, so the test is `ordo/test/listening.test.ts`.
@@ -58,7 +60,7 @@ A lying partner can use each slot that agrees only once, so it can add a few suc
 
 ## On the fast preset
 
-`bin/lab sim --pairs` plays every fifth run on the fast preset again. Two misses remain there, each with an expected failure in `SimulatorTest`.
+`bin/lab sim --pairs` plays every fifth run on the fast preset again. Two misses remain there, each with an expected failure in `LateStoriesTest`, which stages it. Each showed in 12 of 12 such runs.
 
 - **A node that counts the votes wrongly raises the alarm after 3.5 s, and not 2** (771903/-156). Two sound nodes can differ on a precommit until the round's timer fires, after 4T. On this preset that is the whole 2U, so no shorter wait is free of false alarms. The signer would have to count both nodes' votes itself.
 - **Payments are late if one node of each pair is deaf** (771903/-180). It is shown one block, or one set's end, for each round trip. In that run the set changes every second, and finality fell 12 blocks behind the head.
@@ -69,7 +71,6 @@ Three such runs were [one bug](new-pair-alone-makes-no-blocks.md), which is mend
 
 ## Two more runs, at `c66272a4`
 
-Each has an expected failure in `SimulatorTest`.
-
-- **33012/201, a late alarm on the full preset.** The bug struck while one of the set's two keys was resuming. Both nodes agree on a pass, so they first differed 4.8 s later, with slots of 3 s. Until then there was nothing to report.
-- **33016/-42, late payments on the fast preset.** While one client refused at random, finality paused for 3.9 s. [False refusals cannot be mended](#what-cannot-be-mended).
+- **33012/201, a late alarm on the full preset.** The bug struck while one of the set's two keys was resuming. Both nodes agree on a pass, so they first differed 4.8 s later, with slots of 3 s. Until then there was nothing to report. `LateStoriesTest` has the bug strike as a key resumes, and is expected to fail. That was late in 12 of 12 runs, and in none with no restart.
+- **33016/-42, late payments on the fast preset.** Finality paused for 3.9 s. We first blamed false refusals, which was wrong: that client only banned blocks that did not exist.
+  The trace shows a needed key that had to resume, and passed in two rounds. So it is [`seated-before-admitted`](seated-before-admitted.md). False refusals made no payment late in 27 runs of 150 s.

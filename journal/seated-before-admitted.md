@@ -7,4 +7,5 @@ That node was absent, and the new set of two needed the key. So its partner had 
 
 **Why it is left.** That is the wait of any needed key that restarts. Beating sooner would have every member beat at each short lag of finality, and would only shorten the wait. A set that is larger than its number of candidates carries all their claims at once.
 
-**Test.** `SimulatorTest.andWhenAPairIsSeatedBeforeItsSoundNodesClaimIsCarried` is expected to fail.
+**Test.** `LateStoriesTest.paymentsAreOnTimeWhenAPairIsSeatedBeforeItsSoundNodesClaimIsCarried` is expected to fail. It restarts a candidate's node two blocks before its seat, on the fast preset, and stops the partner.
+A payment was late in 8 of 24 runs, and in none if the restart was 17 blocks before. On the full preset it was in 1 of 12. The run above no longer shows it, since changes to the engine have reshuffled it.

@@ -8,4 +8,7 @@
 - Seed 31023, run -33: the prevotes split in two rounds running, so both precommitted the old block. The third round had cast nothing a second later.
 
 **Not tried.** Shorter timers would split more honest rounds between regions. Voting early after a split round changes F9 in both clients, and needs its own proof.
-Those runs now take another course. With `--preset fast --only traitors`, 4 of 366 runs lagged so. `SimulatorTest` replays three of them, and is expected to fail. Any change to the engine can reshuffle them, so a pass there alone does not show a cure.
+
+**How often.** With `--preset fast --only traitors`, 4 of 366 runs lagged so, and later 7 of 500 (seed 640020). One of those lagged by eight slots with no liar: a key that was seated before it was admitted passed in two rounds.
+
+**Test.** Any change to the engine reshuffles those runs, so `SplitRoundsTest.orTwoRunning` splits two rounds by hand, and is expected to fail. With one, finality keeps up.

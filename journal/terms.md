@@ -110,7 +110,7 @@ Both cures [came later](deleting-the-waits.md): that a heartbeat of an untrusted
 
 `pairs-signer`, `led-restart` and `short/twin-before-seat` passed with seed 91447. `short/crash-loop` failed, with finality back after 23.1 s where 21 are allowed. Three other networks shared its cores, and its Kestrels took 13 and 16 s to start. It was not run again.
 
-12,000 fresh simulated runs, a quarter with pairs, found no second signature, and one violation: finality took 43 s to return after clocks were set right, where 33 are allowed (`bin/lab sim --seed 914404 --replay 243`). The set's only member was voting, and made no block for 14 slots. That is not traced.
+12,000 fresh simulated runs, a quarter with pairs, found no second signature, and one violation: finality took 43 s to return after clocks were set right, where 33 are allowed (`bin/lab sim --seed 914404 --replay 243`). The set's only member was voting, and made no block for 14 slots. That was [the old rule of yielding](chain-in-the-future.md).
 
 ## Claims that no process had read
 

@@ -14,7 +14,7 @@ import lab.Dice;
 /** A run whose only fault is one bug in one client, held to that bug's row of the promise. */
 final class OneBug {
   /** For a payment to reach a block and be final, when a slot may go to a single node's bad one. */
-  private static final int PAYMENT_SLOTS = 5;
+  static final int PAYMENT_SLOTS = 5;
 
   private static final int PAYMENTS_A_SLOT = 4;
   private static final int LEASE_SLOTS = 6;
@@ -61,7 +61,7 @@ final class OneBug {
   }
 
   /** The bug may be the drafter's or the checker's, and single nodes may have it too. */
-  private void strike() {
+  void strike() {
     world.note("all", "bugs: " + quirk);
     for (SimulatedSigner signer : world.signers) {
       int faulty = dice.nextInt(2);
@@ -121,7 +121,7 @@ final class OneBug {
     }
   }
 
-  private void stallUntilChosen() {
+  void stallUntilChosen() {
     passTheFirstSlotWithADuty();
     world.agenda.runUntil(world.agenda.now() + world.slots(1));
     Promises.require(

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import kestrel.crypto.KnownBug;
 import lab.sim.scale.Cluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,60 +57,6 @@ class SimulatorTest {
         .allMatch(run -> run.broken() == null);
   }
 
-  @Test
-  @KnownBug(
-      value = "split-rounds-on-short-slots",
-      failsWith = "liars delay finality by at most 2 slots")
-  void liarsDelayFinalityByAtMostTwoUnitsOnTheFastPreset() {
-    LongFunction<Outcome> simulator =
-        CheapSignatures.create(
-            Simulator.class, 561033L, List.of("traitors"), List.of(), null, null);
-
-    List<Outcome> runs = LongStream.of(-108, -226, -289).mapToObj(simulator).toList();
-
-    // Apart, or one run's expected words would excuse whatever another broke.
-    assertThat(runs)
-        .filteredOn(run -> !"liars delay finality by at most 2 slots".equals(run.broken()))
-        .allMatch(run -> run.broken() == null);
-    assertThat(runs).map(Outcome::broken).containsOnlyNulls();
-  }
-
-  @Test
-  @KnownBug(value = "pair-misses", failsWith = "a stall raises the alarm within two slots")
-  void aPairsAlarmIsOnTimeOnTheFastPreset() {
-    assertThat(replay(PairSimulator.class, 771903, -156).broken()).isNull();
-  }
-
-  @Test
-  @KnownBug(value = "pair-misses", failsWith = "payments go on despite one client's bug")
-  void soArePaymentsWhileOneNodeOfEachPairIsDeaf() {
-    assertThat(replay(PairSimulator.class, 771903, -180).broken()).isNull();
-  }
-
-  @Test
-  @KnownBug(value = "seated-before-admitted", failsWith = "payments go on despite one client's bug")
-  void andWhenAPairIsSeatedBeforeItsSoundNodesClaimIsCarried() {
-    assertThat(replay(PairSimulator.class, 561022, 21).broken()).isNull();
-  }
-
-  @Test
-  @KnownBug(value = "pair-misses", failsWith = "payments go on despite one client's bug")
-  void andWhileOneClientRefusesAtRandomOnTheFastPreset() {
-    assertThat(replay(PairSimulator.class, 33016, -42).broken()).isNull();
-  }
-
-  @Test
-  @KnownBug(value = "pair-misses", failsWith = "a stall raises the alarm within two slots")
-  void aPairsAlarmIsOnTimeThoughTheBugStrikesWhileAKeyPasses() {
-    assertThat(replay(PairSimulator.class, 33012, 201).broken()).isNull();
-  }
-
-  @Test
-  @KnownBug(value = "led-sets-resume-slowly", failsWith = "within 10 slots of right clocks")
-  void finalityIsBackInTimeThoughSetsHavePiledUpInTheFuture() {
-    assertThat(replay(Simulator.class, 33021, -78).broken()).isNull();
-  }
-
   @ParameterizedTest
   @CsvSource({"550902, 357", "550905, 726", "550905, 891"})
   void pairsThatAreSeatedJustAfterALaunchAuthorAtOnce(long seed, long run) {
@@ -144,7 +89,10 @@ class SimulatorTest {
             "signers cut from both nodes");
   }
 
-  /** Two bugs of one client miss their times there, and each has an expected failure above. */
+  /**
+   * Two bugs of one client miss their times there, and each has an expected failure in {@link
+   * LateStoriesTest}.
+   */
   @Test
   void everyPromiseButTwoOfTimeHoldsWithPairsOnTheFastPreset() {
     LongFunction<Outcome> simulator =

@@ -308,6 +308,26 @@ class TakeoverTest {
     assertThat(old.keyState().trusted()).isFalse();
   }
 
+  /** Its mirror keeps the log whole. Member 3 is down, and no other has heard its precommit. */
+  @Test
+  @KnownBug(value = "restored-folder-forgets-handover", failsWith = "the finalized block")
+  void aKeyThatIsRestoredAfterItVotedInTheNextSetStillEndsTheLast() {
+    Story story = new Story(4, 0);
+    story.slowDown(Effect.Build.class::isInstance);
+    story.atSlot(story.slotWhere(1, 0, 0));
+    Header change =
+        story.valid(story.block(story.genesis, story.node.clock().slot(), 0, story.set));
+    story.finalizeBy(change, 1, 2);
+    Header next = story.nextBlock();
+    assertThat(story.own(PREVOTE)).endsWith(next.id());
+    story.restartFromGenesis(null);
+
+    story.finalizeBy(story.valid(change), 1, 2);
+    story.idle(20, 1, 2);
+
+    assertThat(story.finalized()).as("the finalized block").isEqualTo(change);
+  }
+
   @Test
   @KnownBug(value = "lacked-vote-halts-the-chain", failsWith = "votes again")
   void aKeyWhoseLogLacksAVoteThatPeersHoldComesBackInAStall() {
