@@ -13,6 +13,7 @@ import { NO_WAY, type Message } from "../src/network/messages.js";
 import { Routes } from "../src/network/routes.js";
 import { Arrears } from "../src/node/arrears.js";
 import { nextNonce } from "../src/rpc/payments.js";
+import { Postponed } from "../src/rpc/waits.js";
 import { SigningLog } from "../src/signing/log.js";
 import { Signer } from "../src/signing/signer.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
@@ -81,13 +82,28 @@ test("a key that is not admitted listens for a twin anew, once the rest is over"
   assert.equal(signer.isListening(consensus), false);
 });
 
-test("meanwhile a client that asks for a nonce is told so, and does not wait out the rest", () => {
+test("a request for a nonce waits out the rest and T more, however old F is (R1.1)", (context) => {
   const { consensus, node, pass } = start();
+  context.mock.method(performance, "now", () => consensus.clock.timer);
+  Object.assign(node, { recall: {}, restedMillis: -Infinity });
+  Object.assign(node.accepted, {
+    findingNonce: () => ({ next: () => ({ done: true, value: 7 }) }),
+  });
+  const ask = (account = keys[0]) => nextNonce(node as never, account).next().value;
+  const isPostponed = (thrown: unknown) => thrown instanceof Postponed;
   consensus.caughtUp = true;
+  assert.equal(ask(), 7);
   consensus.tree.provenNumber = 100;
-  pass(0, BACKED);
-  const work = nextNonce(Object.assign(node, { recall: {} }) as never, keys[0]);
-  assert.throws(() => work.next(), /Behind/);
+  for (let units = 0; units < 100; units++) {
+    pass(1, BACKED);
+    assert.throws(ask, isPostponed);
+  }
+  assert.throws(() => ask("0x00"), { kind: "params" });
+  consensus.tree.provenNumber = 0;
+  assert.deepEqual([pass(0).relays, pass(2).relays], [false, true]);
+  assert.throws(ask, isPostponed);
+  pass(consensus.slots.T / consensus.slots.U);
+  assert.equal(ask(), 7);
 });
 
 test("a stuck node that only enters a new set still knows no way (N13.1)", () => {

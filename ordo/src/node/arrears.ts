@@ -1,7 +1,6 @@
 /** A node that a quorum has left behind rests, so that it has its CPU for importing (N13). */
 
 import type { Consensus } from "../consensus/consensus.js";
-import { STALE_UNITS } from "../consensus/slots.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { report } from "../report.js";
 import { attentiveMillis } from "../steps.js";
@@ -13,13 +12,6 @@ const PROVEN_AT_ONCE = 32;
 const LINGER_UNITS = 2;
 /** Long enough to fetch the next bodies. */
 const IDLE_UNITS = 5;
-/** A client waits out the rest, unless F is older than 5U and this. */
-const NEARLY_THERE_MILLIS = 10_000;
-
-export function isFarInArrears({ clock, isInArrears, slots, tree }: Consensus): boolean {
-  const ageMillis = clock.now - slots.start(tree.finalized.header.slot);
-  return isInArrears && ageMillis > STALE_UNITS * slots.U + NEARLY_THERE_MILLIS;
-}
 
 /**
  * The least F of a peer whose justification is wanted at once. Only that shows how far behind the node

@@ -4,7 +4,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { hasThreads } from "../checks.js";
 import { Transaction, type Hash, type Header } from "../codec/block.js";
 import { toHex, tryDecode } from "../codec/scale.js";
-import { isFarInArrears } from "../node/arrears.js";
 import type { Node } from "../node/node.js";
 import { asWork, type Work } from "./clients.js";
 import { asAccount, asBytes, asNumber, RpcError } from "./params.js";
@@ -150,12 +149,13 @@ const noNonce = () => new RpcError("internal", "the program gives no nonce");
 
 export function* nextNonce(node: Node, account: unknown): Work<number> {
   requireRecalled(node);
+  const sender = asAccount(account);
   node.emit("needed");
-  if (isFarInArrears(node.consensus)) throw new RpcError("behind", "this node is catching up");
-  // While it rested, it pooled nothing that other nodes accepted.
-  const leftMillis = node.restedMillis + node.consensus.slots.T - performance.now();
+  // While it rested, it pooled nothing that other nodes accepted. In arrears its head is old too.
+  const { isInArrears, slots } = node.consensus;
+  const leftMillis = slots.T - (isInArrears ? 0 : performance.now() - node.restedMillis);
   if (leftMillis > 0) throw new Postponed(sleep(leftMillis, undefined, { ref: false }));
-  const nonce = yield* asWork(node.accepted.findingNonce(asAccount(account)));
+  const nonce = yield* asWork(node.accepted.findingNonce(sender));
   if (nonce === undefined) throw noNonce();
   if (typeof nonce === "number") return nonce;
   throw new RpcError(
