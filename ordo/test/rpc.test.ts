@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { Agent, request } from "node:http";
 import { createConnection, type Socket } from "node:net";
-import { after, before, test } from "node:test";
+import { after, before, describe, test } from "node:test";
 import WebSocket from "ws";
 import { ZERO_HASH } from "../src/codec/block.js";
 import { fromHex, toHex } from "../src/codec/scale.js";
@@ -91,15 +91,56 @@ test("an offer to upgrade to HTTP/2 is ignored", async () => {
   for (const _ of [1, 2]) assert.equal(await postText(call, offer), await postText(call));
 });
 
-/** Sends those at once, shuts its sending side, and gives the ids that are answered. */
-async function answeredIds(...calls: [method: string, params: unknown[], headers?: string][]) {
+type Call = [method: string, params: unknown[], headers?: string];
+
+const POST = "POST / HTTP/1.1\r\nHost: localhost\r\n";
+
+/** Sends those and the tail at once, and gives all that comes back until the node closes. */
+async function pipeline(calls: Call[], tail = "", shutsSending = true): Promise<string> {
   const requests = calls.map(([method, params, headers = ""], id) => {
     const body = JSON.stringify({ jsonrpc: "2.0", id, method, params });
-    return `POST / HTTP/1.1\r\nHost: localhost\r\n${headers}Content-Length: ${body.length}\r\n\r\n${body}`;
+    return `${POST}${headers}Content-Length: ${body.length}\r\n\r\n${body}`;
   });
-  const socket = createConnection(parseAddress(node.rpcAddress)!).end(requests.join(""));
-  return (await socket.toArray()).join("").match(/(?<="id":)\d+/g);
+  let answers = "";
+  const socket = createConnection(parseAddress(node.rpcAddress)!);
+  socket.write(requests.join("") + tail);
+  if (shutsSending) socket.end();
+  socket.on("data", (chunk) => (answers += chunk)).on("error", () => {});
+  await new Promise((resolve) => socket.on("close", resolve));
+  return answers;
 }
+
+const answeredIds = async (...calls: Call[]) => (await pipeline(calls)).match(/(?<="id":)\d+/g);
+
+const WEBSOCKET_OFFER =
+  "GET / HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" +
+  "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n";
+const TAILS: [what: string, text: string, status: string, shutsSending?: true][] = [
+  ["junk", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + "\0".repeat(100_000), "400"],
+  ["a bad chunk", `${POST}Transfer-Encoding: chunked\r\n\r\nzz\r\n`, "400"],
+  ["half a request", `${POST}Content-Length: 9\r\n\r\n{`, "400", true],
+  ["too long a header", `${POST}Cookie: ${"x".repeat(20_000)}\r\n\r\n`, "431"],
+  [
+    "too long a body",
+    `${POST}Content-Length: ${2 ** 24 + 1}\r\n\r\n${" ".repeat(2 ** 24 + 1)}`,
+    "413",
+  ],
+  ["a foreign page's WebSocket", `${WEBSOCKET_OFFER}Origin: http://page.test\r\n\r\n`, "403"],
+  ["a WebSocket", `${WEBSOCKET_OFFER}\r\n`, "101", true],
+];
+
+describe("requests are answered first, though one waits", { concurrency: true }, () => {
+  const calls: Call[] = [
+    ["chain_getHeader", [ZERO_HASH]],
+    ["system_name", []],
+  ];
+  for (const [what, tail, status, shutsSending = false] of TAILS) {
+    test(`if ${what} follows them`, async () => {
+      const said = (await pipeline(calls, tail, shutsSending)).match(/(?<="id":|HTTP\/1.1 )\d+/g);
+      assert.deepEqual(said, ["200", "0", "200", "1", status]);
+    });
+  }
+});
 
 test("a client that has shut its sending side gets an answer that has to wait", async () => {
   const ids = await answeredIds(["chain_getHeader", [ZERO_HASH]], ["system_name", []]);

@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
+import type { Duplex } from "node:stream";
 import { WebSocketServer } from "ws";
 import { PrunedState } from "../chain/states.js";
 import type { Hash } from "../codec/block.js";
@@ -19,6 +20,7 @@ import { answerTo, isId, parseKeepingIds } from "./ids.js";
 import { MAX_ANSWER_BYTES, methods, operatorMethods, type Methods } from "./methods.js";
 import { RpcError } from "./params.js";
 import { foresee, submit, type Attempt } from "./payments.js";
+import { closeWith, Pipelines } from "./pipelines.js";
 import { Reply } from "./reply.js";
 import { resultOf, Session } from "./session.js";
 import { topics } from "./subscriptions.js";
@@ -166,7 +168,7 @@ class Listener {
   private readonly handlers: Map<string, Handler>;
 
   constructor(
-    node: Node,
+    private readonly node: Node,
     private readonly clients: Clients,
     private readonly waits: Waits,
     handlers: Iterable<[string, Handler]>,
@@ -184,35 +186,37 @@ class Listener {
       serve.call(this.http, intake);
       readPastOffers(intake);
     });
-    this.http.on("upgrade", (request, stream, head) => {
-      if (!allows(request)) {
-        stream.on("error", () => stream.destroy());
-        return void stream.end("HTTP/1.1 403 Forbidden\r\n\r\n", () => stream.destroy());
-      }
-      this.sockets.handleUpgrade(request, stream, head, (socket) => {
-        const client = this.clients.get(request.socket);
-        if (!client) return socket.terminate();
-        const connection = {
-          origin: client.origin,
-          submitted: (client.submitted = new Set<Hash>()),
+    const pipelines = new Pipelines(this.http);
+    this.http.on("upgrade", (request, stream, head) =>
+      pipelines.afterAnswers(stream, () => this.upgrade(request, stream, head)),
+    );
+  }
+
+  private upgrade(request: IncomingMessage, stream: Duplex, head: Buffer): void {
+    if (!this.allows(request)) return closeWith(stream, 403);
+    this.sockets.handleUpgrade(request, stream, head, (socket) => {
+      const client = this.clients.get(request.socket);
+      if (!client) return socket.terminate();
+      const connection = {
+        origin: client.origin,
+        submitted: (client.submitted = new Set<Hash>()),
+      };
+      const session = new Session(socket, client);
+      // Proxies close a quiet connection.
+      const pinger = setInterval(() => socket.ping(), PING_MILLIS).unref();
+      socket.on("close", () => clearInterval(pinger));
+      const send = (answer?: string) => answer && socket.send(answer);
+      socket.on("message", (data: Buffer) => {
+        const caller = {
+          client,
+          waits: this.waits,
+          connection,
+          session,
+          cameMillis: performance.now(),
         };
-        const session = new Session(socket, client);
-        // Proxies close a quiet connection.
-        const pinger = setInterval(() => socket.ping(), PING_MILLIS).unref();
-        socket.on("close", () => clearInterval(pinger));
-        const send = (answer?: string) => answer && socket.send(answer);
-        socket.on("message", (data: Buffer) => {
-          const caller = {
-            client,
-            waits: this.waits,
-            connection,
-            session,
-            cameMillis: performance.now(),
-          };
-          client.takeRequest(data.length, this.answering([data], send, caller), () =>
-            foresee(node, caller, data),
-          );
-        });
+        client.takeRequest(data.length, this.answering([data], send, caller), () =>
+          foresee(this.node, caller, data),
+        );
       });
     });
   }
@@ -236,12 +240,13 @@ class Listener {
     request.on("data", (chunk: Buffer) => {
       bytes += chunk.length;
       client.notePiece();
-      if (bytes > MAX_REQUEST_BYTES) request.destroy();
-      else chunks.push(chunk);
+      if (bytes <= MAX_REQUEST_BYTES) chunks.push(chunk);
+      else if (!response.writableEnded) response.writeHead(413, { connection: "close" }).end();
       if (chunks.length === joined + JOINED_CHUNKS)
         joined = chunks.push(Buffer.concat(chunks.splice(joined)));
     });
     request.on("end", () => {
+      if (response.writableEnded) return;
       const { rawHeaders, url = "" } = request;
       bytes += EXCHANGE_BYTES + ITEM_BYTES * rawHeaders.length + byteLength([url, ...rawHeaders]);
       const send = (answer?: string) => respond(client, response, answer);
