@@ -7,6 +7,7 @@ import type { Client } from "../clients/repository.js";
 import { CASES } from "./cases/index.js";
 import { Ending } from "./harness/case.js";
 import { Node } from "./harness/node.js";
+import { Site } from "./harness/site.js";
 
 Node.onCrash = (error) => {
   throw error;
@@ -15,6 +16,7 @@ Node.onCrash = (error) => {
 const [name, client, wanted] = process.argv.slice(2);
 try {
   const found = CASES.find(({ bug, title }) => bug === name && (!wanted || title === wanted));
+  Site.expectsFailure = !!found!.failsWith;
   await found!.play(client as Client);
   process.exit(Ending.Held);
 } catch (error) {

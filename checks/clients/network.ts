@@ -6,6 +6,7 @@ import { hexToU8a } from "@polkadot/util";
 import { FAST, makeGenesis } from "./genesis.js";
 import { claimPorts } from "./ports.js";
 import { type Client, type Hex, launcher } from "./repository.js";
+import { SignatureWatch } from "./signatures.js";
 import { type Person, person } from "./wallet.js";
 import { temporaryFolder } from "./folders.js";
 
@@ -83,7 +84,11 @@ export class Node {
 
 /** Validators on loopback, from a genesis and configuration written here by the spec and the docs. */
 export class Network {
-  private constructor(readonly nodes: Node[]) {}
+  private constructor(
+    readonly nodes: Node[],
+    private readonly peerPorts: number[],
+    private readonly watch: SignatureWatch,
+  ) {}
 
   static async start(clients: Client[], pairs: [Hex, Hex][]): Promise<Network> {
     const folder = temporaryFolder("tessera-checks-");
@@ -104,7 +109,20 @@ export class Network {
       configure(home, validators[index], ports[index], ports.toSpliced(index, 1));
       return new Node(client, home, ports[index].rpc);
     });
-    return new Network(nodes);
+    const watch = new SignatureWatch(
+      genesis.hash,
+      validators.map(({ id }) => id),
+    );
+    return new Network(
+      nodes,
+      ports.map(({ peers }) => peers),
+      watch,
+    );
+  }
+
+  /** For a test that has a known bug. */
+  watchSignatures(): void {
+    for (const port of this.peerPorts) void this.watch.listenTo({ host: "127.0.0.1", port });
   }
 
   /** The different hashes that the nodes finalize at this height. */
@@ -113,6 +131,7 @@ export class Network {
   }
 
   async stop(): Promise<void> {
+    this.watch.end();
     await Promise.all(this.nodes.map((node) => node.kill()));
   }
 }

@@ -13,6 +13,7 @@ import { claimPorts } from "./ports.js";
 import { ROOT } from "./repository.js";
 import { post, request } from "./probes.js";
 import { eventually, Shell } from "./shell.js";
+import { SignatureWatch } from "./signatures.js";
 import { account } from "./wallet.js";
 import { temporaryFolder } from "./folders.js";
 
@@ -22,7 +23,8 @@ const PORT = await claimPorts();
 
 const folder = temporaryFolder("tessera-operator-");
 let lab: ChildProcess;
-let nodes: { client: string; rpc: string; http: string; pid: number }[];
+let nodes: { client: string; peer: string; rpc: string; http: string; pid: number }[];
+let watch: SignatureWatch | undefined;
 
 async function call(url: string, method: string, ...params: unknown[]) {
   return JSON.parse(await post(url, request(method, ...params)));
@@ -31,6 +33,17 @@ async function call(url: string, method: string, ...params: unknown[]) {
 const get = (path: string) => fetch(`${nodes[0].http}${path}`);
 const condition = async () => (await (await get("/health")).json()).condition;
 const pageInBrowser = () => textInBrowser(nodes[0].http, folder);
+
+async function watchSignatures(): Promise<SignatureWatch> {
+  const statuses = await Promise.all(nodes.map(({ rpc }) => call(rpc, "tessera_status")));
+  const authors = statuses.flatMap(({ result }) => result.keys.map(({ key }: any) => key));
+  const { result: genesis } = await call(nodes[0].rpc, "chain_getBlockHash", 0);
+  const watch = new SignatureWatch(genesis, authors);
+  for (const [host, port] of nodes.map(({ peer }) => peer.split(":"))) {
+    void watch.listenTo({ host, port: Number(port) });
+  }
+  return watch;
+}
 
 function isAlive(pid: number): boolean {
   try {
@@ -55,9 +68,11 @@ describe("a network from bin/lab up", () => {
       "three blocks were finalized",
       async () => (await (await get("/status.json")).json()).finality.finalized.number >= 3,
     );
+    watch = await watchSignatures();
   });
 
   after(() => {
+    watch?.end();
     lab.kill("SIGKILL");
   });
 

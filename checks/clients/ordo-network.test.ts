@@ -10,6 +10,7 @@ const [alice, bob, carol] = ["alice", "bob", "carol"].map(person);
 test("polkadot.js pays through four Ordo validators", { timeout: 300_000 }, async (t) => {
   const network = await Network.start(Array(4).fill("ordo"), [account(alice.id, 10n ** 18n)]);
   t.after(() => network.stop());
+  network.watchSignatures();
   assert.equal((await network.finalizedHashes(2)).length, 1);
 
   const api = await connect(t, network.nodes[0]);

@@ -8,7 +8,6 @@ import { Peer } from "../../attacks/harness/peer.js";
 import { heartbeatsIn, PREVOTE, readVotes, Tag, voteAlike } from "../../attacks/protocol/wire.js";
 import type { Case } from "../harness/case.js";
 import type { Node } from "../harness/node.js";
-import { watchSignatures } from "../harness/signatures.js";
 import { Site } from "../harness/site.js";
 import { staged, within } from "../harness/staging.js";
 
@@ -28,7 +27,6 @@ export const badGhost: Case = {
     const faulty = site.add("ordo", { keys: site.keys.slice(0, ORDO_KEYS), settings }).start();
     const keys = site.keys.slice(ORDO_KEYS, SEVENTH);
     const sound = site.add(client, { keys, peers: [faulty] }).start();
-    watchSignatures(site, sound);
     await staged("the clients disagree", async () => (await sound.status())?.alarm);
 
     const { round } = await sound.status();
@@ -55,7 +53,8 @@ export const badGhost: Case = {
     const takesPart = async () => {
       const [mended, other] = await Promise.all([faulty.status(), sound.status()]);
       const maySign = mended?.keys.every((key: any) => key.trusted && !key.contested);
-      return maySign && mended.peers > 0 && mended.round === other.round;
+      // One peer is the listener for second signatures.
+      return maySign && mended.peers > 1 && mended.round === other.round;
     };
     await staged("the mended node is in the round, with its keys trusted", takesPart);
     await hearKeysVoting(site, faulty, lastBeatSlot + 1);

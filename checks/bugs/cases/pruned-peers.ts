@@ -6,7 +6,6 @@ import { CLIENTS, launcher } from "../../clients/repository.js";
 import { Code } from "../../promises/common/answers.js";
 import { command } from "../../promises/common/layout.js";
 import type { Case } from "../harness/case.js";
-import { watchSignatures } from "../harness/signatures.js";
 import { Site } from "../harness/site.js";
 import { staged, within } from "../harness/staging.js";
 
@@ -20,7 +19,6 @@ export const prunedPeers: Case = {
   async play(client) {
     const site = await Site.open({ slotMillis: 500 });
     const validator = site.add("kestrel", { keys: site.keys }).start();
-    watchSignatures(site, validator);
     await validator.reach(20);
     const rpc = new URL(validator.url).host;
     const checkpoint = await command(launcher("kestrel"), "checkpoint", "--rpc", rpc);
@@ -32,7 +30,8 @@ export const prunedPeers: Case = {
     await staged("the peer lacks block 1", isPruned, 5);
 
     const node = site.add(client, { peers: [peer] }).start();
-    await staged("the node meets its peer", async () => (await node.status())?.peers > 0);
+    // One peer is the listener for second signatures.
+    await staged("the node meets its peer", async () => (await node.status())?.peers > 1);
     const isBack = await within(SECONDS_TO_WAIT, () => node.hasCaughtUpTo(20));
     assert.ok(isBack, `after ${SECONDS_TO_WAIT} s it is at #${await node.finalized()}`);
   },

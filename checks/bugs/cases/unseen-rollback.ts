@@ -5,7 +5,6 @@ import assert from "node:assert/strict";
 import { cpSync, rmSync } from "node:fs";
 import { CLIENTS } from "../../clients/repository.js";
 import type { Case } from "../harness/case.js";
-import { failRun, watchSignatures } from "../harness/signatures.js";
 import { Site } from "../harness/site.js";
 import { within } from "../harness/staging.js";
 
@@ -20,12 +19,6 @@ export const unseenRollback: Case = {
   async play(client) {
     const site = await Site.open({ slotMillis: 500 });
     const node = site.add(client, { keys: site.keys });
-    let isRestored = false;
-    let conflict: string | undefined;
-    watchSignatures(site, node, (deed) => {
-      if (!isRestored) failRun(deed);
-      if (deed.startsWith("voted")) conflict ??= deed;
-    });
 
     await node.start().reach(3);
     const backedUpAt = await node.finalized();
@@ -35,7 +28,11 @@ export const unseenRollback: Case = {
     await node.start().reach(backedUpAt + FORGOTTEN_BLOCKS);
     await node.stop();
 
-    isRestored = true;
+    let conflict: string | undefined;
+    site.watch!.excuses = (deed) => {
+      if (deed.startsWith("voted")) conflict ??= deed;
+      return true;
+    };
     rmSync(node.home, { recursive: true });
     cpSync(backup, node.home, { recursive: true });
     await node.command("history", "trust");

@@ -5,11 +5,14 @@ import { tmpdir } from "node:os";
 import { Signer, TSR } from "../../attacks/protocol/transactions.js";
 import { makeGenesis } from "../../clients/genesis.js";
 import type { Client, Hex } from "../../clients/repository.js";
+import { SignatureWatch } from "../../clients/signatures.js";
 import { account, type Person, person } from "../../clients/wallet.js";
 import { unhex } from "../../history/scale.js";
 import { Node, type NodeOptions, Port } from "./node.js";
 
 const LEAD_MILLIS = 8000;
+const LISTENERS_BLOCK = 99;
+const HOSTS_IN_A_BLOCK = 250;
 const FUNDS = 10n ** 6n * TSR;
 
 interface SiteOptions {
@@ -25,6 +28,9 @@ interface SiteOptions {
  * files go when this process ends, unless `TESSERA_KEEP` is set, which keeps the files.
  */
 export class Site {
+  /** While the test at hand has a known bug, a site listens to each node for second signatures. */
+  static expectsFailure = false;
+  readonly watch?: SignatureWatch;
   private readonly nodes: Node[] = [];
 
   private constructor(
@@ -34,6 +40,8 @@ export class Site {
     readonly keys: Signer[],
     readonly payers: Signer[],
   ) {
+    const authors = keys.map(({ id }) => id);
+    if (Site.expectsFailure) this.watch = new SignatureWatch(genesis, authors);
     process.on("exit", () => this.destroy());
     for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(2));
   }
@@ -60,8 +68,13 @@ export class Site {
   add(client: Client, options: NodeOptions = {}): Node {
     const index = this.nodes.length + 1;
     const home = `${this.folder}/${client}-${index}`;
-    this.nodes.push(new Node(client, `${this.subnet}.${index}.1`, home, options));
-    return this.nodes.at(-1)!;
+    const node = new Node(client, `${this.subnet}.${index}.1`, home, options);
+    this.nodes.push(node);
+    const addresses = Array.from({ length: HOSTS_IN_A_BLOCK }, (_, host) =>
+      this.strangerAt(LISTENERS_BLOCK, host),
+    );
+    void this.watch?.listenTo(node.endpoint, addresses);
+    return node;
   }
 
   /** An address that no node has, in one of 100 blocks of 250. */

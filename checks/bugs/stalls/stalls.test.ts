@@ -177,7 +177,9 @@ const PARTS = KINDS.flatMap((each) =>
 
 for (const { name, stalls, state, todo, layOut } of chosenParts(PARTS, (part) => [part.name])) {
   test(`finality comes back from ${name}`, { todo }, async (t) => {
+    Site.expectsFailure = !!todo;
     const site = await Site.open({ validators: 4, state });
+    t.after(() => site.watch?.end());
     const scene = new Scene(await layOut(site));
     t.after(() => Promise.all(scene.all.map((node) => node.stop())));
     scene.all.forEach((node) => node.start());
