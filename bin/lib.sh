@@ -143,6 +143,8 @@ npm_is_stale() {
 install_npm() {
   need node npm
   if npm_needs_install "$1"; then
+    # That deletes what a build has added to the packages.
+    rm -f "$(npm_stamp "$1")"
     (cd "$ROOT/$1" && npm ci "${QUIET_NPM[@]}" >/dev/null) ||
       fail "the dependencies of $1 did not install."
   fi

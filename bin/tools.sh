@@ -5,7 +5,7 @@
 # A missing tool comes from the system's packages. Where those lack JDK 25 or a recent Node.js, or
 # cannot be installed, these two go into the checkout's folder .tools instead.
 
-readonly BUILD_TOOLS=(jdk mvn node npm)
+readonly BUILD_TOOLS=(jdk mvn node npm g++)
 readonly TEST_TOOLS=(strace patch script ip taskset shellcheck curl openssl)
 # The tests that need these are skipped without them. Only .ci/run installs them, since some are large
 # and others start a service.

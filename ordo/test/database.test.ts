@@ -1,7 +1,6 @@
 /** Opening a database gives all that it had, or changes nothing and says why. */
 
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
 import fs from "node:fs";
 import { syncBuiltinESMExports } from "node:module";
 import { tmpdir } from "node:os";
@@ -88,21 +87,60 @@ test("each zeroed sector of a table is named as damage", async (context) => {
   }
 });
 
-async function withOldTableDamaged(context: TestContext) {
-  const database = await stored(context);
-  await database.write(40, undefined, Buffer.alloc(2 ** 22, 7));
-  const table = database.named(/\.ldb$/).find((path) => fs.statSync(path).size > 2 ** 22)!;
-  fs.writeFileSync(table, fs.readFileSync(table).fill(0, 2 ** 20, 2 ** 20 + 512));
-  return database;
+/** Damages the table once the start has checked it. */
+async function damagedWhileOpen(context: TestContext, damage: (table: string) => void) {
+  const { folder, named } = await stored(context);
+  const [table] = named(/\.ldb$/);
+  const database = await Database.open(folder, true, "Advice");
+  assert.deepEqual(database.get(`record/${1e6}`), VALUE);
+  damage(table);
+  return { database, table };
 }
 
-const todo = "known bug damaged-table-aborts-ordo: Missing expected rejection";
-test("so is one of an old table, in a large database", { todo }, async (context) => {
-  await (await withOldTableDamaged(context)).assertRefused(/is corrupt/);
+function zeroSector(table: string, sector: number): void {
+  const zeroed = fs.readFileSync(table).fill(0, 512 * sector, 512 * (sector + 1));
+  fs.writeFileSync(table, zeroed, { flag: "r+" });
+}
+
+function assertReadsFail(database: Database): void {
+  assert.throws(() => {
+    for (let index = 0; index < 10; index++) {
+      assert.ok(database.get(`record/${1e6 + index}`)?.equals(VALUE), "a read is wrong");
+    }
+  }, /is corrupt.*Advice/);
+}
+
+test("a sector that is zeroed later fails the reads of it, and gives no wrong one", async (context) => {
+  for (let sector = 4; sector < 20; sector++) {
+    const { database } = await damagedWhileOpen(context, (table) => zeroSector(table, sector));
+    assertReadsFail(database);
+    await assert.rejects(database.keys("record/"), /is corrupt.*Advice/);
+    await database.close();
+  }
 });
 
-test("that one is named soon after the start, though nothing reads it", async (context) => {
-  const { folder } = await withOldTableDamaged(context);
+test("so does a table whose end can no longer be read", async (context) => {
+  const { database } = await damagedWhileOpen(context, (table) => fs.truncateSync(table, 4096));
+  assertReadsFail(database);
+  await database.close();
+});
+
+test("a compaction keeps a damaged table, and the next write fails", async (context) => {
+  const { database, table } = await damagedWhileOpen(context, (table) => zeroSector(table, 4));
+  database.put(`record/${1e6}`, VALUE);
+  await database.compact();
+  database.put("record/new", VALUE);
+  await assert.rejects(database.close(), /is corrupt.*Advice/);
+  assert.ok(fs.existsSync(table));
+});
+
+test("an old table's damage is named soon after the start, though nothing reads it", async (context) => {
+  const { folder, write, named } = await stored(context);
+  await write(40, undefined, Buffer.alloc(2 ** 22, 7));
+  zeroSector(
+    named(/\.ldb$/).find((path) => fs.statSync(path).size > 2 ** 22)!,
+    2048,
+  );
   const database = await Database.open(folder, true, "Advice");
   await database.checked;
   assert.throws(() => database.put("record/new", VALUE), /is corrupt.*\.ldb.*Advice/);
@@ -126,18 +164,6 @@ test("a table that is compacted away before its check is not taken for damaged",
   await database.checked;
   assert.doesNotThrow(() => database.put("record/new", VALUE));
   await database.close();
-});
-
-test("an old table's damage stops a start once two have died early", async (context) => {
-  const { folder, assertRefused } = await withOldTableDamaged(context);
-  const module = new URL("../src/chain/database.js", import.meta.url);
-  const dying = `import("${module}")
-    .then(({ Database }) => Database.open(process.argv[1], true, ""))
-    .then(() => process.kill(process.pid, "SIGKILL"))`;
-  for (const _ of [1, 2]) {
-    assert.equal(spawnSync(process.execPath, ["-e", dying, folder]).signal, "SIGKILL");
-  }
-  for (const _ of [1, 2]) await assertRefused(/is corrupt.*\.ldb/);
 });
 
 test("a start that ends before it replaces CURRENT loses nothing", async (context) => {

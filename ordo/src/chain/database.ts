@@ -18,7 +18,6 @@ import {
 } from "../disk.js";
 import { fromBinary, HASH_BYTES, type Binary } from "../trie/node.js";
 import { checkSlowly, holdsData, openEmpty, recoverAside } from "./recovery.js";
-import { Start } from "./starts.js";
 
 const FLUSH_DELAY_MILLIS = 50;
 const BACKLOG_BYTES = 4_000_000;
@@ -66,7 +65,6 @@ export class Database {
   /** The log that has the last batch, and whose name is durable. */
   private log?: { path: string; bytes: number };
   private hasVitalFile = false;
-  private counted?: Start;
   private readonly closing = new AbortController();
   /** Settles once its older tables have been checked. If one is damaged, the next write fails. */
   checked?: Promise<void>;
@@ -89,22 +87,16 @@ export class Database {
       const options = { ...TUNING, writeBufferSize, createIfMissing };
       return new Database(directory, new ClassicLevel(location, options), durable, advice);
     };
-    let counted: Start | undefined;
     try {
       mkdirSync(directory, { recursive: true });
       if (!holdsData(directory)) return await at(directory, true).start(openEmpty);
-      const { followsEarlyEnds } = (counted = new Start(directory));
-      const unchecked = await recoverAside(directory, followsEarlyEnds, async (trial) =>
+      const unchecked = await recoverAside(directory, async (trial) =>
         (await at(trial).start()).close(),
       );
-      if (followsEarlyEnds) await counted.forgetEarlier();
-      const database = at(directory);
-      database.counted = counted;
-      await database.start();
+      const database = await at(directory).start();
       database.checked = database.check(unchecked);
       return database;
     } catch (error) {
-      await counted?.withdraw();
       throw faultOf(directory, advice, error);
     }
   }
@@ -159,10 +151,16 @@ export class Database {
   /** The readable names with this prefix that are on disk. */
   async keys(prefix: string, after = prefix, limit = Infinity): Promise<string[]> {
     const [gt, lt] = [after, `${prefix}~`].map(fromBinary);
-    return (await this.level.keys({ gt, lt, limit }).all()).map((key) => key.toString("latin1"));
+    const keys = await this.level
+      .keys({ gt, lt, limit })
+      .all()
+      .catch((error) => {
+        throw this.fault(error);
+      });
+    return keys.map((key) => key.toString("latin1"));
   }
 
-  /** LevelDB does not check what it reads, so records carry a checksum. */
+  /** Earlier releases compacted tables unchecked, so LevelDB's own checksums are not enough. */
   read<T>(codec: Codec<T>, key: string): T | undefined {
     const stored = this.get(key);
     const value = stored && ifIntact(key, stored);
@@ -230,7 +228,6 @@ export class Database {
   async close(): Promise<void> {
     this.closing.abort();
     await this.flush().finally(() => this.level.close());
-    await this.counted?.noteSuccess();
   }
 
   private flushInBackground(): void {

@@ -1,4 +1,4 @@
-/** Reads LevelDB's manifest and tables, for the checks that its binding cannot be told to make. */
+/** Reads LevelDB's manifest and tables, to find and name a damaged file before LevelDB reads it. */
 
 import { ensure, Reader } from "../codec/scale.js";
 

@@ -48,11 +48,7 @@ export function holdsData(folder: string): boolean {
  * `recover` opens and closes the database in the folder that it is given, and throws if it is not whole.
  * Gives the tables that it has not checked.
  */
-export async function recoverAside(
-  folder: string,
-  checksAll: boolean,
-  recover: (trial: string) => Promise<void>,
-) {
+export async function recoverAside(folder: string, recover: (trial: string) => Promise<void>) {
   const trial = fs.mkdtempSync(join(folder, TRIAL));
   // An empty database holds the real one's lock meanwhile.
   fs.mkdirSync(join(trial, "lock"));
@@ -64,7 +60,7 @@ export async function recoverAside(
       const path = join(folder, name);
       if (name.startsWith(TRIAL) && path !== trial) fs.rmSync(path, { recursive: true });
     }
-    const { files, unchecked } = checkFiles(folder, checksAll);
+    const { files, unchecked } = checkFiles(folder);
     for (const name of files) fs.symlinkSync(`../${name}`, join(trial, name));
     // LevelDB tells only its own log what it has passed over. A failed read is no damage.
     const told = () => fs.readFileSync(join(trial, "LOG"), "utf8").replaceAll(trial, folder);
@@ -92,7 +88,7 @@ function parseFile<T>(name: string, file: Buffer, parse: (file: Buffer) => T): T
 }
 
 /** Those that recovery reads. It writes to none of them. */
-function checkFiles(folder: string, checksAll: boolean) {
+function checkFiles(folder: string) {
   const parsed = <T>(name: string, parse: (file: Buffer) => T) =>
     parseFile(name, readNamed(join(folder, name)), parse);
   const manifest = parsed("CURRENT", String).trimEnd();
@@ -103,9 +99,8 @@ function checkFiles(folder: string, checksAll: boolean) {
     throw corruption(`${fileName(log, "log")} is missing, or the end of ${manifest} is`);
   }
   const newestFirst = tables.sort((a, b) => b - a).map((number) => fileName(number, "ldb"));
-  if (checksAll) console.error(`${folder}: the last starts ended early, so every table is checked`);
   const unchecked = [...newestFirst];
-  for (let bytes = 0; unchecked.length > 0 && (checksAll || bytes < CHECKED_BYTES);) {
+  for (let bytes = 0; unchecked.length > 0 && bytes < CHECKED_BYTES;) {
     const name = unchecked.shift()!;
     parsed(name, checkTable);
     bytes += fs.statSync(join(folder, name)).size;
