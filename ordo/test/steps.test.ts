@@ -54,6 +54,15 @@ test("an origin that asks little waits for one job, however many others flood", 
   }
 });
 
+const todo = "known bug ordo-late-under-floods: it waited for";
+test("so it does if the flood's origins have asked as little so far", { todo }, (context) => {
+  const { add, waitOf } = timedQueue(context);
+  waitOf("bystander", 0.125);
+  for (let origin = 0; origin < 50; origin++) add(`flood ${origin}`, 1, 8);
+  const waitMillis = waitOf("bystander", 0.125);
+  assert.ok(waitMillis <= 8, `it waited for ${waitMillis} ms`);
+});
+
 test("an origin that has asked much is not starved by ever new ones", (context) => {
   const { queue, add, waitOf } = timedQueue(context);
   for (let job = 0; job < 1000; job++) waitOf("busy", 8);
