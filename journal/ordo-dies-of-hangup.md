@@ -15,6 +15,16 @@ That this is what the first two runs met is a guess.
 
 **Cost.** Such a node outlives its terminal, and its log is lost.
 
-**Tests.** The first two of `pause.test.ts`.
+**Tests.** The first and the fourth of `pause.test.ts`.
 
 **Wrong guesses.** We first looked in the dialling, in the rest of N13, and at the waits of 16U in S15, and found nothing.
+
+## `ordo-aborts-after-hangup`
+
+**Found by** a tester of the operator's tools, at `2e2721c6`. Once its terminal had closed, `ordo run` ended in a native crash, 8 times of 8. And a logout ended `nohup ordo init --discard-history`. Nothing was lost.
+
+**Cause.** As it exits, Node.js resets each terminal that it began with, and aborts if that fails. And only `run` ignored a hangup.
+
+**Fix.** Every command closes its dead terminals as it exits, and ignores a hangup unless its output goes to a terminal (`terminal.ts`).
+
+**Tests.** In `pause.test.ts`, "it stops in good order once its terminal has closed", and the next.

@@ -13,6 +13,7 @@ import {
   withLogs,
 } from "./node/commands.js";
 import { readConfig } from "./node/config.js";
+import { outliveTerminal } from "./terminal.js";
 
 const USAGE = `Usage: ordo COMMAND
 
@@ -107,6 +108,7 @@ process.on("uncaughtException", (error) => {
   process.exit(1);
 });
 
+outliveTerminal();
 main().catch((error: Error) => {
   console.error(`ordo: ${error.message}`);
   process.exit(1);

@@ -1,9 +1,14 @@
 /** What a pause of this process, or of a peer's, must not do. */
 
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { MAIN } from "./process.js";
 import { dialler } from "./stranger.js";
-import { member, Testnet } from "./testnet.js";
+import { member, Testnet, until } from "./testnet.js";
 
 function testnet(context: TestContext): Testnet {
   const net = new Testnet(1);
@@ -19,7 +24,30 @@ test("a paused node with no terminal outlasts the hangup that its shell's exit s
   assert.equal(await node.stop("SIGTERM"), 0);
 });
 
-test("it also outlasts the reader of its log", async (context) => {
+test("it stops in good order once its terminal has closed", async (context) => {
+  const node = testnet(context).addTrusted([0]);
+  const read = (name: string) => readFileSync(join(node.folder, name), "utf8");
+  const ordo = `"${process.execPath}" "${MAIN}" run --config node.toml`;
+  const line = `trap '' HUP; ${ordo} >log & echo $! >pid; wait $!; echo $? >status`;
+  const env = { ...process.env, SHELL: "/bin/sh" };
+  const terminal = spawn("script", ["-qc", line, "/dev/null"], { cwd: node.folder, env });
+  await until("it runs", () => read("log").includes("RPC on"));
+  terminal.kill("SIGKILL");
+  await once(terminal, "exit");
+  process.kill(Number(read("pid")), "SIGTERM");
+  assert.equal(await until("it has ended", () => read("status")), "0\n");
+});
+
+test("another command with no terminal outlasts a hangup too", async () => {
+  const command = spawn(process.execPath, [MAIN, "conform"]);
+  command.stdin.write("{}\n");
+  await once(command.stdout, "data");
+  command.kill("SIGHUP");
+  command.stdin.end();
+  assert.deepEqual(await once(command, "exit"), [0, null]);
+});
+
+test("a node also outlasts the reader of its log", async (context) => {
   const node = testnet(context).addTrusted([0]).start();
   await node.finalizesMore();
   node["child"]!.stdout!.destroy();

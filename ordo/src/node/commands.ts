@@ -101,7 +101,7 @@ export async function printIdentity(config: Config): Promise<void> {
   console.log((await loadIdentity(config)).key);
 }
 
-/** Node.js undoes `nohup`, so a hangup stops only a node whose log goes to the terminal. */
+/** A hangup stops only a node whose log goes to the terminal, and a second one changes nothing. */
 function whenToldToStop(): Promise<unknown> {
   process.on("SIGHUP", () => {});
   const signals = ["SIGTERM", "SIGINT", ...(process.stdout.isTTY ? ["SIGHUP"] : [])];
