@@ -46,3 +46,32 @@ test("a flood that reads no answers shuts nobody out, and leaves nothing behind"
   client.socket.destroy();
   await until("its room is free", () => client.clients.aheadBytes === 0);
 });
+
+/** A client whose time to read what it was sent is over. */
+function overdue(connect: ReturnType<typeof serving>) {
+  const { client } = connect(0);
+  client.readByMillis = 0;
+  const isKept = () => {
+    client.clients["check"]();
+    return !client.socket.destroyed;
+  };
+  return { client, isKept };
+}
+
+test("a slow reader stays until memory is short, and then goes before a larger one", (context) => {
+  const connect = serving(context);
+  const [slow, { client: large }] = [overdue(connect), connect(0)];
+  slow.client.queuedBytes = 2 ** 25;
+  assert.ok(slow.isKept());
+  large.queuedBytes = 2 ** 27 - 2 ** 24;
+  assert.deepEqual([slow.isKept(), large.socket.destroyed], [false, false]);
+});
+
+test("it also goes once too many notifications wait for it", (context) => {
+  const { client, isKept } = overdue(serving(context));
+  for (let count = 0; count < 1024; count++) {
+    assert.ok(isKept());
+    client.takeNotification((function* () {})());
+  }
+  assert.ok(!isKept());
+});

@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { Agent, request } from "node:http";
 import { createConnection, type Socket } from "node:net";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import WebSocket from "ws";
 import { ZERO_HASH } from "../src/codec/block.js";
 import { fromHex, toHex } from "../src/codec/scale.js";
@@ -197,7 +198,21 @@ test("a client follows a transfer to finality, and can prove its effect", async 
   assert.ok(heads.every(({ number }, index) => Number(number) === Number(heads[0].number) + index));
 });
 
-test("clients that never read are dropped, and others are still served", async () => {
+/** Sends requests that never end, until one of their senders is dropped. */
+async function makeMemoryShort(): Promise<void> {
+  const unfinished = "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 16000001\r\n\r\n";
+  const hoarders = Array.from({ length: 10 }, () =>
+    createConnection(parseAddress(node.rpcAddress)!),
+  );
+  for (const hoarder of hoarders) {
+    hoarder.on("error", () => hoarder.destroy()).resume();
+    hoarder.write(unfinished + " ".repeat(16e6));
+  }
+  await until("one is dropped", () => hoarders.some(({ destroyed }) => destroyed));
+  for (const hoarder of hoarders) hoarder.destroy();
+}
+
+test("clients that never read are dropped once memory is short, and others are still served", async () => {
   const heads = await subscribe("chain_subscribeNewHeads");
   const request = JSON.stringify({
     jsonrpc: "2.0",
@@ -213,7 +228,8 @@ test("clients that never read are dropped, and others are still served", async (
     idler.on("error", () => idler.terminate()).pause();
     for (let sent = 0; sent < count; sent++) idler.send(request);
   }
-  await until("some are dropped", () => {
+  await until("some are dropped", async () => {
+    await makeMemoryShort().then(() => sleep(2000));
     // Only a write shows a paused socket its reset. Pings will not do: ws itself drops for those.
     for (const idler of idlers) idler.send(request);
     return idlers.some(({ readyState }) => readyState !== WebSocket.OPEN);
@@ -261,16 +277,7 @@ test("a client that falls behind gets every answer once it reads again", async (
 });
 
 test("clients that never end their requests share one budget", async () => {
-  const unfinished = "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 16000001\r\n\r\n";
-  const hoarders = Array.from({ length: 10 }, () =>
-    createConnection(parseAddress(node.rpcAddress)!),
-  );
-  for (const hoarder of hoarders) {
-    hoarder.on("error", () => hoarder.destroy()).resume();
-    hoarder.write(unfinished + " ".repeat(16e6));
-  }
-  await until("one is dropped", () => hoarders.some(({ destroyed }) => destroyed));
-  for (const hoarder of hoarders) hoarder.destroy();
+  await makeMemoryShort();
   await node.finalizesMore();
 });
 
@@ -283,7 +290,8 @@ test("answers that wait behind an unread one on an HTTP connection count toward 
   const idler = createConnection(parseAddress(node.rpcAddress)!).pause();
   idler.on("error", () => idler.destroy());
   idler.write(request.repeat(Math.ceil(200e6 / answerBytes)));
-  await until("it is dropped", () => {
+  await until("it is dropped", async () => {
+    await makeMemoryShort().then(() => sleep(2000));
     idler.write(request);
     return idler.destroyed;
   }).finally(() => idler.destroy());

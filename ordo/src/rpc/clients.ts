@@ -29,8 +29,10 @@ const HASH_BYTES = 128;
 const TURN_MILLIS = 1;
 /** Past this, nothing more is done for a client until it has read everything. */
 const MAX_UNREAD_BYTES = 2 ** 20;
-/** It has this long to do so, and a millisecond more for each 500 bytes. */
+/** After this long, and a millisecond more for each 500 bytes, it is the first to go if memory is short. */
 const READ_MILLIS = 10_000;
+/** It then goes with so many waiting, too. Each may hold a header or a justification, uncounted. */
+const MAX_LATE_NOTIFICATIONS = 1024;
 
 /** Work for a client. Each step yields how many bytes it has added to the answer. */
 export type Work<T> = Generator<number, T>;
@@ -99,6 +101,10 @@ export class Client {
     const unfinishedBytes = this.intake.givenBytes - this.wholeBytes + PIECE_BYTES * this.pieces;
     const keptBytes = this.keptBytes + HASH_BYTES * (this.submitted?.size ?? 0);
     return this.socket.destroyed ? 0 : unfinishedBytes + keptBytes + this.unreadBytes;
+  }
+
+  get hasManyNotifications(): boolean {
+    return this.notifications.size >= MAX_LATE_NOTIFICATIONS;
   }
 
   private get unreadBytes(): number {
@@ -277,8 +283,10 @@ export class Clients {
 
   private check(): void {
     this.uncheckedBytes = 0;
-    for (const { socket, readByMillis = Infinity } of this.all.values()) {
-      if (readByMillis < performance.now()) socket.destroy();
+    const heldBytes = [...this.all.values()].reduce((sum, it) => sum + it.heldBytes, 0);
+    const isShort = heldBytes > BUDGET_BYTES || this.aheadBytes >= READ_AHEAD_BYTES;
+    for (const { socket, hasManyNotifications, readByMillis = Infinity } of this.all.values()) {
+      if (readByMillis < performance.now() && (isShort || hasManyNotifications)) socket.destroy();
     }
     for (const { socket } of overBudget(this.all.values(), BUDGET_BYTES)) socket.destroy();
   }
