@@ -3,26 +3,26 @@
 **Found by** a tester of storage, at `5d4a5efb`.
 
 **How it showed.** With one sector of a table zeroed, 11 of 12 starts died of SIGABRT, and named no folder.
+Tests that damage a table of an open database, at `f01af494`, showed two more faults. A read of a record in the zeroed sector could give a wrong result, with no error. And a table that was cut short raised SIGBUS.
 
-**Cause.** Ordo puts checksums on its values, but LevelDB parses keys and indexes unchecked, and its binding keeps the assertions. Zeros decode as an empty key.
+**Cause.** Ordo puts checksums on its values, but LevelDB parses keys and indexes unchecked, and its binding has no option to change that. Zeros decode as an empty key, which fails an assertion.
+LevelDB also maps its tables into memory, where a failed read is a signal.
 
-**Fix, in part.** Before LevelDB opens, Ordo checks every block of the newest 128 MiB of tables against LevelDB's own checksums (`chain/level-files.ts`). It names a damaged table, and does not start.
+**Fix.** `bin/build-leveldb` compiles the sources that the binding ships, with two lines changed: every block is checked as it is read, by a compaction too, and no file is mapped.
+A read of a damaged block then fails, and the node stops with a line that names the folder and says what to do. A compaction that meets one keeps the table, and the next write fails so.
 
-Damage to an older table could still end every start so. Each start now leaves an empty file in the folder, until it closes the database or has run for ten minutes (`chain/starts.ts`).
-One that finds two checks every table. A supervised node that keeps aborting therefore comes to name the table, and stops.
-
-An abort later than that was never explained, and [pruning](ordo-disk-grows-for-ever.md) reads old tables every few hours. So a running node also checks the older tables, once after each start, and stops with the name of one that is damaged.
-
-**Still open.** An abort names no cause if a read comes before that check, or the damage after it. The next start names the table. No answer is wrong.
+Two earlier checks remain, since they name the table, and find damage that nothing has read yet. A start checks the newest 128 MiB of tables (`chain/level-files.ts`), and a running node checks the rest once.
 
 | Option | Why not |
 |---|---|
+| Only those two checks, and all tables after two early ends | That was the fix at `f01af494`. A read could come before the check, or the damage after it |
 | Check every table at each start | Ordo keeps every block, so a start would read the whole chain |
-| Check them after any unclean end | Every power cut would then keep a large node away for minutes |
-| Check a table before the first read of a key in it | LevelDB's compactions read tables too, on a thread of their own |
+| Check a table before the first read of a key in it | Compactions read tables too, on a thread of their own |
 | Handle SIGABRT | `abort` ends the process before Node runs a handler |
-| Build the binding with `verify_checksums` | The whole cure, but every install would need a C++ compiler and a patch |
+| LevelDB's `paranoid_checks` | It does not cover plain reads, and it refuses a log with a damaged end |
 
-**Tests.** `database.test.ts`, "each zeroed sector of a table is named as damage". The one after it, on a large database, is expected to fail. The next three cover the later checks.
+**Tests.** In `database.test.ts`, "a sector that is zeroed later" and the two after it. With the publisher's binary they end in a wrong read, SIGBUS and SIGABRT. "Each zeroed sector of a table is named as damage" covers the start.
+They replace an expected failure which asked a start to find damage in any table, and the test of counting early ends.
 
-**Cost.** A start reads up to 128 MiB, or the whole database if the last two were each killed within ten minutes. It reads the rest while it runs, at up to 20 MB a second. Damage to a record that the node would never have read now stops it too.
+**Cost.** Building takes g++, and about 25 s of CPU once for each install of Ordo's packages. BENCH
+A start reads up to 128 MiB, and the rest is read at up to 20 MB a second. Damage to a record that the node would never have read stops it too.

@@ -86,8 +86,7 @@ Where finality waits for the node there is no such block. So an old block that e
 - A node that rests hears no twin, while the waits of S6.2 and S13.2 run on its timer. So it signs nothing meanwhile, and those waits begin anew.
 - One justification of a block that was given up (S12) would have made every node rest for good. So Ordo rests only within 2U of its own importing.
 
-**Cost.** A validator with the CPU for blocks, but not for votes as well, votes only part of the time. In that run it rested eight times in 70 s. A call for a nonce waits out the rest, or gets 4005 if F is older than 5U and 10 s.
-Refusing at once failed the test of a late joiner, which had just caught up.
+**Cost.** A validator with the CPU for blocks, but not for votes as well, votes only part of the time. In that run it rested eight times in 70 s. A call for a nonce [waits out the rest](arrears-refuse-nonce.md).
 
 **Tests.** The first four of `arrears.test.ts`.
 
