@@ -14,6 +14,6 @@
 | Answer 4001 | A node that has caught up stays so (S9) |
 | Allow 4005 in R1.1 | That weakens P28 |
 
-**Test.** `arrears.test.ts`, "a request for a nonce waits out the rest". It replaces one that asked for the 4005. Both seeds now hold P28 and P33, in one run each on three cores. TRIGGER
+**Test.** `arrears.test.ts`, "a request for a nonce waits out the rest". It replaces one that asked for the 4005. Both seeds now hold P28 and P33, in one run each on three cores.
 
 **Cost.** A client waits for as long as the node is in arrears, so it needs a timeout of its own. Other requests of a WebSocket are answered meanwhile. Later ones of an HTTP connection wait behind it.

@@ -24,5 +24,5 @@ Two earlier checks remain, since they name the table, and find damage that nothi
 **Tests.** In `database.test.ts`, "a sector that is zeroed later" and the two after it. With the publisher's binary they end in a wrong read, SIGBUS and SIGABRT. "Each zeroed sector of a table is named as damage" covers the start.
 They replace an expected failure which asked a start to find damage in any table, and the test of counting early ends.
 
-**Cost.** Building takes g++, and about 25 s of CPU once for each install of Ordo's packages. BENCH
+**Cost.** Building takes g++, and about 30 s of CPU once for each install of Ordo's packages. A random read of 1 kB from the page cache took 9 to 14 µs of CPU, where it took 6 to 8, in three alternate runs on a busy machine.
 A start reads up to 128 MiB, and the rest is read at up to 20 MB a second. Damage to a record that the node would never have read stops it too.
