@@ -27,4 +27,5 @@ Nodes of `5d4a5efb` send calls too, and drop those that they do not expect with 
 The first has an expected failure, `CommitmentsTest.aMemberThatItsSetsLastBlockHasReplacedLiftsNoBar`. The table's last row is the cure that it lacks.
 
 **Test.** `HandoverStoriesTest.anOldQuorumThatMissedItsEndDoesNotBackAReplacedMachine`, and eleven vectors. Without the fix, the replaced machine sealed in 6 of its 10 tellings, and in 3 of them a slot of its standby's.
-The tester's script then passed on real processes, with a Kestrel, an Ordo and a pair as the replaced machine, once each. Two more runs missed the handover.
+The tester's script then passed on real processes, with a Kestrel, an Ordo and a pair as the replaced machine, once each. Two more runs missed the handover. The tester got the same, and a restart of all at a change block with two newcomers of four recovered in 3 of 3 runs.
+In 2,400 simulated runs whose sets could change wholly, 300 of them with pairs, crashes of many halted none.

@@ -326,6 +326,24 @@ class PairSignerTest {
     assertThat(last(A, Pair.class).isInDispute()).isEqualTo(isAlarmed);
   }
 
+  @Test
+  @KnownBug(value = "slow-shows-raise-false-alarm", failsWith = "the alarm")
+  void norIfThePartnerTakesMostOfASlotToShowEachBlock() throws SignerException {
+    Wish wish = prevote(5, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.BLOCK));
+    for (int count = 0; count < 11; count++) {
+      Block block = ((Wish.ToSeal) draft(11, count)).draft();
+      for (int ask = 0; ask < 5; ask++) {
+        say(B, new AskBlock(block.hash()));
+        pass(1000, A, B);
+      }
+      say(A, new ShowBlock(block));
+    }
+
+    assertThat(last(A, Pair.class).dispute()).as("the alarm").isEmpty();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"WORK", "VOTES"})
   void aWishWithNoKeyShowsAHungNodeButSignsNothingAndRaisesNoAlarm(Reply.Wait wait)
