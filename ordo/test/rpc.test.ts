@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { Agent, request } from "node:http";
 import { createConnection, type Socket } from "node:net";
-import { after, before, test } from "node:test";
+import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import WebSocket from "ws";
 import { ZERO_HASH } from "../src/codec/block.js";
 import { fromHex, toHex } from "../src/codec/scale.js";
@@ -91,15 +92,56 @@ test("an offer to upgrade to HTTP/2 is ignored", async () => {
   for (const _ of [1, 2]) assert.equal(await postText(call, offer), await postText(call));
 });
 
-/** Sends those at once, shuts its sending side, and gives the ids that are answered. */
-async function answeredIds(...calls: [method: string, params: unknown[], headers?: string][]) {
+type Call = [method: string, params: unknown[], headers?: string];
+
+const POST = "POST / HTTP/1.1\r\nHost: localhost\r\n";
+
+/** Sends those and the tail at once, and gives all that comes back until the node closes. */
+async function pipeline(calls: Call[], tail = "", shutsSending = true): Promise<string> {
   const requests = calls.map(([method, params, headers = ""], id) => {
     const body = JSON.stringify({ jsonrpc: "2.0", id, method, params });
-    return `POST / HTTP/1.1\r\nHost: localhost\r\n${headers}Content-Length: ${body.length}\r\n\r\n${body}`;
+    return `${POST}${headers}Content-Length: ${body.length}\r\n\r\n${body}`;
   });
-  const socket = createConnection(parseAddress(node.rpcAddress)!).end(requests.join(""));
-  return (await socket.toArray()).join("").match(/(?<="id":)\d+/g);
+  let answers = "";
+  const socket = createConnection(parseAddress(node.rpcAddress)!);
+  socket.write(requests.join("") + tail);
+  if (shutsSending) socket.end();
+  socket.on("data", (chunk) => (answers += chunk)).on("error", () => {});
+  await new Promise((resolve) => socket.on("close", resolve));
+  return answers;
 }
+
+const answeredIds = async (...calls: Call[]) => (await pipeline(calls)).match(/(?<="id":)\d+/g);
+
+const WEBSOCKET_OFFER =
+  "GET / HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" +
+  "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n";
+const TAILS: [what: string, text: string, status: string, shutsSending?: true][] = [
+  ["junk", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + "\0".repeat(100_000), "400"],
+  ["a bad chunk", `${POST}Transfer-Encoding: chunked\r\n\r\nzz\r\n`, "400"],
+  ["half a request", `${POST}Content-Length: 9\r\n\r\n{`, "400", true],
+  ["too long a header", `${POST}Cookie: ${"x".repeat(20_000)}\r\n\r\n`, "431"],
+  [
+    "too long a body",
+    `${POST}Content-Length: ${2 ** 24 + 1}\r\n\r\n${" ".repeat(2 ** 24 + 1)}`,
+    "413",
+  ],
+  ["a foreign page's WebSocket", `${WEBSOCKET_OFFER}Origin: http://page.test\r\n\r\n`, "403"],
+  ["a WebSocket", `${WEBSOCKET_OFFER}\r\n`, "101", true],
+];
+
+describe("requests are answered first, though one waits", { concurrency: true }, () => {
+  const calls: Call[] = [
+    ["chain_getHeader", [ZERO_HASH]],
+    ["system_name", []],
+  ];
+  for (const [what, tail, status, shutsSending = false] of TAILS) {
+    test(`if ${what} follows them`, async () => {
+      const said = (await pipeline(calls, tail, shutsSending)).match(/(?<="id":|HTTP\/1.1 )\d+/g);
+      assert.deepEqual(said, ["200", "0", "200", "1", status]);
+    });
+  }
+});
 
 test("a client that has shut its sending side gets an answer that has to wait", async () => {
   const ids = await answeredIds(["chain_getHeader", [ZERO_HASH]], ["system_name", []]);
@@ -156,7 +198,21 @@ test("a client follows a transfer to finality, and can prove its effect", async 
   assert.ok(heads.every(({ number }, index) => Number(number) === Number(heads[0].number) + index));
 });
 
-test("clients that never read are dropped, and others are still served", async () => {
+/** Sends requests that never end, until one of their senders is dropped. */
+async function makeMemoryShort(): Promise<void> {
+  const unfinished = "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 16000001\r\n\r\n";
+  const hoarders = Array.from({ length: 10 }, () =>
+    createConnection(parseAddress(node.rpcAddress)!),
+  );
+  for (const hoarder of hoarders) {
+    hoarder.on("error", () => hoarder.destroy()).resume();
+    hoarder.write(unfinished + " ".repeat(16e6));
+  }
+  await until("one is dropped", () => hoarders.some(({ destroyed }) => destroyed));
+  for (const hoarder of hoarders) hoarder.destroy();
+}
+
+test("clients that never read are dropped once memory is short, and others are still served", async () => {
   const heads = await subscribe("chain_subscribeNewHeads");
   const request = JSON.stringify({
     jsonrpc: "2.0",
@@ -172,7 +228,8 @@ test("clients that never read are dropped, and others are still served", async (
     idler.on("error", () => idler.terminate()).pause();
     for (let sent = 0; sent < count; sent++) idler.send(request);
   }
-  await until("some are dropped", () => {
+  await until("some are dropped", async () => {
+    await makeMemoryShort().then(() => sleep(2000));
     // Only a write shows a paused socket its reset. Pings will not do: ws itself drops for those.
     for (const idler of idlers) idler.send(request);
     return idlers.some(({ readyState }) => readyState !== WebSocket.OPEN);
@@ -220,16 +277,7 @@ test("a client that falls behind gets every answer once it reads again", async (
 });
 
 test("clients that never end their requests share one budget", async () => {
-  const unfinished = "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 16000001\r\n\r\n";
-  const hoarders = Array.from({ length: 10 }, () =>
-    createConnection(parseAddress(node.rpcAddress)!),
-  );
-  for (const hoarder of hoarders) {
-    hoarder.on("error", () => hoarder.destroy()).resume();
-    hoarder.write(unfinished + " ".repeat(16e6));
-  }
-  await until("one is dropped", () => hoarders.some(({ destroyed }) => destroyed));
-  for (const hoarder of hoarders) hoarder.destroy();
+  await makeMemoryShort();
   await node.finalizesMore();
 });
 
@@ -242,7 +290,8 @@ test("answers that wait behind an unread one on an HTTP connection count toward 
   const idler = createConnection(parseAddress(node.rpcAddress)!).pause();
   idler.on("error", () => idler.destroy());
   idler.write(request.repeat(Math.ceil(200e6 / answerBytes)));
-  await until("it is dropped", () => {
+  await until("it is dropped", async () => {
+    await makeMemoryShort().then(() => sleep(2000));
     idler.write(request);
     return idler.destroyed;
   }).finally(() => idler.destroy());
