@@ -117,6 +117,8 @@ final class NodeWiring {
 
     if (divergences.stillDiverged()) {
       engine.restoreDivergence();
+    } else if (divergences.isOnTrial()) {
+      engine.consensus().beginTrial();
     }
     shadow = startShadowing();
     addresses = new SavedAddresses(config.data(), threads.executor(NodeThread.FILES));
@@ -249,10 +251,15 @@ final class NodeWiring {
             loop::post,
             divergences::keepConflict);
 
+    boolean isOnTrial = divergences.isOnTrial();
     loop.start(
         effects::carryOut,
         event -> {
           Consensus consensus = engine.consensus();
+          if (divergences.endTrialIfDecided()) {
+            consensus.endTrial();
+            callSigner();
+          }
           effects.handled(event);
           copies.handled(event, engine);
           waking.follow(engine);
@@ -265,6 +272,12 @@ final class NodeWiring {
           stake.handled(consensus, clock.timerMillis());
           conflicts.handled(event, consensus, clock.timerMillis());
         });
+    if (!isOnTrial) {
+      callSigner();
+    }
+  }
+
+  private void callSigner() {
     if (pair != null) {
       pair.start();
     }

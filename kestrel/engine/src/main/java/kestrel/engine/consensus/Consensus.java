@@ -103,6 +103,7 @@ public final class Consensus implements SyncView, SyncInputs {
   private final boolean isConformanceTarget;
 
   private Voter voting;
+  private boolean isOnTrial;
   private long restsSinceMillis = Long.MAX_VALUE;
 
   /** The blocks by which F last moved, or is moving. */
@@ -212,7 +213,7 @@ public final class Consensus implements SyncView, SyncInputs {
 
   /** N13: a node that rests in arrears hears no twin, and so signs nothing. */
   public void restInArrears(boolean rests) {
-    if (rests) {
+    if (rests || isOnTrial) {
       restsSinceMillis = Math.min(restsSinceMillis, clock.timerMillis());
     } else if (restsSinceMillis != Long.MAX_VALUE) {
       claims.listenAgain(restsSinceMillis);
@@ -262,6 +263,16 @@ public final class Consensus implements SyncView, SyncInputs {
   /** D3: an earlier run diverged, on a block that is still rejected. */
   public void stayDiverged() {
     finalizing.stayDiverged();
+  }
+
+  /** D3: a node that fetches a rejected block again rests until the trial ends. */
+  public void beginTrial() {
+    isOnTrial = true;
+    restInArrears(true);
+  }
+
+  public void endTrial() {
+    isOnTrial = false;
   }
 
   /** The driver holds the body of a header that it has given. */
@@ -843,8 +854,8 @@ public final class Consensus implements SyncView, SyncInputs {
         position(),
         isCaughtUp(),
         expiry.standing(),
-        isDiverged(),
-        !keys.hasFailed() && !isDiverged(),
+        isDiverged() || isOnTrial,
+        !keys.hasFailed() && !isDiverged() && !isOnTrial,
         keys.states(),
         List.of(
             ConsensusStatus.RoundTally.of(votes, VoteKind.PREVOTE),
