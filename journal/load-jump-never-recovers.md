@@ -34,6 +34,23 @@ Four cold validators and the lab on two cores still collapse. No one thread is a
 | Service threads at nice 10, and background ones at 15 | 69 | 6 | All was final within 18 s. But 25 of 262 questions went unanswered, and one node's subscriber heard of no finality for over 10 s |
 
 So priorities cure the stall, and shut clients out instead, as resting the RPC threads did. A nice value also counts against every other process on the machine, and a thread that inherits it cannot undo it.
-We kept neither. Refusing payments before they are validated was not tried. No small test shows the collapse, since it is a matter of time.
+We kept neither.
 
-On 32 cores, `fast/overload.toml` and `fast/busy-kestrel.toml` [later recovered](overload-never-drained.md). No small test shows the collapse, since it is a matter of time.
+## Refusing before validating
+
+At `72fb06a2`, a node that sheds load while finality lags by over 2U answered 1016 to every new submission, before any signature was checked. The same staging ran with and without that, alternately, on seeds 1 and 2.
+
+| | Without | With |
+|---|---|---|
+| F after about 67 s | 17, 3 | **74, 63** |
+| From a slot to its finality, median, s | 22.6, 33.3 | **2.9, 2.4** |
+| Longest pause, in slots | 52, 70 | 15, 15 |
+| A payment's wait, median, s | 50, 84 | 51, 32 |
+| Violations | 1, 5 | 1, 1 |
+
+**It is the best cure so far, and we removed it.** Both runs still failed, since nothing was final for their first 17 s.
+And it is not safe as it stands. Without validating, a node knows neither the sender nor the depth, so it refuses what R5.1 keeps reserves for.
+Whoever can keep a node busy during a stall could then shut every wallet out, where today a flood uses up only its own address's share. A slow machine in a stall would refuse with an empty pool.
+The next thing to try is to refuse so only those addresses that hold much already. That changes R5.1 for wallets behind a shared proxy.
+
+**Test.** The case `load-jump-never-recovers` in `checks/bugs/` is expected to fail. It leaves two validators with 600 keys one core. With its payments left out, it passed its one run.

@@ -26,4 +26,8 @@ The first two ran at `c66272a4`, and the rest a few commits later. `collapse.tom
 
 **Not explained.** The four violations of `fast/mixed-rows.toml`, on seed 3 with slots of 400 ms. Their kind was not kept, and they have not come again: at `7ca0782d`, or at `5d4a5efb` on 32 cores, where all 92,563 transactions were finalized.
 
-**Test.** `fast/collapse.toml`, which is too long for `bin/test`.
+**Why it is left.** A node accepts by its room, and not by what authors will find time for. So under overload the wait is the backlog over their pace, and an era can end first, which P34 allows.
+Only refusing sooner would bound it, and [both ways of that](load-jump-never-recovers.md#what-is-left-and-why) have failed.
+
+**Test.** `fast/collapse.toml`, which is too long for `bin/test`. It has no expected failure of its own: a wait of minutes takes minutes to show, and the collapse behind it has [one](load-jump-never-recovers.md#refusing-before-validating).
+Nor can the unexplained run have one, since nobody can stage it again.
