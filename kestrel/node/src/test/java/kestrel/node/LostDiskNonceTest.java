@@ -313,6 +313,18 @@ class LostDiskNonceTest {
     return Hex.encode(payment(nonce).encode());
   }
 
+  @Test
+  void aKeeperSavesCopiesBeforeTheFirstBlock(@TempDir Path folder) throws IOException {
+    try (TestNetwork unbegun = new TestNetwork(folder, 1, STATE)) {
+      TestNode holder = unbegun.start();
+      TestNode till = unbegun.start();
+      unbegun.runSlots(3);
+      till.rpc().call(SUBMIT, hexOf(1));
+      till.kill();
+      assertThat(holder.pool().toSave()).hasSize(1);
+    }
+  }
+
   private static Map<String, String> named(TestNode keeper) {
     return Map.of("name", "till", "rpc.keepers", "['" + keeper.address() + "']");
   }

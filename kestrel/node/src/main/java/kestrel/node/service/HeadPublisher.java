@@ -23,6 +23,7 @@ public record HeadPublisher(ChainView view, HighestFinalized highest, List<Runna
   /** The pool and the subscribers visit every finalized block, so the store waits for both. */
   public static HeadPublisher of(
       ChainView view, Blockchain chain, PoolService pool, ChainApi api, Threads threads) {
+    pool.begin(view.standing());
     Follower ofPool =
         new Follower(
             view,
