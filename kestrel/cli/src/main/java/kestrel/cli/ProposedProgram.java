@@ -5,12 +5,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import kestrel.crypto.Hex;
 import kestrel.execution.RuntimeVersion;
+import kestrel.execution.host.ProgramCache;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.sandbox.InvalidProgramException;
 import kestrel.sandbox.WasmModule;
 import kestrel.wallet.Metadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A program that clients could use once it is enacted. They keep metadata by {@code spec_version},
@@ -18,6 +20,9 @@ import kestrel.wallet.Metadata;
  * refuses such an upgrade too, but a chain may still run one that does not.
  */
 record ProposedProgram(byte[] code, long specVersion) {
+  /** Below every version, since it is the oldest states that go. */
+  private static final long PRUNED = -1;
+
   static ProposedProgram read(Path file) throws IOException {
     return of(Files.readAllBytes(file));
   }
@@ -41,35 +46,73 @@ record ProposedProgram(byte[] code, long specVersion) {
                 + " cannot be checked. Only formats 14 and 15 can: leave it out");
       }
     }
-    try {
-      ScaleReader version = new ScaleReader(section(module, "runtime_version"));
-      return new ProposedProgram(code, RuntimeVersion.read(version).specVersion());
-    } catch (DecodeException e) {
-      throw new OperatorError("the program's section runtime_version does not decode", e);
-    }
+    return new ProposedProgram(code, versionOf(module));
   }
 
+  /** A substitute may run at a lower version than the stored program, which clients have seen. */
   void requireNewerThanRunning(RunningNode node) throws InterruptedException {
-    long running = runningVersion(node);
-    if (specVersion <= running) {
+    long highest = Math.max(runningVersion(node), storedVersion(node));
+    if (specVersion <= highest) {
       throw new OperatorError(
           "the program's spec_version is %d, and the chain's is already %d. Build it with a higher one"
-              .formatted(specVersion, running));
+              .formatted(specVersion, highest));
     }
   }
 
-  /** A substitute may go back to an earlier version, or keep this one with its metadata (X2.2). */
+  /** A substitute may keep this version, or go back to an earlier one, with its metadata (X2.2). */
   void requireFitToSubstitute(RunningNode node) throws InterruptedException {
-    String metadata = Hex.encode(section(WasmModule.parse(code), "tessera_metadata"));
-    if (specVersion == runningVersion(node)
-        && !metadata.equals(node.ask("state_getMetadata").asString(""))) {
+    String seen =
+        specVersion == runningVersion(node)
+            ? node.ask("state_getMetadata").asString("")
+            : earlierMetadata(node);
+    if (seen != null
+        && !seen.equals(Hex.encode(section(WasmModule.parse(code), "tessera_metadata")))) {
       throw new OperatorError(
-          "the program has the chain's spec_version, but other metadata. Build it with a higher one");
+          "the program has a spec_version that the chain has used, but other metadata. Build it"
+              + " with a higher one");
     }
+  }
+
+  /** Null unless the node still has a state of this version. Versions rise along the chain. */
+  private @Nullable String earlierMetadata(RunningNode node) throws InterruptedException {
+    long low = 0;
+    long high = node.ask("tessera_status").at("/progress/finalized/number").asLong(0);
+    while (low <= high) {
+      long middle = (low + high) / 2;
+      String block = node.reply("chain_getBlockHash", middle).path("result").asString("");
+      long version =
+          node.reply("state_getRuntimeVersion", block).at("/result/specVersion").asLong(PRUNED);
+      if (version == specVersion) {
+        return node.ask("state_getMetadata", block).asString("");
+      } else if (version < specVersion) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return null;
   }
 
   private static long runningVersion(RunningNode node) throws InterruptedException {
     return node.ask("state_getRuntimeVersion").path("specVersion").asLong(0);
+  }
+
+  private static long storedVersion(RunningNode node) throws InterruptedException {
+    String stored = node.ask("state_getStorage", Hex.encode(ProgramCache.CODE)).asString("0x");
+    try {
+      return versionOf(WasmModule.parse(Hex.decode(stored)));
+    } catch (InvalidProgramException | OperatorError _) {
+      // A program that has no version has shown clients none.
+      return 0;
+    }
+  }
+
+  private static long versionOf(WasmModule module) {
+    try {
+      return RuntimeVersion.read(new ScaleReader(section(module, "runtime_version"))).specVersion();
+    } catch (DecodeException e) {
+      throw new OperatorError("the program's section runtime_version does not decode", e);
+    }
   }
 
   private static void checkMetadata(WasmModule module, String name, int format) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Collections;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -15,12 +16,16 @@ final class CannedNode implements AutoCloseable {
   private final HttpServer server;
 
   CannedNode(Function<JsonNode, @Nullable Object> answer) throws IOException {
+    this((_, parameters) -> answer.apply(parameters));
+  }
+
+  CannedNode(BiFunction<String, JsonNode, @Nullable Object> byMethod) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         call -> {
-          Object result =
-              answer.apply(JsonMapper.shared().readTree(call.getRequestBody()).path("params"));
+          JsonNode request = JsonMapper.shared().readTree(call.getRequestBody());
+          Object result = byMethod.apply(request.path("method").asString(), request.path("params"));
           call.sendResponseHeaders(200, 0);
           JsonMapper.shared()
               .writeValue(call.getResponseBody(), Collections.singletonMap("result", result));

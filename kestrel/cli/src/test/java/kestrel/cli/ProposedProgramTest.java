@@ -38,7 +38,7 @@ class ProposedProgramTest {
     ProposedProgram program = ProposedProgram.of(shipped());
     byte[] metadata = ProposedProgram.section(WasmModule.parse(shipped()), "tessera_metadata");
     Object version = Map.of("specVersion", program.specVersion());
-    var answers = List.of(version, version, Hex.encode(metadata), version, "0x00").iterator();
+    var answers = List.of(version, "0x", version, Hex.encode(metadata), version, "0x00").iterator();
     try (CannedNode running = new CannedNode(_ -> answers.next())) {
       assertThatThrownBy(() -> program.requireNewerThanRunning(running.node()))
           .hasMessageContaining("already 4");
@@ -46,6 +46,43 @@ class ProposedProgramTest {
       assertThatThrownBy(() -> program.requireFitToSubstitute(running.node()))
           .hasMessageContaining("other metadata");
     }
+  }
+
+  @Test
+  void anUpgradeMustPassTheStoredVersionThoughALowerSubstituteRuns() throws Exception {
+    String stored = Hex.encode(shipped());
+    try (CannedNode running =
+        new CannedNode(
+            (method, _) -> method.equals("state_getStorage") ? stored : Map.of("specVersion", 3))) {
+      assertThatThrownBy(
+              () -> ProposedProgram.of(shipped()).requireNewerThanRunning(running.node()))
+          .hasMessageContaining("already 4");
+    }
+  }
+
+  @Test
+  void aSubstituteOfAnEarlierVersionMustHaveTheMetadataThatTheChainThenHad() throws Exception {
+    ProposedProgram program = ProposedProgram.of(shipped());
+    byte[] metadata = ProposedProgram.section(WasmModule.parse(shipped()), "tessera_metadata");
+    try (CannedNode same = upgradedFrom4(Hex.encode(metadata));
+        CannedNode other = upgradedFrom4("0x00")) {
+      program.requireFitToSubstitute(same.node());
+      assertThatThrownBy(() -> program.requireFitToSubstitute(other.node()))
+          .hasMessageContaining("other metadata");
+    }
+  }
+
+  /** Blocks 80 and 81 of its 100 have version 4, and earlier states are pruned. */
+  private static CannedNode upgradedFrom4(String metadata) throws IOException {
+    return new CannedNode((method, parameters) -> {
+      int block = parameters.path(0).asInt(100);
+      return switch (method) {
+        case "tessera_status" -> Map.of("progress", Map.of("finalized", Map.of("number", 100)));
+        case "chain_getBlockHash" -> String.valueOf(block);
+        case "state_getMetadata" -> block <= 81 ? metadata : "0x05";
+        default -> block < 80 ? null : Map.of("specVersion", block <= 81 ? 4 : 5);
+      };
+    });
   }
 
   private static byte[] shipped() throws IOException {
