@@ -36,6 +36,8 @@ Four cold validators and the lab on two cores still collapse. No one thread is a
 So priorities cure the stall, and shut clients out instead, as resting the RPC threads did. A nice value also counts against every other process on the machine, and a thread that inherits it cannot undo it.
 We kept neither.
 
+On 32 cores, `fast/overload.toml` and `fast/busy-kestrel.toml` [later recovered](overload-never-drained.md).
+
 ## Refusing before validating
 
 At `72fb06a2`, a node that sheds load while finality lags by over 2U answered 1016 to every new submission, before any signature was checked. The same staging ran with and without that, alternately, on seeds 1 and 2.
