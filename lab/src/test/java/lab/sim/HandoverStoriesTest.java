@@ -10,6 +10,7 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.crypto.Key;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.consensus.Consensus;
 import kestrel.engine.validator.Tenure;
 import kestrel.protocol.block.ChainParams;
@@ -26,6 +27,7 @@ class HandoverStoriesTest {
   private static final int TELLINGS = 10;
   private static final int KEYS = 8;
   private static final int EPOCH = 12;
+  private static final String FINAL_AGAIN = "the change block is final again";
 
   /** {@link CheapSignatures} loads this afresh. It gives the promise that broke, or else "". */
   public static final class Stories implements BiFunction<String, Long, String> {
@@ -33,12 +35,11 @@ class HandoverStoriesTest {
     public String apply(String name, Long number) {
       Story story = new Story(number);
       try {
-        if (name.equals("failover")) {
-          story.bringTheOldQuorumBackToAReplacedMachine();
-        } else {
-          story.restartAllBeforeAWhollyNewSet();
+        switch (name) {
+          case "failover" -> story.bringTheOldQuorumBackToAReplacedMachine();
+          case "restored folders" -> story.restoreThoseThatVotedInTheNextSet();
+          default -> story.restartAllBeforeAWhollyNewSet();
         }
-        story.mend();
         return "";
       } catch (Violation violation) {
         return violation.promise;
@@ -95,6 +96,7 @@ class HandoverStoriesTest {
       pass(20);
       int late = world.promises.countSealsOf(replaced) - sealed;
       Promises.require(late == 0, "a replaced machine seals nothing", replaced, late);
+      mend();
     }
 
     void restartAllBeforeAWhollyNewSet() {
@@ -107,9 +109,38 @@ class HandoverStoriesTest {
       world.wires.mend();
       world.machines.subList(0, KEYS - 1).forEach(world::start);
       replaced.isRetired = true;
+      mend();
     }
 
-    void mend() {
+    /** Key 6 misses the handover, and key 1 stops for good. Only keys 0 and 4 see it through. */
+    void restoreThoseThatVotedInTheNextSet() {
+      IntStream.range(2, 20).forEach(epoch -> seat(epoch, 0, 1, 4, 7));
+      List<Machine> restored = List.of(world.machines.get(0), world.machines.get(4));
+      comeToTheLastBlock();
+      restored.forEach(each -> each.backUp(world.agenda.now()));
+      IntStream.of(1, 2, 3, 6)
+          .mapToObj(world.machines::get)
+          .forEach(each -> requireNonNull(each.process).kill());
+      world.machines.subList(1, 4).forEach(each -> each.isRetired = true);
+      stopAtTheirPrecommits(List.of(world.machines.get(5), replaced));
+      pass(4);
+
+      for (Machine machine : restored) {
+        Machine.Backup backup = requireNonNull(machine.backup);
+        requireNonNull(machine.process).cutPower();
+        machine.chain = backup.chain();
+        machine.log = backup.log();
+        machine.hasLostChain = true;
+        machine.hasLostLog = true;
+      }
+      world.wires.mend();
+      world.machines.forEach(world::start);
+      // The next round needs a skip in any case, since they have lost the block that they prevoted.
+      run.await(
+          FINAL_AGAIN, restored, each -> each.chain.checkpoint().header().number() >= 2 * EPOCH);
+    }
+
+    private void mend() {
       world.wires.mend();
       long slot = world.params.slotAt(world.agenda.now());
       List<Machine> sound = world.machinesOf(Role.SOUND);
@@ -195,5 +226,15 @@ class HandoverStoriesTest {
   @Test
   void finalityReturnsIfAllRestartJustBeforeAWhollyNewSet() {
     assertThat(tell("restart of all")).containsOnly("");
+  }
+
+  @Test
+  @KnownBug(value = "restored-next-set-never-lifts-bar", failsWith = FINAL_AGAIN)
+  void theOldSetEndsAgainIfHalfOfTheNextIsRestoredToBeforeThat() {
+    List<String> broken = tell("restored folders");
+
+    // Apart, or one telling's expected words would excuse whatever another broke.
+    assertThat(broken).filteredOn(each -> !each.equals(FINAL_AGAIN)).allMatch(String::isEmpty);
+    assertThat(broken).containsOnly("");
   }
 }
