@@ -10,6 +10,7 @@ ROOT=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd -P)
 readonly ROOT
 # shellcheck disable=SC2034 # bin/format reads it.
 readonly NPM_PACKAGES=(runtime ordo checks runner light)
+readonly CHECKED_LEVELDB=$ROOT/ordo/node_modules/classic-level/build/Release/checked.node
 readonly BUILDS_KEPT=8
 readonly QUIET_NPM=(--ignore-scripts --no-audit --no-fund --no-update-notifier --loglevel=error)
 
@@ -135,7 +136,15 @@ npm_needs_install() {
   is_stale "$ROOT/$1/node_modules/.package-lock.json" "$ROOT/$1/package-lock.json"
 }
 
+# It lives among Ordo's packages, so any install of those deletes it.
+leveldb_is_stale() {
+  is_stale "$CHECKED_LEVELDB" "$ROOT/bin/build-leveldb"
+}
+
 npm_is_stale() {
+  if [[ $1 == ordo ]] && leveldb_is_stale; then
+    return 0
+  fi
   npm_needs_install "$1" || is_stale "$(npm_stamp "$1")" "$ROOT/$1" -mindepth 1 \
     \( -name node_modules -o -name dist -o -name build -o -name '*.md' \) -prune -o
 }
@@ -143,8 +152,6 @@ npm_is_stale() {
 install_npm() {
   need node npm
   if npm_needs_install "$1"; then
-    # That deletes what a build has added to the packages.
-    rm -f "$(npm_stamp "$1")"
     (cd "$ROOT/$1" && npm ci "${QUIET_NPM[@]}" >/dev/null) ||
       fail "the dependencies of $1 did not install."
   fi

@@ -26,3 +26,11 @@ They replace an expected failure which asked a start to find damage in any table
 
 **Cost.** Building takes g++, and about 30 s of CPU once for each install of Ordo's packages. A random read of 1 kB from the page cache took 9 to 14 µs of CPU, where it took 6 to 8, in three alternate runs on a busy machine.
 A start reads up to 128 MiB, and the rest is read at up to 20 MB a second. Damage to a record that the node would never have read stops it too.
+
+## `ordo-runs-on-unchecked-leveldb`
+
+**Found by** a tester of that fix, at `c9554e80`. A plain `npm ci` deleted the compiled binary, nothing was rebuilt, and the binding fell back to its publisher's in silence. A table that was cut short then raised SIGBUS again.
+
+**Fix.** Ordo counts as stale while that binary is missing, and opens no database unless that is the one that was loaded.
+
+**Test.** `database.test.ts`, "no database opens on the publisher's LevelDB". The rebuild has no test, and was tried once.

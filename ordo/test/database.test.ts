@@ -1,6 +1,7 @@
 /** Opening a database gives all that it had, or changes nothing and says why. */
 
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import fs from "node:fs";
 import { syncBuiltinESMExports } from "node:module";
 import { tmpdir } from "node:os";
@@ -123,6 +124,15 @@ test("so does a table whose end can no longer be read", async (context) => {
   const { database } = await damagedWhileOpen(context, (table) => fs.truncateSync(table, 4096));
   assertReadsFail(database);
   await database.close();
+});
+
+test("no database opens on the publisher's LevelDB, which checks nothing", async (context) => {
+  const { folder } = await stored(context);
+  const module = new URL("../src/chain/database.js", import.meta.url);
+  const opening = `import("${module}").then((it) => it.Database.open(process.argv[1], true, ""))`;
+  const env = { ...process.env, PREBUILDS_ONLY: "1" };
+  const { stderr } = spawnSync(process.execPath, ["-e", opening, folder], { env });
+  assert.match(`${stderr}`, /cannot use the database .* bin\/build-leveldb/);
 });
 
 test("a compaction keeps a damaged table, and the next write fails", async (context) => {

@@ -5,7 +5,8 @@
 
 import { ClassicLevel } from "classic-level";
 import { mkdirSync, readdirSync, statSync } from "node:fs";
-import { join } from "node:path";
+import { createRequire } from "node:module";
+import { basename, join } from "node:path";
 import { decode, encode, type Codec } from "../codec/scale.js";
 import {
   DiskFault,
@@ -40,6 +41,13 @@ const TUNING = {
   cacheSize: 4 << 20,
   blockSize: 1024,
 };
+
+/** The binding falls back to its publisher's binary in silence. */
+function requireCheckedReads(): void {
+  const loaded = Object.keys(createRequire(import.meta.url).cache);
+  if (loaded.some((path) => basename(path) === "checked.node")) return;
+  throw new Error("this LevelDB would not notice damage. Run bin/build-leveldb");
+}
 
 function damageOf(folder: string, advice: string, what: string): DiskFault {
   return new DiskFault(`the database in ${folder} is corrupt: ${what}. ${advice}`);
@@ -88,6 +96,7 @@ export class Database {
       return new Database(directory, new ClassicLevel(location, options), durable, advice);
     };
     try {
+      requireCheckedReads();
       mkdirSync(directory, { recursive: true });
       if (!holdsData(directory)) return await at(directory, true).start(openEmpty);
       const unchecked = await recoverAside(directory, async (trial) =>
