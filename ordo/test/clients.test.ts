@@ -67,11 +67,12 @@ test("a slow reader stays until memory is short, and then goes before a larger o
   assert.deepEqual([slow.isKept(), large.socket.destroyed], [false, false]);
 });
 
-test("it also goes once too many notifications wait for it", (context) => {
+test("it also goes once too many events of the chain wait for it, whatever it watches", (context) => {
   const { client, isKept } = overdue(serving(context));
+  for (let count = 0; count < 10_000; count++) client.takeNotification((function* () {})());
   for (let count = 0; count < 1024; count++) {
     assert.ok(isKept());
-    client.takeNotification((function* () {})());
+    client.takeEvent((function* () {})());
   }
   assert.ok(!isKept());
 });

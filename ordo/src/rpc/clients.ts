@@ -31,8 +31,8 @@ const TURN_MILLIS = 1;
 const MAX_UNREAD_BYTES = 2 ** 20;
 /** After this long, and a millisecond more for each 500 bytes, it is the first to go if memory is short. */
 const READ_MILLIS = 10_000;
-/** It then goes with so many waiting, too. Each may hold a header or a justification, uncounted. */
-const MAX_LATE_NOTIFICATIONS = 1024;
+/** It then also goes if so many events wait. Each may hold a header or a justification, uncounted. */
+const MAX_WAITING_EVENTS = 1024;
 
 /** Work for a client. Each step yields how many bytes it has added to the answer. */
 export type Work<T> = Generator<number, T>;
@@ -62,6 +62,7 @@ export class Client {
   aheadBytes = 0;
   /** Of HTTP answers that wait behind an unread one, where the socket cannot count them. */
   queuedBytes = 0;
+  waitingEvents = 0;
   /** If it is a WebSocket's. */
   submitted?: Set<Hash>;
   /** Set while it is behind with its reading. */
@@ -103,10 +104,6 @@ export class Client {
     return this.socket.destroyed ? 0 : unfinishedBytes + keptBytes + this.unreadBytes;
   }
 
-  get hasManyNotifications(): boolean {
-    return this.notifications.size >= MAX_LATE_NOTIFICATIONS;
-  }
-
   private get unreadBytes(): number {
     return this.intake.writableLength + this.queuedBytes;
   }
@@ -129,6 +126,17 @@ export class Client {
 
   takeNotification(work: Work<void>): void {
     this.enqueue(this.notifications, 0, work);
+  }
+
+  /** The notifications of one new head, or of one move of F. */
+  takeEvent(work: Work<void>): void {
+    this.waitingEvents++;
+    this.takeNotification(this.telling(work));
+  }
+
+  private *telling(event: Work<void>): Work<void> {
+    this.waitingEvents--;
+    yield* event;
   }
 
   private enqueue(queue: Set<Job>, bytes: number, work: Job["work"], prepare?: () => void): void {
@@ -285,8 +293,9 @@ export class Clients {
     this.uncheckedBytes = 0;
     const heldBytes = [...this.all.values()].reduce((sum, it) => sum + it.heldBytes, 0);
     const isShort = heldBytes > BUDGET_BYTES || this.aheadBytes >= READ_AHEAD_BYTES;
-    for (const { socket, hasManyNotifications, readByMillis = Infinity } of this.all.values()) {
-      if (readByMillis < performance.now() && (isShort || hasManyNotifications)) socket.destroy();
+    for (const { socket, waitingEvents, readByMillis = Infinity } of this.all.values()) {
+      const costsTooMuch = isShort || waitingEvents >= MAX_WAITING_EVENTS;
+      if (costsTooMuch && readByMillis < performance.now()) socket.destroy();
     }
     for (const { socket } of overBudget(this.all.values(), BUDGET_BYTES)) socket.destroy();
   }

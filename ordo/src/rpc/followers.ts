@@ -67,8 +67,7 @@ export class Followers {
 
   private publish(news: News): void {
     const event = ++this.events;
-    for (const [client, all] of this.byClient)
-      client.takeNotification(tellingAll(all, event, news));
+    for (const [client, all] of this.byClient) client.takeEvent(tellingAll(all, event, news));
   }
 }
 
