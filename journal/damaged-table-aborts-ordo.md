@@ -8,7 +8,8 @@ Tests that damage a table of an open database, at `f01af494`, showed two more fa
 **Cause.** Ordo puts checksums on its values, but LevelDB parses keys and indexes unchecked, and its binding has no option to change that. Zeros decode as an empty key, which fails an assertion.
 LevelDB also maps its tables into memory, where a failed read is a signal.
 
-**Fix.** `bin/build-leveldb` compiles the sources that the binding ships, with two lines changed: every block is checked as it is read, by a compaction too, and no file is mapped.
+**Fix.** `bin/build-leveldb` compiles the sources that the binding ships, with three lines changed. Every block is checked as it is read, by a compaction too. No file is mapped.
+And a list of keys fails if it has passed over a damaged block, even if it ends at its limit, which a tester of the first two changes found.
 A read of a damaged block then fails, and the node stops with a line that names the folder and says what to do. A compaction that meets one keeps the table, and the next write fails so.
 
 Two earlier checks remain, since they name the table, and find damage that nothing has read yet. A start checks the newest 128 MiB of tables (`chain/level-files.ts`), and a running node checks the rest once.

@@ -116,6 +116,7 @@ test("a sector that is zeroed later fails the reads of it, and gives no wrong on
     const { database } = await damagedWhileOpen(context, (table) => zeroSector(table, sector));
     assertReadsFail(database);
     await assert.rejects(database.keys("record/"), /is corrupt.*Advice/);
+    await assert.rejects(database.keys("record/", "record/", 10), /is corrupt.*Advice/);
     await database.close();
   }
 });
