@@ -15,5 +15,6 @@
 | Allow 4005 in R1.1 | That weakens P28 |
 
 **Test.** `arrears.test.ts`, "a request for a nonce waits out the rest". It replaces one that asked for the 4005. Both seeds now hold P28 and P33, in one run each on three cores.
+In a third run, of the first three acts, two Ordos were in arrears for 13 s. Four requests that met that were answered with a nonce, after 15 to 16 s.
 
 **Cost.** A client waits for as long as the node is in arrears, so it needs a timeout of its own. Other requests of a WebSocket are answered meanwhile. Later ones of an HTTP connection wait behind it.
