@@ -18,3 +18,13 @@
 In a third run, of the first three acts, two Ordos were in arrears for 13 s. Four requests that met that were answered with a nonce, after 15 to 16 s.
 
 **Cost.** A client waits for as long as the node is in arrears, so it needs a timeout of its own. Other requests of a WebSocket are answered meanwhile. Later ones of an HTTP connection wait behind it.
+
+## `waiting-nonces-fill-ordo`
+
+**Found by** a tester of that fix, at `c9554e80`. In 30 s, 160,000 waiting calls took an Ordo in arrears from 114 to 1,056 MB. Before the fix it was 787 MB.
+
+**Cause.** A call that waits was charged only for its text. And it was tried again after each T, with each try's promises chained to the last, so it grew for as long as it waited.
+
+**Fix.** It is tried again only once the arrears are over, and every call that waits is charged 2 KiB. So the clients' budget drops the connections that have most of them.
+
+**Tests.** In `sharing.test.ts`, "a call that waits out arrears", and the next.

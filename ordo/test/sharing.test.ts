@@ -11,16 +11,23 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { json } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { ZERO_HASH } from "../src/codec/block.js";
 import type { Node } from "../src/node/node.js";
 import { RpcServer } from "../src/rpc/server.js";
 import { Waits } from "../src/rpc/waits.js";
 import { SHARES } from "../src/steps.js";
 import type { Json } from "./process.js";
+import { until } from "./testnet.js";
 
 const CALL_MILLIS = 1;
 
 /** Gives what posts a batch, and tells the places of its first and last calls among all. */
-async function serving(context: TestContext) {
+async function serving(
+  context: TestContext,
+  fields = {},
+  call: object = { method: "system_health" },
+) {
   let calls = 0;
   context.mock.method(performance, "now", () => calls * CALL_MILLIS);
   context.mock.method(SHARES.clients, "charge", () => {});
@@ -35,7 +42,7 @@ async function serving(context: TestContext) {
       return { size: calls++ };
     },
   };
-  const server = new RpcServer(node as unknown as Node);
+  const server = new RpcServer(Object.assign(node, fields) as unknown as Node);
   context.after(() => {
     server.stop();
     fs.rmSync(data, { recursive: true });
@@ -43,7 +50,7 @@ async function serving(context: TestContext) {
   await server.start();
   const port = (server["open"]["http"].address() as Json).port;
   return async (localAddress: string, length: number) => {
-    const batch = Array(length).fill({ jsonrpc: "2.0", id: 1, method: "system_health" });
+    const batch = Array(length).fill({ jsonrpc: "2.0", id: 1, ...call });
     const posted = request({ ...anyPort, port, method: "POST", localAddress });
     const [response] = await once(posted.end(JSON.stringify(batch)), "response");
     const answers = (await json(response)) as Json[];
@@ -79,6 +86,37 @@ test("a flood gets no more time by having more addresses", { todo }, async (cont
   const [lone] = await Promise.all([post("127.0.0.9", 500), ...flooding]);
   const floodCalls = lone.last + 1 - lone.first - 500;
   assert.ok(floodCalls <= 510, `the flood had ${floodCalls} calls to its 500`);
+});
+
+/** A node in arrears, whose clients ask for nonces. It counts the tries at those calls. */
+async function inArrears(context: TestContext) {
+  const seen = { tries: 0 };
+  const consensus = { answersClients: true, isInArrears: true, slots: { T: 1 } };
+  const accepted = { on() {}, findingNonce: () => ({ next: () => ({ done: true, value: 7 }) }) };
+  const emit = () => seen.tries++;
+  const fields = { consensus, accepted, emit, recall: {}, restedMillis: -Infinity };
+  const call = { method: "system_accountNextIndex", params: [ZERO_HASH] };
+  return { seen, consensus, post: await serving(context, fields, call) };
+}
+
+test("a call that waits out arrears is made again only at their end", async (context) => {
+  const { seen, consensus, post } = await inArrears(context);
+  const answered = post("127.0.0.1", 1);
+  await until("it is tried", () => seen.tries);
+  await sleep(100);
+  consensus.isInArrears = false;
+  await answered;
+  assert.equal(seen.tries, 2);
+});
+
+test("calls that wait count toward the budget", async (context) => {
+  const { seen, consensus, post } = await inArrears(context);
+  let dropped = 0;
+  const posts = Array.from({ length: 20 }, () => post("127.0.0.1", 4000).catch(() => dropped++));
+  await until("all are tried, or some dropped", () => seen.tries >= 80_000 || dropped);
+  consensus.isInArrears = false;
+  await Promise.all(posts);
+  assert.ok(0 < dropped && dropped < 20, `${dropped} were dropped`);
 });
 
 test("one address cannot use up the waits for blocks", async () => {

@@ -292,10 +292,13 @@ export class Clients {
   private check(): void {
     this.uncheckedBytes = 0;
     const heldBytes = [...this.all.values()].reduce((sum, it) => sum + it.heldBytes, 0);
-    const isShort = heldBytes > BUDGET_BYTES || this.aheadBytes >= READ_AHEAD_BYTES;
-    for (const { socket, waitingEvents, readByMillis = Infinity } of this.all.values()) {
-      const costsTooMuch = isShort || waitingEvents >= MAX_WAITING_EVENTS;
-      if (costsTooMuch && readByMillis < performance.now()) socket.destroy();
+    for (const client of this.all.values()) {
+      const costsTooMuch =
+        heldBytes > BUDGET_BYTES ||
+        (client.aheadBytes > 0 && this.aheadBytes >= READ_AHEAD_BYTES) ||
+        client.waitingEvents >= MAX_WAITING_EVENTS;
+      const isLate = (client.readByMillis ?? Infinity) < performance.now();
+      if (costsTooMuch && isLate) client.socket.destroy();
     }
     for (const { socket } of overBudget(this.all.values(), BUDGET_BYTES)) socket.destroy();
   }

@@ -154,7 +154,10 @@ export function* nextNonce(node: Node, account: unknown): Work<number> {
   // While it rested, it pooled nothing that other nodes accepted. In arrears its head is old too.
   const { isInArrears, slots } = node.consensus;
   const leftMillis = slots.T - (isInArrears ? 0 : performance.now() - node.restedMillis);
-  if (leftMillis > 0) throw new Postponed(sleep(leftMillis, undefined, { ref: false }));
+  if (leftMillis > 0) {
+    const rest = sleep(leftMillis, undefined, { ref: false });
+    throw new Postponed(rest, undefined, () => node.consensus.isInArrears);
+  }
   const nonce = yield* asWork(node.accepted.findingNonce(sender));
   if (nonce === undefined) throw noNonce();
   if (typeof nonce === "number") return nonce;

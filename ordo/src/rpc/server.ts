@@ -38,6 +38,8 @@ const MAX_ITEMS = 2 ** 18;
 /** Roughly what it takes to hold one of those or an HTTP header, and an HTTP exchange. */
 const ITEM_BYTES = 64;
 const EXCHANGE_BYTES = 4096;
+/** And a call that waits. */
+const POSTPONED_BYTES = 2048;
 
 /** R3.2: how long a call may wait for the node to catch up, and how often a WebSocket is pinged. */
 const CATCH_UP_MILLIS = 20_000;
@@ -335,7 +337,10 @@ class Listener {
     } catch (error) {
       if (!(error instanceof Postponed)) return fail(error);
       const again = this.counting(request, { ...caller, postponed: error }, reply);
-      return error.until.then(async () => await caller.client.takeAgain(again));
+      const { client } = caller;
+      const answer = error.waitOut(client.socket).then(async () => await client.takeAgain(again));
+      yield POSTPONED_BYTES;
+      return answer;
     }
   }
 }

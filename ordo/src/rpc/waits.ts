@@ -1,9 +1,11 @@
 /** Calls that are made again once the node knows more (R1.1, R3.1, R3.2, R3.3, R5.7). */
 
+import { setTimeout as sleep } from "node:timers/promises";
 import { Room } from "../budget.js";
 import type { Node } from "../node/node.js";
 
 const MAX_BLOCK_WAITS = 8192;
+const POLL_MILLIS = 500;
 
 /** A method throws this, having changed nothing. It is called again once `until` has settled. */
 export class Postponed {
@@ -11,7 +13,14 @@ export class Postponed {
     readonly until: Promise<void>,
     /** In which the program first refused it, if that is why it waits. */
     readonly slot?: number,
+    /** The wait goes on while this holds. Each new try would keep more memory, until the answer. */
+    private readonly lasts = () => false,
   ) {}
+
+  async waitOut(socket: { destroyed: boolean }): Promise<void> {
+    await this.until;
+    while (this.lasts() && !socket.destroyed) await sleep(POLL_MILLIS, undefined, { ref: false });
+  }
 }
 
 /** A method throws this for a block that another node may have had a moment sooner (R3.3). */
