@@ -26,5 +26,6 @@ In a third run, of the first three acts, two Ordos were in arrears for 13 s. Fou
 **Cause.** A call that waits was charged only for its text. And it was tried again after each T, with each try's promises chained to the last, so it grew for as long as it waited.
 
 **Fix.** It is tried again only once the arrears are over, and every call that waits is charged 2 KiB. So the clients' budget drops the connections that have most of them.
+In one run of the same case the node stayed at 426 MB, and dropped eight of the ten connections.
 
 **Tests.** In `sharing.test.ts`, "a call that waits out arrears", and the next.
