@@ -11,8 +11,12 @@
 
 Spacing those payments evenly would not have done either: the faults had bunched three that were sent over 8 s.
 
-**Fix.** The flood tips a quarter of its quote, and so counts for all of its 45 slots. The untipped payments begin at slot 42, at 0.6 a second for 0.5, so there are as many, and they meet the flood for 23 slots.
-Seed 3204 then passed on eight cores, in one run. No fault, deadline or condition of passing has changed. Untipped payments at a flood's start are left to `floods/untipped.toml`.
+**Fix.** The flood tips a quarter of its quote, and so counts for all of its 45 slots. No other stream, and no fault, deadline or condition of passing, has changed.
+That a flood with no tip can stay cheap is left to the expected failure of `flood-keeps-base-price`.
+
+**What failed.** We first kept the untipped payments' late start too, and seed 3204 passed on eight cores. A second reader found that looser: the step `old-disk` no longer met payments that had waited long. So they begin at slot 0 again.
+
+With that seed the price then reached 2.5, on seven cores that other work shared. That run failed for another reason: after the restart of all, finality took 23.1 s against 23, as in [`cold-starts-miss-resumption`](cold-starts-miss-resumption.md).
 
 **For want of CPU** it can still miss. With seed 1 on three shared cores, overloaded authors made blocks of 8 to 64, so during the flood no more than three in a row were full.
 
