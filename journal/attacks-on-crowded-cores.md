@@ -15,7 +15,7 @@ The test stays as it is: `bin/test` gives it four cores. The full form, with `--
 ## `asked-bomb` and `costly-programs`: bounds on time
 
 `asked-bomb` made votes and payments late on shared cores, and was withstood on eight of its own, with the same seed.
-`costly-programs` missed its 3 s on four cores of its own too, beside other runs: Kestrel took 3.1 s for branches that cannot be predicted, and Ordo 3.8 s for bad sr25519 signatures. Only speed or new prices of fuel can cure that.
+`costly-programs` missed its 3 s on four cores of its own too, beside other runs: Kestrel took 3.1 s for branches that cannot be predicted, and Ordo 3.8 s for bad sr25519 signatures. Only speed or new prices of fuel [can cure that](costly-programs-miss-their-bound.md).
 
 ## Why none has an expected failure
 

@@ -9,9 +9,9 @@
 | The keeper | Copies made again | The Kestrel was wiped | Accounts that ran all |
 |---|---|---|---|
 | Has no payments of its own | All, in 9 s, and in 10 s after a restart of both | Afterwards | 270 |
-| Has 14,850 of its own to get back, as the tester's had | About 12,100, in 10 s | Then | **220** |
+| Has 14,850 of its own to get back, as the tester's had | About 12,100, by 10 s after it was ready | Then | **220** |
 
-The Kestrel began to ask within two seconds of the keeper's catching up, never paused, and sent each payment about once. The keeper used two thirds of a core or more throughout, and saved 1,200 to 1,700 a second.
+The Kestrel began to ask within two seconds of the keeper's catching up, never paused, and sent each payment about once. The keeper used two thirds of a core or more throughout, and saved 1,000 to 1,600 a second.
 The 220 accounts had 12,100 payments, so what had a copy ran, and the rest was lost.
 
 The tester's keeper had saved about 6,300 in its 20 s, by the size of its journal. We put its slower pace down to its crowded cores, but that record has no traffic to show it.
