@@ -55,4 +55,4 @@ And it is not safe as it stands. Without validating, a node knows neither the se
 Whoever can keep a node busy during a stall could then shut every wallet out, where today a flood uses up only its own address's share. A slow machine in a stall would refuse with an empty pool.
 The next thing to try is to refuse so only those addresses that hold much already. That changes R5.1 for wallets behind a shared proxy.
 
-**Test.** The case `load-jump-never-recovers` in `checks/bugs/` is expected to fail. It leaves two validators with 600 keys one core. With its payments left out, it passed its one run.
+**Test.** The case `load-jump-never-recovers` in `checks/bugs/` is expected to fail. It leaves two validators with 600 keys one core. It is a matter of time, so it failed in six of ten runs beside other work, and passed the rest. With its payments left out, it passed its one run.

@@ -4,6 +4,7 @@ import { substitute } from "./bad-upgrade.js";
 import { unreportedBody, unreportedDisagreement } from "./disagreement-goes-unreported.js";
 import { failover, overheardFailover } from "./failover.js";
 import { importTrustsOldKeys } from "./import-trusts-old-keys.js";
+import { loadJump } from "./load-jump-never-recovers.js";
 import { lostCopy, lostDisk } from "./lost-disk-gives-out-nonce.js";
 import { oneCopy } from "./one-copy.js";
 import { joinedNode, refusedForFunds } from "./pays-twice.js";
@@ -20,6 +21,7 @@ export const CASES: Case[] = [
   badGhost,
   prunedPeers,
   importTrustsOldKeys,
+  loadJump,
   substitute,
   rehearsal,
   failover,
