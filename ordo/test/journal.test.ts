@@ -335,6 +335,42 @@ test("a start that may have lost something erases the stamps, for later starts t
   assert.equal(await stampsAfter(files), undefined);
 });
 
+/** Cuts the power during the save of a record and a stamp. `tear` gives what is left of those. */
+async function stampsAfterCut(context: TestContext, tear: (unsaved: Buffer) => Buffer) {
+  const { folder } = await written(context);
+  const files = ["journal", "journal.copy"].map((name) => join(folder, name));
+  const journal = await Journal.open(folder);
+  journal.write(text, STAMPS, "saved");
+  await journal.flush();
+  const sizes = files.map((file) => fs.statSync(file).size);
+  journal.write(text, "last", "last");
+  journal.write(text, STAMPS, "unsaved");
+  let syncing: Buffer[] = [];
+  const { mock } = context.mock.method(fs, "fsync", (_: number, done: fs.NoParamCallback) => {
+    syncing = files.map((file) => fs.readFileSync(file));
+    done(null);
+  });
+  syncBuiltinESMExports();
+  await journal.close();
+  mock.restore();
+  syncBuiltinESMExports();
+  for (const [index, bytes] of syncing.entries()) {
+    const [saved, unsaved] = [bytes.subarray(0, sizes[index]), bytes.subarray(sizes[index])];
+    fs.writeFileSync(files[index], Buffer.concat([saved, tear(unsaved)]));
+  }
+  await (await Journal.open(folder)).close();
+  const later = await Journal.open(folder);
+  const stamps = later.read(text, STAMPS);
+  await later.close();
+  return stamps;
+}
+
+test("a power cut that tears both files keeps the saved stamps, and none after a gap", async (context) => {
+  assert.equal(await stampsAfterCut(context, (bytes) => bytes.subarray(0, 0)), "saved");
+  assert.equal(await stampsAfterCut(context, (bytes) => bytes.subarray(0, -5)), "saved");
+  assert.equal(await stampsAfterCut(context, (bytes) => bytes.fill(0, 0, 10)), "saved");
+});
+
 test("a record that both files lose under a running node stops it", async (context) => {
   const { folder } = await written(context);
   const journal = await Journal.open(folder);

@@ -66,10 +66,12 @@ export class Copy {
     const saved = decodeLine(FirstPage, this.text(0, PAGE_BYTES));
     const records: (Span & { key: string; hasValue: boolean; stamp: number })[] = [];
     let intactBytes = this.start;
+    let unbroken = 0;
     for (const [line, at] of this.lines(size - this.start)) {
       const entry = decodeLine(Entry, line);
       if (!entry) continue;
       intactBytes += line.length + 1;
+      if (at === unbroken) unbroken += line.length + 1;
       const { key, value, stamp } = entry;
       records.push({ key, hasValue: !!value, stamp, at, length: line.length + 1 });
     }
@@ -80,6 +82,8 @@ export class Copy {
       /** Of its records, with any that are cut off. */
       length: Math.max(size, saved?.size ?? 0) - this.start,
       isWhole: intactBytes === size && !!saved && saved.size <= size,
+      /** How far its records run with no gap, or 0 if that is short of what was saved. */
+      soundLength: saved && saved.size <= this.start + unbroken ? unbroken : 0,
     };
   }
 
@@ -123,10 +127,15 @@ export class Copy {
     }
   }
 
-  /** Given the length of its records. */
-  async save(length: number, lineage: Lineage): Promise<void> {
-    this.write(encodeLine(FirstPage, { size: this.start + length, ...lineage }), -this.start);
+  /**
+   * Given the length of its records. The first page names that only once it is durable, or a power
+   * cut would look like damage. A draft counts only after its sync, and must have that page by then.
+   */
+  async save(length: number, lineage: Lineage, isDraft: boolean): Promise<void> {
+    const page = encodeLine(FirstPage, { size: this.start + length, ...lineage });
+    if (isDraft) this.write(page, -this.start);
     await promisify(fs.fsync)(this.file);
+    if (!isDraft) this.write(page, -this.start);
   }
 
   close(): void {

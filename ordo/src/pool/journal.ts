@@ -115,8 +115,22 @@ export class Journal {
     this.length = scans.at(0)?.length ?? 0;
     const [first, second] = scans.map(({ copy, ...contents }) => contents);
     this.needsRewrite = !second?.isWhole || !isDeepStrictEqual(first, second);
-    if (!isMadeUp) this.forget(STAMPS);
+    if (!isMadeUp) this.keepSoundStamps(scans);
     this.reportFaults(scans, isMadeUp);
+  }
+
+  /** R5.5: a power cut can tear the ends of both files, but that takes nothing from before a stamp. */
+  private keepSoundStamps(scans: Scan[]): void {
+    this.forget(STAMPS);
+    const [last] = scans
+      .flatMap(({ copy, records, soundLength }) =>
+        records
+          .filter(({ key, at }) => key === STAMPS && at < soundLength)
+          .map((record) => ({ ...record, copy })),
+      )
+      .sort((a, b) => b.stamp - a.stamp || b.at - a.at);
+    if (last?.hasValue)
+      this.place(STAMPS, { copies: [last.copy], at: last.at, length: last.length });
   }
 
   private reportFaults(scans: Scan[], isMadeUp: boolean): void {
@@ -246,8 +260,9 @@ export class Journal {
 
   private async sync(): Promise<void> {
     if (this.savedLength === this.length) return;
+    const isDraft = this.savedLength < 0;
     this.savedLength = this.length;
-    await Promise.all(this.copies.map((copy) => copy.save(this.length, this.lineage)));
+    await Promise.all(this.copies.map((copy) => copy.save(this.length, this.lineage, isDraft)));
   }
 
   /** What is written meanwhile goes to the new files, and is confirmed only by the next save. */
