@@ -20,7 +20,7 @@ But a mended execution may read more than the failed one did, which [a tester sh
 
 **What stays so.** With no witness, as when the report is lost too or a header was at fault, nothing shows a mend. P41 then asks that the node stay stopped, and its log names the file to delete.
 
-**Tests.** In `TrustTest`, `aNodeThatHasLostTheRejectedBlockJudgesItAgainByItsReport` and the two after it. The first of those two was an expected failure. It now looks at the node's condition once the node has passed the block, since it must show the divergence until then.
+**Tests.** In `TrustTest`, `aNodeThatHasLostTheRejectedBlockJudgesItAgainByItsReport` and the two after it. The first of those two was an expected failure. It now wants the node diverged at its start, and no longer once it has passed the block.
 The second fails if the node may sign. `HiddenDivergenceTest` has a node that still rejects the block.
 
 **On real nodes,** a validator diverged for want of a substitute, and its database was put back to block 1. It stayed stopped without the substitute, and voted within 4 s of a start with it. That ran once with its own key, and once behind a signer with no partner.

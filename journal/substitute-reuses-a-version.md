@@ -8,7 +8,9 @@
 
 **Fix.** An upgrade must also pass the version of the stored `:code`. For a substitute, `rehearse` halves the chain until it finds a block of that version, and compares the metadata there.
 
-**Limits.** It cannot compare with a state that is pruned, or find a version that only an earlier substitute had. It compares format 14 alone.
+**A tester of that fix** had it pass a second substitute of version 2. After the first, versions ran 1, 2, 1, and the search stepped over the 2. So a substitute with the stored program's version is now compared with that program.
+
+**Limits.** It cannot compare with a state that is pruned. Once a lower substitute has run, it may also miss a version that is neither the running nor the stored one. It compares format 14 alone.
 A program knows only its own version, so a council that signs offline is not stopped.
 
-**Tests.** The last two in `ProposedProgramTest`.
+**Tests.** The last three in `ProposedProgramTest`.

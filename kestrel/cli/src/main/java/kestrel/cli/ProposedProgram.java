@@ -3,6 +3,7 @@ package kestrel.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import kestrel.crypto.Hex;
 import kestrel.execution.RuntimeVersion;
 import kestrel.execution.host.ProgramCache;
@@ -51,7 +52,8 @@ record ProposedProgram(byte[] code, long specVersion) {
 
   /** A substitute may run at a lower version than the stored program, which clients have seen. */
   void requireNewerThanRunning(RunningNode node) throws InterruptedException {
-    long highest = Math.max(runningVersion(node), storedVersion(node));
+    long highest =
+        Math.max(runningVersion(node), stored(node).map(ProposedProgram::specVersion).orElse(0L));
     if (specVersion <= highest) {
       throw new OperatorError(
           "the program's spec_version is %d, and the chain's is already %d. Build it with a higher one"
@@ -65,16 +67,24 @@ record ProposedProgram(byte[] code, long specVersion) {
         specVersion == runningVersion(node)
             ? node.ask("state_getMetadata").asString("")
             : earlierMetadata(node);
-    if (seen != null
-        && !seen.equals(Hex.encode(section(WasmModule.parse(code), "tessera_metadata")))) {
+    if (seen != null && !seen.equals(metadata())) {
       throw new OperatorError(
           "the program has a spec_version that the chain has used, but other metadata. Build it"
               + " with a higher one");
     }
   }
 
-  /** Null unless the node still has a state of this version. Versions rise along the chain. */
+  private @Nullable String metadata() {
+    byte[] contents = WasmModule.parse(code).customSection("tessera_metadata");
+    return contents == null ? null : Hex.encode(contents);
+  }
+
+  /** Null if it finds no state of this version. The search expects versions to rise. */
   private @Nullable String earlierMetadata(RunningNode node) throws InterruptedException {
+    ProposedProgram stored = stored(node).orElse(null);
+    if (stored != null && stored.specVersion == specVersion) {
+      return stored.metadata();
+    }
     long low = 0;
     long high = node.ask("tessera_status").at("/progress/finalized/number").asLong(0);
     while (low <= high) {
@@ -97,13 +107,14 @@ record ProposedProgram(byte[] code, long specVersion) {
     return node.ask("state_getRuntimeVersion").path("specVersion").asLong(0);
   }
 
-  private static long storedVersion(RunningNode node) throws InterruptedException {
-    String stored = node.ask("state_getStorage", Hex.encode(ProgramCache.CODE)).asString("0x");
+  private static Optional<ProposedProgram> stored(RunningNode node) throws InterruptedException {
+    byte[] code =
+        Hex.decode(node.ask("state_getStorage", Hex.encode(ProgramCache.CODE)).asString("0x"));
     try {
-      return versionOf(WasmModule.parse(Hex.decode(stored)));
+      return Optional.of(new ProposedProgram(code, versionOf(WasmModule.parse(code))));
     } catch (InvalidProgramException | OperatorError _) {
       // A program that has no version has shown clients none.
-      return 0;
+      return Optional.empty();
     }
   }
 

@@ -1,5 +1,6 @@
 package kestrel.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,12 +73,27 @@ class ProposedProgramTest {
     }
   }
 
+  @Test
+  void soMustOneOfTheStoredVersionThoughALowerSubstituteHasRunForLong() throws Exception {
+    String stored = Hex.encode(shipped());
+    String other = new String(shipped(), ISO_8859_1).replace("Balances", "Holdings");
+    try (CannedNode running =
+        new CannedNode(
+            (method, _) -> method.equals("state_getStorage") ? stored : Map.of("specVersion", 3))) {
+      ProposedProgram.of(shipped()).requireFitToSubstitute(running.node());
+      ProposedProgram changed = ProposedProgram.of(other.getBytes(ISO_8859_1));
+      assertThatThrownBy(() -> changed.requireFitToSubstitute(running.node()))
+          .hasMessageContaining("other metadata");
+    }
+  }
+
   /** Blocks 80 and 81 of its 100 have version 4, and earlier states are pruned. */
   private static CannedNode upgradedFrom4(String metadata) throws IOException {
     return new CannedNode((method, parameters) -> {
       int block = parameters.path(0).asInt(100);
       return switch (method) {
         case "tessera_status" -> Map.of("progress", Map.of("finalized", Map.of("number", 100)));
+        case "state_getStorage" -> "0x";
         case "chain_getBlockHash" -> String.valueOf(block);
         case "state_getMetadata" -> block <= 81 ? metadata : "0x05";
         default -> block < 80 ? null : Map.of("specVersion", block <= 81 ? 4 : 5);

@@ -46,12 +46,12 @@ class TrustTest {
 
   @Test
   void aNodeThatHasLostTheRejectedBlockJudgesItAgainByItsReport() throws IOException {
-    assertResumesByReport(whole -> whole);
+    assertResumesByReport(whole -> whole, true);
   }
 
   @Test
   void soDoesOneWhoseWitnessLacksWhatTheMendedExecutionReads() throws IOException {
-    assertResumesByReport(TrustTest::emptied);
+    assertResumesByReport(TrustTest::emptied, false);
   }
 
   @Test
@@ -108,7 +108,8 @@ class TrustTest {
         "{\"witness\": \"%s\"}".formatted(Hex.encode(witness.encode())));
   }
 
-  private void assertResumesByReport(UnaryOperator<Witness> asReported) throws IOException {
+  private void assertResumesByReport(UnaryOperator<Witness> asReported, boolean isAtOnce)
+      throws IOException {
     try (TestNetwork network = new TestNetwork(folder, 1)) {
       TestNode validator = network.start(0);
       network.runUntil(() -> validator.durable().number() == 2);
@@ -121,6 +122,9 @@ class TrustTest {
 
       node.start();
 
+      assertThat(node.overview().condition() != Condition.DIVERGED)
+          .as("whether it has resumed at its start")
+          .isEqualTo(isAtOnce);
       network.runUntil(() -> node.durable().number() > 2);
       assertThat(node.overview().condition()).as("its condition").isNotEqualTo(Condition.DIVERGED);
       assertThat(node.rpc().call("tessera_status").get("divergence").isNull()).isTrue();
