@@ -17,7 +17,7 @@ When t of the old set meet again, the replaced machine seals until they have fin
 | Demand that the next set's backers have the block in their heads | Members that restart on a rival fork would halt, as [they once did](replaced-machines-back-each-other.md), even if the set stays the same |
 
 **Cost.** None if more than f of the next set are among the backers anyway. Otherwise a stall at a change block ends only once that many of its keys run, and do not say `untrusted`.
-We argued that the set could not have gone on without them. That was wrong for keys that are only ahead (S1), and [one halt](restored-next-set-never-lifts-bar.md) is the price.
+We argued that the next set needed those keys in any case. That was wrong for keys that the block's own finality would make good, and two new halts are the price: if they are [ahead](restored-next-set-never-lifts-bar.md), or [wait for it to admit them](bar-holds-back-admission.md).
 Nodes of `5d4a5efb` send calls too, and drop those that they do not expect with no penalty. But they call only for the set that authors their head's children. If that is a later set or another fork's, a newcomer of that version is not heard until it is upgraded.
 
 **What is left.** Both take such a change of set, in that very round, and a second fault.

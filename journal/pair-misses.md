@@ -62,7 +62,7 @@ A lying partner can use each slot that agrees only once, so it can add a few suc
 
 `bin/lab sim --pairs` plays every fifth run on the fast preset again. Two misses remain there, each with an expected failure in `LateStoriesTest`, which stages it. Each showed in 12 of 12 such runs.
 
-- **A node that counts the votes wrongly raises the alarm after 3.5 s, and not 2** (771903/-156). Two sound nodes can differ on a precommit until the round's timer fires, after 4T. On this preset that is the whole 2U, so no shorter wait is free of false alarms. The signer would have to count both nodes' votes itself.
+- **A node that counts the votes wrongly raises the alarm after 3.5 s, and not 2** (771903/-156). Two sound nodes can differ on a precommit until the round's timer fires, after 4T. On this preset that is the whole 2U, so no shorter wait is free of false alarms. The signer would have to count both nodes' votes itself. Run -3 of `--pairs` draws this bug on every seed, and was late on all six of a round at `a7f6df4c`.
 - **Payments are late if one node of each pair is deaf** (771903/-180). It is shown one block, or one set's end, for each round trip. In that run the set changes every second, and finality fell 12 blocks behind the head.
 
 ## Late payments on the full preset

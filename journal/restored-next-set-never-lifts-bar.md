@@ -1,6 +1,6 @@
 # `restored-next-set-never-lifts-bar`: restored keys of the next set cannot help the old one to end again (open)
 
-**Found by** a tester of signing, at `307dc4d9`, on real processes, in 2 of 2 runs. It is a regression of [the bar at a change block](old-quorum-backs-replaced-machine.md): at `2e2721c6` the chain went on.
+**Found by** a tester of signing, at `307dc4d9`, on real processes, in 3 of 3 runs. It is a regression of [the bar at a change block](old-quorum-backs-replaced-machine.md): at `2e2721c6` the chain went on.
 
 **How it shows.** It takes four faults. A change block replaces half of four members. One old member is down, and one newcomer stops for good. Two members of the next set finalize that block unheard, and vote in their set.
 Their data folders are then restored to before it, beside intact mirrors, so nobody has its justification. A quorum of each set runs, but nothing is sealed or finalized.

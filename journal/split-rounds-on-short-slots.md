@@ -11,4 +11,6 @@
 
 **How often.** With `--preset fast --only traitors`, 4 of 366 runs lagged so, and later 7 of 500 (seed 640020). One of those lagged by eight slots with no liar: a key that was seated before it was admitted passed in two rounds.
 
+Of 6,000 runs of every kind at `a7f6df4c`, two lagged by five: 43007/-6, with a liar and no change of set, and 43022/-36, with a key that passed after one.
+
 **Test.** Any change to the engine reshuffles those runs, so `SplitRoundsTest.orTwoRunning` splits two rounds by hand, and is expected to fail. With one, finality keeps up.

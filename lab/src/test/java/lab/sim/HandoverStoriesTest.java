@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.crypto.Key;
@@ -14,6 +15,7 @@ import kestrel.crypto.KnownBug;
 import kestrel.engine.consensus.Consensus;
 import kestrel.engine.validator.Tenure;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
 import kestrel.signer.MemoryDisk;
@@ -27,6 +29,7 @@ class HandoverStoriesTest {
   private static final int TELLINGS = 10;
   private static final int KEYS = 8;
   private static final int EPOCH = 12;
+  private static final String GOES_ON = "the next set goes on";
   private static final String FINAL_AGAIN = "the change block is final again";
 
   /** {@link CheapSignatures} loads this afresh. It gives the promise that broke, or else "". */
@@ -38,6 +41,7 @@ class HandoverStoriesTest {
         switch (name) {
           case "failover" -> story.bringTheOldQuorumBackToAReplacedMachine();
           case "restored folders" -> story.restoreThoseThatVotedInTheNextSet();
+          case "waiting claims" -> story.stallAsTheNewcomersFailOver();
           default -> story.restartAllBeforeAWhollyNewSet();
         }
         return "";
@@ -140,6 +144,47 @@ class HandoverStoriesTest {
           FINAL_AGAIN, restored, each -> each.chain.checkpoint().header().number() >= 2 * EPOCH);
     }
 
+    /**
+     * Key 4 is dead, and key 6 crashes in the round that would admit keys 0 and 1 on empty disks.
+     */
+    void stallAsTheNewcomersFailOver() {
+      IntStream.range(2, 20).forEach(epoch -> seat(epoch, 0, 1, 4, 7));
+      List<Machine> newcomers = world.machines.subList(0, 2);
+      Machine crashing = world.machines.get(6);
+      until(() -> world.promises.chain().size() > 2 * EPOCH - 3);
+      world.machines.get(4).isRetired = true;
+      requireNonNull(world.machines.get(4).process).kill();
+      for (Machine machine : newcomers) {
+        requireNonNull(machine.process).kill();
+        machine.log = new MemoryDisk();
+        machine.mirror = new MemoryDisk();
+        machine.hasLostLog = true;
+        world.start(machine);
+      }
+      until(() -> hasVotedForTheChange(crashing, VoteKind.PREVOTE));
+      requireNonNull(crashing.process).kill();
+      if (!newcomers.stream().allMatch(this::hasAnEchoedClaim)) {
+        return; // The next set has no quorum that any rule could admit.
+      }
+      pass(8);
+      world.start(crashing);
+      run.await(GOES_ON, newcomers, each -> each.chain.checkpoint().header().number() > 2 * EPOCH);
+    }
+
+    private boolean hasAnEchoedClaim(Machine machine) {
+      return consensusOf(machine).keyStates().getFirst().claim() instanceof Claim claim
+          && world.promises.sealed().stream()
+              .anyMatch(block -> block.echo().contains(claim.toChallenge()));
+    }
+
+    private void until(BooleanSupplier isSo) {
+      long deadlineMillis = world.agenda.now() + world.slots(4 * EPOCH);
+      while (!isSo.getAsBoolean()) {
+        Promises.require(world.agenda.now() < deadlineMillis, "the story goes on", "all", "stuck");
+        world.agenda.runUntil(world.agenda.now() + 1);
+      }
+    }
+
     private void mend() {
       world.wires.mend();
       long slot = world.params.slotAt(world.agenda.now());
@@ -164,7 +209,10 @@ class HandoverStoriesTest {
       List<Machine> hearing = new ArrayList<>(members);
       while (!hearing.isEmpty()) {
         world.agenda.runUntil(world.agenda.now() + 1);
-        for (Machine member : hearing.stream().filter(this::hasPrecommittedTheChange).toList()) {
+        for (Machine member :
+            hearing.stream()
+                .filter(each -> hasVotedForTheChange(each, VoteKind.PRECOMMIT))
+                .toList()) {
           hearing.remove(member);
           world.machines.forEach(other -> world.wires.cut(other, member));
         }
@@ -173,11 +221,10 @@ class HandoverStoriesTest {
       members.forEach(each -> requireNonNull(each.process).cutPower());
     }
 
-    private boolean hasPrecommittedTheChange(Machine member) {
+    private boolean hasVotedForTheChange(Machine member, VoteKind kind) {
       return world.promises.castBy(member).stream()
               .map(Vote::ballot)
-              .anyMatch(ballot ->
-                  ballot.kind() == VoteKind.PRECOMMIT && ballot.target().number() == 2 * EPOCH)
+              .anyMatch(ballot -> ballot.kind() == kind && ballot.target().number() == 2 * EPOCH)
           || consensusOf(member).checkpoint().header().number() >= 2 * EPOCH;
     }
 
@@ -231,10 +278,20 @@ class HandoverStoriesTest {
   @Test
   @KnownBug(value = "restored-next-set-never-lifts-bar", failsWith = FINAL_AGAIN)
   void theOldSetEndsAgainIfHalfOfTheNextIsRestoredToBeforeThat() {
-    List<String> broken = tell("restored folders");
+    assertKept(FINAL_AGAIN, "restored folders");
+  }
+
+  @Test
+  @KnownBug(value = "bar-holds-back-admission", failsWith = GOES_ON)
+  void theNextSetGoesOnThoughItsNewcomersFailOverJustBeforeAStall() {
+    assertKept(GOES_ON, "waiting claims");
+  }
+
+  private static void assertKept(String promise, String story) {
+    List<String> broken = tell(story);
 
     // Apart, or one telling's expected words would excuse whatever another broke.
-    assertThat(broken).filteredOn(each -> !each.equals(FINAL_AGAIN)).allMatch(String::isEmpty);
+    assertThat(broken).filteredOn(each -> !each.equals(promise)).allMatch(String::isEmpty);
     assertThat(broken).containsOnly("");
   }
 }
