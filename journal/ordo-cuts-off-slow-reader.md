@@ -6,7 +6,8 @@
 
 **Cause.** A client with 1 MiB unread had 10 s to read it all, and a millisecond more for each 500 bytes. It was then dropped, though no memory was short.
 
-**Fix.** That time now only says who goes first when memory is short: when the clients' budget is spent, or the room for waiting requests is, and that client has some of it.
+**Fix.** That time now only says who goes first when memory is short: when the clients' budget is spent, or late clients hold half of the room for waiting requests, and that one has some of it.
+At first a full room was enough, and testers were cut off by another client's request of 9 MB (`large-request-cuts-off-slow-reader`).
 A late client also goes once 1,024 new heads and moves of F wait for it, since each may keep a header or a justification alive.
 At first that counted every notification, and a tester of the fix, at `c9554e80`, was cut off while watching 600 payments (`ordo-cuts-off-slow-watcher`).
 

@@ -77,11 +77,12 @@ test("it also goes once too many events of the chain wait for it, whatever it wa
   assert.ok(!isKept());
 });
 
-test("it goes for the room for requests only if it has some of that", (context) => {
+test("it goes for the room for requests only if slow readers hold half of that", (context) => {
   const connect = serving(context);
   const { client, isKept } = overdue(connect);
   connect(0).client.takeRequest(2 ** 23, (function* () {})());
-  assert.ok(isKept());
   client.takeRequest(1, (function* () {})());
+  assert.ok(isKept());
+  client.takeRequest(2 ** 22, (function* () {})());
   assert.ok(!isKept());
 });

@@ -6,6 +6,7 @@ import { syncBuiltinESMExports } from "node:module";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { text } from "../src/codec/scale.js";
 import { DiskFault } from "../src/disk.js";
 import { Journal, STAMPS } from "../src/pool/journal.js";
@@ -210,7 +211,7 @@ test("a file from another journal, or from before a restore of both, takes nothi
   fs.writeFileSync(join(folder, "journal.copy"), restored);
   const journal = await Journal.open(folder);
   context.after(() => journal.close());
-  assert.deepEqual(journal.keys(""), [..."cdfge"]);
+  assert.deepEqual(journal.keys(""), [..."bcdfge"]);
 });
 
 test("a newer file that is put back after a start on an old one alone is not ignored", async (context) => {
@@ -369,6 +370,28 @@ test("a power cut that tears both files keeps the saved stamps, and none after a
   assert.equal(await stampsAfterCut(context, (bytes) => bytes.subarray(0, 0)), "saved");
   assert.equal(await stampsAfterCut(context, (bytes) => bytes.subarray(0, -5)), "saved");
   assert.equal(await stampsAfterCut(context, (bytes) => bytes.fill(0, 0, 10)), "saved");
+});
+
+test("a backup's file that was written anew displaces nothing from one that went on", async (context) => {
+  const { folder } = await written(context);
+  const backup = join(folder, "backup");
+  fs.mkdirSync(backup);
+  for (const name of ["journal", "journal.copy"]) fs.cpSync(join(folder, name), join(backup, name));
+  async function add(key: string, to: string): Promise<void> {
+    await sleep(5);
+    const journal = await Journal.open(to);
+    journal.write(text, key, key);
+    await journal.close();
+  }
+  await add("e", folder);
+  fs.truncateSync(join(backup, "journal"), FIRST_PAGE_BYTES + 5);
+  await add("b", backup);
+  await add("f", folder);
+  fs.cpSync(join(backup, "journal"), join(folder, "journal"));
+  const mixed = await Journal.open(folder);
+  const kept = mixed.keys("").sort();
+  await mixed.close();
+  assert.deepEqual(kept, [..."bcdef"]);
 });
 
 test("a record that both files lose under a running node stops it", async (context) => {

@@ -43,14 +43,17 @@ export function hasJournal(folder: string): boolean {
 
 type Place = Span & { copies: Copy[] };
 
-/** A whole file accounts for every record of its journal from before it was written anew. */
-function supersedes(newer: Scan, { journalId }: Scan, stamp: number): boolean {
-  return newer.isWhole && stamp < newer.since && [0, newer.journalId].includes(journalId);
+/**
+ * A whole file accounts for every record of its journal from before it was written anew. But a file
+ * that has a later record is not the one that it was written from.
+ */
+function supersedes(newer: Scan, { journalId, lastStamp }: Scan): boolean {
+  return newer.isWhole && lastStamp < newer.since && [0, newer.journalId].includes(journalId);
 }
 
 /** Whether, for all that can be seen, the one has whatever the other had before its damage. */
 function makesUpFor(one: Scan, other: Scan): boolean {
-  if (other.journalId !== 0 && supersedes(one, other, other.lastStamp)) return true;
+  if (other.journalId !== 0 && supersedes(one, other)) return true;
   return one.isWhole && other.lastStamp <= one.lastStamp && other.length <= one.length;
 }
 
@@ -96,11 +99,9 @@ export class Journal {
     const present = FILES.filter(({ name }) => fs.existsSync(join(this.folder, name)));
     this.copies = present.map(({ name, start }) => Copy.open(join(this.folder, name), start));
     const scans = this.copies.map((copy) => copy.scan());
-    const records = scans.flatMap((scan) =>
-      scan.records
-        .filter(({ stamp }) => !scans.some((other) => supersedes(other, scan, stamp)))
-        .map((record) => ({ ...record, copy: scan.copy })),
-    );
+    const records = scans
+      .filter((scan) => !scans.some((other) => supersedes(other, scan)))
+      .flatMap(({ records, copy }) => records.map((record) => ({ ...record, copy })));
     records.sort((a, b) => a.stamp - b.stamp || a.at - b.at);
     for (const { key, hasValue, at, length, copy } of records) {
       const copies = this.places.get(key)?.at === at ? this.copies : [copy];

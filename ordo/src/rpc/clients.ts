@@ -292,13 +292,14 @@ export class Clients {
   private check(): void {
     this.uncheckedBytes = 0;
     const heldBytes = [...this.all.values()].reduce((sum, it) => sum + it.heldBytes, 0);
-    for (const client of this.all.values()) {
-      const costsTooMuch =
-        heldBytes > BUDGET_BYTES ||
-        (client.aheadBytes > 0 && this.aheadBytes >= READ_AHEAD_BYTES) ||
-        client.waitingEvents >= MAX_WAITING_EVENTS;
-      const isLate = (client.readByMillis ?? Infinity) < performance.now();
-      if (costsTooMuch && isLate) client.socket.destroy();
+    const late = [...this.all.values()].filter(
+      (it) => (it.readByMillis ?? Infinity) < performance.now(),
+    );
+    const lateAheadBytes = late.reduce((sum, it) => sum + it.aheadBytes, 0);
+    for (const { socket, aheadBytes, waitingEvents } of late) {
+      const takesRoom = aheadBytes > 0 && lateAheadBytes >= READ_AHEAD_BYTES / 2;
+      if (heldBytes > BUDGET_BYTES || takesRoom || waitingEvents >= MAX_WAITING_EVENTS)
+        socket.destroy();
     }
     for (const { socket } of overBudget(this.all.values(), BUDGET_BYTES)) socket.destroy();
   }
