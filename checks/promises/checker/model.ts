@@ -2,12 +2,13 @@
 // The load is light, so the price stays at its base.
 
 import { accountKey } from "../../attacks/protocol/transactions.js";
+import { Key } from "../../history/ledger/state.js";
 import { concat, hex, type Hex, toUint, uint, unhex } from "../../history/scale.js";
 import { Call, NUMBER_KEY, type Transaction } from "../common/program.js";
 
 const LEAST_BALANCE = 10n ** 9n;
 const DEPOSIT_PER_BYTE = 10n ** 6n;
-const QUOTE_BLOCKS = 8;
+const QUOTE_PACES = 8;
 const PRICES: Record<number, { base: number; perByte: number; perFuel: number }> = {
   1: { base: 1e8, perByte: 1e5, perFuel: 100 },
   2: { base: 1.5e8, perByte: 2e5, perFuel: 120 },
@@ -52,7 +53,7 @@ export class State {
       if (transaction.weight) next.spend(sender, transaction, number);
     }
     if (next.upgrade?.at === number) {
-      if (this.version === 1) next.oldFeesUntil = number + QUOTE_BLOCKS;
+      if (this.version === 1) next.oldFeesUntil = number + QUOTE_PACES * this.pace;
       next.version = next.upgrade.version;
     }
     return next;
@@ -60,6 +61,11 @@ export class State {
 
   nonceOf(id: Hex): number {
     return this.nonces.get(id) ?? 0;
+  }
+
+  /** The blocks in a pace. */
+  private get pace(): number {
+    return Number(toUint(unhex(this.values.get(Key.Pace) ?? "0x01")));
   }
 
   private govern(sender: Hex, { call, proposal, enactedAt }: Transaction, number: number): void {

@@ -4,6 +4,7 @@ import { readFileSync } from "node:fs";
 import { accountKey, Signer } from "../../attacks/protocol/transactions.js";
 import { launcher, program } from "../../clients/repository.js";
 import { blake256 } from "../../history/crypto.js";
+import { Key } from "../../history/ledger/state.js";
 import { Cursor, hex, type Hex, unhex } from "../../history/scale.js";
 import { command, LOCK_SLOTS, clockOptions } from "../common/layout.js";
 import { hashOf } from "../common/program.js";
@@ -91,7 +92,7 @@ export function describeGenesis() {
   return {
     header: genesis.header,
     modelled,
-    values: pairs.filter(([key]) => modelled.includes(key)),
+    values: pairs.filter(([key]) => key === Key.Pace || modelled.includes(key)),
     unknown: unknownBlocks,
     keys: validatorKeys.map(({ id }) => id),
     programs: Object.fromEntries(VERSIONS.map((version) => [hashOf(program(version)), version])),
