@@ -16,7 +16,7 @@ That a flood with no tip can stay cheap is left to the expected failure of `floo
 
 **What failed.** We first kept the untipped payments' late start too, and seed 3204 passed on eight cores. A second reader found that looser: the step `old-disk` no longer met payments that had waited long. So they begin at slot 0 again.
 
-With that seed the price then reached 2.5, on seven cores that other work shared. That run failed for another reason: after the restart of all, finality took 23.1 s against 23, as in [`cold-starts-miss-resumption`](cold-starts-miss-resumption.md).
+With that seed the price then reached 2.5, on seven cores that other work shared. That run failed for another reason: after the restart of all, finality took 23.1 s against 23, as in [`cold-starts-miss-resumption`](cold-starts-miss-resumption.md). On eight cores of its own it passed, at `e0108730`.
 
 **For want of CPU** it can still miss. With seed 1 on three shared cores, overloaded authors made blocks of 8 to 64, so during the flood no more than three in a row were full.
 

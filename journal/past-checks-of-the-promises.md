@@ -1,8 +1,85 @@
 # Past checks of the promises
 
-This was the page of results until 8 January 2027, and "current" and "latest" speak of that time. [The newest check](../docs/results/promises.md) has taken its place.
+These were the pages of results, and "current", "today" and "latest" speak of their own time. [The newest check](../docs/results/promises.md) has taken their place.
 
 [The list of promises](../docs/promises.md) is checked in two ways: by `bin/promises`, and by the lab's scenarios.
+
+## 9 January 2027, from `c66272a4` to `f01af494`
+
+**No run showed a fork, a differing root or a lost finalized block. One got an honest key slashed, by a bug that is now mended.** The first table has every promise that broke.
+The runs were made on 9 January 2027, on one machine of 32 cores that other jobs mostly shared. They are at `c66272a4` unless another commit is named, and so cover none of the changes after it.
+
+### The verdicts
+
+"Held" speaks only of these runs, and often of only a part of a promise. [The known issues](../README.md#known-issues) and [the limits](../docs/limits.md) break more promises than were staged here.
+
+| Broken | How | Today |
+|---|---|---|
+| P9, P15 | A machine that was replaced in the round of a split sealed beside its standby | [Mended](replaced-machines-back-each-other.md): 3 of 3 held at `b36d2ba3` |
+| P11, and so P20 and P69 | A machine that was restored with its mirror lacked two votes | [A limit](../docs/limits.md#signing) |
+| P16, P18 | `progress` was lower on an old or empty disk. The finalized height never fell | Open: `status-progress-goes-back` |
+| P21, P40 | Stalls: after old folders were restored on over a third of the keys, after a standby restarted, and after a split of 14,600 blocks. One recovery missed its 80 s, with 18 nodes on 3 cores | Open |
+| P28 | Calls for a block that the node lacked held up their connection for 18 s | [Mended](unknown-blocks-hold-websocket.md) |
+| P28 | An Ordo that was far behind answered the next nonce with 4005 | Open |
+| P53 | Attacks got through, as the runs say | Open |
+| P37 | A node that was catching up said `invalid` after a rival was final elsewhere, 5 times | [A limit](../docs/limits.md#payments) |
+| P42, P215 | A pair raised a false alarm if a node restarted as a stall began | [Mended](false-alarm-in-stall.md) |
+| P150 | Ordo refused an allowed origin over HTTP | [Mended](ordo-ignores-origins-over-http.md) |
+| P158 | On crowded cores Ordo answered 306 of about 118,000 submissions late, by up to 20 s | Open: `ordo-arrears` |
+| P180 | `validator withdraw` said "Done" though it had freed nothing | [Mended](withdraw-says-done.md) |
+
+| Verdict | Promises |
+|---|---|
+| Held in the records | P1 to P4, P6 to P8, P10, P12, P17, P19, P22, P24 to P27, P29 to P34, P36, P38, P39, P44, P48, P49, P59, P61 to P66, P72, P74, P76, P79, P85, P95, P99, P101, P104, P105, P114, P136, P141, P157, P163, P164, P166 to P170, P175 to P177, P181, P197, P201 |
+| Held in directed runs | P14, P35, P45 to P47, P51, P56, P57, P67, P70, P73, P75, P78, P100, P106, P107, P109, P119, P124, P129, P160, P161, P165, P172, P179, P182, P183, P188, P204, P207, P208, P210, P216 |
+| Not exercised, or not judged one by one | P5, P13, P23, P41, P43, P50, P52, P54, P55, P58, P60, P68, P71, P77, P80 to P84, P86 to P94, P96 to P98, P102, P103, P108, P110 to P113, P115 to P118, P120 to P123, P125 to P128, P130 to P135, P137 to P140, P142 to P149, P151 to P156, P159, P162, P171, P173, P174, P178, P184 to P187, P189 to P196, P198 to P200, P202, P203, P205, P206, P209, P211 to P214, P217 to P230 |
+
+### The records
+
+A tester who wrote none of the code ran 4 Kestrels and 3 Ordos under load, with wallet commands, both light clients and three libraries. Nodes were killed, paused, cut off, restored and upgraded.
+Seed 91011 had slots of 2 s, and 91012 and 91013 the fast preset. Together they had 89,752 transactions and 51 acts of faults, and all 78,018 accepted payments that had to be finalized were.
+That tester's checker is not in this repository. It caught 9 of 9 planted lies, but none was planted in its checks of commands, libraries and light clients.
+
+The directed runs had pairs in a dispute across changes of set, slashing, key rotation, pinned sentries, delay and loss, a network that was half `5d4a5efb`, and the operator's commands.
+
+### The runs
+
+| Run | Seeds | Result |
+|---|---|---|
+| `bin/promises power-cuts`, and with `--preset fast` at `e5d923ff` | 310301, 310304 | Held through 228 cuts under load: 101 of a Kestrel, 92 of an Ordo and 35 of a signer. All 8,093 accepted transactions were kept |
+| `bin/promises record --preset fast --acts short`, at `e5d923ff` | 310303 | **Failed** P28, 13 times. Eight were the checker's mistake. In five an Ordo that was catching up refused to give a next nonce |
+| The 106 cases that first showed earlier bugs, at commits up to `e5d923ff` | | 99 held. **Broken:** `restarted-standby-keeps-claim` on both clients, and `long-split-never-heals`. Four could not be staged: two of `skip-stops-at-sentries`, which held when staged again, and two that pay only from the council's account, which `rehearse` does not count |
+| `bin/lab diff --transactions 500000 --block-size 2000 --steady-blocks 160 --accounts 100000` | 35001 to 35010 | No difference in 6.38 million transactions |
+| `bin/lab diff --hot-programs 2500`, half with the start-up cache | From 34001, and from 36001 | No difference in 65,000 programs up to `b5ac6a28`, nor in 67,500 at `e5d923ff`, which has today's JVM options |
+| `bin/lab sim --runs 500`, every fourth with `--pairs`, up to `e5d923ff` | From 33001 | No second signature in 20,000 runs. 35 **failed**: one by `known-claim-stops-vouching`, which is mended, four by a fault of the simulator, and the rest on deadlines |
+| `bin/attack NAME`, at `e5d923ff` | 3301 | 34 of the 37 that ran were withstood, on shared cores. **Breached:** `costly-programs`, `asked-bomb` and `false-invalid` |
+
+The scenarios are in `lab/scenarios`, and each ran on one seed.
+
+| Scenario | Seed | Cores | Result |
+|---|---|---|---|
+| `many/whole-one-machine`, `many/fast-one-machine` | 3104, 3103 | 16, 32 | Passed |
+| `fast/overload` | 3101 | 32 | Passed. It recovered within 45 s of the peak's end, and finalized all 245,903 |
+| `fast/busy-kestrel` | 3102 | 32 | No violation, and all 437,551 finalized. **Missed** its p99 of 1.5 s, with 4.5 |
+| `fast/starved`, at `e5d923ff` | 3251 | 5 | Passed |
+| `upgrade-during-restarts`, `deep-reorg` | 3202, 3203 | 8, shared by four runs | Passed |
+| `rolling-upgrade-5d4a5efb`, `old-disk`, `bad-disk` | 3201, 3205, 3206 | The same | **Failed** on pauses and deadlines. Each passed alone on 8 cores, at `54a73b51` or `e5d923ff` |
+| `all-faults` | 3204 | The same | **Failed,** with [a stall](all-faults-never-heals.md). Alone on 8 cores it had no violation, but missed `price.peak` |
+| `crash-loop`, at `e5d923ff` | 3207 | 8 | **Failed.** It took 15 s to resume, against 13. The other 605 violations were [the lab's](lost-blocks-starve-the-record.md) |
+| `clock-faults`, `divergence-halt`, `divergence-stall`, `switch-client`, `accepted-then-killed`, at `e5d923ff` | 3208 to 3212 | 8 | Passed |
+
+### What the mends cost
+
+`bin/lab run lab/scenarios/regions-14.toml --seed 3401 --set 'run.duration="150 s"'` ran three times at each commit, in turns, on 12 cores of an idle machine. These are medians and ranges.
+
+| | `5d4a5efb` | `c66272a4` |
+|---|---|---|
+| p99 from submitting to finality | 6.70 s (6.66 to 6.74) | 6.71 s (6.69 to 6.86) |
+| CPU of the whole run | 717 s (662 to 722) | 703 s (689 to 733) |
+
+That load hides what programs lose [without the optimizing compiler](hot-program-gives-wrong-root.md#cost).
+
+At `f01af494`, on cores of their own, the other 11 attacks and `asked-bomb` were withstood, and the upgrade from `5d4a5efb` passed. `crash-loop`, `costly-programs`, `false-invalid` and the record of seed 310305 failed.
 
 ## 8 January 2027, at `399882a5` and `bc9e513e`
 

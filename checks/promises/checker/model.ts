@@ -65,7 +65,7 @@ export class State {
 
   /** The blocks in a pace. */
   private get pace(): number {
-    return Number(toUint(unhex(this.values.get(Key.Pace) ?? "0x01")));
+    return Number(toUint(unhex(this.values.get(Key.Pace) ?? "0x00"))) || 1;
   }
 
   private govern(sender: Hex, { call, proposal, enactedAt }: Transaction, number: number): void {
