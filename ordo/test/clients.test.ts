@@ -80,9 +80,15 @@ test("it also goes once too many events of the chain wait for it, whatever it wa
 test("it goes for the room for requests only if slow readers hold half of that", (context) => {
   const connect = serving(context);
   const { client, isKept } = overdue(connect);
+  const idle = overdue(connect);
   connect(0).client.takeRequest(2 ** 23, (function* () {})());
   client.takeRequest(1, (function* () {})());
   assert.ok(isKept());
-  client.takeRequest(2 ** 22, (function* () {})());
+  const overheadBytes = client.aheadBytes - 1;
+  client.takeRequest(2 ** 22 - 1 - client.aheadBytes - overheadBytes, (function* () {})());
+  assert.equal(client.aheadBytes, 2 ** 22 - 1);
+  assert.ok(isKept(), "it stays just under half");
+  client.takeRequest(1, (function* () {})());
   assert.ok(!isKept());
+  assert.ok(idle.isKept(), "one with no waiting request stays");
 });
