@@ -110,6 +110,8 @@ const TYPICAL: Record<string, Buffer> = {
   GetKept: join(28, filled(16), hash),
   KeptPage: join(29, filled(16), hash, vec([transaction]), 1, hash),
   "the last KeptPage": join(29, filled(16), hash, vec([]), 0),
+  GetKeptOf: join(30, key, filled(8)),
+  KeptOf: join(31, key, filled(8), vec([transaction]), filled(1024)),
   Claims: join(32, vec([join(challenge, 0), join(filled(16), 4)])),
   Route: join(36, 3, 1),
 };
@@ -177,7 +179,11 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
     join(29, filled(16), hash, 0, 1, hash),
     join(29, filled(16), hash, 0, 2, hash),
   ],
-  "the tag": [join(26, 0), join(30, 0)],
+  "KeptOf's count": [
+    join(31, key, filled(8), many(4096, 0), filled(1024)),
+    join(31, key, filled(8), many(4097, 0), filled(1024)),
+  ],
+  "the tag": [join(26, 0), join(255, 0)],
 };
 
 function vector(name: string, bytes: Buffer, valid: boolean): Vector {
