@@ -25,6 +25,7 @@ import kestrel.protocol.signing.SigningResult;
 import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.wire.BoundedMap;
+import kestrel.protocol.wire.NonceMarks;
 import kestrel.protocol.wire.Peers;
 import kestrel.protocol.wire.PinnedPeer;
 
@@ -206,6 +207,11 @@ public final class Engine {
   /** Whether a peer may be about to give back what the node had accepted (R5.7). */
   public boolean holdsClients() {
     return protocol.copies.holdsClients();
+  }
+
+  /** The nonces that peers must be asked about before they are given out (R5.8). */
+  public NonceMarks noncesInDoubt() {
+    return protocol.copies.noncesInDoubt();
   }
 
   /** The addresses that are most worth keeping for the next run (N5). */

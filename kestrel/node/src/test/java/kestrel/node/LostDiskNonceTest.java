@@ -19,8 +19,11 @@ import kestrel.node.loop.NodeThread;
 import kestrel.node.service.ExportedNames;
 import kestrel.node.service.JournalFile;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.GetKeptOf;
 import kestrel.protocol.wire.KeepFor;
+import kestrel.protocol.wire.KeptOf;
 import kestrel.protocol.wire.KeptPage;
+import kestrel.protocol.wire.NonceMarks;
 import kestrel.protocol.wire.Transactions;
 import kestrel.sandbox.NonceProgram;
 import kestrel.signer.MemoryDisk;
@@ -83,6 +86,35 @@ class LostDiskNonceTest {
     node.keepers = keepers;
     restart(node);
     assertThat(nextNonce()).isEqualTo(2);
+  }
+
+  @Test
+  void soItDoesWhenTheWholeMachineIsLostAndOnlyAPeerHasThePayments() {
+    accept(1);
+    accept(2);
+    accept(4);
+    loseMachine(node);
+    assertThat(nextNonce()).isEqualTo(3);
+    accept(3);
+    assertThat(node.rpc().call(NEXT_NONCE, Hex.encode(SENDER)).asLong()).isEqualTo(5);
+  }
+
+  @Test
+  void aNewMachineFollowsARunThatIsLongerThanOneAnswer() {
+    LongStream.rangeClosed(1, 300).forEach(this::accept);
+    loseMachine(node);
+    assertThat(nextNonce()).isEqualTo(301);
+  }
+
+  @Test
+  void noPeerIsAskedAboutANonceWhoseRecordHadClosedBeforeTheyMet() {
+    accept(0);
+    network.runSlots(5);
+    loseMachine(node);
+    assertThat(keeper.wires().sent(KeptOf.class).getLast().summary()).isEqualTo(NonceMarks.NONE);
+    int asked = node.wires().sent(GetKeptOf.class).size();
+    assertThat(nextNonce()).isOne();
+    assertThat(node.wires().sent(GetKeptOf.class)).hasSize(asked);
   }
 
   @Test
@@ -345,6 +377,12 @@ class LostDiskNonceTest {
   private void loseData(TestNode victim) {
     victim.kill();
     victim.loseData();
+    restart(victim);
+  }
+
+  private void loseMachine(TestNode victim) {
+    victim.kill();
+    victim.loseMachine();
     restart(victim);
   }
 

@@ -1,6 +1,9 @@
 package kestrel.rpc;
 
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import kestrel.crypto.Key;
 import kestrel.protocol.block.Transaction;
 
 /** Has a peer keep each client's transaction too, so that it outlasts this node's disk (R5.3). */
@@ -22,6 +25,15 @@ public interface Copies {
    * Ask after {@link #isRecalling}. What follows it must not run on the thread that completes it.
    */
   CompletableFuture<?> whenRestored();
+
+  /**
+   * Gives an account's next nonce once no peer turns out to keep it (R5.8), or nothing if the
+   * client must ask again.
+   *
+   * @param next works it out again, with what peers have given
+   */
+  CompletableFuture<OptionalLong> confirmNonce(
+      Key account, long nonce, String address, LongSupplier next);
 
   /**
    * Gives true once the transaction is saved here and has a copy, or false once the client has

@@ -268,9 +268,14 @@ record PoolMethods(
 
   CompletableFuture<Long> nextNonce(Key account, String address) {
     CompletableFuture<?> ready = CompletableFuture.allOf(whenRestored(), whenRelaying.get());
-    return ready.isDone()
-        ? completedFuture(nextNonce(account))
-        : held.after(ready, address, 0, () -> nextNonce(account));
+    LongSupplier next = () -> nextNonce(account);
+    CompletableFuture<Long> known =
+        ready.isDone()
+            ? completedFuture(next.getAsLong())
+            : held.after(ready, address, 0, next::getAsLong);
+    return known
+        .thenCompose(nonce -> copies.confirmNonce(account, nonce, address, next))
+        .thenApply(nonce -> nonce.orElseThrow(Errors::askingPeers));
   }
 
   private long nextNonce(Key account) {

@@ -21,7 +21,11 @@ import kestrel.crypto.Key;
 import kestrel.execution.TransactionEra;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
+import kestrel.protocol.wire.GetKeptOf;
+import kestrel.protocol.wire.KeptOf;
+import kestrel.protocol.wire.KeptPage;
 import kestrel.txpool.SavedTransaction.Claim;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +62,8 @@ final class Records {
   /** These are saved though their records may have closed. */
   private final List<SavedTransaction> endedEarly = new ArrayList<>();
 
+  private final MarkCounts marks = new MarkCounts();
+
   private long bytes;
 
   Records(SenderQueues queues, TransactionPool.Listener listener) {
@@ -83,7 +89,7 @@ final class Records {
   }
 
   KeptTransaction keep(SavedTransaction saved, long tip, AcceptedRoom.Place place, Header head) {
-    NonceRecord record = byClaim.computeIfAbsent(requireNonNull(saved.claim()), NonceRecord::new);
+    NonceRecord record = byClaim.computeIfAbsent(requireNonNull(saved.claim()), this::open);
     KeptTransaction kept = new KeptTransaction(saved, tip, record, place, head.number());
     record.rivals.add(kept);
     byHash.put(kept.transaction.hash(), kept);
@@ -92,6 +98,25 @@ final class Records {
     schedule(kept);
     review(record);
     return kept;
+  }
+
+  private NonceRecord open(Claim claim) {
+    marks.opened(claim);
+    return new NonceRecord(claim);
+  }
+
+  KeptOf keptOf(GetKeptOf request) {
+    List<Transaction> run = new ArrayList<>();
+    long runBytes = 0;
+    while (run.size() < KeptOf.LONGEST_RUN
+        && runBytes < KeptPage.PAGE_BYTES
+        && of(new Claim(request.account(), request.nonce() + run.size()))
+            instanceof NonceRecord record
+        && record.leader() instanceof KeptTransaction leader) {
+      run.add(leader.transaction);
+      runBytes += leader.transaction.encodedLength();
+    }
+    return new KeptOf(request, run, marks.summary());
   }
 
   void addOwner(KeptTransaction kept, CopyName owner) {
@@ -245,6 +270,7 @@ final class Records {
     if (!byClaim.remove(record.claim, record)) {
       return;
     }
+    marks.closed(record.claim);
     doubted.remove(record);
     stopWaiting(record);
     for (KeptTransaction kept : record.rivals) {

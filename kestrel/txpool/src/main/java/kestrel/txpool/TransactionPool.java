@@ -23,6 +23,8 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
+import kestrel.protocol.wire.GetKeptOf;
+import kestrel.protocol.wire.KeptOf;
 import kestrel.store.api.StateGone;
 import kestrel.txpool.Acceptance.Request;
 import kestrel.txpool.SavedTransaction.Claim;
@@ -223,6 +225,11 @@ public final class TransactionPool {
         .filter(kept -> kept.owners.contains(owner))
         .map(KeptTransaction::saved)
         .toList();
+  }
+
+  /** The answer to a peer that asks by account (N15.4). */
+  public synchronized KeptOf keptOf(GetKeptOf request) {
+    return records.keptOf(request);
   }
 
   public synchronized boolean hasUnsaved() {

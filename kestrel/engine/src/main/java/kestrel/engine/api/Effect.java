@@ -30,6 +30,7 @@ import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.CopyName;
 import kestrel.protocol.wire.GetKept;
+import kestrel.protocol.wire.GetKeptOf;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import org.jspecify.annotations.Nullable;
@@ -191,6 +192,14 @@ public sealed interface Effect {
 
   /** R5.5. It has given all back. After the last one's, answer that the copies are restored. */
   record Recalled(ListedKeeper keeper) implements ForCopies {}
+
+  /** N15.4. On another thread, find what this asks for; answer with it. */
+  record FindKeptOf(PeerId peer, GetKeptOf request) implements ForCopies {}
+
+  /** R5.8. Peers have been asked about a nonce that was wanted. Keep what they gave, by name. */
+  record NonceAsked(GetKeptOf question, CopyName name, List<Given> given) implements ForCopies {
+    public record Given(String address, List<Transaction> transactions) {}
+  }
 
   /** What only a node behind a signer asks for. */
   sealed interface ForPair extends Effect {}

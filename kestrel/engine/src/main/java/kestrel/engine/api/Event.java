@@ -22,6 +22,8 @@ import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Answer;
 import kestrel.protocol.wire.CopyName;
+import kestrel.protocol.wire.GetKeptOf;
+import kestrel.protocol.wire.KeptOf;
 import kestrel.protocol.wire.KeptPage;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Origin;
@@ -207,6 +209,12 @@ public sealed interface Event {
 
   /** Answers {@link Effect.MakePage}. */
   record PageMade(PeerId peer, KeptPage page) implements OfCopies {}
+
+  /** A client is about to be given this nonce (R5.8). It is not wanted again until it is asked. */
+  record NonceWanted(GetKeptOf question) implements OfCopies {}
+
+  /** Answers {@link Effect.FindKeptOf}. */
+  record KeptOfFound(PeerId peer, KeptOf answer) implements OfCopies {}
 
   /** What matters only to a node behind a signer. */
   sealed interface OfPair extends Event {}

@@ -11,10 +11,13 @@ import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyMessage;
 import kestrel.protocol.wire.CopyName;
 import kestrel.protocol.wire.GetKept;
+import kestrel.protocol.wire.GetKeptOf;
 import kestrel.protocol.wire.Keep;
 import kestrel.protocol.wire.KeepFor;
 import kestrel.protocol.wire.Kept;
+import kestrel.protocol.wire.KeptOf;
 import kestrel.protocol.wire.KeptPage;
+import kestrel.protocol.wire.NonceMarks;
 
 /** Hands each message and event about copies to the part that it concerns. */
 public final class CopyProtocol {
@@ -27,6 +30,8 @@ public final class CopyProtocol {
   private final KeeperInquiries inquiries;
   private final CopyKeeper keeper;
   private final CopyPages pages;
+  private final NonceQuestions questions;
+  private final NonceAnswers answers;
 
   public CopyProtocol(PeerContext context, PeerConnections roster, StatusBeacon beacon) {
     this.candidates = new CopyCandidates(context, roster);
@@ -38,6 +43,8 @@ public final class CopyProtocol {
     this.inquiries = new KeeperInquiries(context, roster, candidates, requests);
     this.keeper = new CopyKeeper(context);
     this.pages = new CopyPages(context, beacon);
+    this.questions = new NonceQuestions(context, candidates, requests.patienceMillis());
+    this.answers = new NonceAnswers(context, beacon);
   }
 
   public boolean hasCandidate() {
@@ -48,6 +55,10 @@ public final class CopyProtocol {
     return inquiries.holdsClients();
   }
 
+  public NonceMarks noncesInDoubt() {
+    return questions.inDoubt();
+  }
+
   public void handle(Event.OfCopies event) {
     switch (event) {
       case Event.CopiesBegun start -> {
@@ -55,6 +66,7 @@ public final class CopyProtocol {
         candidates.prefer(start.listed());
         reliance.begin(start.listed());
         recall.begin(start.toAsk(), start.maxRecallBytes());
+        questions.begin();
       }
       case Event.KeepersKnown known -> {
         candidates.prefer(known.keepers());
@@ -65,6 +77,8 @@ public final class CopyProtocol {
       case Event.CopiesJudged judged -> keeper.judged(judged);
       case Event.CopiesSaved saved -> keeper.saved(saved);
       case Event.PageMade made -> pages.made(made);
+      case Event.NonceWanted wanted -> questions.ask(wanted.question());
+      case Event.KeptOfFound found -> answers.found(found);
     }
   }
 
@@ -77,6 +91,8 @@ public final class CopyProtocol {
       case GetKept(CopyName name, var from) ->
           pages.receive(peer, new GetKept(foreign(name), from));
       case KeptPage page -> take(peer, page);
+      case GetKeptOf request -> answers.receive(peer, request);
+      case KeptOf kept -> questions.receive(peer, kept);
     }
   }
 
@@ -94,6 +110,7 @@ public final class CopyProtocol {
     seeker.lookAgain();
     recall.lookAgain();
     inquiries.lookAgain();
+    questions.lookAgain();
   }
 
   public void forget(Peer peer) {
@@ -102,6 +119,7 @@ public final class CopyProtocol {
     keeper.forget(peer);
     pages.forget(peer);
     requests.forget(peer);
+    questions.forget(peer);
   }
 
   public void advance() {
@@ -111,6 +129,7 @@ public final class CopyProtocol {
     reliance.advance();
     keeper.advance();
     pages.advance();
+    questions.advance();
   }
 
   /** A peer could otherwise make its transactions this node's own. */

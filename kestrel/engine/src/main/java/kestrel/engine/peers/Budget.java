@@ -23,6 +23,12 @@ public enum Budget {
   /** Pages of copies that it asks for (N15.3). A peer in debt waits for its next. */
   PAGES(10, 50, 100, 200),
 
+  /** Questions about an account's nonce (N15.4). Those beyond it are ignored. */
+  NONCES(1000, 4000, 400, 800),
+
+  /** Bytes of the transactions in their answers. The questions of a peer in debt are ignored. */
+  KEPT_BYTES(2 << 20, 16 << 20, 100, 200),
+
   /**
    * KiB of transactions, and of votes that it asked for, sent to the peer. What is beyond it is not
    * sent.

@@ -10,6 +10,7 @@ import kestrel.protocol.wire.Folded;
 import kestrel.protocol.wire.GetBlocks;
 import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.GetKept;
+import kestrel.protocol.wire.GetKeptOf;
 import kestrel.protocol.wire.GetMissing;
 import kestrel.protocol.wire.GetPeers;
 import kestrel.protocol.wire.GetState;
@@ -21,6 +22,7 @@ import kestrel.protocol.wire.Justifications;
 import kestrel.protocol.wire.Keep;
 import kestrel.protocol.wire.KeepFor;
 import kestrel.protocol.wire.Kept;
+import kestrel.protocol.wire.KeptOf;
 import kestrel.protocol.wire.KeptPage;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Missing;
@@ -111,6 +113,7 @@ public final class Prices {
       case KeepFor keep -> keep.transactions().size();
       case Kept kept -> kept.transactions().size();
       case KeptPage page -> page.transactions().size();
+      case KeptOf kept -> kept.transactions().size();
       case GetMissing get -> get.indices().size();
       case GetBlocks get -> get.count();
       case Missing missing -> missing.transactions().size();
@@ -122,6 +125,7 @@ public final class Prices {
       case AskEcho _,
           GetJustifications _,
           GetKept _,
+          GetKeptOf _,
           GetState _,
           GetWitness _,
           StateNodes _,

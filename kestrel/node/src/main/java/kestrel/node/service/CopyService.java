@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import kestrel.crypto.Key;
 import kestrel.engine.Engine;
 import kestrel.engine.api.Effect;
@@ -15,6 +17,7 @@ import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.GetKept;
+import kestrel.protocol.wire.GetKeptOf;
 import kestrel.protocol.wire.KeptPage;
 import kestrel.rpc.Copies;
 import kestrel.txpool.PoolLimits;
@@ -29,6 +32,7 @@ public final class CopyService implements Copies {
   private static final long REMINDER_MILLIS = 60_000;
 
   private final CopyNeeds needs;
+  private final AskedNonces nonces;
   private final KeeperList list;
   private final List<GetKept> probesToConfirm;
   private final PoolService transactions;
@@ -58,6 +62,7 @@ public final class CopyService implements Copies {
       Threads threads,
       Consumer<Event> events) {
     this.needs = needs;
+    this.nonces = new AskedNonces(transactions.pool(), events);
     this.list = list;
     this.probesToConfirm = heirOf.stream().map(GetKept::probe).toList();
     this.transactions = transactions;
@@ -93,6 +98,7 @@ public final class CopyService implements Copies {
       holdClientsUntil(inquired);
     }
     hasCandidate = engine.hasCandidate();
+    nonces.doubt(engine.noncesInDoubt());
     if (event instanceof Event.Tick || event instanceof Event.Finalized) {
       isSufficient = list.named().isEmpty() && engine.consensus().isSufficient();
     }
@@ -118,6 +124,9 @@ public final class CopyService implements Copies {
         holdClientsUntil(saved);
       }
       case Effect.Recalled recalled -> finished(recalled.keeper());
+      case Effect.FindKeptOf find -> threads.executor(NodeThread.COPIES).execute(() -> find(find));
+      case Effect.NonceAsked asked ->
+          threads.executor(NodeThread.ADMIT).execute(() -> nonces.take(asked));
     }
   }
 
@@ -137,6 +146,12 @@ public final class CopyService implements Copies {
   @Override
   public CompletableFuture<?> whenRestored() {
     return restored;
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> confirmNonce(
+      Key account, long nonce, String address, LongSupplier next) {
+    return nonces.confirm(new GetKeptOf(account, nonce), address, next);
   }
 
   @Override
@@ -167,6 +182,10 @@ public final class CopyService implements Copies {
             .map(SavedTransaction::transaction)
             .toList();
     events.accept(new Event.PageMade(make.peer(), KeptPage.of(kept, make.request())));
+  }
+
+  private void find(Effect.FindKeptOf find) {
+    events.accept(new Event.KeptOfFound(find.peer(), transactions.pool().keptOf(find.request())));
   }
 
   private void finished(ListedKeeper keeper) {

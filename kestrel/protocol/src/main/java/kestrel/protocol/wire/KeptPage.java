@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record KeptPage(
     CopyName name, Hash from, List<Transaction> transactions, @Nullable Hash next)
     implements CopyMessage {
-  private static final int PAGE_BYTES = 256 << 10;
+  public static final int PAGE_BYTES = 256 << 10;
 
   /** The page that was asked for, of all that is kept under that name. */
   public static KeptPage of(Collection<Transaction> kept, GetKept request) {

@@ -39,6 +39,8 @@ public enum Tag {
   KEEP_FOR(27, Lane.BULK, KeepFor::read),
   GET_KEPT(28, Lane.URGENT, GetKept::read),
   KEPT_PAGE(29, Lane.BULK, KeptPage::read),
+  GET_KEPT_OF(30, Lane.URGENT, GetKeptOf::read),
+  KEPT_OF(31, Lane.BULK, KeptOf::read),
   CLAIMS(32, Lane.URGENT, Claims::read),
   ROUTE(36, Lane.URGENT, Route::read);
 
