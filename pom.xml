@@ -33,6 +33,7 @@
     <module>kestrel/signer</module>
     <module>kestrel/engine</module>
     <module>kestrel/transport</module>
+    <module>kestrel/pair</module>
     <module>kestrel/store</module>
     <module>kestrel/execution</module>
     <module>kestrel/chain</module>
@@ -83,6 +84,11 @@
       <dependency>
         <groupId>org.tessera</groupId>
         <artifactId>kestrel-signer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tessera</groupId>
+        <artifactId>kestrel-pair</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

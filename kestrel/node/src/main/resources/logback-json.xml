@@ -12,7 +12,7 @@
       <withSequenceNumber>false</withSequenceNumber>
     </encoder>
   </appender>
-  <appender name="counter" class="kestrel.node.service.LogCounter"/>
+  <appender name="counter" class="kestrel.node.activity.LogCounter"/>
   <logger name="io.netty" level="WARN"/>
   <root level="${KESTREL_LOG:-INFO}">
     <appender-ref ref="console"/>

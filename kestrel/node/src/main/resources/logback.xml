@@ -7,7 +7,7 @@
       <pattern>%date{yyyy-MM-dd HH:mm:ss.SSS} %-5level %replace(%message){'[\x00-\x1f\x7f-\x9f]', '?'}%n</pattern>
     </encoder>
   </appender>
-  <appender name="counter" class="kestrel.node.service.LogCounter"/>
+  <appender name="counter" class="kestrel.node.activity.LogCounter"/>
   <logger name="io.netty" level="WARN"/>
   <!-- It warns of every peer that is dropped for not reading. -->
   <logger name="io.netty.handler.ssl.SslHandler" level="ERROR"/>

@@ -6,9 +6,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import kestrel.pair.signer.SignerStatus;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
-import kestrel.signer.pair.SignerStatus;
 import lab.Dice;
 
 /** A run whose only fault is one bug in one client, held to that bug's row of the promise. */

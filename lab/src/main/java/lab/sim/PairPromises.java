@@ -11,6 +11,8 @@ import java.util.Set;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.consensus.Consensus;
+import kestrel.pair.signer.Delivery;
+import kestrel.pair.signer.SignerStatus;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
@@ -32,8 +34,6 @@ import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
-import kestrel.signer.pair.Delivery;
-import kestrel.signer.pair.SignerStatus;
 import lab.sim.PairPlan.Shape;
 
 /** Watches one signer, and throws a {@link Violation} when it breaks a promise of a pair's. */

@@ -24,6 +24,7 @@ import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.validator.KeyState;
+import kestrel.pair.partner.RemoteKeys;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
@@ -115,7 +116,7 @@ final class SimulatedNode {
     this.engine =
         machine.signer == null
             ? new Engine(start, settings(), random)
-            : Engine.behindSigner(start, settings(), random);
+            : new Engine(start, settings(), random, RemoteKeys.forNode(machine.identity));
     this.highSlot = new HighSlotFile(machine.log);
     engine.restore(highSlot.read());
     chain.unfinalized().forEach(block -> engine.restore(block.header(), block.body() != null));

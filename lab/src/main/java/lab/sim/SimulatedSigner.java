@@ -17,15 +17,15 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
+import kestrel.pair.signer.Delivery;
+import kestrel.pair.signer.PairSigner;
+import kestrel.pair.signer.SignerStatus;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.signer.FollowedSetFile;
 import kestrel.signer.MemoryDisk;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.signer.SlashingProtection;
-import kestrel.signer.pair.Delivery;
-import kestrel.signer.pair.PairSigner;
-import kestrel.signer.pair.SignerStatus;
 import org.jspecify.annotations.Nullable;
 
 /** A signer's machine, with the real rules and log, and the connections of its nodes. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -15,7 +16,6 @@ import kestrel.engine.api.PeerSummary;
 import kestrel.engine.api.StartState;
 import kestrel.engine.api.Unreached;
 import kestrel.engine.consensus.Consensus;
-import kestrel.engine.pair.RemoteKeys;
 import kestrel.engine.validator.KeyHolder;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
@@ -51,14 +51,13 @@ public final class Engine {
     this(new Consensus(start, EngineLimits.NODE), settings, random);
   }
 
-  /** For a node whose keys a signer holds (G1). It starts with none, and must follow votes. */
-  public static Engine behindSigner(
-      StartState start, NetworkSettings settings, RandomGenerator random) {
-    return new Engine(
-        new Consensus(
-            start, EngineLimits.NODE, parts -> new RemoteKeys(parts, settings.identity())),
-        settings,
-        random);
+  /** For a node whose keys are elsewhere (G1). It starts with none, and must follow votes. */
+  public Engine(
+      StartState start,
+      NetworkSettings settings,
+      RandomGenerator random,
+      Function<KeyHolder.Parts, KeyHolder> holder) {
+    this(new Consensus(start, EngineLimits.NODE, holder), settings, random);
   }
 
   private Engine(Consensus consensus, NetworkSettings settings, RandomGenerator random) {

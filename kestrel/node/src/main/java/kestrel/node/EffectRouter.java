@@ -4,14 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
-import kestrel.node.service.BlockService;
-import kestrel.node.service.CopyService;
-import kestrel.node.service.DiskService;
-import kestrel.node.service.DivergenceService;
-import kestrel.node.service.PairService;
-import kestrel.node.service.PeerService;
-import kestrel.node.service.PoolService;
-import kestrel.node.service.ShadowRecord;
+import kestrel.node.blocks.BlockService;
+import kestrel.node.disk.DiskService;
+import kestrel.node.divergence.DivergenceService;
+import kestrel.node.divergence.ShadowRecord;
+import kestrel.node.pair.PairService;
+import kestrel.node.peers.PeerService;
+import kestrel.node.pool.CopyService;
+import kestrel.node.pool.PoolService;
 import kestrel.node.stake.StakeWatch;
 import org.jspecify.annotations.Nullable;
 

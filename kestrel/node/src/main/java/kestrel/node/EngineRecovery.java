@@ -5,6 +5,7 @@ import kestrel.engine.Engine;
 import kestrel.engine.api.NetworkSettings;
 import kestrel.engine.api.StartState;
 import kestrel.node.config.Config;
+import kestrel.pair.partner.RemoteKeys;
 import kestrel.protocol.Version;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
@@ -60,7 +61,7 @@ final class EngineRecovery {
     Engine engine =
         world.remoteSigner() == null
             ? new Engine(start, settings, world.random())
-            : Engine.behindSigner(start, settings, world.random());
+            : new Engine(start, settings, world.random(), RemoteKeys.forNode(settings.identity()));
     world.chain().stakeRules(start.finalized().header()).ifPresent(engine::restore);
     if (config.checkpoint() instanceof OperatorCheckpoint checkpoint) {
       BlockStore blocks = world.chain().store().blocks();

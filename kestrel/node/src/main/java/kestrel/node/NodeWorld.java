@@ -6,10 +6,10 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.Threads;
+import kestrel.pair.link.SignerLink;
 import kestrel.protocol.block.Challenge;
 import kestrel.signer.Disk;
 import kestrel.signer.Signer;
-import kestrel.transport.SignerLink;
 import org.jspecify.annotations.Nullable;
 
 /**

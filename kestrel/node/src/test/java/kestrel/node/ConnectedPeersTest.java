@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
-import kestrel.node.service.ConnectedPeers;
+import kestrel.node.peers.ConnectedPeers;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.Address;
 import kestrel.statesync.Backfill;

@@ -10,6 +10,6 @@
  * kestrel.signer.SlashingProtection} holds both, and is also what an operator's commands act on
  * (S11).
  *
- * <p>The same guard and log serve a pair, in a process of its own: see {@code kestrel.signer.pair}.
+ * <p>The same guard and log serve a pair, in a process of its own: see {@code kestrel.pair.signer}.
  */
 package kestrel.signer;

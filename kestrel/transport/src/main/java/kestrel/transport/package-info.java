@@ -10,7 +10,7 @@
  * from a peer whose messages the engine has not yet handled, and closes a connection that breaks
  * the framing, does not read, or holds the most when buffers run short.
  *
- * <p>{@link kestrel.transport.SignerLink} is a separate connection, to the signer of a node that
+ * <p>{@link kestrel.pair.link.SignerLink} is a separate connection, to the signer of a node that
  * has one (G1).
  *
  * <p>For peers, one thread does all I/O and owns all state. Strangers and vetted peers each have a

@@ -107,7 +107,7 @@ public final class ClaimRules {
   public boolean giveWayBefore(LiveBlock next) {
     boolean mustWrite = false;
     for (LocalValidator own : keys.active()) {
-      if (!(own instanceof SharedValidator) && own.claimant.isOvertakenBy(next, own.log.term())) {
+      if (own.mustGiveWayBefore(next)) {
         own.isOvertaken |= own.log.trusted() || own.claimant.hasBeenVoting();
         if (own.log.trusted()) {
           keys.order(own, new SigningRequest.Distrust(own.key, null));
@@ -125,9 +125,7 @@ public final class ClaimRules {
   public void noteMark(Position mark, boolean hasFollowedRound) {
     for (LocalValidator own : keys.active()) {
       own.mayHaveLeftSet &= !tree.finalized().isFresh;
-      if (!(own instanceof SharedValidator)) {
-        own.claimant.noteFinalized(tree.finalized(), mark);
-      }
+      own.noteFinalized(tree.finalized(), mark);
       if (hasFollowedRound && progress.isCaughtUp()) {
         own.claimant.quiet.noteMove();
       }
@@ -226,9 +224,7 @@ public final class ClaimRules {
 
   /** S15.1. */
   private boolean takeBack(LocalValidator own, Claimant claimant) {
-    // A pair's node starts anew once it is overtaken, and so forgets the block that fenced it.
-    boolean isOvertaken = own instanceof SharedValidator shared && shared.overtaker() != null;
-    if (!isOvertaken && !keys.seesForeignClaim(own)) {
+    if (own.overtaker() == null && !keys.seesForeignClaim(own)) {
       return false;
     }
     boolean any = false;

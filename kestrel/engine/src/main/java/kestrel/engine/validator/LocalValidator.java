@@ -78,6 +78,31 @@ public sealed class LocalValidator permits SharedValidator {
     return claimant.isFenced(block, log.term());
   }
 
+  /** S15: whether F may move to this block only once the key has given way. */
+  boolean mustGiveWayBefore(LiveBlock next) {
+    return claimant.isOvertakenBy(next, log.term());
+  }
+
+  /** S14: F has moved to this block, which was marked at that position. */
+  void noteFinalized(LiveBlock finalized, Position mark) {
+    claimant.noteFinalized(finalized, mark);
+  }
+
+  /** S15.1: a claim that has taken the key, if the block that counts it is no longer held. */
+  @Nullable Claim overtaker() {
+    return null;
+  }
+
+  /** S6.2: since when, on the timer, it has listened for a twin. */
+  long listeningSinceMillis(long nodeStartedMillis) {
+    return nodeStartedMillis;
+  }
+
+  /** C5: whether this node would know that the key's log was made for a launch. */
+  boolean isToldOfLaunch() {
+    return true;
+  }
+
   /** S7.1: whether it has a claim that this block's chain does not count. */
   boolean awaitsEchoAt(LiveBlock head) {
     return claimant.claim() != null && !claimant.isCountedIn(head);

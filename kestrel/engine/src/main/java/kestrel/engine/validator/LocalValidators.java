@@ -222,8 +222,7 @@ public final class LocalValidators {
         && own.isTwins(beat)
         && heartbeats.agrees(beat)
         && beat.standing() != Beat.Standing.UNTRUSTED) {
-      long sinceMillis =
-          own instanceof SharedValidator shared ? shared.startedMillis : startedMillis;
+      long sinceMillis = own.listeningSinceMillis(startedMillis);
       own.listening.hear(tree.isFresh(beat.head()), clock.timerMillis());
       if (!own.isAdmitted() && isNew(beat.slot(), sinceMillis)) {
         own.listening.yieldUnlessItOutranks(beat, own.voting, clock.timerMillis());

@@ -137,8 +137,8 @@ public record SealRules(
         !lease.hasBegunWait()
             && own.isTrusted()
             && (own.voting || isBackedByQuorum(own, _ -> true));
-    if (begins && own instanceof SharedValidator && tree.head().number() == 0) {
-      lease.waitForAnswer(clock.timerMillis()); // A pair's node is not told of a launch.
+    if (begins && !own.isToldOfLaunch() && tree.head().number() == 0) {
+      lease.waitForAnswer(clock.timerMillis());
     } else if (begins) {
       lease.waitInStall(tree.head().header.slot(), clock.nowMillis(), clock.timerMillis());
     }

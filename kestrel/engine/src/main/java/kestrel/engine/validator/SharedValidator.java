@@ -42,7 +42,7 @@ public final class SharedValidator extends LocalValidator {
   private Claim ownTerm = Claim.ZERO;
 
   /** The timer at the node's last start (G13). */
-  long startedMillis;
+  private long startedMillis;
 
   private Term signersTerm = Term.NONE;
 
@@ -142,8 +142,30 @@ public final class SharedValidator extends LocalValidator {
     return greatest != null;
   }
 
+  /** A pair's node starts anew once it is overtaken, and so forgets the block that fenced it. */
+  @Override
   public @Nullable Claim overtaker() {
     return overtaker;
+  }
+
+  /** Only the signer can read claims, and it does so after F has moved. */
+  @Override
+  boolean mustGiveWayBefore(LiveBlock next) {
+    return false;
+  }
+
+  /** The key hears of F once the signer has read its blocks. */
+  @Override
+  void noteFinalized(LiveBlock finalized, Position mark) {}
+
+  @Override
+  long listeningSinceMillis(long nodeStartedMillis) {
+    return startedMillis;
+  }
+
+  @Override
+  boolean isToldOfLaunch() {
+    return false;
   }
 
   @Override

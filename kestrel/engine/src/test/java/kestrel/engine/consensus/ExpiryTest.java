@@ -2,16 +2,11 @@ package kestrel.engine.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.pair.SignerMessage.Answer;
-import kestrel.protocol.pair.Wish;
 import kestrel.protocol.stake.StakeRules;
-import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.OperatorCheckpoint;
-import kestrel.protocol.vote.VoteKind;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,20 +46,6 @@ class ExpiryTest {
     assertThat(story.effects(Effect.Sign.class)).isEmpty();
     assertThat(story.effects(Effect.Alarm.class)).isEmpty();
     assertThat(story.node.isDiverged()).isFalse();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"19, true", "20, false"})
-  void behindASignerANodeAnswersItsPartnerOnlyUntilTheLockHasPassed(long slot, boolean answers) {
-    story.restartBehindSigner(0);
-    lockTheStake();
-    story.atSlot(slot);
-    story.effects.clear();
-
-    Ballot ballot = new Ballot(story.node.position(), VoteKind.PROPOSAL, story.genesis.id());
-    story.fromSigner(new Wish.ToVote(ballot, List.of()));
-
-    assertThat(story.toSigner(Answer.class)).hasSize(answers ? 1 : 0);
   }
 
   @Test

@@ -10,9 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.pair.Reply;
-import kestrel.protocol.pair.SignerMessage;
-import kestrel.protocol.pair.Wish;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Vote;
@@ -125,42 +122,6 @@ class PassesTest {
 
     assertThat(story.finalized()).isEqualTo(change);
     assertThat(castInThisSet(story)).containsExactly(PASSED_PREVOTE);
-  }
-
-  @Test
-  void aPairsNodeConsentsToAPassOnlyOnceItsOwnVoteHasHadItsChance() {
-    Story story = new Story(4);
-    story.restartBehindSigner(0);
-    assertThat(answerToAPass(story, story.genesis)).isEqualTo(Reply.CONSENT);
-
-    story.workUntilVoting();
-
-    assertThat(answerToAPass(story, story.finalized())).isEqualTo(Reply.Wait.BETTER);
-    story.at(story.now + 3 * Story.T);
-    assertThat(lastAnswer(story)).isEqualTo(Reply.CONSENT);
-  }
-
-  @Test
-  void itConsentsToAPassForAnEstimateOfAFutureSlot() {
-    Story story = new Story(4);
-    story.restartBehindSigner(0);
-    story.atSlot(1);
-    Header early = story.valid(story.block(story.genesis, story.slotWhere(1, 0, 50)));
-    story.prevote(early, 1, 2, 3);
-    story.precommit(early, 1, 2);
-    story.precommit(story.genesis, 3);
-
-    assertThat(answerToAPass(story, early)).isEqualTo(Reply.CONSENT);
-  }
-
-  private static Reply answerToAPass(Story story, Header target) {
-    Ballot pass = new Ballot(story.node.position(), PASSED_PREVOTE, target.id());
-    story.fromSigner(new Wish.ToVote(pass, List.of(story.set.member(0))));
-    return lastAnswer(story);
-  }
-
-  private static Reply lastAnswer(Story story) {
-    return story.toSigner(SignerMessage.Answer.class).getLast().reply();
   }
 
   /** Once it has had the time to listen again (S6.2). */

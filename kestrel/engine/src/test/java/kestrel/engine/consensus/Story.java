@@ -27,7 +27,6 @@ import kestrel.engine.api.Event;
 import kestrel.engine.api.Reasons;
 import kestrel.engine.api.StartState;
 import kestrel.engine.api.VoteCause;
-import kestrel.engine.pair.RemoteKeys;
 import kestrel.engine.validator.KeyHolder;
 import kestrel.engine.validator.KeyState;
 import kestrel.engine.validator.OwnKeys;
@@ -219,8 +218,9 @@ final class Story {
   }
 
   /** A signer holds this member's key from now on. */
-  void restartBehindSigner(int member) {
-    holder = given -> new RemoteKeys(given, strangers().member(0));
+  void restartBehindSigner(
+      int member, Function<Key, Function<KeyHolder.Parts, KeyHolder>> holderFor) {
+    holder = holderFor.apply(strangers().member(0));
     signer = new PlayedSigner(this, member);
     restart();
     connectToSigner(member);

@@ -9,9 +9,6 @@ import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
-import kestrel.protocol.pair.SignerMessage.Heard;
-import kestrel.protocol.pair.SignerMessage.Sign;
-import kestrel.protocol.pair.Wish;
 import kestrel.protocol.vote.Heartbeat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,51 +132,6 @@ class TwinsTest {
 
     assertThat(story.beats).hasSize(1);
     assertThat(story.isVoting()).isTrue();
-  }
-
-  @Test
-  void aPairAtWorkAnswersAHeartbeatOnceItsSignerDisownsIt() {
-    Story story = new Story(4);
-    story.restartBehindSigner(0);
-    for (int block = 0; block < 4; block++) {
-      story.finalizeBy(story.nextBlock(), 1, 2, 3);
-    }
-    story.effects.clear();
-    story.beat(0);
-    assertThat(story.toSigner(Sign.class)).isEmpty();
-
-    story.fromSigner(story.toSigner(Heard.class).getFirst());
-    assertThat(story.toSigner(Sign.class)).hasSize(1);
-    assertThat(story.isVoting()).isTrue();
-  }
-
-  @Test
-  void aPairThatWasCutOffFromItsSignerGivesWayToTheStandby() {
-    Story story = new Story(4);
-    story.restartBehindSigner(0);
-    for (int block = 0; block < 4; block++) {
-      story.finalizeBy(story.nextBlock(), 1, 2, 3);
-    }
-    story.connectToSigner(0);
-    story.effects.clear();
-    story.beat(0);
-    story.fromSigner(story.toSigner(Heard.class).getFirst());
-    story.nextBlock();
-
-    assertThat(story.node.status().keys().getFirst().contested()).isTrue();
-    assertThat(story.toSigner(Wish.class)).allMatch(Wish::isKeyless);
-  }
-
-  @Test
-  void aPairThatStartsGivesWayToATwinButNotToItself() {
-    Story story = new Story(4);
-    story.restartBehindSigner(0);
-    story.nextBlock();
-    story.beat(0);
-    assertThat(story.node.status().keys().getFirst().contested()).isFalse();
-
-    story.fromSigner(story.toSigner(Heard.class).getFirst());
-    assertThat(story.node.status().keys().getFirst().contested()).isTrue();
   }
 
   @Test

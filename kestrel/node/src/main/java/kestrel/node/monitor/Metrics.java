@@ -23,7 +23,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import kestrel.node.service.Activity;
+import kestrel.node.activity.Activity;
 import kestrel.protocol.wire.Tag;
 import kestrel.transport.Traffic;
 

@@ -2,9 +2,9 @@ package kestrel.node.monitor;
 
 import java.util.List;
 import java.util.Map;
-import kestrel.node.service.Activity;
-import kestrel.node.service.PairReport;
-import kestrel.node.service.RpcLoad;
+import kestrel.node.activity.Activity;
+import kestrel.node.activity.RpcLoad;
+import kestrel.node.pair.PairReport;
 import kestrel.store.api.StoreStats;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,7 @@ import java.util.HashSet;
 import java.util.Set;
 import kestrel.engine.Engine;
 import kestrel.engine.api.Unreached;
-import kestrel.node.service.LogAllowance;
+import kestrel.node.activity.LogAllowance;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import kestrel.node.config.Config;
 import kestrel.node.monitor.PageServer;
 import kestrel.node.monitor.PageServer.Answer;
-import kestrel.signer.pair.SignerStatus;
+import kestrel.pair.signer.SignerStatus;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;

@@ -1,0 +1,125 @@
+package kestrel.node.disk;
+
+import java.io.IOException;
+import java.util.function.Consumer;
+import kestrel.chain.BlockTimes.Moment;
+import kestrel.chain.Blockchain;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.node.activity.BlockLog;
+import kestrel.node.loop.Clock;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.loop.Threads;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.signing.HighSlot;
+import kestrel.signer.HighSlotFile;
+import kestrel.signer.RoundsLog;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import kestrel.signer.SigningHistory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Everything that goes to disk for consensus, on one thread and in the order asked. So a {@link
+ * Effect.Persist} finds the body of every block that was stored before it (S3.2).
+ *
+ * @param finalized hears of each new F on the disk thread, before the engine does
+ */
+public record DiskService(
+    Blockchain chain,
+    RoundsLog rounds,
+    HighSlotFile highSlot,
+    Signer signer,
+    Clock clock,
+    Threads threads,
+    DiskWait waiting,
+    Consumer<Header> finalized,
+    Consumer<Event> events) {
+  private static final Logger log = LoggerFactory.getLogger(DiskService.class);
+
+  private void inTurn(Runnable write) {
+    waiting.asked();
+    threads
+        .executor(NodeThread.DISK)
+        .execute(() -> {
+          write.run();
+          waiting.finished();
+        });
+  }
+
+  public void store(Block block) {
+    chain.times().note(block.hash(), Moment.RECEIVED, clock.wallMillis());
+    inTurn(chain.blocks().put(block));
+  }
+
+  public void persist(Effect.Persist persist) {
+    inTurn(() -> {
+      try {
+        rounds.save(persist.rounds(), persist.headers(), persist.spare(), this::bodyOf);
+        events.accept(new Event.Persisted());
+      } catch (IOException e) {
+        stopSigning("the votes cannot be saved beside the signing log: " + e);
+      }
+    });
+  }
+
+  public void keep(HighSlot high) {
+    inTurn(() -> {
+      try {
+        highSlot.save(high);
+      } catch (IOException e) {
+        log.warn("The head's slot cannot be saved beside the signing log: {}", e.toString());
+      }
+    });
+  }
+
+  private @Nullable Body bodyOf(Header header) {
+    return chain.blocks().body(header.hash());
+  }
+
+  private void stopSigning(@Nullable String cause) {
+    log.error("Signing has stopped until the node is restarted: {}", cause);
+    events.accept(new Event.SigningFailed());
+  }
+
+  public void sign(Effect.Sign sign) {
+    inTurn(() -> {
+      try {
+        events.accept(new Event.Signed(signer.carryOut(sign.orders())));
+      } catch (SignerException e) {
+        stopSigning(e.getMessage());
+      }
+    });
+  }
+
+  /** Waits its turn, since only the disk thread may touch the signer. */
+  public SigningHistory history() {
+    return threads.call(NodeThread.DISK, signer::history);
+  }
+
+  public void finalize(Effect.Finalize finalize) {
+    inTurn(() -> {
+      Header last = finalize.checkpoint().header();
+
+      chain.store().finalize(last.hash(), finalize.justification());
+      finalized.accept(last);
+      for (Header header : finalize.chain()) {
+        chain.times().note(header.hash(), Moment.FINALIZED, clock.wallMillis());
+      }
+      events.accept(new Event.Finalized(chain.stakeRules(last).orElse(null)));
+      logFinality(finalize);
+    });
+  }
+
+  private static void logFinality(Effect.Finalize finalize) {
+    Header last = finalize.checkpoint().header();
+    BlockLog.about(last, log).log("Finalized {}  round {}", last, finalize.justification().round());
+    if (last.announcement() != null) {
+      log.info("A new set of {} validators takes over", finalize.checkpoint().set().size());
+    }
+  }
+}

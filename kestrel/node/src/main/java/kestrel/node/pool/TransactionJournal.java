@@ -1,0 +1,145 @@
+package kestrel.node.pool;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import kestrel.node.loop.Clock;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.loop.Threads;
+import kestrel.protocol.LocalFault;
+import kestrel.rpc.Journal;
+import kestrel.signer.Disk;
+import kestrel.txpool.SavedTransaction;
+import kestrel.txpool.TransactionPool;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps on disk the transactions that this node has accepted (R5), and gives them back after a
+ * restart. The pool says which they are; this only follows it.
+ *
+ * <p>Gossip and authoring never wait for it: only the answer to the client does.
+ */
+public final class TransactionJournal implements Journal {
+  /** The file is written anew once it is this much over twice the length of what is still kept. */
+  private static final long SLACK_BYTES = 256 << 10;
+
+  /** Votes are synced to the same disk, so it rests for twice as long as it has just worked. */
+  private static final int REST_FACTOR = 2;
+
+  /** A write that took much longer was one during which the whole process stood still. */
+  private static final long MAX_REST_MILLIS = 1000;
+
+  private record Batch(
+      CompletableFuture<Boolean> synced, @Nullable Supplier<KeeperList.Draft> note) {}
+
+  private final JournalFile file;
+  private final TransactionPool pool;
+  private final Threads threads;
+  private final Clock clock;
+
+  // Guarded by this. All who ask while one sync runs share the next.
+  private @Nullable CompletableFuture<Boolean> nextSynced;
+  private CompletableFuture<Boolean> lastSynced = CompletableFuture.completedFuture(true);
+  private @Nullable Supplier<KeeperList.Draft> note;
+  private boolean isBusy;
+
+  /**
+   * Of the file's transactions, for the journal's thread. At first it is too long, since the file
+   * may be damaged, or of an older format.
+   */
+  private long writtenBytes = Long.MAX_VALUE / 2;
+
+  private volatile List<Long> stamps;
+
+  /** Gives the pool what the file holds. Much of that is final by now, as the pool will find. */
+  public TransactionJournal(Disk disk, TransactionPool pool, Threads threads, Clock clock) {
+    this.file = new JournalFile(disk);
+    this.pool = pool;
+    this.threads = threads;
+    this.clock = clock;
+    JournalFile.Contents contents = file.read();
+    this.stamps = contents.stamps();
+    pool.restore(contents.kept());
+    if (pool.acceptedBytes() > 0) {
+      // Some may have only one intact record left.
+      save();
+    }
+  }
+
+  @Override
+  public synchronized void save() {
+    if (nextSynced == null) {
+      lastSynced = new CompletableFuture<>();
+      nextSynced = lastSynced;
+    }
+    if (!isBusy) {
+      isBusy = true;
+      threads.after(NodeThread.JOURNAL, 0, this::saveBatch);
+    }
+  }
+
+  @Override
+  public synchronized CompletableFuture<?> whenSafe() {
+    return lastSynced;
+  }
+
+  /** The last that were saved (R5.4). */
+  public List<Long> stamps() {
+    return stamps;
+  }
+
+  /**
+   * Saves with the draft's stamps, then writes the draft, and gives its result. A later call may
+   * put its own draft in this one's place.
+   */
+  synchronized CompletableFuture<Boolean> saveAndNote(Supplier<KeeperList.Draft> draft) {
+    note = draft;
+    save();
+    return lastSynced;
+  }
+
+  private void saveBatch() {
+    Batch batch = closeBatch();
+    if (batch == null) {
+      return;
+    }
+    long beganMillis = clock.timerMillis();
+    KeeperList.Draft draft = batch.note == null ? null : batch.note.get();
+    if (draft != null) {
+      stamps = draft.stamps();
+    }
+    try {
+      write(pool.takeUnsaved(), draft != null);
+    } catch (IOException e) {
+      throw new LocalFault("cannot save clients' transactions in " + file.disk() + ": " + e, e);
+    }
+    boolean result = draft == null || draft.write().getAsBoolean();
+    long restMillis = Math.min(REST_FACTOR * (clock.timerMillis() - beganMillis), MAX_REST_MILLIS);
+    threads.after(NodeThread.JOURNAL, restMillis, this::saveBatch);
+    batch.synced.complete(result);
+  }
+
+  private synchronized @Nullable Batch closeBatch() {
+    Batch batch = nextSynced == null ? null : new Batch(nextSynced, note);
+    nextSynced = null;
+    note = null;
+    isBusy = batch != null;
+    return batch;
+  }
+
+  private void write(List<SavedTransaction> changes, boolean areStampsNew) throws IOException {
+    if (writtenBytes > 2 * pool.acceptedBytes() + SLACK_BYTES) {
+      List<SavedTransaction> all = pool.toSave();
+      file.replace(all, stamps);
+      writtenBytes = bytesOf(all);
+    } else {
+      file.append(changes, areStampsNew ? stamps : List.of());
+      writtenBytes += bytesOf(changes);
+    }
+  }
+
+  private static long bytesOf(List<SavedTransaction> transactions) {
+    return transactions.stream().mapToLong(saved -> saved.transaction().encodedLength()).sum();
+  }
+}

@@ -1,0 +1,34 @@
+package kestrel.pair.signer;
+
+import java.nio.ByteBuffer;
+import java.util.Set;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.wire.BoundedMap;
+
+/**
+ * The heartbeats that one node has had signed, on any connection (G8.1). One that was forgotten
+ * while the partner held it would pass for a twin's. So they are let in so slowly that each is kept
+ * for 18 slots (G9).
+ */
+final class SignedBeats {
+  private final Set<ByteBuffer> messages;
+  private final Allowance allowance;
+
+  /**
+   * Each key may have a claim to carry, and then no two of a slot's heartbeats are alike (S7.1).
+   */
+  SignedBeats(ChainParams params, int keys) {
+    this.messages = BoundedMap.newSet(1024 + 32 * keys);
+    this.allowance = new Allowance(128 + 2 * keys, 8 + keys / 4, params.gossipMillis());
+  }
+
+  /** Says whether it may be signed. */
+  boolean admit(byte[] message, long nowMillis) {
+    return contains(message)
+        || (allowance.take(nowMillis) && messages.add(ByteBuffer.wrap(message)));
+  }
+
+  boolean contains(byte[] message) {
+    return messages.contains(ByteBuffer.wrap(message));
+  }
+}
