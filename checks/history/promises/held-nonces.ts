@@ -40,9 +40,8 @@ function openPayments(history: History, { t, params }: Refusal, finalized: Block
   if (!params?.[0] || exit.some((line) => line.cause === "power" && line.t < t)) return undefined;
   const spending = spendingIn(history);
   const unrefused = watch.filter(({ error }) => !error || error === Code.Unconfirmed);
-  const hashes = [...unrefused, ...transaction.filter(({ expect }) => expect !== "never")]
-    .filter(({ sent }) => sent <= t)
-    .map(({ hash }) => hash);
+  const sound = transaction.filter((one) => one.expect !== "never" && one.outcome !== "refused");
+  const hashes = [...unrefused, ...sound].filter(({ sent }) => sent <= t).map(({ hash }) => hash);
   // One whose bytes the record lacks may be anyone's.
   if (hashes.some((hash) => !spending.of(hash) && !history.finalIn.has(hash))) return undefined;
   return hashes

@@ -3,7 +3,6 @@ package lab.judge;
 import java.util.List;
 import java.util.stream.LongStream;
 import kestrel.conformance.Json;
-import lab.load.Spread;
 import lab.scenario.Traffic;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -26,8 +25,8 @@ record Fees(History history, Latency latency) {
   ObjectNode ofStreams(long loadEndMillis) {
     ObjectNode streams = Json.object();
     for (Traffic stream : history.plan().scenario().streams()) {
-      Spread waits = latency.of(stream);
-      ObjectNode json = streams.putObject(stream.name()).set("latency_s", Latency.json(waits));
+      ObjectNode json = latency.of(stream, loadEndMillis);
+      streams.set(stream.name(), json);
       json.put("lost", Happenings.lost(history, stream.name(), loadEndMillis));
       List<JsonNode> sums =
           history.lines("fees").stream()

@@ -83,7 +83,17 @@ final class Happenings {
   static ObjectNode transactions(History history) {
     Map<String, Long> counts =
         new TreeMap<>(
-            Map.of("finalized", 0L, "lost", 0L, "invalid_refused", 0L, "invalid_accepted", 0L));
+            Map.of(
+                "finalized",
+                0L,
+                "lost",
+                0L,
+                "refused",
+                0L,
+                "invalid_refused",
+                0L,
+                "invalid_accepted",
+                0L));
     for (JsonNode line : history.lines("transaction")) {
       String kind = line.path("expect").asString("").equals("never") ? "invalid_" : "";
       counts.merge(kind + line.get("outcome").asString(), 1L, Long::sum);

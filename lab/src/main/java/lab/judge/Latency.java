@@ -1,6 +1,5 @@
 package lab.judge;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -9,7 +8,6 @@ import kestrel.conformance.Json;
 import kestrel.protocol.block.Header;
 import lab.load.Spread;
 import lab.load.Stages;
-import lab.load.Ticket;
 import lab.load.Wait;
 import lab.network.Client;
 import lab.scenario.Traffic;
@@ -20,17 +18,17 @@ import tools.jackson.databind.node.ObjectNode;
 final class Latency {
   private final History history;
   private final Availability availability;
-  private final List<Wait> waits = new ArrayList<>();
+  private final Payments all;
+  private final Payments scored;
+  private final List<Wait> waits;
   private final Stages stages = new Stages();
 
   Latency(History history, Availability availability) {
     this.history = history;
     this.availability = availability;
-    for (JsonNode line : history.lines("transaction")) {
-      if (line.path("scored").asBoolean(false)) {
-        waits.add(waitOf(line));
-      }
-    }
+    this.all = Payments.in(history);
+    this.scored = all.scored();
+    this.waits = scored.waits();
     for (JsonNode line : history.lines("times")) {
       stages.add(History.hash(line, "hash"), line.get("node").asString(), line.get("times"));
     }
@@ -43,21 +41,16 @@ final class Latency {
         : json.put("p50", spread.p50()).put("p99", spread.p99()).put("max", spread.max());
   }
 
-  /** Of the whole stream, whether or not it is scored. */
-  Spread of(Traffic stream) {
-    return Spread.of(
-        history.lines("transaction").stream()
-            .filter(line -> line.path("stream").asString("").equals(stream.name()))
-            .mapToDouble(line -> waitOf(line).seconds()));
-  }
-
-  private static Wait waitOf(JsonNode line) {
-    Ticket.Notice notice =
-        line.has("block")
-            ? new Ticket.Notice(
-                line.get("node").asString(), History.hash(line, "block"), History.time(line))
-            : null;
-    return new Wait(line.get("sent").asLong(), notice);
+  /** Of the whole stream, whether or not it is scored. Its goodput is for the time that it ran. */
+  ObjectNode of(Traffic stream, long loadEndMillis) {
+    long genesisMillis = history.params().genesisMillis();
+    Period running =
+        new Period(
+            stream.name(),
+            genesisMillis + stream.fromMillis(),
+            Math.min(loadEndMillis, genesisMillis + stream.untilMillis()));
+    Payments own = all.of(stream.name());
+    return own.figures().put("goodput_per_s", own.goodput(List.of(running)));
   }
 
   List<Wait> waits() {
@@ -76,7 +69,11 @@ final class Latency {
         millis == 0
             ? 0
             : 1e3 * sent.stream().filter(wait -> wait.notice() != null).count() / millis);
-    json.set("latency_s", json(Spread.of(sent.stream().mapToDouble(Wait::seconds))));
+    json.setAll(scored.figuresDuring(periods));
+    ObjectNode streams = json.putObject("streams");
+    for (Traffic stream : history.plan().scenario().streams()) {
+      streams.set(stream.name(), all.of(stream.name()).figuresDuring(periods));
+    }
     ObjectNode split = json.putObject("stages_s");
     stages.split(sent).forEach((stage, spread) -> split.set(stage, json(spread)));
     return json.set("slot_to_finality_s", json(slotToFinality(within)));

@@ -18,10 +18,14 @@ public final class Ticket {
    */
   public record Failure(String node, String word, long atMillis) {}
 
+  /** The word of a failure in which the wallet gave up at a refusal. */
+  public static final String REFUSED = "refused";
+
   private final Transaction transaction;
   private final long intendedMillis;
   private final List<Watch> watches = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Watch> acceptance = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> taken = new CompletableFuture<>();
   private volatile @Nullable Notice notice;
   private volatile @Nullable Notice found;
   private volatile @Nullable Failure failure;
@@ -59,6 +63,21 @@ public final class Ticket {
 
   void fail(Failure heard) {
     failure = heard;
+    taken.complete(false);
+  }
+
+  void accept(Watch watch) {
+    acceptance.complete(watch);
+    taken.complete(true);
+  }
+
+  /** Completes with true once a node has it, or with false once its wallet has given it up. */
+  public CompletableFuture<Boolean> taken() {
+    return taken;
+  }
+
+  public boolean wasGivenUp() {
+    return failure instanceof Failure ended && ended.word().equals(REFUSED);
   }
 
   /** One for each time that it was submitted. */
@@ -94,5 +113,6 @@ public final class Ticket {
     if (notice == null) {
       notice = heard;
     }
+    taken.complete(true);
   }
 }

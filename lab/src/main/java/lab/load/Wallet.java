@@ -15,7 +15,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Submits transactions and waits for their finality. Until some node accepts one, the same bytes go
- * to the next node. Only "invalid" and "usurped" say that it will never be finalized (R2.1).
+ * to the next node, no sooner than the last one has asked. Only "invalid" and "usurped" say that it
+ * will never be finalized (R2.1).
  */
 public final class Wallet implements AutoCloseable {
   /**
@@ -29,11 +30,23 @@ public final class Wallet implements AutoCloseable {
     UNTIL_FINAL
   }
 
+  /** What the wallet does when a node refuses a transaction. */
+  public enum OnRefusal {
+    RETRY,
+
+    /**
+     * It never sends it again, unless an earlier node may have it: only the same bytes can then
+     * tell whether the nonce is spent.
+     */
+    GIVE_UP
+  }
+
   private static final long FIRST_RETRY_MILLIS = 50;
   private static final long LAST_RETRY_MILLIS = 5_000;
 
   private final List<Endpoint> endpoints;
   private final Resending resending;
+  private final OnRefusal onRefusal;
 
   private final Map<Hash, Ticket> open = new ConcurrentHashMap<>();
 
@@ -43,7 +56,12 @@ public final class Wallet implements AutoCloseable {
   private volatile boolean closed;
 
   public Wallet(List<Endpoint> endpoints, Resending resending) {
+    this(endpoints, resending, OnRefusal.RETRY);
+  }
+
+  public Wallet(List<Endpoint> endpoints, Resending resending, OnRefusal onRefusal) {
     this.resending = resending;
+    this.onRefusal = onRefusal;
     this.endpoints = List.copyOf(endpoints);
   }
 
@@ -110,7 +128,7 @@ public final class Wallet implements AutoCloseable {
     @Override
     public boolean heard(JsonNode status) {
       boolean isOpen = watch.hear(status);
-      ticket.acceptance().complete(watch);
+      ticket.accept(watch);
       if (isOpen) {
         unwatched.remove(ticket.transaction().hash());
       } else if (status.has("finalized")) {
@@ -118,13 +136,9 @@ public final class Wallet implements AutoCloseable {
         settle(ticket, new Ticket.Notice(watch.node(), block, watch.untilMillis()));
       } else if (status.has("usurped")
           || (status.isString() && status.asString().equals("invalid"))) {
-        ticket.fail(
-            new Ticket.Failure(
-                watch.node(), status.has("usurped") ? "usurped" : "invalid", watch.untilMillis()));
-        open.remove(ticket.transaction().hash());
-        unwatched.remove(ticket.transaction().hash());
+        fail(status.has("usurped") ? "usurped" : "invalid");
       } else {
-        retry();
+        retry(retryMillis);
       }
       return isOpen;
     }
@@ -132,10 +146,22 @@ public final class Wallet implements AutoCloseable {
     @Override
     public void lost(RpcFailure why) {
       watch.fail(why);
-      retry();
+      if (onRefusal == OnRefusal.GIVE_UP
+          && watch.wasRefused()
+          && ticket.watches().stream().noneMatch(Watch::mayHaveTaken)) {
+        fail(Ticket.REFUSED);
+      } else {
+        retry(Math.max(retryMillis, why.retryAfterMillis()));
+      }
     }
 
-    private void retry() {
+    private void fail(String word) {
+      open.remove(ticket.transaction().hash());
+      unwatched.remove(ticket.transaction().hash());
+      ticket.fail(new Ticket.Failure(watch.node(), word, watch.untilMillis()));
+    }
+
+    private void retry(long afterMillis) {
       unwatched.put(ticket.transaction().hash(), ticket);
       if (ticket.found() instanceof Ticket.Notice found) {
         settle(ticket, new Ticket.Notice(found.node(), found.block(), System.currentTimeMillis()));
@@ -145,7 +171,7 @@ public final class Wallet implements AutoCloseable {
         return;
       }
       long nextMillis = Math.min(2 * retryMillis, LAST_RETRY_MILLIS);
-      CompletableFuture.delayedExecutor(retryMillis, MILLISECONDS)
+      CompletableFuture.delayedExecutor(afterMillis, MILLISECONDS)
           .execute(() -> submit(ticket, route + 1, nextMillis));
     }
   }

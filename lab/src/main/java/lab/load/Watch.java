@@ -35,6 +35,15 @@ public final class Watch {
     return failure;
   }
 
+  public boolean wasRefused() {
+    return updates.isEmpty() && failure instanceof RpcFailure why && why.isRefusal();
+  }
+
+  /** Whether its node has the transaction, or may have it. */
+  boolean mayHaveTaken() {
+    return !updates.isEmpty() || !(failure instanceof RpcFailure why) || why.leavesDoubt();
+  }
+
   /** When it ended, or now if it is still open. */
   public long untilMillis() {
     return endedMillis > 0 ? endedMillis : System.currentTimeMillis();

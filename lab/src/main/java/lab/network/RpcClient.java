@@ -162,8 +162,7 @@ public final class RpcClient implements AutoCloseable {
       Request request = requests.remove(message.path("id").asLong(0));
       JsonNode error = message.get("error");
       if (request != null && error != null) {
-        String text = error.path("message").asString() + ": " + error.path("data").asString("");
-        request.answer().completeExceptionally(new RpcFailure(error.path("code").asInt(), text));
+        request.answer().completeExceptionally(RpcFailure.answered(error));
       } else if (request != null) {
         if (request.listener() != null) {
           listeners.put(message.get("result").asString(), request.listener());
@@ -175,7 +174,7 @@ public final class RpcClient implements AutoCloseable {
     void end(String reason) {
       ended = true;
       opened.thenAccept(WebSocket::abort);
-      RpcFailure failure = new RpcFailure(RpcFailure.NO_ANSWER, reason);
+      RpcFailure failure = RpcFailure.unanswered(reason, !opened.isCompletedExceptionally());
       requests.values().forEach(request -> request.answer().completeExceptionally(failure));
       for (String id : List.copyOf(listeners.keySet())) {
         Listener listener = listeners.remove(id);

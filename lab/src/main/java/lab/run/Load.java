@@ -23,6 +23,7 @@ import lab.load.FinalizedBlocks;
 import lab.load.Spend;
 import lab.load.Ticket;
 import lab.load.Wallet;
+import lab.load.Wallet.OnRefusal;
 import lab.load.Wallet.Resending;
 import lab.load.Watch;
 import lab.network.RpcFailure;
@@ -39,7 +40,7 @@ public final class Load implements AutoCloseable {
   private record Open(
       Ticket ticket, String stream, String node, boolean scored, boolean mustFinalize) {}
 
-  private record Route(List<LiveNode> through, Resending resending) {}
+  private record Route(List<LiveNode> through, Resending resending, OnRefusal onRefusal) {}
 
   private final Recorder record;
   private final boolean mayLosePower;
@@ -84,16 +85,18 @@ public final class Load implements AutoCloseable {
   public Ticket send(
       Transaction transaction, String step, List<LiveNode> through, boolean mustFinalize) {
     Ticket ticket =
-        wallet(through, Resending.UNTIL_FINAL).send(transaction, 0, System.currentTimeMillis());
+        wallet(through, Resending.UNTIL_FINAL, OnRefusal.RETRY)
+            .send(transaction, 0, System.currentTimeMillis());
     open.add(new Open(ticket, step, through.getFirst().name(), false, mustFinalize));
     return ticket;
   }
 
-  void send(
+  Ticket send(
       Transaction transaction, Key sender, Traffic stream, List<LiveNode> through, long dueMillis) {
     int route = sender.hashCode() >>> 2;
     Resending resending = stream.resends() ? Resending.UNTIL_FINAL : Resending.NEVER;
-    Ticket ticket = wallet(through, resending).send(transaction, route, dueMillis);
+    OnRefusal onRefusal = stream.givesUp() ? OnRefusal.GIVE_UP : OnRefusal.RETRY;
+    Ticket ticket = wallet(through, resending, onRefusal).send(transaction, route, dueMillis);
     if (mayLosePower) {
       // A cut ends the lab too, and the record must still say what the node has promised to keep.
       var _ = ticket.acceptance().thenAccept(watch -> record.writeNow(describe(ticket, watch)));
@@ -106,6 +109,16 @@ public final class Load implements AutoCloseable {
             stream.scored(),
             stream.mustFinalize()));
     recentSenders.set(ThreadLocalRandom.current().nextInt(RECENT_SENDERS), sender);
+    return ticket;
+  }
+
+  /** For a payment that was due while every sender of its stream waited for an answer. */
+  void noteUnsent(Traffic stream, long dueMillis) {
+    record.write(
+        Recorder.line("unsent")
+            .put("sent", dueMillis)
+            .put("stream", stream.name())
+            .put("scored", stream.scored()));
   }
 
   /** An account whose state has just changed, or is about to. */
@@ -168,7 +181,7 @@ public final class Load implements AutoCloseable {
           longestWaitMillis.accumulate(notice.atMillis() - next.ticket().intendedMillis());
         }
         next.ticket().watches().stream()
-            .filter(watch -> wasRefused(watch) || !watch.updates().isEmpty())
+            .filter(watch -> gotError(watch) || !watch.updates().isEmpty())
             .forEach(watch -> record.write(describe(next.ticket(), watch)));
         if (!next.ticket().hasEnded()) {
           noteOwed(next.ticket());
@@ -186,7 +199,7 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  private static boolean wasRefused(Watch watch) {
+  private static boolean gotError(Watch watch) {
     return watch.failure() instanceof RpcFailure failure && failure.code() != RpcFailure.NO_ANSWER;
   }
 
@@ -197,7 +210,7 @@ public final class Load implements AutoCloseable {
             .put("t", watch.untilMillis())
             .put("hash", ticket.transaction().hash().toString());
     line.putArray("updates").addAll(updates);
-    if (wasRefused(watch) && watch.failure() instanceof RpcFailure failure) {
+    if (gotError(watch) && watch.failure() instanceof RpcFailure failure) {
       line.put("error", failure.code()).put("reason", failure.getMessage());
     } else if (!updates.getLast().has("finalized")) {
       // No recorded block may hold it.
@@ -214,7 +227,11 @@ public final class Load implements AutoCloseable {
             .put("stream", ended.stream())
             .put("scored", ended.scored())
             .put("outcome", "lost");
-    if (ended.mustFinalize()) {
+    ticket.watches().stream()
+        .filter(Watch::wasRefused)
+        .findFirst()
+        .ifPresent(watch -> line.put("refused_at", watch.untilMillis()));
+    if (ended.mustFinalize() && !ticket.wasGivenUp()) {
       line.put("expect", "finalized");
     }
     if (ticket.notice() instanceof Ticket.Notice(String node, Hash block, long atMillis)) {
@@ -231,9 +248,10 @@ public final class Load implements AutoCloseable {
     return line;
   }
 
-  private Wallet wallet(List<LiveNode> through, Resending resending) {
+  private Wallet wallet(List<LiveNode> through, Resending resending, OnRefusal onRefusal) {
     return wallets.computeIfAbsent(
-        new Route(through, resending), _ -> new Wallet(endpoints(through), resending));
+        new Route(through, resending, onRefusal),
+        _ -> new Wallet(endpoints(through), resending, onRefusal));
   }
 
   private static List<Endpoint> endpoints(List<LiveNode> nodes) {

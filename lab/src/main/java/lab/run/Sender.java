@@ -17,6 +17,8 @@ import lab.ledger.Accounts;
 import lab.ledger.Genesis;
 import lab.ledger.TrafficMix;
 import lab.ledger.Weighted;
+import lab.load.IdleSenders;
+import lab.load.Ticket;
 import lab.record.Recorder;
 import lab.scenario.Member;
 import lab.scenario.Scenario;
@@ -38,6 +40,7 @@ final class Sender {
   private final TrafficMix mix;
   private final Weighted<Traffic.Op> ops = new Weighted<>();
   private final List<SigningKey> followed;
+  private final IdleSenders idle;
 
   /** The users are split by stream, then by host, then by the lab's starts on that host. */
   Sender(Host host, Accounts users, Traffic stream, int start) {
@@ -65,6 +68,7 @@ final class Sender {
             first, senders, scenario.state().fillers(), stream.skew(), PICKS_PER_DRIFT);
     this.mix =
         new TrafficMix(users, site.plan().seed(), host.genesis().hash(), shape, random.nextLong());
+    this.idle = new IdleSenders(first, senders);
     stream.ops().forEach((op, weight) -> ops.or(weight, op));
     boolean isPlain = stream.signing().kind() == Traffic.Signing.Kind.PLAIN;
     this.followed =
@@ -83,24 +87,35 @@ final class Sender {
       if (random.nextDouble() * stream.peakRate() < stream.rateAt((long) due - genesisMillis)) {
         TrafficMix.Order order = next();
         long dueMillis = (long) due;
-        switch (stream.signing().kind()) {
-          case PLAIN -> {
-            Transaction transaction = mix.sign(order);
-            Activities.sleepUntil(dueMillis);
-            send(order, transaction, dueMillis);
+        if (stream.givesUp()) {
+          Activities.sleepUntil(dueMillis);
+          if (!(idle.take(order) instanceof TrafficMix.Order taken)) {
+            host.load().noteUnsent(stream, dueMillis);
+            continue;
           }
-          case STOCK -> {
-            Activities.sleepUntil(dueMillis);
-            wallet.sign(
-                order.draft(),
-                users.signer(order.sender()),
-                signed -> send(order, signed, dueMillis));
-          }
-          case BOT -> {
-            Activities.sleepUntil(dueMillis);
-            bots.takeTurn(order.draft().call());
-          }
+          order = taken;
         }
+        pay(order, dueMillis, wallet, bots);
+      }
+    }
+  }
+
+  private void pay(TrafficMix.Order order, long dueMillis, StockWallet wallet, Bots bots)
+      throws InterruptedException {
+    switch (stream.signing().kind()) {
+      case PLAIN -> {
+        Transaction transaction = mix.sign(order);
+        Activities.sleepUntil(dueMillis);
+        send(order, transaction, dueMillis);
+      }
+      case STOCK -> {
+        Activities.sleepUntil(dueMillis);
+        wallet.sign(
+            order.draft(), users.signer(order.sender()), signed -> send(order, signed, dueMillis));
+      }
+      case BOT -> {
+        Activities.sleepUntil(dueMillis);
+        bots.takeTurn(order.draft().call());
       }
     }
   }
@@ -141,7 +156,10 @@ final class Sender {
           () -> host.load().send(transaction, sender, stream, nodes, dueMillis + delayMillis);
       after(delayMillis, host.load().holdBack(sending));
     } else {
-      host.load().send(transaction, sender, stream, nodes, dueMillis);
+      Ticket ticket = host.load().send(transaction, sender, stream, nodes, dueMillis);
+      if (stream.givesUp()) {
+        var _ = ticket.taken().thenAccept(wasTaken -> idle.release(order.sender(), wasTaken));
+      }
       // Never of one held back, which could then be finalized before its wallet knew of it.
       if (random.nextDouble() < noise.duplicate()) {
         submit(anyNode(), transaction);

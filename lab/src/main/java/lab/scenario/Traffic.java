@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param mustFinalize whether one that is never finalized breaks a promise
  * @param keyBytes the length of a put's random key; with 0, it is one of 256 short ones
  * @param resends whether one that a node has accepted is ever sent again, which needs a reason
+ * @param givesUp whether one that is refused is never sent again
  */
 public record Traffic(
     String name,
@@ -26,6 +27,7 @@ public record Traffic(
     boolean scored,
     boolean mustFinalize,
     boolean resends,
+    boolean givesUp,
     double skew,
     Map<Op, Integer> ops,
     int keyBytes,
@@ -83,7 +85,11 @@ public record Traffic(
 
   /** The share of transactions that come with each kind of trouble. */
   public record Noise(
-      double invalid, double duplicate, double replayed, double reordered, double rival) {}
+      double invalid, double duplicate, double replayed, double reordered, double rival) {
+    boolean spendsNonces() {
+      return duplicate + replayed + reordered + rival > 0;
+    }
+  }
 
   static Traffic read(String name, Section in) {
     Section burst = in.section("burst");
@@ -99,33 +105,42 @@ public record Traffic(
     if (ops.values().stream().allMatch(weight -> weight == 0)) {
       throw in.wrong("ops", "must give some weight to mix, transfer, put, compute or failing");
     }
-    return new Traffic(
-        name,
-        in.number("rate", 10),
-        in.millis("from", "0 s"),
-        in.millis("until", Scenario.FOREVER),
-        in.millis("ramp", "0 s"),
-        new Burst(
-            Math.max(1, burst.millis("every", Scenario.FOREVER)),
-            burst.millis("for", "0 s"),
-            burst.number("rate", 0)),
-        in.has("endpoints") ? Target.read(in.section("endpoints")) : null,
-        in.flag("scored", true),
-        in.flag("must_finalize", true),
-        !in.text("resends_because", "").isBlank(),
-        in.number("skew", 0.9),
-        ops,
-        in.count("key_bytes", 0),
-        in.count("value_bytes", 1_024),
-        in.count("loops", 10_000),
-        (long) in.number("tip", 0),
-        Signing.read(in),
-        new Noise(
-            noise.number("invalid", 0),
-            noise.number("duplicate", 0),
-            noise.number("replayed", 0),
-            noise.number("reordered", 0),
-            noise.number("rival", 0)));
+    Traffic stream =
+        new Traffic(
+            name,
+            in.number("rate", 10),
+            in.millis("from", "0 s"),
+            in.millis("until", Scenario.FOREVER),
+            in.millis("ramp", "0 s"),
+            new Burst(
+                Math.max(1, burst.millis("every", Scenario.FOREVER)),
+                burst.millis("for", "0 s"),
+                burst.number("rate", 0)),
+            in.has("endpoints") ? Target.read(in.section("endpoints")) : null,
+            in.flag("scored", true),
+            in.flag("must_finalize", true),
+            !in.text("resends_because", "").isBlank(),
+            in.flag("gives_up", false),
+            in.number("skew", 0.9),
+            ops,
+            in.count("key_bytes", 0),
+            in.count("value_bytes", 1_024),
+            in.count("loops", 10_000),
+            (long) in.number("tip", 0),
+            Signing.read(in),
+            new Noise(
+                noise.number("invalid", 0),
+                noise.number("duplicate", 0),
+                noise.number("replayed", 0),
+                noise.number("reordered", 0),
+                noise.number("rival", 0)));
+    if (stream.givesUp() && stream.signing().kind() == Signing.Kind.BOT) {
+      throw in.wrong("gives_up", "is not for bots, which watch nothing");
+    }
+    if (stream.givesUp() && stream.noise().spendsNonces()) {
+      throw in.wrong("gives_up", "allows no noise but `invalid`, which cannot use a nonce");
+    }
+    return stream;
   }
 
   public double rateAt(long sinceGenesisMillis) {

@@ -99,6 +99,30 @@ class JudgingTest {
   }
 
   @Test
+  void aPaymentThatWasGivenUpIsInfiniteButInTheFiguresOfTheAccepted() {
+    History history = history("'streams': {'peak': {'gives_up': true}}", 1);
+    String payment = "'type': 'transaction', 'node': 'v-0', 'stream': 'peak', 'scored': true, ";
+    String block = ", 'block': '" + Hash.ZERO + "'";
+    add(history, payment + "'sent': 500, 't': 1500" + block);
+    add(history, payment + "'sent': 1000, 't': 3000" + block);
+    add(history, payment + "'sent': 1100, 't': 1350, 'refused_at': 1350, 'outcome': 'refused'");
+    add(history, payment + "'sent': 1200, 't': 1300, 'refused_at': 1300, 'outcome': 'refused'");
+    JsonNode window = latency(history).during(List.of(new Period("all", 0, 2_000)));
+    for (JsonNode figures : List.of(window, window.at("/streams/peak"))) {
+      assertThat(figures.at("/latency_s/p99").doubleValue()).isInfinite();
+      assertThat(figures.at("/accepted_latency_s/p99").doubleValue()).isEqualTo(2);
+      assertThat(figures.at("/refusal_s/p99").doubleValue()).isEqualTo(0.25);
+      assertThat(figures.get("refused_share").doubleValue()).isEqualTo(0.5);
+      assertThat(figures.get("goodput_per_s").doubleValue()).isEqualTo(0.5);
+    }
+
+    add(history, "'type': 'unsent', 'stream': 'peak', 'scored': true, 'sent': 1900, 't': 1900");
+    JsonNode stream = latency(history).of(history.plan().scenario().streams().getFirst(), 4_000);
+    assertThat(stream.at("/accepted_latency_s/max").doubleValue()).isInfinite();
+    assertThat(stream.get("goodput_per_s").doubleValue()).isEqualTo(0.5);
+  }
+
+  @Test
   void aStreamHasLostWhatWasNextInLineAndOverdue() {
     History history = history("");
     String line = "'type': 'transaction', 't': 0, 'stream': '%s', 'next_in_line': %s, 'sent': %d";
