@@ -56,6 +56,19 @@ export const lostDisk: Case = {
   },
 };
 
+export const lostMachine: Case = {
+  bug: "lost-machine-gives-out-nonce",
+  title: "a node that has lost its identity and its mirror too learns the nonce from its peer",
+  clients: CLIENTS,
+  async play(client) {
+    const { node, nextNonce } = await stage(client);
+    await node.stop();
+    for (const folder of ["data", "mirror"]) rmSync(`${node.home}/${folder}`, { recursive: true });
+    await node.start().reach(0);
+    assert.equal(await nextNonce(node), 2, "an accepted nonce was given out");
+  },
+};
+
 export const lostCopy: Case = {
   bug: "lost-disk-gives-out-nonce",
   title: "a copy that a keeper has lost is made again, and then serves the node",
