@@ -1,7 +1,7 @@
 // Usage: java Unsign.java JAR...
 //
 // The JVM's start-up cache leaves out the classes of a signed jar, and checks its signature at every
-// start (journal/a-quicker-start.md). So the build takes the signatures off its own copies.
+// start (journal/decisions/speed/a-quicker-start.md). So the build takes the signatures off its own copies.
 
 void main(String[] jars) throws IOException {
   for (String jar : jars) {

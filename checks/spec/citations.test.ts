@@ -93,11 +93,11 @@ test("neither code nor the spec cites a rule that does not exist", () => {
   assert.deepEqual(unknown, []);
 });
 
-test("every link outside the journal, or from it into the spec, leads somewhere", () => {
+test("every link leads somewhere, but for the journal's to the code and guides of its day", () => {
   const broken = pages.flatMap((page) =>
     matchesIn(page, LINK).flatMap(([link, path, anchor]) => {
       const target = path ? join(dirname(page), path) : page;
-      if (page.startsWith("journal/") && !target.startsWith("spec/")) return [];
+      if (page.startsWith("journal/") && !/^(spec|journal)\//.test(target)) return [];
       const isThere =
         existsSync(join(ROOT, target)) && (!anchor || anchorsIn(target).includes(anchor));
       return isThere ? [] : [`${link.slice(1)} in ${page}`];

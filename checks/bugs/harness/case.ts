@@ -2,7 +2,7 @@ import type { Client } from "../../clients/repository.js";
 
 /** Shows a bug on real processes. */
 export interface Case {
-  /** Its name in the README's known issues, or in journal/. */
+  /** Its name in docs/known-issues.md, or in journal/bugs/. */
   bug: string;
   /** While the bug is open: words of the one assertion that is expected to fail. */
   failsWith?: string;

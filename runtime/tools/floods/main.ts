@@ -1,5 +1,5 @@
 // Plays designs against each flood, in about four minutes for each design, and prints
-// the tables of journal/fees-in-a-flood.md.
+// the tables of journal/decisions/execution/fees-in-a-flood.md.
 //
 //     node runtime/dist/tools/floods/main.js [SEED [DESIGN...]]
 

@@ -103,8 +103,9 @@ final class ImportBench implements Callable<Integer> {
   private long intervalMillis = 1000;
 
   // Keeps a large state out of the page cache, for a peak of 6.8 to 7.1 GB
-  // (journal/earlier-import-results.md). Off, as in a node. Turn it on for a state far larger than
-  // the memory. See journal/measuring-the-real-node.md.
+  // (journal/runs/earlier-import-results.md). Off, as in a node. Turn it on for a state far larger
+  // than
+  // the memory. See journal/decisions/node/measuring-the-real-node.md.
   @Option(
       names = "--direct-reads",
       description = "Have Kestrel bypass the page cache, which by default it does not.")
@@ -121,7 +122,7 @@ final class ImportBench implements Callable<Integer> {
 
   // Saves a copy of the state on disk; how much was not recorded. Off, since the next run must then
   // make the state again. Turn it on if the disk cannot hold both.
-  // journal/measuring-the-real-node.md describes the benchmark.
+  // journal/decisions/node/measuring-the-real-node.md describes the benchmark.
   @Option(names = "--use-up-state", description = "Needs less disk, but keeps only the blocks.")
   private boolean useUpState;
 

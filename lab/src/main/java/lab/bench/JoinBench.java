@@ -63,7 +63,8 @@ final class JoinBench implements Callable<Integer> {
   private int heapMb = 2048;
 
   // Reads as a node does by default; the gain was not measured. Off, so that a state which fits in
-  // memory does not hide the disk. Turn it on to measure a small chain. See journal/joining.md.
+  // memory does not hide the disk. Turn it on to measure a small chain. See
+  // journal/decisions/node/joining.md.
   @Option(names = "--page-cache", description = "Let Kestrel read through the page cache.")
   private boolean pageCache;
 
@@ -87,7 +88,8 @@ final class JoinBench implements Callable<Integer> {
   private long minutes;
 
   // Proves that the joined state is whole; there is no gain to measure. Off, since it reads all of
-  // it again. Turn it on after a change to joining, or with kills. See journal/joining.md.
+  // it again. Turn it on after a change to joining, or with kills. See
+  // journal/decisions/node/joining.md.
   @Option(names = "--verify", description = "At the end, hash the whole joined state again.")
   private boolean verify;
 

@@ -68,13 +68,14 @@ public final class SimCommand implements Callable<Integer> {
   private int maxViolations = 100;
 
   // Runs the real Ed25519 too. Off, since that would be most of a run's cost; the difference was
-  // not recorded. Turn it on after a change to what is signed, or how. See journal/simulator.md.
+  // not recorded. Turn it on after a change to what is signed, or how. See
+  // journal/decisions/testing/simulator.md.
   @Option(names = "--real-signatures", description = "Use Ed25519, which gives other, slower runs.")
   private boolean realSignatures;
 
   // Covers the signer and its nodes; there is no gain to measure. Off, since single nodes are the
   // default way to validate. Turn it on after a change to pairs or to consensus. See
-  // journal/pairs.md.
+  // journal/decisions/signing/pairs.md.
   @Option(names = "--pairs", description = "Run most validators as two nodes behind a signer.")
   private boolean pairs;
 

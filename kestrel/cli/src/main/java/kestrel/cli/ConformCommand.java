@@ -32,7 +32,7 @@ public final class ConformCommand implements Callable<Integer> {
 
   // Shows that no answer depends on a cache. Off, since a node runs with them. Turn it on to
   // compare the two, as after a change to a cache: that took 58 s for 486 blocks
-  // (docs/differential-testing.md). See journal/differential-runs.md.
+  // (docs/differential-testing.md). See journal/decisions/testing/differential-runs.md.
   @Option(
       names = "--no-caches",
       description = "Compile, check signatures and read hash-checked trie nodes anew every time.")

@@ -138,7 +138,7 @@ public final class DbCommand {
       @Option(names = "--file", required = true, paramLabel = "FILE") Path file,
       // Lets an old backup be restored with no checkpoint; there is no gain to measure. Off, since
       // validators that have left could forge a file. Turn it on only for one that a node of your
-      // own wrote. See journal/import-trusts-old-keys.md.
+      // own wrote. See journal/bugs/fixed/import-trusts-old-keys.md.
       @Option(
               names = "--allow-expired",
               description = "Trust the file, though its validators may have withdrawn their stake.")

@@ -17,7 +17,7 @@ final class InitCommand implements Callable<Integer> {
 
   // Lets keys with no log sign from the start, which a new network needs. Off, since on any other
   // network a key could sign twice. Turn it on once, before a network's first slot. There is no
-  // gain to measure. See journal/freshness-by-challenge.md.
+  // gain to measure. See journal/decisions/signing/freshness-by-challenge.md.
   @Option(
       names = "--launch",
       description =
@@ -26,7 +26,7 @@ final class InitCommand implements Callable<Integer> {
 
   // Frees the disk of an archive that is no longer wanted; there is no speed to gain. Off, since no
   // peer gives old states back. Turn it on once, after lowering a setting of [storage] on purpose.
-  // See journal/archive-pruned-by-one-command.md.
+  // See journal/bugs/fixed/archive-pruned-by-one-command.md.
   @Option(
       names = "--discard-history",
       description = "Lets the folder keep only what the settings ask for, though it has kept more.")

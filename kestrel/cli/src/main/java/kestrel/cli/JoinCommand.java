@@ -46,7 +46,7 @@ public final class JoinCommand implements Callable<Integer> {
 
   // Lets a node join with no checkpoint; there is no gain to measure. Off, since validators that
   // left long ago could forge the history. Turn it on only if the chain is younger than the stake's
-  // lock, or has no elections. See journal/long-range-on-restart.md.
+  // lock, or has no elections. See journal/bugs/fixed/long-range-on-restart.md.
   @Option(
       names = "--from-genesis",
       description = "Instead, trust every set since genesis, or since this node's finalized block.")
@@ -55,7 +55,7 @@ public final class JoinCommand implements Callable<Integer> {
   // Lets a node join from an old checkpoint; there is no gain to measure. Off, since its validators
   // could forge a history at no cost. Turn it on only if no newer one can be had, and the block
   // that the join ends on is then confirmed with someone trusted. See
-  // journal/long-range-on-restart.md.
+  // journal/bugs/fixed/long-range-on-restart.md.
   @Option(
       names = "--allow-expired",
       description = "Take a checkpoint whose validators may have withdrawn their stake.")
@@ -63,7 +63,7 @@ public final class JoinCommand implements Callable<Integer> {
 
   // Lets an archive catch up without executing what it missed; that gain was not measured. Off,
   // since the history may be the only copy. Turn it on when that is backed up or no longer wanted.
-  // See journal/archive-join.md.
+  // See journal/bugs/fixed/archive-join.md.
   @Option(
       names = "--discard-history",
       description = "Join although this node is an archive, which deletes all that it has kept.")
@@ -72,7 +72,7 @@ public final class JoinCommand implements Callable<Integer> {
   // Lets the first Kestrel of a network join; there is no gain to measure. Off, since the node
   // would
   // then serve a state that it might have rejected. Turn it on only if no Kestrel can be named, and
-  // the chain is too long to execute. See journal/join-adopts-bad-chain.md.
+  // the chain is too long to execute. See journal/bugs/fixed/join-adopts-bad-chain.md.
   @Option(
       names = "--trust-quorum",
       description = "Take a state that no Kestrel among the boot nodes has finalized.")

@@ -42,7 +42,8 @@ final class SendOptions {
 
   // Saves waiting for the earlier one to be finalized; that gain was not measured. Off, since
   // running an interrupted command again would then pay twice. Turn it on when the pending
-  // transaction is known to be another payment. See journal/transfer-command-pays-twice.md.
+  // transaction is known to be another payment. See
+  // journal/bugs/fixed/transfer-command-pays-twice.md.
   @Option(
       names = "--after-pending",
       description = "Signs although an earlier transaction of the account is not finalized yet.")

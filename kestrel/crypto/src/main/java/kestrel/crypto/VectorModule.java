@@ -5,7 +5,8 @@ import java.lang.management.ManagementFactory;
 
 /**
  * Loads the Vector API when it is first wanted. Naming that module on the command line would cost
- * every start the linked classes of its start-up cache (journal/signatures-in-lanes.md).
+ * every start the linked classes of its start-up cache
+ * (journal/decisions/speed/signatures-in-lanes.md).
  */
 public final class VectorModule {
   private VectorModule() {}

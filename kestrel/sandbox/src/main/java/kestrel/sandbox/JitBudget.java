@@ -10,7 +10,8 @@ import java.util.List;
 /**
  * Weighs code by the virtual registers that the JVM's simple compiler will need for it. If those
  * run out, the method stays in the interpreter, and a block takes tens of seconds. The weights were
- * fitted to random functions, and decide no result (journal/large-function-stays-interpreted.md).
+ * fitted to random functions, and decide no result
+ * (journal/bugs/fixed/large-function-stays-interpreted.md).
  */
 final class JitBudget {
   static final int PIECE = 2500;

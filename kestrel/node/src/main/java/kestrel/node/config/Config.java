@@ -68,7 +68,7 @@ public record Config(
       List<PinnedPeer> pinned = table.pinnedPeers("pinned");
       // On, nobody else can reach the node or learn where it is. Off, since the node then depends
       // on those peers alone. Turn it on for a validator behind sentries of your own. See
-      // journal/pinned-peers.md.
+      // journal/decisions/users/pinned-peers.md.
       boolean pinnedOnly = table.flag("pinned_only", false);
       if (pinnedOnly && (pinned.isEmpty() || !table.addresses("boot_nodes").isEmpty())) {
         throw table.wrong(
@@ -86,7 +86,8 @@ public record Config(
           // On, a full node always receives votes, so `status` can say whose are missing. Off,
           // since that costs it a validator's traffic of votes, and justifications are enough for
           // it to finalize. Neither gain nor cost was measured on a full node. Turn it on for a
-          // node that is there to watch the validators. See journal/vote-gossip.md.
+          // node that is there to watch the validators. See
+          // journal/decisions/finality/vote-gossip.md.
           table.flag("follow_votes", false));
     }
   }
@@ -115,18 +116,19 @@ public record Config(
           // With keepers named, a node gets back what it had accepted even if its whole machine is
           // lost. None by default, since only the operator knows which nodes will last, and the
           // node then accepts nothing while all of them are away. Name two or three of your own for
-          // a node that takes payments for others. See journal/lost-disk-gives-out-nonce.md.
+          // a node that takes payments for others. See
+          // journal/bugs/fixed/lost-disk-gives-out-nonce.md.
           table.addresses("keepers"),
           new RpcAccess(table.texts("origins"), table.texts("hosts")),
           // With proxies named, each client behind one has its own shares and limits. None by
           // default, since whoever is trusted can pose as any address. Name yours on a public node.
-          // See journal/public-rpc.md.
+          // See journal/decisions/users/public-rpc.md.
           proxies(table),
           // With a limit, a client cannot keep the node busy. None by default, since addresses
           // share
           // the node's time anyway, and a limit would only slow its operator's own programs. Set
           // one
-          // on a public node. See journal/public-rpc.md.
+          // on a public node. See journal/decisions/users/public-rpc.md.
           table.number("calls_per_second", 0, 0, 1 << 24),
           new RpcLimits(
               table.number("connections", fallback.connections(), 1, 1 << 16),
@@ -212,7 +214,8 @@ public record Config(
           // On, the signer signs on the word of whichever node asks first, so losing one costs no
           // wait: when one fell silent, no block was missed and every vote was on time
           // (docs/results/pairs.md). Off, since it then checks nothing, and one client's bug is
-          // signed. Turn it on only for two Kestrels, to outlive a machine. See journal/pairs.md
+          // signed. Turn it on only for two Kestrels, to outlive a machine. See
+          // journal/decisions/signing/pairs.md
           // for the checks that it gives up.
           table.flag("fail_over", false),
           table.optionalPath("identity_file"));
@@ -248,12 +251,14 @@ public record Config(
           // grows without end: the states of 256 full blocks take about 2.7 GB. Turn it on for an
           // indexer that may fall behind, and on at least one node of a network, for peers that
           // must sync from the start. It gains no speed that was measured. See
-          // journal/state-layout.md.
+          // journal/decisions/node/state-layout.md.
           table.flag("archive", false),
           // On, rows bypass the page cache, which bounds the memory that a large state takes: the
-          // peak was 6.8 to 7.1 GB over 145 million accounts (journal/earlier-import-results.md).
+          // peak was 6.8 to 7.1 GB over 145 million accounts
+          // (journal/runs/earlier-import-results.md).
           // Off, since a state that fits in memory would then be read from the disk. Turn it on if
-          // the state is far larger than the memory. See journal/replaying-calls.md.
+          // the state is far larger than the memory. See
+          // journal/decisions/execution/replaying-calls.md.
           table.flag("direct_reads", false));
     }
   }
@@ -376,7 +381,7 @@ public record Config(
         // With keys named, the node reports where it would have voted otherwise than they did, and
         // signs nothing. None by default, since only the operator knows them. Name them before
         // moving a validator to Kestrel. Its gain was not measured. See
-        // journal/switching-and-shadowing.md.
+        // journal/decisions/signing/switching-and-shadowing.md.
         root.table("shadow").keys("keys"),
         Storage.from(root.table("storage")),
         poolLimits(root.table("pool")),

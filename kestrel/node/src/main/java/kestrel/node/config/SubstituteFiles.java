@@ -14,7 +14,7 @@ public record SubstituteFiles(List<Entry> entries) {
 
   // With one named, a chain that a bad program has halted goes on. None by default, since a node
   // with one that its network lacks stops following. Name one only when the operators of a quorum
-  // have agreed on it. See journal/substitutes.md.
+  // have agreed on it. See journal/decisions/users/substitutes.md.
   static SubstituteFiles from(TomlTable root) {
     return new SubstituteFiles(
         root.tables("substitutes").stream()

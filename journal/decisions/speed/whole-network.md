@@ -1,0 +1,67 @@
+# The whole network, on many machines
+
+*2027-01-08*
+
+**The question.** One machine of 32 cores holds about fifty loaded nodes, and nearly each is a peer of every other. So it cannot say what many hops, real links that lose packets,
+and 600 separate voters add to the wait. Nor can it say whether 3,600 nodes find each other, at the start, after a power cut or after a partition. We first rehearse on 15 hosts, to learn how many cores the whole needs.
+
+[The results](../../../docs/results/scale.md) have the large runs. This is how we came to them.
+
+## What the lab needed
+
+- **A ramp,** since a cold JVM cannot take the full load. We did not measure the large run without it.
+- **A smaller record on each host.** On the fast preset the votes alone are 140 kB a second, compressed. Twelve listeners now hear a twelfth of the members each, and two hosts keep each body and each vote.
+  The second copy was needed: one host was so slow that it fetched 4 of its 12 blocks.
+- **Lost hosts.** Their nodes count as down from their last sample. The first rehearsal lost a host at its start, to a port that was taken. No large run lost one.
+- **`nice` for full nodes.** Twenty on a host import each block at the same moment, which fills its cores for two seconds just when the validators vote. The other choice was separate hosts for validators, which would have had nine each, and was not tried.
+  The price is that full nodes starve first.
+
+The judge and the checker took under four minutes for 3,600 nodes, on four cores.
+
+## Rehearsals
+
+These had 15 hosts of 8 cores, and 60 validators of ten keys. Each row is one run. The first hosts lacked AVX-512 and the second had it, so the two builds are not compared alike.
+The `-tenth.toml` files have since been laid out for 18 hosts, and have not been run so.
+
+| Build | Run | Result |
+|---|---|---|
+| `4c4be946` | 360 nodes | Void: the lost host took the upgrade, a sixth of the load and the only copy of some bodies. Calm p99 7.5 s. Restarted full nodes missed the checker's deadline |
+| | Fast, slots of 400 ms and a backup after 200, 1,000 a second | p99 4.9 s. Ordo took 400 ms from receipt to import, and 14% of the slots lost their block |
+| | The same with Kestrel alone, once warm: BBR; then `cubic` with no slow start after idling | 1.8; 1.25 s. Warming up took 70 to 85 s |
+| Shortly before `49f8d6f2` | 360 nodes | 7.19 s calm, 7.43 s with 27% down, 8.5 s from the heal. Failed: 13 full nodes caught up too late |
+| | Fast, slots of 500 ms and a backup after 250 | 2.39 s at 1,000, and 4.3 s at 2,000 |
+| | The same, with a backup after 300 | 1.45 s at 1,000, and 4.6 s at 2,000. It passed the checker, which the other fast rehearsals were not given to |
+
+- **Votes cost far more with 25 to 40 peers than among 18 processes.** With almost no load, a validator took a core and sent 1 MB/s, five times the signatures' own size.
+- **A fork feeds itself.** Ordo imports both blocks, builds its own late, and so makes the next backup race. The preset's backup moved to 300 ms for that.
+- **BBR suits these links badly.** They are idle between bursts, so we saw it pace them at 1.6 Mbit/s, some with a window of four packets. We chose `cubic` on that and on one pair of runs.
+- **Catching up is bound by CPU.** We kept the deadline of 90 s, the load and the outage, and gave the restarting nodes 0.58 cores each in place of 0.33.
+  After the first rehearsal we also moved the cut 12 s later, since it had begun within the outage's window.
+
+## What the full size added
+
+| Medians from the slot's start, unless said | A tenth | Whole | Fast, a tenth | Fast, whole |
+|---|---|---|---|---|
+| A validator has the block | 0.20 s | 0.26 s | 0.13 s | 0.22 s |
+| An Ordo validator has imported it | 0.64 s | 0.89 s | 0.25 s | 0.44 s |
+| Final at a wallet's node | 0.93 s | 1.22 s | 0.47 s | 0.82 s |
+| From submit to the building of its block, 1st percentile | 0.23 s | 0.39 s | 0.06 s | 0.13 s |
+| An Ordo validator's cores | 0.22 | 0.30 | 0.91 | 1.11 |
+| A Kestrel validator's | 0.19 | 0.20 | 0.75 | 0.85 |
+
+So hops add under 0.1 s to a block, and a little more to a payment. Discovery was no trouble: every node had at least 12 peers. With Kestrel alone, 600 separate voters finalized 0.55 s after the slot's start.
+Most of the rest is Ordo on slower hosts. With 30% down a quorum needs 401 of 420, so it waits for nearly the slowest of them, and finality took 2.2 to 3.9 s.
+
+## Wrong guesses
+
+- **That 15 hosts would show what 180 are like.** We sized for the mean host, which was then half idle. But some were nearly twice as slow, or lost half their cores to other tenants, and the stalls that we traced were all on such hosts.
+  Next time, measure each host first, and replace the slowest tenth.
+- **That a longer slot would give Ordo room.** At 700 ms it still took 1.04 cores against 1.11, and the median did not move. So its cost does not follow the number of rounds. We suspect the number of messages and peers, and have no profile.
+- **That the simulator would tell us first.** It has no fast preset at this size, and a patched copy did not finish 600 validators in 400 s on two shared cores.
+
+## What is left
+
+An Ordo validator that is short of CPU keeps its 35 to 55 peers while it falls behind. Some took one to two seconds for a block of under 100 transactions, and ended three minutes late, never having been heard to vote.
+With Kestrel alone, nine validators were never heard either, and we have not traced why. A node that is far behind should spend its time on importing alone. That, and a profile of Ordo among 600 voters, come before another large run.
+
+The rehearsals took 74 core-hours and the large runs 834, of which 86 went on starting the hosts and sending them the build.
