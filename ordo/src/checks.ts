@@ -1,6 +1,6 @@
 /**
  * Ed25519 checks that other threads may do ahead of need. The node never waits for one of them: it
- * does itself whatever is not ready. They start only under load. See journal/ordo-speed.md.
+ * does itself whatever is not ready. They start only under load. See journal/decisions/ordo/ordo-speed.md.
  */
 
 import { availableParallelism } from "node:os";

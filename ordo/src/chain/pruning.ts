@@ -1,6 +1,6 @@
 /**
  * Lets old states go (N11), by deleting the pages that no other state uses. Nothing is moved or
- * counted, so a pass may be cut off anywhere. See journal/ordo-disk-grows-for-ever.md.
+ * counted, so a pass may be cut off anywhere. See journal/bugs/fixed/ordo-disk-grows-for-ever.md.
  */
 
 import type { Hash } from "../codec/block.js";

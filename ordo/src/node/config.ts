@@ -115,7 +115,7 @@ export function readConfig(file: string) {
   }
   const [pinned, bootNodes] = [pins(), setting<string[]>("network.boot_nodes", [])];
   // Hides a validator behind its sentries (N5.1), and gains no speed. Off, since the node then has no
-  // other way to the network: set it once two sentries pin it. See journal/ordo-pins.md.
+  // other way to the network: set it once two sentries pin it. See journal/decisions/ordo/ordo-pins.md.
   const pinnedOnly = setting("network.pinned_only", false);
   if (pinnedOnly && (pinned.length === 0 || bootNodes.length > 0)) {
     throw new Error(`${file}: network.pinned_only needs network.pinned, and no network.boot_nodes`);
@@ -126,16 +126,16 @@ export function readConfig(file: string) {
     data,
     // Lets a node go on that was away for longer than the lock (F12). It gains no speed. Off, since
     // the node then trusts its operator's word: set it only when the node says that it has expired.
-    // See journal/long-range-on-restart.md.
+    // See journal/bugs/fixed/long-range-on-restart.md.
     checkpoint: toml.checkpoint ? parseCheckpoint(setting("checkpoint", "")) : undefined,
     // Restarts a chain that a bad program has halted (X2.2), and gains no speed. Off, since the node
     // then leaves all who lack the same list: set it only as a quorum's operators have agreed.
-    // See journal/substitutes.md.
+    // See journal/decisions/users/substitutes.md.
     substitutes: readSubstitutes(setting("substitutes", []), (code) =>
       readFileSync(resolve(dirname(file), code)),
     ),
     // Keeps every state, and gains no speed. Off, since states take many times the disk that blocks
-    // do: set it for an indexer or an exchange. See journal/ordo-disk-grows-for-ever.md.
+    // do: set it for an indexer or an exchange. See journal/bugs/fixed/ordo-disk-grows-for-ever.md.
     isArchive: setting("storage.archive", false),
     listen: address("network.listen", "0.0.0.0:30333"),
     advertise: pinnedOnly ? "" : setting("network.advertise", ""),
@@ -150,7 +150,7 @@ export function readConfig(file: string) {
     operatorRpc: address("rpc.operator_listen", "127.0.0.1:0"),
     // These two let web pages call the node, and clients call it by a name. They gain no speed. Off,
     // since any page that the operator opens could then make it work (R4): list only the pages and
-    // names that must reach it. See the row for R4 in journal/spec-amendments.md.
+    // names that must reach it. See the row for R4 in journal/decisions/aim/spec-amendments.md.
     rpcOrigins: setting<string[]>("rpc.origins", []),
     rpcHosts: setting<string[]>("rpc.hosts", []),
     signer: hasSigner ? signer() : undefined,
@@ -159,7 +159,7 @@ export function readConfig(file: string) {
     autoResume: setting("validator.auto_resume", true),
     // These three let a test stage a wrong clock or a bug, as `--plant` does too. They gain nothing
     // else, and are off since they make the node faulty: never set them on a real network. See
-    // journal/ordo-mutants.md for planted bugs; the clock's offsets have no entry.
+    // journal/decisions/ordo/ordo-mutants.md for planted bugs; the clock's offsets have no entry.
     clockOffsetMillis: setting("test.clock_offset_millis", 0),
     clockOffsetFile: setting("test.clock_offset_file", "") && path("test.clock_offset_file"),
     plant: setting("test.plant", ""),

@@ -1,7 +1,7 @@
 /**
  * The entries that a block adds lie side by side in numbered pages, each after its length. A leaf
  * is next to its value and its branch, so one read finds all three, and new pages sort after old
- * ones, so the database need not merge them. See journal/ordo-pages.md.
+ * ones, so the database need not merge them. See journal/decisions/ordo/ordo-pages.md.
  */
 
 import { crc32 } from "node:zlib";
