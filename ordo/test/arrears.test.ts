@@ -85,11 +85,11 @@ test("a key that is not admitted listens for a twin anew, once the rest is over"
 test("a request for a nonce waits out the rest and T more, however old F is (R1.1)", (context) => {
   const { consensus, node, pass } = start();
   context.mock.method(performance, "now", () => consensus.clock.timer);
-  Object.assign(node, { recall: {}, restedMillis: -Infinity });
+  Object.assign(node, { recall: {}, nonceQuestions: { ask() {} }, restedMillis: -Infinity });
   Object.assign(node.accepted, {
     findingNonce: () => ({ next: () => ({ done: true, value: 7 }) }),
   });
-  const ask = (account = keys[0]) => nextNonce(node as never, account).next().value;
+  const ask = (account = keys[0]) => nextNonce(node as never, account, Number).next().value;
   const isPostponed = (thrown: unknown) => thrown instanceof Postponed;
   consensus.caughtUp = true;
   assert.equal(ask(), 7);

@@ -1,8 +1,8 @@
-/** Keeping the transactions of a peer's clients, and giving them back (N15.2, N15.3). */
+/** Keeping the transactions of a peer's clients, and giving them back (N15.2 to N15.4). */
 
 import { CHECKS_AHEAD } from "../checks.js";
 import type { Hash, Key, Transaction } from "../codec/block.js";
-import { fromHex, toHex } from "../codec/scale.js";
+import { decode, fromHex, toHex, u64 } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { isSmall, weightOf } from "../pool/arrivals.js";
@@ -16,13 +16,15 @@ import type { Peers } from "./peers.js";
 const MAX_WAITING_BYTES = 2 ** 24;
 
 const PAGE_BYTES = 2 ** 18;
+/** Of the nonces in one KeptOf. */
+export const MAX_RUN = 256;
 
 /** With this name, and the identity as its `from`, a GetKept asks for that identity's heir. */
 export const probeName = (identity: Key) => toHex(fromHex(identity).subarray(0, 16));
 
 type Ask = { transactions: Transaction[]; name?: string };
 
-const weightOfAll = (all: Transaction[]) => all.reduce((sum, one) => sum + weightOf(one), 0);
+export const weightOfAll = (all: Transaction[]) => all.reduce((sum, one) => sum + weightOf(one), 0);
 
 export class Keeping {
   /** Each peer's messages, the first of which is being worked on. */
@@ -35,6 +37,7 @@ export class Keeping {
     peers.on("keep", this.takeKeep.bind(this));
     peers.on("keepFor", this.takeKeep.bind(this));
     peers.on("getKept", this.giveBack.bind(this));
+    peers.on("getKeptOf", this.answerByAccount.bind(this));
   }
 
   private takeKeep(peer: Peer, ask: Ask): void {
@@ -59,8 +62,7 @@ export class Keeping {
   }
 
   *keeping(peer: Peer, { transactions, name }: Ask): Steps<Hash[]> {
-    const { accepted, consensus, pool } = this.node;
-    const address = originOf(peer.remote.host);
+    const { consensus, pool } = this.node;
     const hashes = [];
     // Copies, since each may be a small part of a large message.
     const copies = transactions.map((transaction) => Buffer.from(transaction));
@@ -68,17 +70,38 @@ export class Keeping {
       if (peer.closedBy || !consensus.answersClients || consensus.diverged) break;
       const ahead = index % CHECKS_AHEAD === 0 ? copies.slice(index, index + CHECKS_AHEAD) : [];
       for (const next of ahead) if (!pool.entry(hashOf(next))) pool.foresee(next);
-      // All its clients share a peer's limits, so large ones must not use up those of small ones.
-      const origin = `${isSmall(transaction) ? "small" : "large"} of peer ${address}`;
-      const taken = accepted.accept(transaction, {
-        origin,
-        isOwn: false,
-        owner: name,
-      });
+      const taken = this.take(peer, transaction, name);
       if ("hash" in taken) hashes.push(taken.hash);
       yield;
     }
     return hashes;
+  }
+
+  take(peer: Peer, transaction: Transaction, owner?: string) {
+    // All its clients share a peer's limits, so large ones must not use up those of small ones.
+    const size = isSmall(transaction) ? "small" : "large";
+    const origin = `${size} of peer ${originOf(peer.remote.host)}`;
+    return this.node.accepted.accept(transaction, { origin, isOwn: false, owner });
+  }
+
+  private answerByAccount(peer: Peer, { account, nonce }: Message<"getKeptOf">): void {
+    const { table, review } = this.node.accepted;
+    if (peer.isClogged || peer.allowance.wantedBytes <= 0) return;
+    const first = decode(u64, fromHex(nonce));
+    const transactions: Transaction[] = [];
+    let bytes = 0;
+    while (transactions.length < MAX_RUN && bytes <= PAGE_BYTES) {
+      const leader = review.leaderOf(
+        table.record({ sender: account, nonce: first + transactions.length }),
+      );
+      if (!leader) break;
+      transactions.push(table.read(leader));
+      bytes += leader.length;
+    }
+    const { summary } = table.marks;
+    peer.allowance.wantedBytes -= bytes + summary.length;
+    peer.send(this.peers.status());
+    peer.send({ type: "keptOf", account, nonce, transactions, summary });
   }
 
   private giveBack(peer: Peer, { name, from }: Message<"getKept">): void {

@@ -18,6 +18,7 @@ import {
   bytes,
   decode,
   ensure,
+  fixed,
   fixedHex,
   hexList,
   nonEmpty,
@@ -28,6 +29,7 @@ import {
 import { struct, tagged, u16, u32, u64, u8, vec, type Codec, type Tagged } from "../codec/scale.js";
 import { Heartbeat, justificationWith, Kind, Round, SetId } from "../codec/votes.js";
 import { NodeName } from "../pool/kept.js";
+import { SUMMARY_BYTES } from "../pool/nonce-marks.js";
 import { Priority } from "../pool/priority.js";
 
 export const VERSION = 1;
@@ -69,6 +71,8 @@ const isHex = (value: unknown) => typeof value === "string";
 const ShortIds = hexList(8, MAX_TRANSACTIONS);
 /** A short id, and then its check. */
 const Entry = either(fixedHex(10), Transaction, isHex);
+/** A `u64` that an answer must repeat, and that a double might round. */
+const ExactNonce = fixedHex(8);
 const Members = bytes(125);
 const Address = bytes(128);
 const Carried = struct({ challenge: Challenge, hops: ranged(u8, 0, MAX_HOPS) });
@@ -165,6 +169,13 @@ const FIELDS = {
     transactions: vec(Transaction, MAX_TRANSACTIONS),
     next: option(Hash),
   }),
+  getKeptOf: struct({ account: Key, nonce: ExactNonce }),
+  keptOf: struct({
+    account: Key,
+    nonce: ExactNonce,
+    transactions: vec(Transaction, MAX_TRANSACTIONS),
+    summary: fixed(SUMMARY_BYTES),
+  }),
   claims: struct({ values: nonEmpty(vec(Carried, MAX_CLAIMS)) }),
   route: struct({ distance: ranged(u8, 0, NO_WAY), asks: bool }),
 };
@@ -176,7 +187,7 @@ export type Message<T extends MessageType = MessageType> = Tagged<typeof FIELDS,
 const TYPES = byTag(FIELDS, { claims: 32, route: 36 });
 
 const ANSWER_TAGS = new Set([11, 13, 15, 17, 19]);
-const LANE_1_TAGS = new Set([5, 6, 7, 9, ...ANSWER_TAGS, 25, 26, 27, 29]);
+const LANE_1_TAGS = new Set([5, 6, 7, 9, ...ANSWER_TAGS, 25, 26, 27, 29, 31]);
 
 /** Nothing for Announce, which may go in either. */
 export function laneOf(tag: number): number | undefined {

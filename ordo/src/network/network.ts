@@ -11,6 +11,7 @@ import type { Identity } from "./identity.js";
 import { Keeping } from "./keeping.js";
 import { frame } from "./link.js";
 import type { Message } from "./messages.js";
+import { NonceQuestions } from "./nonce-questions.js";
 import { Offers } from "./offers.js";
 import type { Peer } from "./peer.js";
 import { Peers } from "./peers.js";
@@ -61,7 +62,7 @@ export class Network {
     this.answerer = new Answerer(node, peers);
     const seeking = (node.seeking = new Seeking(node, peers));
     node.recall = new Recall(node, peers, seeking);
-    new Keeping(node, peers);
+    node.nonceQuestions = new NonceQuestions(node, peers, seeking, new Keeping(node, peers));
     this.routes = new Routes(node, peers, () => this.offers.overdue().length > 0);
     new Wants(node, peers);
     const offers = (this.offers = new Offers(node, peers, transactions));

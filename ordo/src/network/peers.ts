@@ -48,7 +48,13 @@ const PLACES_PER_SUBNET = 8;
 const BARRED_MILLIS = 60_000;
 const REFUSAL_MILLIS = 1000;
 /** N5: strangers may hold every place, so a node with no room still takes these from a newcomer. */
-const TAKEN_WITHOUT_ROOM: MessageType[] = ["transactions", "challenge", "getKept", ...REQUESTS];
+const TAKEN_WITHOUT_ROOM: MessageType[] = [
+  "transactions",
+  "challenge",
+  "getKept",
+  "getKeptOf",
+  ...REQUESTS,
+];
 const DUPLICATE_MILLIS = 5000;
 /** For how long a boot name that led to this node is left alone. It may be a pool's, or be moving. */
 const SELF_MILLIS = 10_000;

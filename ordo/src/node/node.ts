@@ -71,12 +71,13 @@ export class Node extends Core {
   divergence?: Divergence;
   /** Set if a signer holds the keys. */
   pairing?: Pairing;
-  /** The network sets these four. A node that does not relay rests (N13.1). */
+  /** The network sets these five. A node that does not relay rests (N13.1). */
   relays = true;
   /** When it last did not. */
   restedMillis = -Infinity;
   seeking!: Seeking;
   recall!: { readonly obstacle?: string; readonly hold?: Promise<void> };
+  nonceQuestions!: { ask(account: Key, nonce: number): Promise<boolean> | undefined };
 
   private readonly warnedAtTimer = new Map<Key, number>();
   private state: "new" | "running" | "stopped" = "new";

@@ -5,6 +5,7 @@ import type { Hash, Key, Transaction } from "../codec/block.js";
 import { hashOf } from "../crypto.js";
 import { weightOf } from "./arrivals.js";
 import { save, SAVED, Saved, type Disk, type Kept } from "./kept.js";
+import { MarkCounts, markOf } from "./nonce-marks.js";
 import { Rooms } from "./rooms.js";
 
 /** The rivals of one sender and nonce, oldest first. It is empty once it has closed. */
@@ -19,6 +20,7 @@ export class Table {
   readonly hearsay = new Set<Kept>();
   /** By an owner's name, and then the hash. */
   private readonly byOwner = new btree.default<string, Kept>();
+  readonly marks = new MarkCounts();
   readonly rooms: Rooms;
 
   constructor(
@@ -93,6 +95,7 @@ export class Table {
     record.splice(record.findLastIndex(({ order }) => order <= kept.order) + 1, 0, kept);
     this.bySender.set(sender, records.set(nonce, record));
     this.byHash.set(hash, kept);
+    this.marks.count(markOf(sender, nonce), 1);
     if (sender === hash) this.unnamed.add(kept);
     if (kept.hearsay) this.hearsay.add(kept);
     for (const owner of kept.owners) this.byOwner.set(owner + hash, kept);
@@ -106,6 +109,7 @@ export class Table {
     if (record.length === 0) records.delete(nonce);
     if (records.size === 0) this.bySender.delete(sender);
     this.byHash.delete(hash);
+    this.marks.count(markOf(sender, nonce), -1);
     this.unnamed.delete(kept);
     this.hearsay.delete(kept);
     for (const owner of kept.owners) this.byOwner.delete(owner + hash);

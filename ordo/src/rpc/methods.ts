@@ -160,7 +160,7 @@ export function methods(node: Node): Methods {
     state_call: (name, data, at) =>
       query(node, name, asBytes(data === "" ? "0x" : data), withState(at), at === undefined),
     author_pendingExtrinsics: () => pending(node),
-    system_accountNextIndex: (account) => nextNonce(node, account),
+    system_accountNextIndex: (account) => nextNonce(node, account, Number),
     system_chainType: () => "Live",
     system_chain: () => "Tessera",
     system_name: () => CLIENT.name,

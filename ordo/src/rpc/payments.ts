@@ -7,7 +7,7 @@ import { toHex, tryDecode } from "../codec/scale.js";
 import type { Node } from "../node/node.js";
 import { asWork, type Work } from "./clients.js";
 import { asAccount, asBytes, asNumber, RpcError } from "./params.js";
-import { Postponed, type Waits } from "./waits.js";
+import { Postponed, Suspended, type Waits } from "./waits.js";
 
 /** R3.1: a node whose head is this old may lack even an upgrade, so no refusal of its is sure. */
 const BEHIND_UNITS = 8;
@@ -147,7 +147,35 @@ export function* pending(node: Node): Work<string[]> {
 
 const noNonce = () => new RpcError("internal", "the program gives no nonce");
 
-export function* nextNonce(node: Node, account: unknown): Work<number> {
+/** The last nonce that peers were asked about for one call (R5.8). */
+type Asked = { nonce: number; rounds: number; lacksRoom?: boolean };
+const MAX_ROUNDS = 16;
+
+export function* nextNonce<T>(
+  node: Node,
+  account: unknown,
+  show: (nonce: number) => T,
+  asked?: Asked,
+): Work<T> {
+  const nonce = yield* nextUnknownNonce(node, account);
+  if (nonce === asked?.nonce) {
+    if (!asked.lacksRoom) return show(nonce);
+    throw new RpcError(
+      "behind",
+      `a peer keeps a transaction with nonce ${nonce}, and there is no room for it here: ask again soon`,
+    );
+  }
+  const next: Asked = { nonce, rounds: (asked?.rounds ?? 0) + 1 };
+  if (next.rounds > MAX_ROUNDS)
+    throw new RpcError("behind", "peers keep ever more transactions of that account: ask again");
+  const answered = node.nonceQuestions.ask(asAccount(account), nonce);
+  if (!answered) return show(nonce);
+  const noted = answered.then((lacksRoom) => void (next.lacksRoom = lacksRoom));
+  throw new Suspended(noted, () => nextNonce(node, account, show, next));
+}
+
+/** R1.1, by what this node holds. */
+function* nextUnknownNonce(node: Node, account: unknown): Work<number> {
   requireRecalled(node);
   const sender = asAccount(account);
   node.emit("needed");

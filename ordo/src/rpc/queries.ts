@@ -64,5 +64,5 @@ export function* query(
   const output = typeof name === "string" && answer(node, name, data, at);
   if (!output) throw new RpcError("params", "there is no such query, or it has aborted");
   if (!isAtHead || name !== "AccountNonceApi_account_nonce") return toHex(output);
-  return toHex(encode(u32, yield* nextNonce(node, toHex(data))));
+  return yield* nextNonce(node, toHex(data), (nonce) => toHex(encode(u32, nonce)));
 }

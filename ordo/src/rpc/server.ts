@@ -25,7 +25,7 @@ import { Reply } from "./reply.js";
 import { resultOf, Session } from "./session.js";
 import { topics } from "./subscriptions.js";
 import { readPastOffers, Request } from "./upgrades.js";
-import { Lacking, Postponed, Waits } from "./waits.js";
+import { Lacking, Postponed, Suspended, Waits } from "./waits.js";
 
 const MAX_REQUEST_BYTES = 2 ** 24;
 const MAX_BATCH = 4096;
@@ -107,9 +107,12 @@ export class RpcServer {
 }
 
 function asHandler([name, method]: [string, Methods[string]]): [string, Handler] {
-  function* handler(params: unknown[], { cameMillis, client, waits }: Caller): Work<unknown> {
+  function* handler(params: unknown[], caller: Caller): Work<unknown> {
+    const { cameMillis, client, postponed, waits } = caller;
     try {
-      return yield* resultOf(method(...params));
+      return yield* resultOf(
+        postponed instanceof Suspended ? postponed.resume() : method(...params),
+      );
     } catch (error) {
       if (error instanceof PrunedState) throw new RpcError("pruned", error.message);
       if (!(error instanceof Lacking)) throw error;

@@ -23,6 +23,16 @@ export class Postponed {
   }
 }
 
+/** The call goes on with `resume`, in place of being made again. */
+export class Suspended extends Postponed {
+  constructor(
+    until: Promise<void>,
+    readonly resume: () => unknown,
+  ) {
+    super(until);
+  }
+}
+
 /** A method throws this for a block that another node may have had a moment sooner (R3.3). */
 export class Lacking {
   constructor(
