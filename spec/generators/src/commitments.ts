@@ -35,13 +35,22 @@ function precommitting(s: Story, block: Block): Story {
 }
 
 export const COMMITMENTS: Stories = {
-  "S7.1: a heartbeat that can back a seal past the lease names the precommit": (s, _, a) => {
-    const beat = (slot: number, challenge?: Buffer) => ({
-      signed: s.beats([0], slot, { head: a, challenge }),
-    });
-    precommitting(s, a).tick(4, 0, beat(4));
-    s.tick(5, 3 * T, beat(5, s.commitment(a)));
-    return s.finalize(a, 1).tick(9, 3 * T, beat(9));
+  "S7.1: every heartbeat after a precommit names it, until the round ends": (s, _, a) => {
+    const committed = { head: a, challenge: s.commitment(a) };
+    precommitting(s, a).tick(4, 0, { signed: s.beats([0], 4, committed) });
+    s.votes(s.precommits([1, 2], 1, a), { finalized: a, round: 2 });
+    return s.tick(9, 3 * T, { signed: s.beats([0], 9, { head: a, round: 2 }) });
+  },
+  "S7.1: also once its target is final": (s, _, a) => {
+    const signed = s.beats([0], 9, { head: a, challenge: s.commitment(a) });
+    precommitting(s, a).finalize(a, 1, { finalized: a, round: 1 });
+    return s.tick(9, 3 * T, { signed });
+  },
+  "S7.1: once F has passed the target it names F, however recent that is": (s, _, a) => {
+    const b = s.child(a, 2);
+    const signed = s.asks([0], 2, { head: b, challenge: s.commitment(b, SECOND) });
+    precommitting(s, a).tick(2).valid(b).finalize(b, 2, { finalized: b, round: 1 });
+    return s.restart(s.timeOf(2), {}, { signed });
   },
   "S7.1: and has the run, unless the key is admitted": (s, _, a) => {
     const signed = s.asks([0], 9, { head: a, challenge: s.commitment(a, SECOND) });

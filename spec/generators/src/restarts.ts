@@ -95,7 +95,8 @@ const STARTS: Stories = {
   },
 
   "S3: a log's votes are held on an empty chain": (s, _, a) => {
-    silent(s, { votes: [[PRECOMMIT, 1, a]] }).valid(a);
+    const signed = s.asks([0], 1, { challenge: s.commitment(a, FIRST) });
+    s.start({ own: [0], now: timeOf(1), log: { votes: [[PRECOMMIT, 1, a]] } }, { signed }).valid(a);
     return s.votes(s.precommits([1, 2], 1, a), { finalized: a, ...SILENT });
   },
 
