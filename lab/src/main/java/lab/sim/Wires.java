@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
 import kestrel.protocol.wire.Address;
@@ -40,6 +41,9 @@ final class Wires {
 
     @Override
     public void send(Message message) {
+      if (isWithheld.test(remote(), message)) {
+        return;
+      }
       Event.Received received = asReceived(other.id, message);
       carry(this, message.lane(), () -> arrive(other, received));
     }
@@ -79,6 +83,7 @@ final class Wires {
   private final World world;
   private final boolean[][] isCut;
   private final SequencedSet<End> holding = new LinkedHashSet<>();
+  private BiPredicate<Machine, Message> isWithheld = (_, _) -> false;
   private long endsMade;
   private int lossPercent;
   private long jitterMillis;
@@ -97,7 +102,24 @@ final class Wires {
     isCut[from.index][to.index] = true;
   }
 
+  /** Until the next mending, these never reach that machine, as if its links failed just then. */
+  void withhold(BiPredicate<Machine, Message> such) {
+    isWithheld = such;
+  }
+
+  /** Cuts these off from the rest, and mends every other wire. What cut wires held is lost. */
+  void split(List<Machine> side) {
+    resetHeld();
+    for (Machine from : world.machines) {
+      for (Machine to : world.machines) {
+        isCut[from.index][to.index] = side.contains(from) != side.contains(to);
+      }
+    }
+    release();
+  }
+
   void mend() {
+    isWithheld = (_, _) -> false;
     Arrays.stream(isCut).forEach(row -> Arrays.fill(row, false));
     release();
   }

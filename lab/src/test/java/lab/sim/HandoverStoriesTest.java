@@ -95,7 +95,7 @@ class HandoverStoriesTest {
 
       int sealed = world.promises.countSealsOf(replaced);
       requireNonNull(replaced.process).kill();
-      split(world.machines.subList(5, 8));
+      world.wires.split(world.machines.subList(5, 8));
       world.machines.forEach(world::start);
       pass(20);
       int late = world.promises.countSealsOf(replaced) - sealed;
@@ -226,19 +226,6 @@ class HandoverStoriesTest {
               .map(Vote::ballot)
               .anyMatch(ballot -> ballot.kind() == kind && ballot.target().number() == 2 * EPOCH)
           || consensusOf(member).checkpoint().header().number() >= 2 * EPOCH;
-    }
-
-    private void split(List<Machine> side) {
-      world.wires.resetHeld();
-      world.wires.mend();
-      for (Machine one : side) {
-        for (Machine other : world.machines) {
-          if (!side.contains(other)) {
-            world.wires.cut(one, other);
-            world.wires.cut(other, one);
-          }
-        }
-      }
     }
 
     private Key keyOf(int index) {

@@ -88,7 +88,7 @@ public final class HeartbeatSender {
   private boolean beat(LocalValidator own, boolean isLowest) {
     long answerSlot = answerSlotOf(own);
     long slot = Math.max(answerSlot, clock.slot());
-    Challenge commitment = commitmentOf(own, slot);
+    Challenge commitment = commitmentOf(own);
     Challenge due = valueFor(own, isLowest, slot, answerSlot >= 0, commitment != null);
     if (due == null) {
       return false;
@@ -104,13 +104,14 @@ public final class HeartbeatSender {
   }
 
   /** S7.1. Null unless the key is committed. */
-  private @Nullable Challenge commitmentOf(LocalValidator own, long slot) {
-    return slot + clock.nearSlots() > own.claimant.lease.lastSlot(clock.finalizedSlot())
-            && own.log.precommittedAt(votes.position()) instanceof BlockId target
-            && target.number() > tree.finalized().number()
-            && !keys.standsDown(own)
-        ? Commitment.to(target.hash()).toChallenge(own.isAdmitted() ? 0 : freshness.run())
-        : null;
+  private @Nullable Challenge commitmentOf(LocalValidator own) {
+    if (!(own.log.precommittedAt(votes.position()) instanceof BlockId target)
+        || keys.standsDown(own)) {
+      return null;
+    }
+    BlockId finalized = tree.finalized().header.id();
+    BlockId named = target.number() > finalized.number() ? target : finalized;
+    return Commitment.to(named.hash()).toChallenge(own.isAdmitted() ? 0 : freshness.run());
   }
 
   private Beat.Standing standingOf(LocalValidator own) {

@@ -48,6 +48,29 @@ class CommitmentsTest {
   }
 
   @Test
+  void norDoesOneThatHasFinalizedTheClaimAndIsStillInThatRound() {
+    away.claimElsewhere();
+    Header claiming = precommitABlock();
+    List.of(first, second).forEach(each -> each.justify(2, claiming));
+
+    assertThat(sealsBackedBy(first, second)).isEmpty();
+  }
+
+  /** Its F is so recent that its own lease has not run out, but the replaced machine's has. */
+  @Test
+  void norOneThatRestartsThereWithFarMoreFinalized() {
+    away.claimElsewhere();
+    Header claiming = away.headerOnly(precommitABlock());
+    Header later = away.headerOnly(away.block(claiming, away.node.clock().slot()));
+    first.now = away.now;
+    first.justify(9, first.valid(later));
+    first.restart();
+    first.beats.clear();
+
+    assertThat(sealsBackedBy(first)).isEmpty();
+  }
+
+  @Test
   void norDoesOneOfThemWhoseHeadHasMovedToTheReplacedMachinesFork() {
     away.claimElsewhere();
     Header claiming = precommitABlock();
