@@ -38,7 +38,7 @@ function dueBeat(node: Consensus, signer: Signer): Beat | undefined {
   // A twin whose clock is a little ahead would hold no answer of a lower slot than its own.
   const latest = slots.at(clock.now + CLOCK_SPREAD_MILLIS);
   const slot = Math.max(clock.slot, ...toAnswer.map((it) => it.slot).filter((it) => it <= latest));
-  const commitment = commitmentOf(node, signer, slot);
+  const commitment = commitmentOf(node, signer);
   const value = valueToSend(node, signer, slot, {
     mustAnswer: toAnswer.length > 0,
     isCommitted: !!commitment,

@@ -1,12 +1,11 @@
 /**
- * In a stall a heartbeat names its key's precommit (S7.1). That vote may have finalized a standby's claim,
+ * A heartbeat names its key's precommit (S7.1). That vote may have finalized a standby's claim,
  * and the replaced process must not count such a member as a backer (S4).
  */
 
 import { ZERO_CHALLENGE, type Challenge, type Hash } from "../codec/block.js";
 import { PRECOMMIT, UNTRUSTED } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
-import { LEASE_UNITS } from "./slots.js";
 import type { TreeBlock } from "./tree-block.js";
 import type { BlockTree } from "./tree.js";
 import type { View } from "./view.js";
@@ -23,16 +22,16 @@ export const isCommitment = (value: Challenge) => value.startsWith(PREFIX);
 export const asCarried = (value?: Challenge) =>
   value && isCommitment(value) ? ZERO_CHALLENGE : value;
 
-/** Nothing unless the key is committed, when it beats for that slot. */
-export function commitmentOf(node: View, signer: Signer, slot: number): Challenge | undefined {
-  const { clock, position, slots, tree } = node;
+/** Nothing unless the key is committed. */
+export function commitmentOf(node: View, signer: Signer): Challenge | undefined {
+  const { position, tree } = node;
   const finalized = tree.finalized.header;
-  if (slot + clock.nearSlots <= finalized.slot + slots.inSlots(LEASE_UNITS)) return undefined;
   const vote = signer.log.find({ ...position, kind: PRECOMMIT });
-  if (vote?.kind !== PRECOMMIT || vote.targetNumber <= finalized.number) return undefined;
-  if (signer.standingAt(node) === UNTRUSTED) return undefined;
+  if (vote?.kind !== PRECOMMIT || signer.standingAt(node) === UNTRUSTED) return undefined;
   const run = signer.admitted ? "0".repeat(PART_DIGITS) : tree.run.slice(2);
-  return PREFIX + run + nameOf(vote.targetHash);
+  // A target that has become final is in the chain of F, and so is any claim that it finalized.
+  const named = vote.targetNumber > finalized.number ? vote.targetHash : finalized.hash;
+  return PREFIX + run + nameOf(named);
 }
 
 /** Gives the votable blocks that a commitment names. */
