@@ -2,11 +2,41 @@
  * Spreading the small things that every validator needs: votes, heartbeats, challenges and
  * transactions (spec N7 to N9, N12, N13).
  *
- * <p>What is new is pushed, but only to those who have asked. {@code WantsBeacon} tells each peer
- * what to send: about three copies of each vote and block, from the peers that have been quickest.
- * {@code VoteGossip} shows the other votes in a bitmap.
+ * <h2>Push or pull</h2>
  *
- * <p>Signatures are checked on other threads, and only a vote or heartbeat that passes is given to
- * consensus or passed on.
+ * <p>If every node sent all that is new to every peer, each would get each vote once from every
+ * peer. If nodes only offered things and waited to be asked, each hop would cost a round trip more,
+ * and finality takes two votes over several hops. So the receiver chooses. {@code WantsBeacon}
+ * tells each peer what to push: about three copies of each vote and block, from the peers that have
+ * been quickest ({@code VoteSources}). The rest is only shown, and fetched if it does not come.
+ *
+ * <h2>Votes</h2>
+ *
+ * <p>Votes of one round, kind and target differ only in their signers. So a message is a target, a
+ * bitmap of the members whose votes the sender has, and those signatures that the receiver wants.
+ * {@code VoteGossip} sends them. {@code VoteFetch} takes them in, and asks for a vote that a bitmap
+ * has shown and no peer has pushed. A bad choice of sources therefore costs time, and never a vote.
+ *
+ * <p>Signatures are checked on other threads, once each however many peers send them ({@code
+ * VerificationQueue}). Only a vote or heartbeat that passes is given to consensus or passed on.
+ *
+ * <h2>Transactions</h2>
+ *
+ * <p>They are larger and less urgent, so they are pulled. {@code TransactionGossip} offers short
+ * ids, and {@code TransactionFetch} asks one peer at a time for each. A block is announced by the
+ * same ids, and rebuilt from {@code RecentTransactions}, so a transaction usually crosses a link
+ * once. {@code AdmissionQueue} hands arrivals to the pool, and a node that is short of time wants
+ * fewer.
+ *
+ * <h2>Whom to believe</h2>
+ *
+ * <p>Nobody. An offer or a bitmap proves nothing, so it never keeps the node from asking another
+ * peer. Each peer has its own share of every queue, so one that floods fills only that (N14).
+ *
+ * <h2>Coming back</h2>
+ *
+ * <p>A process that has just started needs a random value of its own echoed in a block, to know
+ * that the block is new. A member's heartbeat carries that ({@code HeartbeatGossip}). Other nodes'
+ * values go through {@code ChallengeFolding} and {@code ClaimGossip}.
  */
 package kestrel.engine.gossip;
