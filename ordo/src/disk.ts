@@ -15,7 +15,7 @@ import {
 import { mkdir, readFile, rm } from "node:fs/promises";
 import { dirname } from "node:path";
 import { promisify } from "node:util";
-import { blake2b } from "./crypto.js";
+import { blake2b } from "./core/crypto.js";
 
 const CHECKSUM_BYTES = 8;
 

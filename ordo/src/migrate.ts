@@ -7,7 +7,7 @@ import { ClassicLevel } from "classic-level";
 import { existsSync } from "node:fs";
 import { join } from "node:path";
 import { Database } from "./chain/database.js";
-import { Hash, Transaction } from "./codec/block.js";
+import { Hash, Transaction } from "./core/codec/block.js";
 import {
   bytes,
   EMPTY,
@@ -18,14 +18,14 @@ import {
   u64,
   u8,
   type Decoded,
-} from "./codec/scale.js";
-import { PRECOMMIT, PREVOTE, PROPOSAL } from "./codec/votes.js";
-import { comparePositions } from "./consensus/set.js";
+} from "./core/codec/scale.js";
+import { PRECOMMIT, PREVOTE, PROPOSAL } from "./core/codec/votes.js";
+import { comparePositions } from "./core/consensus/set.js";
 import { ifIntact, removeFile } from "./disk.js";
 import type { Journal } from "./pool/journal.js";
 import { Facts, restored, save } from "./pool/kept.js";
 import { report } from "./report.js";
-import { SigningLog } from "./signing/log.js";
+import { SigningLog } from "./core/signing/log.js";
 import type { Mirrors } from "./signing/mirrors.js";
 
 /** A mirror of format 1 is no copy of the log. It holds the key's last vote and highest seal. */

@@ -1,6 +1,6 @@
 /** What the node tells its operator, one line at a time. */
 
-import type { Header } from "./codec/block.js";
+import type { Header } from "./core/codec/block.js";
 
 export function report(text: string): void {
   console.log(`${new Date().toISOString()} ${text}`);

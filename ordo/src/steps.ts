@@ -1,7 +1,10 @@
 /** Long work on the one thread. It pauses often, so that a node can attend to its peers meanwhile. */
 
 import { setImmediate as breathe } from "node:timers/promises";
-import { Recent } from "./recent.js";
+import { Recent } from "./core/recent.js";
+import type { Steps } from "./core/steps.js";
+
+export { finish, type Steps } from "./core/steps.js";
 
 const SLICE_MILLIS = 8;
 /** No longer wait than this makes a slice grow. */
@@ -29,15 +32,7 @@ export function attentiveMillis(): number {
   return pulse.attentiveMillis + Math.min(performance.now() - pulse.atMillis, 1.5 * PULSE_MILLIS);
 }
 
-export type Steps<T> = Generator<void, T>;
 type Step<T> = IteratorResult<void, T>;
-
-export function finish<T>(steps: Steps<T>): T {
-  for (;;) {
-    const step = steps.next();
-    if (step.done) return step.value;
-  }
-}
 
 let waivedMillis = 0;
 

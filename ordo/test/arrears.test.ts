@@ -3,19 +3,19 @@
 import assert from "node:assert/strict";
 import { EventEmitter } from "node:events";
 import { test } from "node:test";
-import { ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
-import { Consensus, emptyChain } from "../src/consensus/consensus.js";
-import { Rounds } from "../src/consensus/rounds.js";
-import { fire } from "../src/consensus/rules.js";
-import { ValidatorSet } from "../src/consensus/set.js";
-import type { TreeBlock } from "../src/consensus/tree-block.js";
+import { ZERO_CHALLENGE, ZERO_HASH } from "../src/core/codec/block.js";
+import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
+import { Rounds } from "../src/core/consensus/rounds.js";
+import { fire } from "../src/core/consensus/rules.js";
+import { ValidatorSet } from "../src/core/consensus/set.js";
+import type { TreeBlock } from "../src/core/consensus/tree-block.js";
 import { NO_WAY, type Message } from "../src/network/messages.js";
 import { Routes } from "../src/network/routes.js";
 import { Arrears } from "../src/node/arrears.js";
 import { nextNonce } from "../src/rpc/payments.js";
 import { Postponed } from "../src/rpc/waits.js";
-import { SigningLog } from "../src/signing/log.js";
-import { Signer } from "../src/signing/signer.js";
+import { SigningLog } from "../src/core/signing/log.js";
+import { Signer } from "../src/core/signing/signer.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { member } from "./testnet.js";
 

@@ -9,9 +9,9 @@ import assert from "node:assert/strict";
 import { cpSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import type { Header } from "../src/codec/block.js";
-import { encode, toHex, u32 } from "../src/codec/scale.js";
-import { blake2b, KeyPair } from "../src/crypto.js";
+import type { Header } from "../src/core/codec/block.js";
+import { encode, toHex, u32 } from "../src/core/codec/scale.js";
+import { blake2b, KeyPair } from "../src/core/crypto.js";
 import { TargetProcess, type Json } from "./process.js";
 import { accountKey, accountWith, FULL_PRESET, transfer, writeGenesis } from "./program.js";
 

@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { EventEmitter } from "node:events";
 import { test } from "node:test";
-import { sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
-import { heartbeatMessage, TRUSTED } from "../src/codec/votes.js";
-import { Consensus, emptyChain } from "../src/consensus/consensus.js";
+import { sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/core/codec/block.js";
+import { heartbeatMessage, TRUSTED } from "../src/core/codec/votes.js";
+import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
 import type { Peer } from "../src/network/peer.js";
 import type { Peers } from "../src/network/peers.js";
 import { VoteGossip } from "../src/network/votes.js";

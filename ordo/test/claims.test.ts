@@ -6,12 +6,12 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { test, type TestContext } from "node:test";
-import { authors } from "../src/chain/schedule.js";
-import { bodyRoot, sealHeader, shortId, ZERO_HASH } from "../src/codec/block.js";
-import type { Body, Header } from "../src/codec/block.js";
-import { bytes, encode, toHex } from "../src/codec/scale.js";
-import { PREVOTE, voteMessage } from "../src/codec/votes.js";
-import { hashOf, type KeyPair } from "../src/crypto.js";
+import { authors } from "../src/core/execution/schedule.js";
+import { bodyRoot, sealHeader, shortId, ZERO_HASH } from "../src/core/codec/block.js";
+import type { Body, Header } from "../src/core/codec/block.js";
+import { bytes, encode, toHex } from "../src/core/codec/scale.js";
+import { PREVOTE, voteMessage } from "../src/core/codec/votes.js";
+import { hashOf, type KeyPair } from "../src/core/crypto.js";
 import { EVERYONE } from "../src/network/members.js";
 import type { Message } from "../src/network/messages.js";
 import { Random } from "./random.js";

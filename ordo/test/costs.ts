@@ -9,7 +9,7 @@ import assert from "node:assert/strict";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join as joinPath } from "node:path";
-import { toHex } from "../src/codec/scale.js";
+import { toHex } from "../src/core/codec/scale.js";
 import { TargetProcess, type Json } from "./process.js";
 import { accountKey, accountWith, FULL_PRESET, writeGenesis } from "./program.js";
 import { HEAP_BASE, program, span } from "#generators/assembler.js";

@@ -14,7 +14,7 @@ import {
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { fromHex } from "../src/codec/scale.js";
+import { fromHex } from "../src/core/codec/scale.js";
 import { loadIdentity } from "../src/network/identity.js";
 import { accountKey } from "./program.js";
 import { Testnet, until, type TestNode } from "./testnet.js";

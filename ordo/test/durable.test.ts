@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { fromHex } from "../src/codec/scale.js";
+import { fromHex } from "../src/core/codec/scale.js";
 import { dialler } from "./stranger.js";
 import { Testnet, until, type TestNode } from "./testnet.js";
 

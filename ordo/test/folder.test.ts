@@ -14,15 +14,15 @@ import {
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
-import { toHex } from "../src/codec/scale.js";
-import { PASSED_PREVOTE, PRECOMMIT, PREVOTE, PROPOSAL } from "../src/codec/votes.js";
+import { ZERO_CHALLENGE, ZERO_HASH } from "../src/core/codec/block.js";
+import { toHex } from "../src/core/codec/scale.js";
+import { PASSED_PREVOTE, PRECOMMIT, PREVOTE, PROPOSAL } from "../src/core/codec/votes.js";
 import type { ChainStore } from "../src/chain/store.js";
-import type { Consensus } from "../src/consensus/consensus.js";
+import type { Consensus } from "../src/core/consensus/consensus.js";
 import { ifIntact, withChecksum } from "../src/disk.js";
 import { RoundsStore } from "../src/signing/rounds.js";
 import { SigningFolder } from "../src/signing/folder.js";
-import type { SigningLog } from "../src/signing/log.js";
+import type { SigningLog } from "../src/core/signing/log.js";
 import { member } from "./testnet.js";
 import { Mirrors, type FolderOptions } from "../src/signing/mirrors.js";
 

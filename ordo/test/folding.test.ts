@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { EventEmitter } from "node:events";
 import { test } from "node:test";
-import { ZERO_CHALLENGE as challenge } from "../src/codec/block.js";
-import { Clock } from "../src/consensus/clock.js";
-import { Slots } from "../src/consensus/slots.js";
+import { ZERO_CHALLENGE as challenge } from "../src/core/codec/block.js";
+import { Clock } from "../src/core/consensus/clock.js";
+import { Slots } from "../src/core/consensus/slots.js";
 import { Folding } from "../src/network/folding.js";
 import type { Peers } from "../src/network/peers.js";
 import { FULL_PRESET } from "./program.js";

@@ -26,3 +26,15 @@ test("no file imports itself through others, not even for a type", () => {
   }
   assert.ok(importsOf("node/node.ts").includes("node/core.ts"));
 });
+
+test("the reference imports nothing from the rest of the node", () => {
+  const files = readdirSync(join(SOURCE, "core"), { recursive: true, encoding: "utf8" });
+  const imports = files
+    .filter((file) => file.endsWith(".ts"))
+    .flatMap((file) => importsOf(join("core", file)));
+  assert.deepEqual(
+    imports.filter((file) => !file.startsWith("core/")),
+    [],
+  );
+  assert.ok(imports.includes("core/trie/trie.ts"));
+});

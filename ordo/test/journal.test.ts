@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { text } from "../src/codec/scale.js";
+import { text } from "../src/core/codec/scale.js";
 import { DiskFault } from "../src/disk.js";
 import { Journal, STAMPS } from "../src/pool/journal.js";
 import { Testnet } from "./testnet.js";

@@ -2,16 +2,16 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { authors } from "../src/chain/schedule.js";
-import { sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
-import { Consensus, emptyChain } from "../src/consensus/consensus.js";
-import { fire } from "../src/consensus/rules.js";
-import type { Status } from "../src/consensus/tree-block.js";
-import type { KeyPair } from "../src/crypto.js";
+import { authors } from "../src/core/execution/schedule.js";
+import { sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/core/codec/block.js";
+import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
+import { fire } from "../src/core/consensus/rules.js";
+import type { Status } from "../src/core/consensus/tree-block.js";
+import type { KeyPair } from "../src/core/crypto.js";
 import type { Node } from "../src/node/node.js";
 import { Drafts } from "../src/pairing/drafts.js";
-import { SigningLog } from "../src/signing/log.js";
-import { Signer } from "../src/signing/signer.js";
+import { SigningLog } from "../src/core/signing/log.js";
+import { Signer } from "../src/core/signing/signer.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { member } from "./testnet.js";
 

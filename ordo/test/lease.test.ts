@@ -2,10 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { authors } from "../src/chain/schedule.js";
-import { sealHeader, ZERO_CHALLENGE, ZERO_HASH, type Header } from "../src/codec/block.js";
-import { VOTING } from "../src/codec/votes.js";
-import { Consensus, emptyChain } from "../src/consensus/consensus.js";
+import { authors } from "../src/core/execution/schedule.js";
+import { sealHeader, ZERO_CHALLENGE, ZERO_HASH, type Header } from "../src/core/codec/block.js";
+import { VOTING } from "../src/core/codec/votes.js";
+import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
 import { Judge } from "../src/pairing/judge.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { member } from "./testnet.js";

@@ -5,7 +5,7 @@ import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { ZERO_HASH } from "../src/codec/block.js";
+import { ZERO_HASH } from "../src/core/codec/block.js";
 import { KeeperList } from "../src/pool/keepers.js";
 import { diskOf } from "./toy-pool.js";
 

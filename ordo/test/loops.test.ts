@@ -2,9 +2,19 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { I32, I64, leb, list, name, NO_RESULT, Op, Section, sized } from "../src/sandbox/binary.js";
-import { Meter, type Controls } from "../src/sandbox/meter.js";
-import { Module } from "../src/sandbox/module.js";
+import {
+  I32,
+  I64,
+  leb,
+  list,
+  name,
+  NO_RESULT,
+  Op,
+  Section,
+  sized,
+} from "../src/core/sandbox/binary.js";
+import { Meter, type Controls } from "../src/core/sandbox/meter.js";
+import { Module } from "../src/core/sandbox/module.js";
 import { Random } from "./random.js";
 
 const ENTRIES = ["begin", "admit", "dispatch", "end", "validate", "nonce"];

@@ -6,13 +6,13 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { Database } from "../src/chain/database.js";
 import { ChainStore } from "../src/chain/store.js";
-import { ZERO_HASH } from "../src/codec/block.js";
-import { EMPTY, fromHex, u32, u64, type Codec } from "../src/codec/scale.js";
-import { hashOf } from "../src/crypto.js";
+import { ZERO_HASH } from "../src/core/codec/block.js";
+import { EMPTY, fromHex, u32, u64, type Codec } from "../src/core/codec/scale.js";
+import { hashOf } from "../src/core/crypto.js";
 import { Journal } from "../src/pool/journal.js";
 import { finish } from "../src/steps.js";
-import { digest } from "../src/trie/node.js";
-import { provingRange } from "../src/trie/proof.js";
+import { digest } from "../src/core/trie/node.js";
+import { provingRange } from "../src/core/trie/proof.js";
 import { Testnet, until } from "./testnet.js";
 import * as vector from "#generators/vector.js";
 

@@ -4,12 +4,12 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { ZERO_HASH } from "../src/codec/block.js";
-import { isPass, PREVOTE, stageOf, type Ballot } from "../src/codec/votes.js";
+import { ZERO_HASH } from "../src/core/codec/block.js";
+import { isPass, PREVOTE, stageOf, type Ballot } from "../src/core/codec/votes.js";
 import { runScript, type Observer } from "../src/conform/script.js";
-import type { Consensus } from "../src/consensus/consensus.js";
-import type { Position } from "../src/consensus/set.js";
-import { SigningLog } from "../src/signing/log.js";
+import type { Consensus } from "../src/core/consensus/consensus.js";
+import type { Position } from "../src/core/consensus/set.js";
+import { SigningLog } from "../src/core/signing/log.js";
 import { REPOSITORY } from "./process.js";
 
 const SCRIPTS = ["claims", "clocks", "expiry", "finality", "forks", "restarts", "turns"]

@@ -2,10 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { blake2b } from "../src/crypto.js";
-import { Overlay } from "../src/sandbox/overlay.js";
+import { blake2b } from "../src/core/crypto.js";
+import { Overlay } from "../src/core/sandbox/overlay.js";
 import { finish } from "../src/steps.js";
-import { Edit, trieInMemory } from "../src/trie/edit.js";
+import { Edit, trieInMemory } from "../src/core/trie/edit.js";
 
 let draws = 0;
 const below = (bound: number) => blake2b(Buffer.from(`${draws++}`)).readUInt32LE() % bound;

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Slots } from "../src/consensus/slots.js";
+import { Slots } from "../src/core/consensus/slots.js";
 import { Inquiry } from "../src/network/inquiry.js";
 import { Pace } from "../src/network/pace.js";
 import type { Peer } from "../src/network/peer.js";

@@ -3,12 +3,12 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { test, type TestContext } from "node:test";
-import type { Challenge } from "../src/codec/block.js";
-import { toHex } from "../src/codec/scale.js";
-import { PREVOTE } from "../src/codec/votes.js";
+import type { Challenge } from "../src/core/codec/block.js";
+import { toHex } from "../src/core/codec/scale.js";
+import { PREVOTE } from "../src/core/codec/votes.js";
 import { withFeatures } from "../src/network/features.js";
 import type { SignerMessage } from "../src/pairing/messages.js";
-import { baseOf, runOf } from "../src/signing/claim.js";
+import { baseOf, runOf } from "../src/core/signing/claim.js";
 import { hasKeys, newRun, own, start, waitFor } from "./fake-signer.js";
 import { dialler } from "./stranger.js";
 import { until } from "./testnet.js";

@@ -5,19 +5,25 @@ import { randomBytes } from "node:crypto";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { authors } from "../src/chain/schedule.js";
-import { bodyRoot, sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
-import type { Body, Hash, Header } from "../src/codec/block.js";
-import { fromHex, toHex } from "../src/codec/scale.js";
-import { heartbeatMessage, PRECOMMIT, PREVOTE, PROPOSAL, TRUSTED } from "../src/codec/votes.js";
+import { authors } from "../src/core/execution/schedule.js";
+import { bodyRoot, sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/core/codec/block.js";
+import type { Body, Hash, Header } from "../src/core/codec/block.js";
+import { fromHex, toHex } from "../src/core/codec/scale.js";
+import {
+  heartbeatMessage,
+  PRECOMMIT,
+  PREVOTE,
+  PROPOSAL,
+  TRUSTED,
+} from "../src/core/codec/votes.js";
 import {
   PASSED_PRECOMMIT,
   PASSED_PREVOTE,
   UNTRUSTED,
   voteMessage,
   type Beat,
-} from "../src/codec/votes.js";
-import { hashOf } from "../src/crypto.js";
+} from "../src/core/codec/votes.js";
+import { hashOf } from "../src/core/crypto.js";
 import { SignerMessage } from "../src/pairing/messages.js";
 import {
   CONSENT,

@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { setImmediate as breathe } from "node:timers/promises";
 import type { TLSSocket } from "node:tls";
 import { overBudget } from "../src/budget.js";
-import { sealHeader, ZERO_HASH } from "../src/codec/block.js";
+import { sealHeader, ZERO_HASH } from "../src/core/codec/block.js";
 import { AddressBook, fairSample, originOf, type Contact } from "../src/network/addresses.js";
 import { frame, Link } from "../src/network/link.js";
 import { Peer } from "../src/network/peer.js";

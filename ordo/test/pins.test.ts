@@ -7,7 +7,7 @@ import { connect, createServer, type Socket } from "node:net";
 import { pipeline } from "node:stream";
 import { test, type TestContext } from "node:test";
 import { parse, stringify } from "smol-toml";
-import { ZERO_HASH } from "../src/codec/block.js";
+import { ZERO_HASH } from "../src/core/codec/block.js";
 import { parseAddress } from "../src/network/addresses.js";
 import { readConfig } from "../src/node/config.js";
 import { dialler } from "./stranger.js";

@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { shortId, ZERO_HASH, type Header } from "../src/codec/block.js";
-import { fromHex } from "../src/codec/scale.js";
-import { hashOf } from "../src/crypto.js";
+import { shortId, ZERO_HASH, type Header } from "../src/core/codec/block.js";
+import { fromHex } from "../src/core/codec/scale.js";
+import { hashOf } from "../src/core/crypto.js";
 import { Arrivals } from "../src/pool/arrivals.js";
 import { Weakest } from "../src/pool/weakest.js";
 import { transfer } from "./program.js";

@@ -2,7 +2,7 @@
 
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { Header, Params, type Key } from "../src/codec/block.js";
+import { Header, Params, type Key } from "../src/core/codec/block.js";
 import {
   bytes,
   compact,
@@ -12,11 +12,11 @@ import {
   toHex,
   u32,
   type Hex,
-} from "../src/codec/scale.js";
-import { blake2b, type KeyPair } from "../src/crypto.js";
-import { CODE } from "../src/sandbox/overlay.js";
-import { trieInMemory } from "../src/trie/edit.js";
-import type { Nibbles } from "../src/trie/node.js";
+} from "../src/core/codec/scale.js";
+import { blake2b, type KeyPair } from "../src/core/crypto.js";
+import { CODE } from "../src/core/sandbox/overlay.js";
+import { trieInMemory } from "../src/core/trie/edit.js";
+import type { Nibbles } from "../src/core/trie/node.js";
 import { REPOSITORY } from "./process.js";
 import * as vector from "#generators/vector.js";
 

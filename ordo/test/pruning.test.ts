@@ -7,12 +7,12 @@ import { test, type TestContext } from "node:test";
 import { Pruning } from "../src/chain/pruning.js";
 import { pageKey, PAGES, PrunedState } from "../src/chain/states.js";
 import { ChainStore } from "../src/chain/store.js";
-import { sealHeader, ZERO_HASH, type Header } from "../src/codec/block.js";
-import { EMPTY } from "../src/codec/scale.js";
+import { sealHeader, ZERO_HASH, type Header } from "../src/core/codec/block.js";
+import { EMPTY } from "../src/core/codec/scale.js";
 import { readConfig } from "../src/node/config.js";
 import { finish, type Share } from "../src/steps.js";
-import { Edit, type Writes } from "../src/trie/edit.js";
-import { Trie } from "../src/trie/trie.js";
+import { Edit, type Writes } from "../src/core/trie/edit.js";
+import { Trie } from "../src/core/trie/trie.js";
 import { Random } from "./random.js";
 import { member, Testnet } from "./testnet.js";
 

@@ -1,6 +1,6 @@
 /** Choices that a seed reproduces. */
 
-import { blake2b } from "../src/crypto.js";
+import { blake2b } from "../src/core/crypto.js";
 
 export class Random {
   private drawn = 0;

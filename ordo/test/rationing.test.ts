@@ -2,13 +2,13 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { authors } from "../src/chain/schedule.js";
-import { bodyRoot, sealHeader, type Body, type Header } from "../src/codec/block.js";
-import { bytes, encode } from "../src/codec/scale.js";
-import { PREVOTE, voteMessage } from "../src/codec/votes.js";
-import type { Consensus } from "../src/consensus/consensus.js";
-import { giveTurns, nextToExecute } from "../src/consensus/rationing.js";
-import { TreeBlock } from "../src/consensus/tree-block.js";
+import { authors } from "../src/core/execution/schedule.js";
+import { bodyRoot, sealHeader, type Body, type Header } from "../src/core/codec/block.js";
+import { bytes, encode } from "../src/core/codec/scale.js";
+import { PREVOTE, voteMessage } from "../src/core/codec/votes.js";
+import type { Consensus } from "../src/core/consensus/consensus.js";
+import { giveTurns, nextToExecute } from "../src/core/consensus/rationing.js";
+import { TreeBlock } from "../src/core/consensus/tree-block.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until } from "./testnet.js";
 

@@ -2,17 +2,17 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { sealHeader, ZERO_CHALLENGE, ZERO_HASH, type Challenge } from "../src/codec/block.js";
-import { heartbeatMessage, PRECOMMIT, PREVOTE, voteMessage } from "../src/codec/votes.js";
-import { TRUSTED, UNTRUSTED, VOTING, type Vote } from "../src/codec/votes.js";
-import { Consensus, emptyChain } from "../src/consensus/consensus.js";
-import { fire } from "../src/consensus/rules.js";
+import { sealHeader, ZERO_CHALLENGE, ZERO_HASH, type Challenge } from "../src/core/codec/block.js";
+import { heartbeatMessage, PRECOMMIT, PREVOTE, voteMessage } from "../src/core/codec/votes.js";
+import { TRUSTED, UNTRUSTED, VOTING, type Vote } from "../src/core/codec/votes.js";
+import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
+import { fire } from "../src/core/consensus/rules.js";
 import type { SignerLine } from "../src/pairing/line.js";
 import type { SignerMessage } from "../src/pairing/messages.js";
 import { Terms } from "../src/pairing/terms.js";
-import { ClaimSecret, termAbove } from "../src/signing/claim.js";
-import { SigningLog, ToldLog } from "../src/signing/log.js";
-import { Signer } from "../src/signing/signer.js";
+import { ClaimSecret, termAbove } from "../src/core/signing/claim.js";
+import { SigningLog, ToldLog } from "../src/core/signing/log.js";
+import { Signer } from "../src/core/signing/signer.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { member } from "./testnet.js";
 

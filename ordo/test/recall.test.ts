@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { pipeline } from "node:stream";
 import { test } from "node:test";
 import { setImmediate as breathe } from "node:timers/promises";
-import { ZERO_HASH } from "../src/codec/block.js";
+import { ZERO_HASH } from "../src/core/codec/block.js";
 import { parseAddress } from "../src/network/addresses.js";
 import type { Peers } from "../src/network/peers.js";
 import { Recall } from "../src/network/recall.js";

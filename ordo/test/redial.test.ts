@@ -3,8 +3,8 @@
 import assert from "node:assert/strict";
 import { EventEmitter } from "node:events";
 import { test } from "node:test";
-import { sealHeader, ZERO_CHALLENGE, ZERO_HASH, type Hash } from "../src/codec/block.js";
-import { Consensus, emptyChain } from "../src/consensus/consensus.js";
+import { sealHeader, ZERO_CHALLENGE, ZERO_HASH, type Hash } from "../src/core/codec/block.js";
+import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
 import { identityOf, newIdentityKey } from "../src/network/identity.js";
 import { Peers } from "../src/network/peers.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";

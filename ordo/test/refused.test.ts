@@ -2,8 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { eraOf } from "../src/chain/names.js";
-import { bytes, encode } from "../src/codec/scale.js";
+import { eraOf } from "../src/core/execution/names.js";
+import { bytes, encode } from "../src/core/codec/scale.js";
 import { imported, newPool, run, transaction } from "./toy-pool.js";
 
 const fromPeer = (origin: string) => ({ origin, isOwn: false as const, owner: "peer" });

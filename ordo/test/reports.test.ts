@@ -2,8 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { sealHeader, ZERO_HASH as KEY } from "../src/codec/block.js";
-import type { TreeBlock } from "../src/consensus/tree-block.js";
+import { sealHeader, ZERO_HASH as KEY } from "../src/core/codec/block.js";
+import type { TreeBlock } from "../src/core/consensus/tree-block.js";
 import { Reports } from "../src/node/reports.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet } from "./testnet.js";

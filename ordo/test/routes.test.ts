@@ -2,8 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import type { Params } from "../src/codec/block.js";
-import { fromHex } from "../src/codec/scale.js";
+import type { Params } from "../src/core/codec/block.js";
+import { fromHex } from "../src/core/codec/scale.js";
 import { withFeatures } from "../src/network/features.js";
 import { NO_WAY, type Message } from "../src/network/messages.js";
 import { dialler } from "./stranger.js";

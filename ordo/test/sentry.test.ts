@@ -2,11 +2,11 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
-import { VOTING, type Heartbeat } from "../src/codec/votes.js";
-import { Consensus, emptyChain } from "../src/consensus/consensus.js";
-import { SigningLog } from "../src/signing/log.js";
-import { Signer } from "../src/signing/signer.js";
+import { ZERO_CHALLENGE, ZERO_HASH } from "../src/core/codec/block.js";
+import { VOTING, type Heartbeat } from "../src/core/codec/votes.js";
+import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
+import { SigningLog } from "../src/core/signing/log.js";
+import { Signer } from "../src/core/signing/signer.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { member } from "./testnet.js";
 

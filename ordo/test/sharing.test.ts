@@ -12,7 +12,7 @@ import { join } from "node:path";
 import { json } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { ZERO_HASH } from "../src/codec/block.js";
+import { ZERO_HASH } from "../src/core/codec/block.js";
 import type { Node } from "../src/node/node.js";
 import { RpcServer } from "../src/rpc/server.js";
 import { Waits } from "../src/rpc/waits.js";

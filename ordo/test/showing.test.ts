@@ -2,10 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { EMPTY_BODY_ROOT, sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
-import type { Header } from "../src/codec/block.js";
-import { heartbeatMessage, VOTING } from "../src/codec/votes.js";
-import { Consensus, emptyChain } from "../src/consensus/consensus.js";
+import { EMPTY_BODY_ROOT, sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/core/codec/block.js";
+import type { Header } from "../src/core/codec/block.js";
+import { heartbeatMessage, VOTING } from "../src/core/codec/votes.js";
+import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
 import { Blocks } from "../src/node/blocks.js";
 import type { Node } from "../src/node/node.js";
 import type { SignerLine } from "../src/pairing/line.js";

@@ -2,14 +2,14 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
-import { heartbeatMessage, KINDS, VOTING, type Vote } from "../src/codec/votes.js";
-import { PASSED_PRECOMMIT, PASSED_PREVOTE, PRECOMMIT, PREVOTE } from "../src/codec/votes.js";
-import { Consensus, emptyChain } from "../src/consensus/consensus.js";
-import { fire } from "../src/consensus/rules.js";
-import { ValidatorSet } from "../src/consensus/set.js";
-import { SigningLog } from "../src/signing/log.js";
-import { Signer } from "../src/signing/signer.js";
+import { sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/core/codec/block.js";
+import { heartbeatMessage, KINDS, VOTING, type Vote } from "../src/core/codec/votes.js";
+import { PASSED_PRECOMMIT, PASSED_PREVOTE, PRECOMMIT, PREVOTE } from "../src/core/codec/votes.js";
+import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
+import { fire } from "../src/core/consensus/rules.js";
+import { ValidatorSet } from "../src/core/consensus/set.js";
+import { SigningLog } from "../src/core/signing/log.js";
+import { Signer } from "../src/core/signing/signer.js";
 import { signOfFinality, type Kept } from "../src/signing/skip.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { member } from "./testnet.js";

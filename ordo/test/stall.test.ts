@@ -2,14 +2,14 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { bodyRoot, sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
-import type { Header } from "../src/codec/block.js";
-import { PRECOMMIT, voteMessage } from "../src/codec/votes.js";
-import { Consensus, emptyChain, type Duty } from "../src/consensus/consensus.js";
-import { surplusLosers } from "../src/consensus/losers.js";
-import { back, wantsBody } from "../src/consensus/rationing.js";
-import { surplus } from "../src/consensus/surplus.js";
-import type { Status } from "../src/consensus/tree-block.js";
+import { bodyRoot, sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/core/codec/block.js";
+import type { Header } from "../src/core/codec/block.js";
+import { PRECOMMIT, voteMessage } from "../src/core/codec/votes.js";
+import { Consensus, emptyChain, type Duty } from "../src/core/consensus/consensus.js";
+import { surplusLosers } from "../src/core/consensus/losers.js";
+import { back, wantsBody } from "../src/core/consensus/rationing.js";
+import { surplus } from "../src/core/consensus/surplus.js";
+import type { Status } from "../src/core/consensus/tree-block.js";
 import type { Peer } from "../src/network/peer.js";
 import { Sync } from "../src/network/sync.js";
 import type { Node } from "../src/node/node.js";

@@ -3,11 +3,11 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { connect } from "node:tls";
-import type { Hash, Header } from "../src/codec/block.js";
-import { EMPTY } from "../src/codec/scale.js";
-import { peerMessage } from "../src/codec/votes.js";
-import { ValidatorSet } from "../src/consensus/set.js";
-import { hashOf, type KeyPair } from "../src/crypto.js";
+import type { Hash, Header } from "../src/core/codec/block.js";
+import { EMPTY } from "../src/core/codec/scale.js";
+import { peerMessage } from "../src/core/codec/votes.js";
+import { ValidatorSet } from "../src/core/consensus/set.js";
+import { hashOf, type KeyPair } from "../src/core/crypto.js";
 import { parseAddress } from "../src/network/addresses.js";
 import { identityOf, newIdentityKey } from "../src/network/identity.js";
 import { EVERYONE } from "../src/network/members.js";

@@ -5,7 +5,7 @@ import { appendFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
 import { stringify } from "smol-toml";
 import { program } from "#generators/assembler.js";
-import { hashOf } from "../src/crypto.js";
+import { hashOf } from "../src/core/crypto.js";
 import { readConfig } from "../src/node/config.js";
 import { SHIPPED_PROGRAM } from "./program.js";
 import { Testnet, type TestNode } from "./testnet.js";

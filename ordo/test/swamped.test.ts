@@ -2,11 +2,11 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
-import { Consensus, emptyChain } from "../src/consensus/consensus.js";
+import { ZERO_CHALLENGE, ZERO_HASH } from "../src/core/codec/block.js";
+import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
 import type { Message } from "../src/network/messages.js";
 import { Wants } from "../src/network/wants.js";
-import { REPORT_PRIORITY } from "../src/pool/priority.js";
+import { REPORT_PRIORITY } from "../src/core/execution/priority.js";
 import { inGrowingSlices, SHARES } from "../src/steps.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 

@@ -6,10 +6,10 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { parse, stringify } from "smol-toml";
-import { ZERO_CHALLENGE } from "../src/codec/block.js";
-import { toHex } from "../src/codec/scale.js";
+import { ZERO_CHALLENGE } from "../src/core/codec/block.js";
+import { toHex } from "../src/core/codec/scale.js";
 import { withFeatures } from "../src/network/features.js";
-import { baseOf, termAbove } from "../src/signing/claim.js";
+import { baseOf, termAbove } from "../src/core/signing/claim.js";
 import { dialler } from "./stranger.js";
 import { Testnet, until, type TestNode } from "./testnet.js";
 

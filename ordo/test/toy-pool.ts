@@ -2,8 +2,8 @@
 
 import { EventEmitter } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Header } from "../src/codec/block.js";
-import { hashOf } from "../src/crypto.js";
+import type { Header } from "../src/core/codec/block.js";
+import { hashOf } from "../src/core/crypto.js";
 import type { Node } from "../src/node/node.js";
 import { Accepted, type Taken } from "../src/pool/accepted.js";
 import { restored, save, type Disk } from "../src/pool/kept.js";

@@ -2,11 +2,11 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { authors } from "../src/chain/schedule.js";
-import { sealHeader, ZERO_CHALLENGE, ZERO_HASH, type Header } from "../src/codec/block.js";
-import { Consensus, emptyChain } from "../src/consensus/consensus.js";
-import { fire } from "../src/consensus/rules.js";
-import type { TreeBlock } from "../src/consensus/tree-block.js";
+import { authors } from "../src/core/execution/schedule.js";
+import { sealHeader, ZERO_CHALLENGE, ZERO_HASH, type Header } from "../src/core/codec/block.js";
+import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
+import { fire } from "../src/core/consensus/rules.js";
+import type { TreeBlock } from "../src/core/consensus/tree-block.js";
 import { Blocks } from "../src/node/blocks.js";
 import { Records } from "../src/node/records.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";

@@ -2,8 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { ZERO_HASH } from "../src/codec/block.js";
-import { PREVOTE, voteMessage, type Vote } from "../src/codec/votes.js";
+import { ZERO_HASH } from "../src/core/codec/block.js";
+import { PREVOTE, voteMessage, type Vote } from "../src/core/codec/votes.js";
 import { UncheckedVotes } from "../src/network/unchecked.js";
 import { member, until } from "./testnet.js";
 

@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { fromHex, toHex } from "../src/codec/scale.js";
-import { flawIn } from "../src/sandbox/module.js";
-import { Program } from "../src/sandbox/program.js";
+import { fromHex, toHex } from "../src/core/codec/scale.js";
+import { flawIn } from "../src/core/sandbox/module.js";
+import { Program } from "../src/core/sandbox/program.js";
 import { MAIN, TargetProcess } from "./process.js";
 import { Random } from "./random.js";
 import { replay, stored } from "./replay.js";

@@ -6,11 +6,17 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { Chain, type Validation } from "../src/chain/chain.js";
 import { ChainStore } from "../src/chain/store.js";
-import { bodyRoot, sealHeader, shortId, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
-import { EMPTY, fromHex } from "../src/codec/scale.js";
-import { heartbeatMessage, PREVOTE, voteMessage } from "../src/codec/votes.js";
-import { Slots } from "../src/consensus/slots.js";
-import { hashOf } from "../src/crypto.js";
+import {
+  bodyRoot,
+  sealHeader,
+  shortId,
+  ZERO_CHALLENGE,
+  ZERO_HASH,
+} from "../src/core/codec/block.js";
+import { EMPTY, fromHex } from "../src/core/codec/scale.js";
+import { heartbeatMessage, PREVOTE, voteMessage } from "../src/core/codec/votes.js";
+import { Slots } from "../src/core/consensus/slots.js";
+import { hashOf } from "../src/core/crypto.js";
 import { entryOf } from "../src/network/announces.js";
 import type { Message } from "../src/network/messages.js";
 import { Offers } from "../src/network/offers.js";

@@ -2,13 +2,13 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
-import { PREVOTE } from "../src/codec/votes.js";
-import type { Claimant } from "../src/consensus/claimant.js";
-import { Consensus, emptyChain } from "../src/consensus/consensus.js";
-import { fire } from "../src/consensus/rules.js";
-import { ToldLog } from "../src/signing/log.js";
-import { Signer } from "../src/signing/signer.js";
+import { sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/core/codec/block.js";
+import { PREVOTE } from "../src/core/codec/votes.js";
+import type { Claimant } from "../src/core/consensus/claimant.js";
+import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
+import { fire } from "../src/core/consensus/rules.js";
+import { ToldLog } from "../src/core/signing/log.js";
+import { Signer } from "../src/core/signing/signer.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { member } from "./testnet.js";
 

@@ -1,6 +1,12 @@
 /** Runs the program over the stored chain: for blocks (X3, X5), the pool (X7) and clients. */
 
-import { Key, type Block, type Header, type Transaction, type Witness } from "../codec/block.js";
+import {
+  Key,
+  type Block,
+  type Header,
+  type Transaction,
+  type Witness,
+} from "../core/codec/block.js";
 import {
   byteLength,
   fromHex,
@@ -9,20 +15,32 @@ import {
   tryDecode,
   u64,
   type Decoded,
-} from "../codec/scale.js";
-import { Priority } from "../pool/priority.js";
-import { Recent } from "../recent.js";
-import type { Assumption } from "../sandbox/machine.js";
-import { Overlay } from "../sandbox/overlay.js";
-import type { Outcome, Program } from "../sandbox/program.js";
+} from "../core/codec/scale.js";
+import { Priority } from "../core/execution/priority.js";
+import { Recent } from "../core/recent.js";
+import type { Assumption } from "../core/sandbox/machine.js";
+import { Overlay } from "../core/sandbox/overlay.js";
+import type { Outcome, Program } from "../core/sandbox/program.js";
 import type { Steps } from "../steps.js";
-import { contextAfter, Execution, MAX_TRANSACTION_BYTES, reasonForRefusal } from "./execution.js";
-import type { Candidates, Draft, Setting, TracedCall, Valid, Verdict } from "./execution.js";
-import { eraOf, Name, nameByLayout } from "./names.js";
-import { authors } from "./schedule.js";
+import {
+  contextAfter,
+  Execution,
+  MAX_TRANSACTION_BYTES,
+  reasonForRefusal,
+} from "../core/execution/execution.js";
+import type {
+  Candidates,
+  Draft,
+  Setting,
+  TracedCall,
+  Valid,
+  Verdict,
+} from "../core/execution/execution.js";
+import { eraOf, Name, nameByLayout } from "../core/execution/names.js";
+import { authors } from "../core/execution/schedule.js";
 import type { ChainStore } from "./store.js";
-import { programOf, type Substitute } from "./substitutes.js";
-import { witnessing } from "./witness.js";
+import { programOf, type Substitute } from "../core/execution/substitutes.js";
+import { witnessing } from "../core/execution/witness.js";
 
 const standing = { sender: Key, nonce: u64, accountNonce: u64, priority: Priority };
 const Immortal = prefixed("\x00", struct(standing));

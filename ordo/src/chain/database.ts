@@ -7,7 +7,7 @@ import { ClassicLevel } from "classic-level";
 import { mkdirSync, readdirSync, statSync } from "node:fs";
 import { createRequire } from "node:module";
 import { basename, join } from "node:path";
-import { decode, encode, type Codec } from "../codec/scale.js";
+import { decode, encode, type Codec } from "../core/codec/scale.js";
 import {
   DiskFault,
   ifIntact,
@@ -17,7 +17,7 @@ import {
   syncFolder,
   withChecksum,
 } from "../disk.js";
-import { fromBinary, HASH_BYTES, type Binary } from "../trie/node.js";
+import { fromBinary, HASH_BYTES, type Binary } from "../core/trie/node.js";
 import { checkSlowly, holdsData, openEmpty, recoverAside } from "./recovery.js";
 
 const FLUSH_DELAY_MILLIS = 50;

@@ -1,13 +1,13 @@
 /** Genesis files (X10), which may be far larger than memory. */
 
 import { closeSync, openSync, readSync } from "node:fs";
-import { Header } from "../codec/block.js";
-import { bytes, checked, prefixed, Reader, struct, wrapped } from "../codec/scale.js";
-import { MAX_KEY_BYTES, MAX_VALUE_BYTES } from "../sandbox/overlay.js";
-import { Program } from "../sandbox/program.js";
+import { Header } from "../core/codec/block.js";
+import { bytes, checked, prefixed, Reader, struct, wrapped } from "../core/codec/scale.js";
+import { MAX_KEY_BYTES, MAX_VALUE_BYTES } from "../core/sandbox/overlay.js";
+import { Program } from "../core/sandbox/program.js";
 import { finish } from "../steps.js";
-import { Edit, type Writes } from "../trie/edit.js";
-import { emptyTrie, Trie } from "../trie/trie.js";
+import { Edit, type Writes } from "../core/trie/edit.js";
+import { emptyTrie, Trie } from "../core/trie/trie.js";
 import type { Database } from "./database.js";
 import type { States } from "./states.js";
 

@@ -1,6 +1,6 @@
 /** Reads LevelDB's manifest and tables, to find and name a damaged file before LevelDB reads it. */
 
-import { ensure, Reader } from "../codec/scale.js";
+import { ensure, Reader } from "../core/codec/scale.js";
 
 const LOG_BLOCK_BYTES = 32_768;
 const RECORD_HEADER_BYTES = 7;

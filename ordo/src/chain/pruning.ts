@@ -3,12 +3,12 @@
  * counted, so a pass may be cut off anywhere. See journal/bugs/fixed/ordo-disk-grows-for-ever.md.
  */
 
-import type { Hash } from "../codec/block.js";
-import { Slots } from "../consensus/slots.js";
+import type { Hash } from "../core/codec/block.js";
+import { Slots } from "../core/consensus/slots.js";
 import { report } from "../report.js";
 import { inSlices, type Share, type Steps } from "../steps.js";
-import { Marks } from "../trie/marks.js";
-import { pageNumberOf } from "../trie/pages.js";
+import { Marks } from "../core/trie/marks.js";
+import { pageNumberOf } from "../core/trie/pages.js";
 import { pageKey, PAGES, STATES, unlessDropped, type Stored } from "./states.js";
 import type { ChainStore } from "./store.js";
 

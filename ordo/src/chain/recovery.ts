@@ -8,7 +8,7 @@ import { ClassicLevel } from "classic-level";
 import * as fs from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { DecodeError } from "../codec/scale.js";
+import { DecodeError } from "../core/codec/scale.js";
 import { readIfPresent, removeFile, renameFile, syncFolder } from "../disk.js";
 import { checkTable, readManifest } from "./level-files.js";
 

@@ -3,14 +3,14 @@
  * (F10). Formats 1 and 2 have no pages: they hold each entry under its hash, where it stays.
  */
 
-import type { Hash, Header } from "../codec/block.js";
-import { EMPTY, toHex, u64 } from "../codec/scale.js";
-import { Recent } from "../recent.js";
+import type { Hash, Header } from "../core/codec/block.js";
+import { EMPTY, toHex, u64 } from "../core/codec/scale.js";
+import { Recent } from "../core/recent.js";
 import type { Steps } from "../steps.js";
-import type { Update } from "../trie/edit.js";
-import { digest, fromBinary, NO_ADDRESS, type Address, type Binary } from "../trie/node.js";
-import { isIntact, PAGE_BYTES } from "../trie/pages.js";
-import { Trie, type Entries } from "../trie/trie.js";
+import type { Update } from "../core/trie/edit.js";
+import { digest, fromBinary, NO_ADDRESS, type Address, type Binary } from "../core/trie/node.js";
+import { isIntact, PAGE_BYTES } from "../core/trie/pages.js";
+import { Trie, type Entries } from "../core/trie/trie.js";
 import type { Database } from "./database.js";
 
 /** A page has the place that its number ends in, so new ones push out the oldest. */

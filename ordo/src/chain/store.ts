@@ -3,13 +3,13 @@
  * states.ts. No final block is pruned.
  */
 
-import { Body, Hash, Header, withHashesOf, type Block, type Params } from "../codec/block.js";
-import { byteLength, decode, struct, type Codec } from "../codec/scale.js";
-import { Justification } from "../codec/votes.js";
+import { Body, Hash, Header, withHashesOf, type Block, type Params } from "../core/codec/block.js";
+import { byteLength, decode, struct, type Codec } from "../core/codec/scale.js";
+import { Justification } from "../core/codec/votes.js";
 import { DiskFault } from "../disk.js";
-import { Recent } from "../recent.js";
-import type { Update } from "../trie/edit.js";
-import type { Trie } from "../trie/trie.js";
+import { Recent } from "../core/recent.js";
+import type { Update } from "../core/trie/edit.js";
+import type { Trie } from "../core/trie/trie.js";
 import { Database } from "./database.js";
 import { loadState, readGenesis } from "./genesis.js";
 import { States } from "./states.js";

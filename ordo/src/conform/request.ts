@@ -1,9 +1,9 @@
 /** Reading a request's fields (C1), and writing a result (C3). A bad field throws. */
 
-import type { Header } from "../codec/block.js";
-import { fromHex, toHex } from "../codec/scale.js";
-import type { TracedCall, Verdict } from "../chain/execution.js";
-import { readSubstitutes } from "../chain/substitutes.js";
+import type { Header } from "../core/codec/block.js";
+import { fromHex, toHex } from "../core/codec/scale.js";
+import type { TracedCall, Verdict } from "../core/execution/execution.js";
+import { readSubstitutes } from "../core/execution/substitutes.js";
 
 export type Request = Record<string, unknown>;
 

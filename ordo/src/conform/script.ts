@@ -1,17 +1,25 @@
 /** The op `script` (C5, C6): the node's own state machine, with no disk and no execution. */
 
-import { Challenge, EMPTY_BODY_ROOT, Header, type Hash } from "../codec/block.js";
-import { decode, encode, fromHex, toHex, tryDecode, type Codec, type Hex } from "../codec/scale.js";
-import { Heartbeat, Justification, Vote } from "../codec/votes.js";
-import { Consensus, emptyChain, toSave, type Duty } from "../consensus/consensus.js";
-import type { SavedChain, SavedRounds } from "../consensus/consensus.js";
-import { parseCheckpoint } from "../consensus/expiry.js";
-import type { Effect } from "../consensus/effects.js";
-import { fire } from "../consensus/rules.js";
-import type { Status } from "../consensus/tree-block.js";
-import { KeyPair } from "../crypto.js";
-import { SigningLog, type LogJson } from "../signing/log.js";
-import { Signer } from "../signing/signer.js";
+import { Challenge, EMPTY_BODY_ROOT, Header, type Hash } from "../core/codec/block.js";
+import {
+  decode,
+  encode,
+  fromHex,
+  toHex,
+  tryDecode,
+  type Codec,
+  type Hex,
+} from "../core/codec/scale.js";
+import { Heartbeat, Justification, Vote } from "../core/codec/votes.js";
+import { Consensus, emptyChain, toSave, type Duty } from "../core/consensus/consensus.js";
+import type { SavedChain, SavedRounds } from "../core/consensus/consensus.js";
+import { parseCheckpoint } from "../core/consensus/expiry.js";
+import type { Effect } from "../core/consensus/effects.js";
+import { fire } from "../core/consensus/rules.js";
+import type { Status } from "../core/consensus/tree-block.js";
+import { KeyPair } from "../core/crypto.js";
+import { SigningLog, type LogJson } from "../core/signing/log.js";
+import { Signer } from "../core/signing/signer.js";
 
 export type Step =
   | { tick: number }

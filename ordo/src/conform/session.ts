@@ -4,11 +4,11 @@ import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { Chain } from "../chain/chain.js";
-import type { TracedCall } from "../chain/execution.js";
-import { authorIfPasses } from "../chain/schedule.js";
-import { drawFor } from "../chain/stake.js";
+import type { TracedCall } from "../core/execution/execution.js";
+import { authorIfPasses } from "../core/execution/schedule.js";
+import { drawFor } from "../core/execution/stake.js";
 import { ChainStore } from "../chain/store.js";
-import type { Substitute } from "../chain/substitutes.js";
+import type { Substitute } from "../core/execution/substitutes.js";
 import {
   Block,
   isBodyOf,
@@ -17,13 +17,13 @@ import {
   Transaction,
   Witness,
   ZERO_HASH,
-} from "../codec/block.js";
-import type { Hash, Header } from "../codec/block.js";
-import { decode, EMPTY, encode, fromHex, natural, toHex, tryDecode } from "../codec/scale.js";
-import { KeyPair } from "../crypto.js";
+} from "../core/codec/block.js";
+import type { Hash, Header } from "../core/codec/block.js";
+import { decode, EMPTY, encode, fromHex, natural, toHex, tryDecode } from "../core/codec/scale.js";
+import { KeyPair } from "../core/crypto.js";
 import { finish } from "../steps.js";
-import { Recording } from "../trie/proof.js";
-import { keyAfter } from "../trie/trie.js";
+import { Recording } from "../core/trie/proof.js";
+import { keyAfter } from "../core/trie/trie.js";
 import { listOf, result, substitutesIn, text, traceFor, type Request } from "./request.js";
 
 const STORE_OPTIONS = { durable: false, executedBy: ZERO_HASH };

@@ -1,18 +1,26 @@
 /** The operations that need no chain (C1, C2). */
 
-import type { TracedCall } from "../chain/execution.js";
-import { executeWitness } from "../chain/witness.js";
-import { Block, hashIn, Header, Witness } from "../codec/block.js";
-import { compact, decode, fromHex, natural, toHex, tryDecode, type Codec } from "../codec/scale.js";
-import { Heartbeat, Justification, Vote } from "../codec/votes.js";
-import { SCHEMES, SIGNATURE_BYTES } from "../crypto.js";
+import type { TracedCall } from "../core/execution/execution.js";
+import { executeWitness } from "../core/execution/witness.js";
+import { Block, hashIn, Header, Witness } from "../core/codec/block.js";
+import {
+  compact,
+  decode,
+  fromHex,
+  natural,
+  toHex,
+  tryDecode,
+  type Codec,
+} from "../core/codec/scale.js";
+import { Heartbeat, Justification, Vote } from "../core/codec/votes.js";
+import { SCHEMES, SIGNATURE_BYTES } from "../core/crypto.js";
 import { Message } from "../network/messages.js";
-import type { HostCall } from "../sandbox/machine.js";
-import { flawIn } from "../sandbox/module.js";
-import { MAX_KEY_BYTES, MAX_VALUE_BYTES, Overlay } from "../sandbox/overlay.js";
-import { Program } from "../sandbox/program.js";
-import { trieInMemory, type Writes } from "../trie/edit.js";
-import { provenTrie } from "../trie/proof.js";
+import type { HostCall } from "../core/sandbox/machine.js";
+import { flawIn } from "../core/sandbox/module.js";
+import { MAX_KEY_BYTES, MAX_VALUE_BYTES, Overlay } from "../core/sandbox/overlay.js";
+import { Program } from "../core/sandbox/program.js";
+import { trieInMemory, type Writes } from "../core/trie/edit.js";
+import { provenTrie } from "../core/trie/proof.js";
 import { listOf, result, substitutesIn, text, traceFor, type Request } from "./request.js";
 
 const TYPES = new Map<unknown, Codec<unknown>>([

@@ -2,7 +2,7 @@
 
 import { BlockList, isIPv6 } from "node:net";
 import { crowds, largestCrowd } from "../budget.js";
-import type { Key } from "../codec/block.js";
+import type { Key } from "../core/codec/block.js";
 
 const MAX_KNOWN = 4096;
 const FIRST_BACK_OFF_MILLIS = 250;

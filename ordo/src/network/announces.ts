@@ -1,6 +1,6 @@
 /** Announcing blocks in compact form, and putting announced ones together again (N6). */
 
-import { isWithinLimits } from "../chain/execution.js";
+import { isWithinLimits } from "../core/execution/execution.js";
 import {
   hashesOf,
   noteHashes,
@@ -9,12 +9,12 @@ import {
   type Hash,
   type Header,
   type Transaction,
-} from "../codec/block.js";
-import { byteLength } from "../codec/scale.js";
-import { STALE_UNITS } from "../consensus/slots.js";
-import { blake2b } from "../crypto.js";
+} from "../core/codec/block.js";
+import { byteLength } from "../core/codec/scale.js";
+import { STALE_UNITS } from "../core/consensus/slots.js";
+import { blake2b } from "../core/crypto.js";
 import type { Node } from "../node/node.js";
-import { Recent } from "../recent.js";
+import { Recent } from "../core/recent.js";
 import { sample } from "./addresses.js";
 import { frame, type Frames } from "./link.js";
 import type { Message } from "./messages.js";

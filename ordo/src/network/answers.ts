@@ -2,13 +2,13 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { unlessDropped } from "../chain/states.js";
-import type { Body, Hash, Header } from "../codec/block.js";
-import { LooseBody } from "../codec/malformed.js";
-import { byteLength, decode, encode } from "../codec/scale.js";
-import { Justification } from "../codec/votes.js";
+import type { Body, Hash, Header } from "../core/codec/block.js";
+import { LooseBody } from "../core/codec/malformed.js";
+import { byteLength, decode, encode } from "../core/codec/scale.js";
+import { Justification } from "../core/codec/votes.js";
 import type { Node } from "../node/node.js";
 import { inSlices, type Steps } from "../steps.js";
-import { provingRange } from "../trie/proof.js";
+import { provingRange } from "../core/trie/proof.js";
 import { frame } from "./link.js";
 import { answerType, MAX_JUSTIFICATIONS, MAX_MESSAGE_BYTES, Message } from "./messages.js";
 import { JUSTIFIED_SPAN, REQUESTS, type Answers } from "./messages.js";

@@ -4,7 +4,7 @@
  * ask counts until it or a later one is confirmed, or even a slow keeper would have got past it.
  */
 
-import type { Hash } from "../codec/block.js";
+import type { Hash } from "../core/codec/block.js";
 
 /** Each address may ask for its share of this at once. */
 const SHARED_BYTES = 2 ** 18;

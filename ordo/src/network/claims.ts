@@ -1,6 +1,6 @@
 /** Carrying claims and withdrawals whole to a member, whose heartbeat gets them echoed (N12.1). */
 
-import { asCarried } from "../consensus/commitments.js";
+import { asCarried } from "../core/consensus/commitments.js";
 import type { Node } from "../node/node.js";
 import { sample } from "./addresses.js";
 import { chooseCarriers } from "./folding.js";

@@ -3,8 +3,8 @@
  * longer than any budget for headers that wait (F10).
  */
 
-import type { Header } from "../codec/block.js";
-import type { BlockTree } from "../consensus/tree.js";
+import type { Header } from "../core/codec/block.js";
+import type { BlockTree } from "../core/consensus/tree.js";
 import type { Need } from "./inquiry.js";
 import { MAX_BLOCKS } from "./messages.js";
 import type { Peer } from "./peer.js";

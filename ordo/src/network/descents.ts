@@ -3,9 +3,9 @@
  * from the operator's checkpoint (F13), and from a justified block that never becomes live (D3).
  */
 
-import type { Hash, Header } from "../codec/block.js";
-import type { Justification } from "../codec/votes.js";
-import type { ValidatorSet } from "../consensus/set.js";
+import type { Hash, Header } from "../core/codec/block.js";
+import type { Justification } from "../core/codec/votes.js";
+import type { ValidatorSet } from "../core/consensus/set.js";
 import type { Node } from "../node/node.js";
 import { MAX_BLOCKS } from "./messages.js";
 import type { Peer } from "./peer.js";

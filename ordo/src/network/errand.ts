@@ -1,6 +1,6 @@
 /** Finding one keeper, and reading the pages of what it keeps for this node (R5.5). */
 
-import { ZERO_HASH, type Hash, type Key } from "../codec/block.js";
+import { ZERO_HASH, type Hash, type Key } from "../core/codec/block.js";
 import type { Node } from "../node/node.js";
 import { UNKNOWN } from "../pool/keepers.js";
 import type { Keeper } from "../pool/lists.js";

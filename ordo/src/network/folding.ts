@@ -1,9 +1,9 @@
 /** Carrying challenges into a block for the nodes that cannot do it themselves (N12). */
 
-import type { Challenge } from "../codec/block.js";
-import { encode, toHex } from "../codec/scale.js";
-import { blake2b } from "../crypto.js";
-import { asCarried } from "../consensus/commitments.js";
+import type { Challenge } from "../core/codec/block.js";
+import { encode, toHex } from "../core/codec/scale.js";
+import { blake2b } from "../core/crypto.js";
+import { asCarried } from "../core/consensus/commitments.js";
 import type { Node } from "../node/node.js";
 import { sample } from "./addresses.js";
 import { FoldedList, MAX_FOLDED, MAX_HOPS, type Message } from "./messages.js";

@@ -7,9 +7,9 @@ import { readFile } from "node:fs/promises";
 import { hostname } from "node:os";
 import { dirname, join } from "node:path";
 import type { TLSSocket } from "node:tls";
-import type { Key } from "../codec/block.js";
-import { toHex } from "../codec/scale.js";
-import { hashOf } from "../crypto.js";
+import type { Key } from "../core/codec/block.js";
+import { toHex } from "../core/codec/scale.js";
+import { hashOf } from "../core/crypto.js";
 import {
   createUnlessPresent,
   makeFolder,

@@ -4,8 +4,8 @@
  * that lets its wait run out loses credit.
  */
 
-import type { Target } from "../consensus/poll.js";
-import type { Slots } from "../consensus/slots.js";
+import type { Target } from "../core/consensus/poll.js";
+import type { Slots } from "../core/consensus/slots.js";
 import { attentiveMillis } from "../steps.js";
 import type { Peer } from "./peer.js";
 

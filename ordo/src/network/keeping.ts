@@ -1,9 +1,9 @@
 /** Keeping the transactions of a peer's clients, and giving them back (N15.2, N15.3). */
 
-import { CHECKS_AHEAD } from "../checks.js";
-import type { Hash, Key, Transaction } from "../codec/block.js";
-import { fromHex, toHex } from "../codec/scale.js";
-import { hashOf } from "../crypto.js";
+import { CHECKS_AHEAD } from "../core/checks.js";
+import type { Hash, Key, Transaction } from "../core/codec/block.js";
+import { fromHex, toHex } from "../core/codec/scale.js";
+import { hashOf } from "../core/crypto.js";
 import type { Node } from "../node/node.js";
 import { isSmall, weightOf } from "../pool/arrivals.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";

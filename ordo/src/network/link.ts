@@ -1,7 +1,7 @@
 /** Messages over a socket, in frames and two lanes (N2). */
 
 import type { Duplex } from "node:stream";
-import { byteLength, encode, ensure, DecodeError, EMPTY } from "../codec/scale.js";
+import { byteLength, encode, ensure, DecodeError, EMPTY } from "../core/codec/scale.js";
 import { attentiveMillis, SHARES, type Share } from "../steps.js";
 import { laneOf, MAX_MESSAGE_BYTES, Message } from "./messages.js";
 

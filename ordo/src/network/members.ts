@@ -1,6 +1,6 @@
 /** Sets of members: bitmaps on the wire (N7, N13), and integers in the node. */
 
-import { ensure } from "../codec/scale.js";
+import { ensure } from "../core/codec/scale.js";
 
 export const EVERYONE = Buffer.of(255);
 

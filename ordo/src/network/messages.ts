@@ -9,8 +9,8 @@ import {
   Signature,
   Transaction,
   Witness,
-} from "../codec/block.js";
-import { LooseBody, LooseHeader } from "../codec/malformed.js";
+} from "../core/codec/block.js";
+import { LooseBody, LooseHeader } from "../core/codec/malformed.js";
 import {
   byTag,
   ascending,
@@ -24,11 +24,21 @@ import {
   option,
   ranged,
   Reader,
-} from "../codec/scale.js";
-import { struct, tagged, u16, u32, u64, u8, vec, type Codec, type Tagged } from "../codec/scale.js";
-import { Heartbeat, justificationWith, Kind, Round, SetId } from "../codec/votes.js";
+} from "../core/codec/scale.js";
+import {
+  struct,
+  tagged,
+  u16,
+  u32,
+  u64,
+  u8,
+  vec,
+  type Codec,
+  type Tagged,
+} from "../core/codec/scale.js";
+import { Heartbeat, justificationWith, Kind, Round, SetId } from "../core/codec/votes.js";
 import { NodeName } from "../pool/kept.js";
-import { Priority } from "../pool/priority.js";
+import { Priority } from "../core/execution/priority.js";
 
 export const VERSION = 1;
 export const MAX_MESSAGE_BYTES = [262_144, 33_554_432];

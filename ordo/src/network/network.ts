@@ -1,6 +1,6 @@
 /** Puts the parts of the protocol together, sends the node's Status, and keeps their time. */
 
-import { STALE_UNITS } from "../consensus/slots.js";
+import { STALE_UNITS } from "../core/consensus/slots.js";
 import type { Node } from "../node/node.js";
 import { SHARES } from "../steps.js";
 import { Announces } from "./announces.js";

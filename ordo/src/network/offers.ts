@@ -1,8 +1,8 @@
 /** Offering pooled transactions to each peer that wants them (N9). */
 
 import Heap from "tinyqueue";
-import { shortId, type Hash } from "../codec/block.js";
-import { STALE_UNITS } from "../consensus/slots.js";
+import { shortId, type Hash } from "../core/codec/block.js";
+import { STALE_UNITS } from "../core/consensus/slots.js";
 import type { Node } from "../node/node.js";
 import {
   ABOVE_ALL,
@@ -11,7 +11,7 @@ import {
   inLastPlaces,
   lower,
   type Priority,
-} from "../pool/priority.js";
+} from "../core/execution/priority.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 import type { TransactionGossip } from "./transactions.js";

@@ -2,9 +2,9 @@
 
 import type { Socket } from "node:net";
 import type { TLSSocket } from "node:tls";
-import type { Hash, Header, Key } from "../codec/block.js";
-import { byteLength } from "../codec/scale.js";
-import type { Justification } from "../codec/votes.js";
+import type { Hash, Header, Key } from "../core/codec/block.js";
+import { byteLength } from "../core/codec/scale.js";
+import type { Justification } from "../core/codec/votes.js";
 import { attentiveMillis } from "../steps.js";
 import { isPrivate, originOf } from "./addresses.js";
 import type { Feature } from "./features.js";

@@ -1,10 +1,10 @@
 /** Getting copies back after a start: from the keepers that it awaits (R5.5), and all others (R5.7). */
 
-import type { Key } from "../codec/block.js";
+import type { Key } from "../core/codec/block.js";
 import type { Node } from "../node/node.js";
 import { weightOf } from "../pool/arrivals.js";
 import type { Keeper } from "../pool/lists.js";
-import { Recent } from "../recent.js";
+import { Recent } from "../core/recent.js";
 import { report } from "../report.js";
 import { attentiveMillis } from "../steps.js";
 import { Errand } from "./errand.js";

@@ -1,8 +1,8 @@
 /** The addresses of recent peers, so that a node can restart while its boot nodes are down. */
 
 import type { ChainStore } from "../chain/store.js";
-import { Key } from "../codec/block.js";
-import { bool, struct, text, vec, type Decoded } from "../codec/scale.js";
+import { Key } from "../core/codec/block.js";
+import { bool, struct, text, vec, type Decoded } from "../core/codec/scale.js";
 import type { AddressBook } from "./addresses.js";
 
 const MOST = 64;

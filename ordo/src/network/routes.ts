@@ -1,7 +1,7 @@
 /** Whether this node must pass on votes and transactions, and whom it asks to (N13.1). */
 
-import { comparePositions } from "../consensus/set.js";
-import { STALE_UNITS } from "../consensus/slots.js";
+import { comparePositions } from "../core/consensus/set.js";
+import { STALE_UNITS } from "../core/consensus/slots.js";
 import type { Node } from "../node/node.js";
 import { NO_WAY } from "./messages.js";
 import type { Peer } from "./peer.js";

@@ -1,6 +1,6 @@
 /** Having a peer keep each of the node's own transactions too (R5.3, N15.1). */
 
-import type { Hash, Key } from "../codec/block.js";
+import type { Hash, Key } from "../core/codec/block.js";
 import type { Node } from "../node/node.js";
 import { isSmall } from "../pool/arrivals.js";
 import type { Kept } from "../pool/kept.js";

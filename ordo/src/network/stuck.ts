@@ -4,9 +4,9 @@
  */
 
 import { join } from "node:path";
-import type { Hash } from "../codec/block.js";
-import { isValidJustification } from "../consensus/justification.js";
-import { STALE_UNITS } from "../consensus/slots.js";
+import type { Hash } from "../core/codec/block.js";
+import { isValidJustification } from "../core/consensus/justification.js";
+import { STALE_UNITS } from "../core/consensus/slots.js";
 import type { Node } from "../node/node.js";
 import { describe, report } from "../report.js";
 import type { Peer } from "./peer.js";

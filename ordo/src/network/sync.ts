@@ -5,16 +5,16 @@
  */
 
 import { overBudget } from "../budget.js";
-import type { Hash, Header } from "../codec/block.js";
-import { isMalformed } from "../codec/malformed.js";
-import { byteLength } from "../codec/scale.js";
-import type { Justification } from "../codec/votes.js";
-import { isValidJustification } from "../consensus/justification.js";
-import type { Target } from "../consensus/poll.js";
-import { giveTurns, noteBacking, noteLosers, wantsBody } from "../consensus/rationing.js";
-import { STALE_UNITS } from "../consensus/slots.js";
-import type { TreeBlock } from "../consensus/tree-block.js";
-import { REACH_BYTES, upToBytes, type BlockTree } from "../consensus/tree.js";
+import type { Hash, Header } from "../core/codec/block.js";
+import { isMalformed } from "../core/codec/malformed.js";
+import { byteLength } from "../core/codec/scale.js";
+import type { Justification } from "../core/codec/votes.js";
+import { isValidJustification } from "../core/consensus/justification.js";
+import type { Target } from "../core/consensus/poll.js";
+import { giveTurns, noteBacking, noteLosers, wantsBody } from "../core/consensus/rationing.js";
+import { STALE_UNITS } from "../core/consensus/slots.js";
+import type { TreeBlock } from "../core/consensus/tree-block.js";
+import { REACH_BYTES, upToBytes, type BlockTree } from "../core/consensus/tree.js";
 import { numberWorthProving } from "../node/arrears.js";
 import type { Node } from "../node/node.js";
 import { attentiveMillis } from "../steps.js";

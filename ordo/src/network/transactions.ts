@@ -1,8 +1,8 @@
 /** Fetching the transactions that peers offer, and serving those that they ask for (N9). */
 
-import { hashesOf, shortId, type Header, type Transaction } from "../codec/block.js";
-import { byteLength } from "../codec/scale.js";
-import { hashOf } from "../crypto.js";
+import { hashesOf, shortId, type Header, type Transaction } from "../core/codec/block.js";
+import { byteLength } from "../core/codec/scale.js";
+import { hashOf } from "../core/crypto.js";
 import type { Node } from "../node/node.js";
 import { isSmall } from "../pool/arrivals.js";
 import { Inquiry } from "./inquiry.js";

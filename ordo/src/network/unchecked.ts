@@ -1,8 +1,8 @@
 /** Votes whose signatures other threads are checking. Most come a few at a time (N7). */
 
-import { Check } from "../checks.js";
-import { fromHex } from "../codec/scale.js";
-import { voteMessage, type Vote } from "../codec/votes.js";
+import { Check } from "../core/checks.js";
+import { fromHex } from "../core/codec/scale.js";
+import { voteMessage, type Vote } from "../core/codec/votes.js";
 
 /** A bad signature wastes no more checks than this. */
 const MOST = 256;

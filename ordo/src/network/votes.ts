@@ -1,16 +1,16 @@
 /** Relaying votes (N7) and heartbeats (N8). */
 
-import { Check, checked, hasThreads } from "../checks.js";
-import { byteLength, ensure, fromHex } from "../codec/scale.js";
+import { Check, checked, hasThreads } from "../core/checks.js";
+import { byteLength, ensure, fromHex } from "../core/codec/scale.js";
 import {
   heartbeatMessage,
   PROPOSAL,
   type Ballot,
   type Heartbeat,
   type Vote,
-} from "../codec/votes.js";
-import { countOf, type Target } from "../consensus/poll.js";
-import { STALE_UNITS } from "../consensus/slots.js";
+} from "../core/codec/votes.js";
+import { countOf, type Target } from "../core/consensus/poll.js";
+import { STALE_UNITS } from "../core/consensus/slots.js";
 import type { Node } from "../node/node.js";
 import { attentiveMillis, waive } from "../steps.js";
 import { DeferredVotes } from "./deferred.js";

@@ -1,9 +1,9 @@
 /** Telling each peer what to send unasked (N13). */
 
-import { EMPTY, toHex } from "../codec/scale.js";
-import { STALL_UNITS } from "../consensus/clock.js";
+import { EMPTY, toHex } from "../core/codec/scale.js";
+import { STALL_UNITS } from "../core/consensus/clock.js";
 import type { Node } from "../node/node.js";
-import { higher, lower, REPORT_PRIORITY } from "../pool/priority.js";
+import { higher, lower, REPORT_PRIORITY } from "../core/execution/priority.js";
 import { attentiveMillis } from "../steps.js";
 import { sample } from "./addresses.js";
 import { EVERYONE, toBitmap } from "./members.js";

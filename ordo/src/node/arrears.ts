@@ -1,7 +1,7 @@
 /** A node that a quorum has left behind rests, so that it has its CPU for importing (N13). */
 
-import type { Consensus } from "../consensus/consensus.js";
-import type { TreeBlock } from "../consensus/tree-block.js";
+import type { Consensus } from "../core/consensus/consensus.js";
+import type { TreeBlock } from "../core/consensus/tree-block.js";
 import { report } from "../report.js";
 import { attentiveMillis } from "../steps.js";
 

@@ -1,13 +1,13 @@
 /** Between the tree, which knows only headers, and the store, which has bodies and old blocks. */
 
-import { isWithinLimits } from "../chain/execution.js";
-import { isBodyOf, type Body, type Hash, type Header } from "../codec/block.js";
-import type { Justification } from "../codec/votes.js";
-import { dropSurplus, surplusLosers } from "../consensus/losers.js";
-import { back, wantsBody } from "../consensus/rationing.js";
-import { STALE_UNITS } from "../consensus/slots.js";
-import type { TreeBlock } from "../consensus/tree-block.js";
-import { Recent } from "../recent.js";
+import { isWithinLimits } from "../core/execution/execution.js";
+import { isBodyOf, type Body, type Hash, type Header } from "../core/codec/block.js";
+import type { Justification } from "../core/codec/votes.js";
+import { dropSurplus, surplusLosers } from "../core/consensus/losers.js";
+import { back, wantsBody } from "../core/consensus/rationing.js";
+import { STALE_UNITS } from "../core/consensus/slots.js";
+import type { TreeBlock } from "../core/consensus/tree-block.js";
+import { Recent } from "../core/recent.js";
 import { LeftOut } from "./left-out.js";
 import type { Core } from "./core.js";
 

@@ -4,12 +4,12 @@ import { existsSync, lstatSync, readFileSync, readlinkSync, realpathSync, statSy
 import { homedir } from "node:os";
 import { basename, dirname, join, resolve, sep } from "node:path";
 import { parse, TomlError } from "smol-toml";
-import { fromHex } from "../codec/scale.js";
-import { parseCheckpoint } from "../consensus/expiry.js";
-import { KeyPair } from "../crypto.js";
+import { fromHex } from "../core/codec/scale.js";
+import { parseCheckpoint } from "../core/consensus/expiry.js";
+import { KeyPair } from "../core/crypto.js";
 import { readText } from "../disk.js";
 import { parseAddress } from "../network/addresses.js";
-import { readSubstitutes } from "../chain/substitutes.js";
+import { readSubstitutes } from "../core/execution/substitutes.js";
 
 export type Config = ReturnType<typeof readConfig>;
 

@@ -1,10 +1,10 @@
 /** An author runs what is pooled just before its slot, so that only the latest are left for it (X11). */
 
-import type { Execution } from "../chain/execution.js";
-import { authors } from "../chain/schedule.js";
-import { drawFor } from "../chain/stake.js";
-import type { Header } from "../codec/block.js";
-import type { Duty } from "../consensus/consensus.js";
+import type { Execution } from "../core/execution/execution.js";
+import { authors } from "../core/execution/schedule.js";
+import { drawFor } from "../core/execution/stake.js";
+import type { Header } from "../core/codec/block.js";
+import type { Duty } from "../core/consensus/consensus.js";
 import type { Steps } from "../steps.js";
 import type { Core } from "./core.js";
 

@@ -1,11 +1,11 @@
 /** Executes and builds blocks, one at a time and in slices, so that votes keep flowing. */
 
-import type { Draft, Verdict } from "../chain/execution.js";
-import { drawMessages, drawOf } from "../chain/stake.js";
-import { ZERO_HASH, type Draw, type Header } from "../codec/block.js";
-import type { Duty } from "../consensus/consensus.js";
-import { isUndoubted, nextToExecute } from "../consensus/rationing.js";
-import type { TreeBlock } from "../consensus/tree-block.js";
+import type { Draft, Verdict } from "../core/execution/execution.js";
+import { drawMessages, drawOf } from "../core/execution/stake.js";
+import { ZERO_HASH, type Draw, type Header } from "../core/codec/block.js";
+import type { Duty } from "../core/consensus/consensus.js";
+import { isUndoubted, nextToExecute } from "../core/consensus/rationing.js";
+import type { TreeBlock } from "../core/consensus/tree-block.js";
 import { inGrowingSlices, inLongSlices, inSlices } from "../steps.js";
 import type { Blocks } from "./blocks.js";
 import type { Core } from "./core.js";

@@ -1,11 +1,11 @@
 /** Finalized blocks that fail before they can be executed, and trying a divergence again (D3). */
 
-import { authorIfPasses } from "../chain/schedule.js";
-import { Body, isBodyOf, Header } from "../codec/block.js";
-import { LooseBody } from "../codec/malformed.js";
-import { encode, tryDecode } from "../codec/scale.js";
-import type { Justification } from "../codec/votes.js";
-import { TreeBlock } from "../consensus/tree-block.js";
+import { authorIfPasses } from "../core/execution/schedule.js";
+import { Body, isBodyOf, Header } from "../core/codec/block.js";
+import { LooseBody } from "../core/codec/malformed.js";
+import { encode, tryDecode } from "../core/codec/scale.js";
+import type { Justification } from "../core/codec/votes.js";
+import { TreeBlock } from "../core/consensus/tree-block.js";
 import { describe, report } from "../report.js";
 import type { Core } from "./core.js";
 import type { Executor } from "./executor.js";

@@ -1,7 +1,7 @@
 /** The ancestors that were sought, and left out for want of room. One gets in each U (F10). */
 
-import type { Hash } from "../codec/block.js";
-import { Recent } from "../recent.js";
+import type { Hash } from "../core/codec/block.js";
+import { Recent } from "../core/recent.js";
 
 /** One that has not come again for this long is no longer sought. */
 const PATIENCE_UNITS = 8;

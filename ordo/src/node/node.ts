@@ -3,15 +3,15 @@
  * RPC server sit outside it. They give inputs, call `wake`, and listen to its events.
  */
 
-import type { Draft, Verdict } from "../chain/execution.js";
+import type { Draft, Verdict } from "../core/execution/execution.js";
 import { Pruning } from "../chain/pruning.js";
 import type { ChainStore } from "../chain/store.js";
-import type { Body, Hash, Header, Key, UnsealedHeader } from "../codec/block.js";
-import { encode, toHex } from "../codec/scale.js";
-import { heartbeatMessage, Justification, type Ballot, type Beat } from "../codec/votes.js";
-import { isValidJustification } from "../consensus/justification.js";
-import type { Effect } from "../consensus/effects.js";
-import { fire } from "../consensus/rules.js";
+import type { Body, Hash, Header, Key, UnsealedHeader } from "../core/codec/block.js";
+import { encode, toHex } from "../core/codec/scale.js";
+import { heartbeatMessage, Justification, type Ballot, type Beat } from "../core/codec/votes.js";
+import { isValidJustification } from "../core/consensus/justification.js";
+import type { Effect } from "../core/consensus/effects.js";
+import { fire } from "../core/consensus/rules.js";
 import { Accepted } from "../pool/accepted.js";
 import type { Journal } from "../pool/journal.js";
 import type { KeeperList } from "../pool/keepers.js";

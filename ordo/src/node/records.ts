@@ -1,14 +1,24 @@
 /** What consensus keeps in the chain database, so that a restart can carry on (F11, D3). */
 
 import type { ChainStore } from "../chain/store.js";
-import { Hash, Header } from "../codec/block.js";
-import { LooseHeader } from "../codec/malformed.js";
-import { bytes, EMPTY, option, struct, text, u32, u64, vec, type Decoded } from "../codec/scale.js";
-import { Justification } from "../codec/votes.js";
-import type { SavedChain } from "../consensus/consensus.js";
-import { ValidatorSet } from "../consensus/set.js";
-import type { Status } from "../consensus/tree-block.js";
-import type { BlockTree } from "../consensus/tree.js";
+import { Hash, Header } from "../core/codec/block.js";
+import { LooseHeader } from "../core/codec/malformed.js";
+import {
+  bytes,
+  EMPTY,
+  option,
+  struct,
+  text,
+  u32,
+  u64,
+  vec,
+  type Decoded,
+} from "../core/codec/scale.js";
+import { Justification } from "../core/codec/votes.js";
+import type { SavedChain } from "../core/consensus/consensus.js";
+import { ValidatorSet } from "../core/consensus/set.js";
+import type { Status } from "../core/consensus/tree-block.js";
+import type { BlockTree } from "../core/consensus/tree.js";
 
 /** Live headers are in the store, so their tips are enough. */
 const Tips = vec(Hash);

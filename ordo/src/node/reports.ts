@@ -1,13 +1,19 @@
 /** Offers the node's own pool its reports of presence and of offences (X12). */
 
-import { periodIn, Presence, PresenceMessage, TwoSeals, TwoVotes } from "../chain/stake.js";
-import { Key, type Header, type Transaction } from "../codec/block.js";
-import { bytes, encode, fromHex, struct, vec } from "../codec/scale.js";
-import { isPass, type Vote } from "../codec/votes.js";
-import type { TreeBlock } from "../consensus/tree-block.js";
-import { Recent } from "../recent.js";
+import {
+  periodIn,
+  Presence,
+  PresenceMessage,
+  TwoSeals,
+  TwoVotes,
+} from "../core/execution/stake.js";
+import { Key, type Header, type Transaction } from "../core/codec/block.js";
+import { bytes, encode, fromHex, struct, vec } from "../core/codec/scale.js";
+import { isPass, type Vote } from "../core/codec/votes.js";
+import type { TreeBlock } from "../core/consensus/tree-block.js";
+import { Recent } from "../core/recent.js";
 import { report } from "../report.js";
-import type { Signer } from "../signing/signer.js";
+import type { Signer } from "../core/signing/signer.js";
 import type { Blocks } from "./blocks.js";
 import type { Core } from "./core.js";
 

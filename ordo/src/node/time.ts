@@ -1,7 +1,7 @@
 /** Reads the machine's clocks, and tells the operator when the wall clock looks wrong (N3). */
 
 import { readFileSync } from "node:fs";
-import { CLOCK_SPREAD_MILLIS, type Clock } from "../consensus/clock.js";
+import { CLOCK_SPREAD_MILLIS, type Clock } from "../core/consensus/clock.js";
 import { report } from "../report.js";
 import type { Config } from "./config.js";
 

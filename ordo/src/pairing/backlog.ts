@@ -1,9 +1,9 @@
 /** Has the signer read the finalized blocks that may count a standby's claim (G13.1). */
 
-import type { Challenge, Hash, Header, Key } from "../codec/block.js";
-import { candidatesOf, type Counted } from "../consensus/counting.js";
-import { readUpTo } from "../consensus/unread-chain.js";
-import type { View } from "../consensus/view.js";
+import type { Challenge, Hash, Header, Key } from "../core/codec/block.js";
+import { candidatesOf, type Counted } from "../core/consensus/counting.js";
+import { readUpTo } from "../core/consensus/unread-chain.js";
+import type { View } from "../core/consensus/view.js";
 import type { PairClaimant } from "./claimant.js";
 import { MAX_READ } from "./messages.js";
 

@@ -1,12 +1,12 @@
 /** The claims of a key whose secret and log are with the signer (G13.1). */
 
-import { ZERO_CHALLENGE, type Challenge } from "../codec/block.js";
-import { Claimant, type Step } from "../consensus/claimant.js";
-import type { Consensus } from "../consensus/consensus.js";
-import type { TreeBlock } from "../consensus/tree-block.js";
-import { Recent } from "../recent.js";
-import { baseOf, compareClaims, runOf } from "../signing/claim.js";
-import type { Signer } from "../signing/signer.js";
+import { ZERO_CHALLENGE, type Challenge } from "../core/codec/block.js";
+import { Claimant, type Step } from "../core/consensus/claimant.js";
+import type { Consensus } from "../core/consensus/consensus.js";
+import type { TreeBlock } from "../core/consensus/tree-block.js";
+import { Recent } from "../core/recent.js";
+import { baseOf, compareClaims, runOf } from "../core/signing/claim.js";
+import type { Signer } from "../core/signing/signer.js";
 import type { SignerLine } from "./line.js";
 import type { SignerMessage } from "./messages.js";
 

@@ -1,15 +1,15 @@
 /** When this node drafts (G6), and what it knows of its own drafts and its partner's. */
 
-import type { Draft, Verdict } from "../chain/execution.js";
+import type { Draft, Verdict } from "../core/execution/execution.js";
 import { unlessDropped } from "../chain/states.js";
-import { draftHeader } from "../codec/block.js";
-import type { Block, Hash, Header, Key, UnsealedHeader } from "../codec/block.js";
-import { byteLength } from "../codec/scale.js";
-import type { Duty } from "../consensus/consensus.js";
-import { isInLease } from "../consensus/seals.js";
-import { hashOf } from "../crypto.js";
+import { draftHeader } from "../core/codec/block.js";
+import type { Block, Hash, Header, Key, UnsealedHeader } from "../core/codec/block.js";
+import { byteLength } from "../core/codec/scale.js";
+import type { Duty } from "../core/consensus/consensus.js";
+import { isInLease } from "../core/consensus/seals.js";
+import { hashOf } from "../core/crypto.js";
 import type { Node } from "../node/node.js";
-import { Recent } from "../recent.js";
+import { Recent } from "../core/recent.js";
 import { inSlices, type Steps } from "../steps.js";
 import type { SignerLine } from "./line.js";
 import type { SignerMessage } from "./messages.js";

@@ -1,16 +1,23 @@
 /** Answering the partner's wishes (G3). Each function here is one of the spec's lists. */
 
-import { fitsOn, authors } from "../chain/schedule.js";
-import { isBodyOf, type Hash, type Header, type Key } from "../codec/block.js";
-import { isPass, PRECOMMIT, PROPOSAL, stageOf, UNTRUSTED, voteMessage } from "../codec/votes.js";
-import type { Ballot, Heartbeat } from "../codec/votes.js";
-import { hasLeaseOrBackers } from "../consensus/seals.js";
-import { comparePositions } from "../consensus/set.js";
-import type { TreeBlock } from "../consensus/tree-block.js";
-import { hashOf } from "../crypto.js";
+import { fitsOn, authors } from "../core/execution/schedule.js";
+import { isBodyOf, type Hash, type Header, type Key } from "../core/codec/block.js";
+import {
+  isPass,
+  PRECOMMIT,
+  PROPOSAL,
+  stageOf,
+  UNTRUSTED,
+  voteMessage,
+} from "../core/codec/votes.js";
+import type { Ballot, Heartbeat } from "../core/codec/votes.js";
+import { hasLeaseOrBackers } from "../core/consensus/seals.js";
+import { comparePositions } from "../core/consensus/set.js";
+import type { TreeBlock } from "../core/consensus/tree-block.js";
+import { hashOf } from "../core/crypto.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
-import type { Signer } from "../signing/signer.js";
+import type { Signer } from "../core/signing/signer.js";
 import type { Drafts, PartnerDraft } from "./drafts.js";
 import type { SignerLine } from "./line.js";
 import type { Answer, SignerMessage } from "./messages.js";

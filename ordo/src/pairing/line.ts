@@ -2,8 +2,8 @@
 
 import { connect } from "node:tls";
 import { isDeepStrictEqual } from "node:util";
-import type { Key } from "../codec/block.js";
-import { decode, encode, ensure } from "../codec/scale.js";
+import type { Key } from "../core/codec/block.js";
+import { decode, encode, ensure } from "../core/codec/scale.js";
 import { remoteIdentity, type Identity } from "../network/identity.js";
 import { inFrames, Link } from "../network/link.js";
 import { CLIENT, type Node } from "../node/node.js";

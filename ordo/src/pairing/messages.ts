@@ -1,6 +1,6 @@
 /** What a node and its signer say to each other (G1). */
 
-import { Block, Body, Challenge, Hash, Header, Key, Signature, Slot } from "../codec/block.js";
+import { Block, Body, Challenge, Hash, Header, Key, Signature, Slot } from "../core/codec/block.js";
 import {
   bool,
   bytes,
@@ -12,9 +12,9 @@ import {
   Reader,
   struct,
   tagged,
-} from "../codec/scale.js";
-import { u32, u64, u8, vec, type Codec, type Decoded, type Tagged } from "../codec/scale.js";
-import { Ballot, Beat, Heartbeat, Vote } from "../codec/votes.js";
+} from "../core/codec/scale.js";
+import { u32, u64, u8, vec, type Codec, type Decoded, type Tagged } from "../core/codec/scale.js";
+import { Ballot, Beat, Heartbeat, Vote } from "../core/codec/votes.js";
 
 const KEY_BYTES = 32;
 const VOTE_BYTES = 149;

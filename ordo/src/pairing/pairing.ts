@@ -1,14 +1,14 @@
 /** A node's dealings with the signer that holds its keys: wishes, results and coming back (G2, G8). */
 
 import { randomBytes } from "node:crypto";
-import type { Hash, Header, Key } from "../codec/block.js";
-import { ensure, toHex } from "../codec/scale.js";
-import { PROPOSAL, type Ballot, type Vote } from "../codec/votes.js";
+import type { Hash, Header, Key } from "../core/codec/block.js";
+import { ensure, toHex } from "../core/codec/scale.js";
+import { PROPOSAL, type Ballot, type Vote } from "../core/codec/votes.js";
 import type { Identity } from "../network/identity.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
-import { ToldLog } from "../signing/log.js";
-import { Signer } from "../signing/signer.js";
+import { ToldLog } from "../core/signing/log.js";
+import { Signer } from "../core/signing/signer.js";
 import { Drafts } from "./drafts.js";
 import { Judge } from "./judge.js";
 import { SignerLine } from "./line.js";

@@ -1,13 +1,13 @@
 /** What a node lacks, its partner shows it (G5). */
 
-import { isWithinLimits } from "../chain/execution.js";
-import { authorIfPasses } from "../chain/schedule.js";
-import { isBodyOf, type Block, type Hash, type Header, type Key } from "../codec/block.js";
-import { byteLength } from "../codec/scale.js";
-import { PRECOMMIT, type Vote } from "../codec/votes.js";
-import { wantsBody } from "../consensus/rationing.js";
+import { isWithinLimits } from "../core/execution/execution.js";
+import { authorIfPasses } from "../core/execution/schedule.js";
+import { isBodyOf, type Block, type Hash, type Header, type Key } from "../core/codec/block.js";
+import { byteLength } from "../core/codec/scale.js";
+import { PRECOMMIT, type Vote } from "../core/codec/votes.js";
+import { wantsBody } from "../core/consensus/rationing.js";
 import type { Node } from "../node/node.js";
-import { Recent } from "../recent.js";
+import { Recent } from "../core/recent.js";
 import type { SignerLine } from "./line.js";
 import type { Lack, SignerMessage } from "./messages.js";
 

@@ -1,11 +1,11 @@
 /** A node's side of claims in a pair: starting, and having the signer read the chain (G13.1). */
 
-import type { Challenge, Hash, Header, Key } from "../codec/block.js";
-import { fromHex, type Hex } from "../codec/scale.js";
-import type { Vote } from "../codec/votes.js";
-import type { Consensus } from "../consensus/consensus.js";
-import { Counting, type Counted } from "../consensus/counting.js";
-import type { TreeBlock } from "../consensus/tree-block.js";
+import type { Challenge, Hash, Header, Key } from "../core/codec/block.js";
+import { fromHex, type Hex } from "../core/codec/scale.js";
+import type { Vote } from "../core/codec/votes.js";
+import type { Consensus } from "../core/consensus/consensus.js";
+import { Counting, type Counted } from "../core/consensus/counting.js";
+import type { TreeBlock } from "../core/consensus/tree-block.js";
 import { Backlog } from "./backlog.js";
 import { PairClaimant } from "./claimant.js";
 import type { SignerLine } from "./line.js";

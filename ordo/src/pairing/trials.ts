@@ -1,7 +1,7 @@
 /** Saying whether this node agrees with its partner on some transactions (G7). */
 
 import { unlessDropped } from "../chain/states.js";
-import { ZERO_HASH } from "../codec/block.js";
+import { ZERO_HASH } from "../core/codec/block.js";
 import type { Node } from "../node/node.js";
 import { inSlices } from "../steps.js";
 import type { Drafts } from "./drafts.js";

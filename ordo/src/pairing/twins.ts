@@ -3,9 +3,9 @@
  * only the signer can tell the two apart.
  */
 
-import { textOf, type Beat, type Heartbeat, type Vote } from "../codec/votes.js";
-import type { Consensus } from "../consensus/consensus.js";
-import { Recent } from "../recent.js";
+import { textOf, type Beat, type Heartbeat, type Vote } from "../core/codec/votes.js";
+import type { Consensus } from "../core/consensus/consensus.js";
+import { Recent } from "../core/recent.js";
 import type { SignerLine } from "./line.js";
 
 const REMEMBERED_BEATS = 256;

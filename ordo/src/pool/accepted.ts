@@ -4,8 +4,8 @@
  */
 
 import { EventEmitter } from "node:events";
-import type { Hash, Header, Key, Transaction } from "../codec/block.js";
-import { hashOf } from "../crypto.js";
+import type { Hash, Header, Key, Transaction } from "../core/codec/block.js";
+import { hashOf } from "../core/crypto.js";
 import type { Steps } from "../steps.js";
 import { Fates } from "./fates.js";
 import { factsOf, heirOf, nextOrder, restored, type Disk, type Kept, type Saved } from "./kept.js";

@@ -1,9 +1,9 @@
 /** Transactions that wait to be validated. Their origins share the room, and the time (N4). */
 
-import { CHECKS_AHEAD, hasThreads } from "../checks.js";
-import { shortId, type Hash, type Transaction } from "../codec/block.js";
+import { CHECKS_AHEAD, hasThreads } from "../core/checks.js";
+import { shortId, type Hash, type Transaction } from "../core/codec/block.js";
 import { FairQueue, inSlices, SHARES, type Steps } from "../steps.js";
-import type { Priority } from "./priority.js";
+import type { Priority } from "../core/execution/priority.js";
 
 /** Other threads can check signatures only while the node has more to do. */
 const GATHERING_MILLIS = 12;

@@ -1,6 +1,6 @@
 /** Where a transaction's era began (X7), and whether that block has lost (R5). */
 
-import type { Header, Transaction } from "../codec/block.js";
+import type { Header, Transaction } from "../core/codec/block.js";
 import type { Core } from "../node/core.js";
 import type { Birth } from "./kept.js";
 

@@ -1,7 +1,12 @@
 /** The order in which an author takes ready transactions (X11, Building). */
 
 import Heap from "tinyqueue";
-import { highestFirst, inLastPlaces, REPORT_PRIORITY, type Priority } from "./priority.js";
+import {
+  highestFirst,
+  inLastPlaces,
+  REPORT_PRIORITY,
+  type Priority,
+} from "../core/execution/priority.js";
 
 interface Ready {
   readonly priority: Priority;

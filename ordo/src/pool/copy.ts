@@ -7,7 +7,16 @@
 
 import * as fs from "node:fs";
 import { promisify } from "node:util";
-import { bytes, decode, encode, option, struct, text, u64, type Codec } from "../codec/scale.js";
+import {
+  bytes,
+  decode,
+  encode,
+  option,
+  struct,
+  text,
+  u64,
+  type Codec,
+} from "../core/codec/scale.js";
 import { ifIntact, withChecksum } from "../disk.js";
 
 export const PAGE_BYTES = 4096;

@@ -4,10 +4,10 @@
  */
 
 import { unlessDropped } from "../chain/states.js";
-import type { Hash, Header, Key, Transaction } from "../codec/block.js";
-import { hashOf } from "../crypto.js";
+import type { Hash, Header, Key, Transaction } from "../core/codec/block.js";
+import { hashOf } from "../core/crypto.js";
 import type { Core } from "../node/core.js";
-import { Recent } from "../recent.js";
+import { Recent } from "../core/recent.js";
 import type { Steps } from "../steps.js";
 
 export type Use = { transaction: Hash; block: Header; index: number };

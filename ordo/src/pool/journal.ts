@@ -9,7 +9,7 @@ import * as fs from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
-import { decode, encode, type Codec } from "../codec/scale.js";
+import { decode, encode, type Codec } from "../core/codec/scale.js";
 import { DiskFault, makeFolder, renameFile } from "../disk.js";
 import { report } from "../report.js";
 import { inSlices, type Steps } from "../steps.js";

@@ -6,9 +6,9 @@
 import { randomBytes } from "node:crypto";
 import { existsSync } from "node:fs";
 import { dirname } from "node:path";
-import type { Hash } from "../codec/block.js";
-import { toHex } from "../codec/scale.js";
-import { blake2b } from "../crypto.js";
+import type { Hash } from "../core/codec/block.js";
+import { toHex } from "../core/codec/scale.js";
+import { blake2b } from "../core/crypto.js";
 import { makeFolder, removeFile } from "../disk.js";
 import type { Config } from "../node/config.js";
 import { report } from "../report.js";

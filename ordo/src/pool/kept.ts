@@ -1,12 +1,23 @@
 /** A kept transaction (R5), as it is saved and as it is held in memory. */
 
 import type { Validation } from "../chain/chain.js";
-import { Key, type Hash, type Header, type Transaction } from "../codec/block.js";
-import { bool, bytes, fixedHex, option, struct, text, u32, u64, u8, vec } from "../codec/scale.js";
-import type { Decoded } from "../codec/scale.js";
-import { hashOf } from "../crypto.js";
+import { Key, type Hash, type Header, type Transaction } from "../core/codec/block.js";
+import {
+  bool,
+  bytes,
+  fixedHex,
+  option,
+  struct,
+  text,
+  u32,
+  u64,
+  u8,
+  vec,
+} from "../core/codec/scale.js";
+import type { Decoded } from "../core/codec/scale.js";
+import { hashOf } from "../core/crypto.js";
 import type { Journal } from "./journal.js";
-import { Priority } from "./priority.js";
+import { Priority } from "../core/execution/priority.js";
 
 export type Disk = Pick<Journal, "keys" | "read" | "write" | "delete" | "flush">;
 

@@ -3,10 +3,10 @@
 import { readFileSync, realpathSync } from "node:fs";
 import { readdir } from "node:fs/promises";
 import { dirname, join } from "node:path";
-import { Hash, Key } from "../codec/block.js";
-import { bool, encode, fixedHex, struct, text, tryDecode, vec } from "../codec/scale.js";
-import type { Decoded } from "../codec/scale.js";
-import { hashOf } from "../crypto.js";
+import { Hash, Key } from "../core/codec/block.js";
+import { bool, encode, fixedHex, struct, text, tryDecode, vec } from "../core/codec/scale.js";
+import type { Decoded } from "../core/codec/scale.js";
+import { hashOf } from "../core/crypto.js";
 import { ifIntact, replaceFile, withChecksum } from "../disk.js";
 import type { Config } from "../node/config.js";
 import { hasJournal, STAMPS } from "./journal.js";

@@ -2,12 +2,12 @@
 
 import { existsSync } from "node:fs";
 import { open } from "node:fs/promises";
-import { Key, Transaction, type Hash } from "../codec/block.js";
-import { fromHex, toHex, tryDecode, vec } from "../codec/scale.js";
-import { hashOf } from "../crypto.js";
+import { Key, Transaction, type Hash } from "../core/codec/block.js";
+import { fromHex, toHex, tryDecode, vec } from "../core/codec/scale.js";
+import { hashOf } from "../core/crypto.js";
 import { ensurePlainFile, exportFile } from "../disk.js";
 import { HEIR_OF, heirOf, NEVER, restored, save, SAVED, Saved, type Disk } from "./kept.js";
-import { ABOVE_ALL } from "./priority.js";
+import { ABOVE_ALL } from "../core/execution/priority.js";
 
 /** A transaction, and perhaps its sender, nonce, last block and priority. */
 const LINE = /^(0x[0-9a-f]*)(?: (0x[0-9a-f]{64}) (\d{1,20}) (\d{1,20}) (\d{1,20}))?$/i;

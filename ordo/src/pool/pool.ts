@@ -5,12 +5,12 @@
 
 import { EventEmitter } from "node:events";
 import type { Chain, Validation } from "../chain/chain.js";
-import { MAX_TRANSACTION_BYTES, type Rule } from "../chain/execution.js";
-import { isReport } from "../chain/stake.js";
-import { hasThreads } from "../checks.js";
-import { hashesOf, shortId } from "../codec/block.js";
-import type { Body, Hash, Header, Key, Transaction } from "../codec/block.js";
-import { hashOf } from "../crypto.js";
+import { MAX_TRANSACTION_BYTES, type Rule } from "../core/execution/execution.js";
+import { isReport } from "../core/execution/stake.js";
+import { hasThreads } from "../core/checks.js";
+import { hashesOf, shortId } from "../core/codec/block.js";
+import type { Body, Hash, Header, Key, Transaction } from "../core/codec/block.js";
+import { hashOf } from "../core/crypto.js";
 import { finish, type Steps } from "../steps.js";
 import { Arrivals, isSmall, weightOf } from "./arrivals.js";
 import { BuildingOrder } from "./building.js";
@@ -22,7 +22,7 @@ import {
   lower,
   REPORT_PRIORITY,
   type Priority,
-} from "./priority.js";
+} from "../core/execution/priority.js";
 import { Weakest } from "./weakest.js";
 
 const CAPACITY = 2 ** 25;

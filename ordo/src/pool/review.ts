@@ -2,14 +2,20 @@
 
 import type { EventEmitter } from "node:events";
 import type { Validation } from "../chain/chain.js";
-import { hashesOf, type Hash, type Header, type Key, type Transaction } from "../codec/block.js";
+import {
+  hashesOf,
+  type Hash,
+  type Header,
+  type Key,
+  type Transaction,
+} from "../core/codec/block.js";
 import type { Core } from "../node/core.js";
 import { report } from "../report.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
 import { Births } from "./births.js";
 import { factsOf, NEVER, type Kept, type Reign } from "./kept.js";
 import type { Refusal } from "./pool.js";
-import { leastToReplace } from "./priority.js";
+import { leastToReplace } from "../core/execution/priority.js";
 import { hasPlace, LIFETIME_BLOCKS, withoutPlace } from "./rooms.js";
 import type { PaymentRecord, Table } from "./table.js";
 

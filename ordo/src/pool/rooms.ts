@@ -1,7 +1,7 @@
 /** Which room an accepted transaction takes, and what an address may have written (R4, R5.1). */
 
 import { Room } from "../budget.js";
-import type { Transaction } from "../codec/block.js";
+import type { Transaction } from "../core/codec/block.js";
 import { isSmall, weightOf } from "./arrivals.js";
 
 /** Of the ordinary room. Each reserve has an eighth as much. */

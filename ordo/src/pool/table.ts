@@ -1,8 +1,8 @@
 /** The records of R5, one for each sender and nonce, and the kept transactions in them. */
 
 import btree from "sorted-btree";
-import type { Hash, Key, Transaction } from "../codec/block.js";
-import { hashOf } from "../crypto.js";
+import type { Hash, Key, Transaction } from "../core/codec/block.js";
+import { hashOf } from "../core/crypto.js";
 import { weightOf } from "./arrivals.js";
 import { save, SAVED, Saved, type Disk, type Kept } from "./kept.js";
 import { Rooms } from "./rooms.js";

@@ -1,7 +1,7 @@
 /** Finds the sender that a full pool drops from, without a look at every sender for each newcomer. */
 
 import Heap from "tinyqueue";
-import { highestFirst, type Priority } from "./priority.js";
+import { highestFirst, type Priority } from "../core/execution/priority.js";
 
 interface Standing<T> {
   readonly sender: T;

@@ -3,13 +3,13 @@
 import type { Socket } from "node:net";
 import type { Duplex } from "node:stream";
 import { largestCrowd, overBudget, Room } from "../budget.js";
-import { CHECKS_AHEAD } from "../checks.js";
+import { CHECKS_AHEAD } from "../core/checks.js";
 import { DiskFault } from "../disk.js";
 import { Intake } from "../intake.js";
 import { originOf } from "../network/addresses.js";
 import { report } from "../report.js";
 import { FairQueue, inSlices, SHARES, type Steps } from "../steps.js";
-import type { Hash } from "../codec/block.js";
+import type { Hash } from "../core/codec/block.js";
 
 const MAX_CONNECTIONS = 1024;
 /** Of one address, for sharing its time. */

@@ -3,8 +3,8 @@
  * client's address pays for going through its subscriptions (R4).
  */
 
-import type { Header } from "../codec/block.js";
-import type { Justification } from "../codec/votes.js";
+import type { Header } from "../core/codec/block.js";
+import type { Justification } from "../core/codec/votes.js";
 import type { Node } from "../node/node.js";
 import type { Client, Work } from "./clients.js";
 import type { Subscriber } from "./session.js";

@@ -1,13 +1,13 @@
 /** The methods of R1. */
 
-import { digestItems, extrinsics, type Hash, type Header } from "../codec/block.js";
-import { encode, toHex } from "../codec/scale.js";
-import { Justification } from "../codec/votes.js";
-import { hashOf } from "../crypto.js";
+import { digestItems, extrinsics, type Hash, type Header } from "../core/codec/block.js";
+import { encode, toHex } from "../core/codec/scale.js";
+import { Justification } from "../core/codec/votes.js";
+import { hashOf } from "../core/crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { history } from "../signing/folder.js";
-import { Recording } from "../trie/proof.js";
-import { keyAfter } from "../trie/trie.js";
+import { Recording } from "../core/trie/proof.js";
+import { keyAfter } from "../core/trie/trie.js";
 import type { Work } from "./clients.js";
 import { asBytes, asHash, asKeys, asNumber, RpcError } from "./params.js";
 import { nextNonce, nonceFate, pending, presentSlot, requireCaughtUp } from "./payments.js";

@@ -1,8 +1,8 @@
 /** Errors (R3), and reading a call's parameters. */
 
-import { Hash, Key } from "../codec/block.js";
-import { fromHex, tryDecode, type Codec } from "../codec/scale.js";
-import { blake2b } from "../crypto.js";
+import { Hash, Key } from "../core/codec/block.js";
+import { fromHex, tryDecode, type Codec } from "../core/codec/scale.js";
+import { blake2b } from "../core/crypto.js";
 
 /** R3: Subsquid retries only if a message has such words. */
 const RETRY = "retry the request as if it had timed out";

@@ -1,9 +1,9 @@
 /** Submitting (R5.3), and what a client asks about its nonces (R1.1, R1.2). */
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { hasThreads } from "../checks.js";
-import { Transaction, type Hash, type Header } from "../codec/block.js";
-import { toHex, tryDecode } from "../codec/scale.js";
+import { hasThreads } from "../core/checks.js";
+import { Transaction, type Hash, type Header } from "../core/codec/block.js";
+import { toHex, tryDecode } from "../core/codec/scale.js";
 import type { Node } from "../node/node.js";
 import { asWork, type Work } from "./clients.js";
 import { asAccount, asBytes, asNumber, RpcError } from "./params.js";

@@ -1,8 +1,8 @@
 /** `state_call`: the program's queries, and those that the node answers for it (R1). */
 
-import { contextAfter } from "../chain/execution.js";
-import type { Header } from "../codec/block.js";
-import { bytes, encode, option, toHex, tryDecode, u32, vec } from "../codec/scale.js";
+import { contextAfter } from "../core/execution/execution.js";
+import type { Header } from "../core/codec/block.js";
+import { bytes, encode, option, toHex, tryDecode, u32, vec } from "../core/codec/scale.js";
 import type { Node } from "../node/node.js";
 import type { Work } from "./clients.js";
 import { RpcError } from "./params.js";

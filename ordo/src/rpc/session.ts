@@ -3,7 +3,7 @@
 import { randomBytes } from "node:crypto";
 import { types } from "node:util";
 import type { WebSocket } from "ws";
-import { byteLength } from "../codec/scale.js";
+import { byteLength } from "../core/codec/scale.js";
 import type { Client, Work } from "./clients.js";
 import { RpcError } from "./params.js";
 import type { Attempt } from "./payments.js";

@@ -1,9 +1,9 @@
 /** The subscriptions of R2. */
 
 import { isDeepStrictEqual } from "node:util";
-import type { Header } from "../codec/block.js";
-import { encode, toHex } from "../codec/scale.js";
-import { Justification } from "../codec/votes.js";
+import type { Header } from "../core/codec/block.js";
+import { encode, toHex } from "../core/codec/scale.js";
+import { Justification } from "../core/codec/votes.js";
 import type { Node } from "../node/node.js";
 import { Followers } from "./followers.js";
 import { headerJson, storageChanges } from "./methods.js";

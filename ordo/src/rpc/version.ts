@@ -1,7 +1,17 @@
 /** The version that a block's program states (P12). */
 
-import type { Header } from "../codec/block.js";
-import { EMPTY, encode, fixedHex, struct, text, tryDecode, u32, u8, vec } from "../codec/scale.js";
+import type { Header } from "../core/codec/block.js";
+import {
+  EMPTY,
+  encode,
+  fixedHex,
+  struct,
+  text,
+  tryDecode,
+  u32,
+  u8,
+  vec,
+} from "../core/codec/scale.js";
 import type { Node } from "../node/node.js";
 
 const RuntimeVersion = struct({

@@ -1,6 +1,6 @@
 /** Tells clients what becomes of the transactions that they watch (R2.1). */
 
-import type { Hash } from "../codec/block.js";
+import type { Hash } from "../core/codec/block.js";
 import type { Node } from "../node/node.js";
 import type { Taken } from "../pool/accepted.js";
 import type { Progress } from "../pool/review.js";

@@ -5,10 +5,10 @@
  */
 
 import { existsSync, readFileSync } from "node:fs";
-import type { Key } from "../codec/block.js";
-import { bytes, EMPTY, encode, Reader } from "../codec/scale.js";
+import type { Key } from "../core/codec/block.js";
+import { bytes, EMPTY, encode, Reader } from "../core/codec/scale.js";
 import { ifIntact, overwriteFile, removeFile, replaceFile, withChecksum } from "../disk.js";
-import { SigningLog, type LogJson } from "./log.js";
+import { SigningLog, type LogJson } from "../core/signing/log.js";
 
 const FORMAT = "ordo bundle 1";
 

@@ -3,13 +3,13 @@
 import { ClassicLevel } from "classic-level";
 import { join } from "node:path";
 import { openEmpty } from "../chain/recovery.js";
-import type { Hash, Key } from "../codec/block.js";
+import type { Hash, Key } from "../core/codec/block.js";
 import { ensurePlainFile, ifIntact, makeFolder, readIfPresent } from "../disk.js";
 import { exportFile, readText, replaceFile, withChecksum } from "../disk.js";
 import { migrateMirror } from "../migrate.js";
 import { report } from "../report.js";
 import { Bundle, bundled } from "./bundle.js";
-import { SigningLog, type LogJson } from "./log.js";
+import { SigningLog, type LogJson } from "../core/signing/log.js";
 import { Mirrors, type FolderOptions, type Mirror } from "./mirrors.js";
 
 const FORMAT = "tessera-history-1";

@@ -7,7 +7,7 @@ import { once } from "node:events";
 import { existsSync, renameSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
-import { hashOf } from "../crypto.js";
+import { hashOf } from "../core/crypto.js";
 import { createFile } from "../disk.js";
 import type { Config } from "../node/config.js";
 import type { Node } from "../node/node.js";

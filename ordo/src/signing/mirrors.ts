@@ -3,12 +3,12 @@
 import { randomBytes } from "node:crypto";
 import { readFileSync, statSync } from "node:fs";
 import { join } from "node:path";
-import type { Hash, Key } from "../codec/block.js";
-import { EMPTY } from "../codec/scale.js";
-import { hashOf } from "../crypto.js";
+import type { Hash, Key } from "../core/codec/block.js";
+import { EMPTY } from "../core/codec/scale.js";
+import { hashOf } from "../core/crypto.js";
 import { ifIntact, renameFile, withChecksum, writeDraft } from "../disk.js";
 import { Bundle } from "./bundle.js";
-import { SigningLog, type LogJson } from "./log.js";
+import { SigningLog, type LogJson } from "../core/signing/log.js";
 
 /** The rest of the mirror is in the bundles that it names. Only this says what is trusted or retired. */
 type Stored = LogJson & { bundles?: string[] };

@@ -5,13 +5,13 @@
 
 import { Database } from "../chain/database.js";
 import type { ChainStore } from "../chain/store.js";
-import { Body, Header, type Hash } from "../codec/block.js";
-import { compact, encode, struct, u32, u64, vec, type Codec } from "../codec/scale.js";
-import { Justification, Vote, voteMessage, type Ballot } from "../codec/votes.js";
-import { toSave, type Consensus, type SavedRounds } from "../consensus/consensus.js";
-import type { Target } from "../consensus/poll.js";
-import { comparePositions, type Position } from "../consensus/set.js";
-import type { BlockTree } from "../consensus/tree.js";
+import { Body, Header, type Hash } from "../core/codec/block.js";
+import { compact, encode, struct, u32, u64, vec, type Codec } from "../core/codec/scale.js";
+import { Justification, Vote, voteMessage, type Ballot } from "../core/codec/votes.js";
+import { toSave, type Consensus, type SavedRounds } from "../core/consensus/consensus.js";
+import type { Target } from "../core/consensus/poll.js";
+import { comparePositions, type Position } from "../core/consensus/set.js";
+import type { BlockTree } from "../core/consensus/tree.js";
 import { makeFolder } from "../disk.js";
 
 /** E8 */

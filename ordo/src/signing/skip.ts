@@ -1,9 +1,16 @@
 /** When operators may skip rounds (S12): far enough ahead, and giving up no block that may be final. */
 
-import { isPass, PRECOMMIT, PREVOTE, stageOf, type Ballot, type Vote } from "../codec/votes.js";
-import type { SavedChain, SavedRounds } from "../consensus/consensus.js";
-import type { Slots } from "../consensus/slots.js";
-import type { SigningLog } from "./log.js";
+import {
+  isPass,
+  PRECOMMIT,
+  PREVOTE,
+  stageOf,
+  type Ballot,
+  type Vote,
+} from "../core/codec/votes.js";
+import type { SavedChain, SavedRounds } from "../core/consensus/consensus.js";
+import type { Slots } from "../core/consensus/slots.js";
+import type { SigningLog } from "../core/signing/log.js";
 
 const LEAST_MARGIN = 500;
 

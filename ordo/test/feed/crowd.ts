@@ -1,9 +1,9 @@
 /** The peers of one node in a large network, who play it a chain in real time. */
 
-import { hashesOf, shortId, type Hash, type Transaction } from "../../src/codec/block.js";
-import { EMPTY } from "../../src/codec/scale.js";
-import type { Justification } from "../../src/codec/votes.js";
-import { Slots } from "../../src/consensus/slots.js";
+import { hashesOf, shortId, type Hash, type Transaction } from "../../src/core/codec/block.js";
+import { EMPTY } from "../../src/core/codec/scale.js";
+import type { Justification } from "../../src/core/codec/votes.js";
+import { Slots } from "../../src/core/consensus/slots.js";
 import { entryOf } from "../../src/network/announces.js";
 import { withFeatures } from "../../src/network/features.js";
 import { frame } from "../../src/network/link.js";

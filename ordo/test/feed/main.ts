@@ -14,7 +14,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { deserialize, serialize } from "node:v8";
 import { stringify } from "smol-toml";
-import { toHex } from "../../src/codec/scale.js";
+import { toHex } from "../../src/core/codec/scale.js";
 import { MAIN } from "../process.js";
 import { TestNode } from "../testnet.js";
 import { Crowd } from "./crowd.js";

@@ -2,13 +2,13 @@
 
 import { join } from "node:path";
 import { Chain } from "../../src/chain/chain.js";
-import { authors } from "../../src/chain/schedule.js";
+import { authors } from "../../src/core/execution/schedule.js";
 import { ChainStore } from "../../src/chain/store.js";
-import { sealHeader, ZERO_HASH, type Block, type Header } from "../../src/codec/block.js";
-import { fromHex, toHex } from "../../src/codec/scale.js";
-import { PRECOMMIT, PREVOTE, voteMessage, type Ballot } from "../../src/codec/votes.js";
-import { ValidatorSet } from "../../src/consensus/set.js";
-import { blake2b, KeyPair } from "../../src/crypto.js";
+import { sealHeader, ZERO_HASH, type Block, type Header } from "../../src/core/codec/block.js";
+import { fromHex, toHex } from "../../src/core/codec/scale.js";
+import { PRECOMMIT, PREVOTE, voteMessage, type Ballot } from "../../src/core/codec/votes.js";
+import { ValidatorSet } from "../../src/core/consensus/set.js";
+import { blake2b, KeyPair } from "../../src/core/crypto.js";
 import { finish } from "../../src/steps.js";
 import { accountKey, accountWith, FULL_PRESET, transfer, writeGenesis } from "../program.js";
 

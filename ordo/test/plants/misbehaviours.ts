@@ -1,13 +1,13 @@
 /** Planted bugs of consensus, and ways for a node to misbehave in a network. See plants.ts. */
 
 import { Chain } from "../../src/chain/chain.js";
-import { sealHeader, ZERO_HASH, type Header } from "../../src/codec/block.js";
-import { PRECOMMIT, PROPOSAL } from "../../src/codec/votes.js";
-import { Consensus } from "../../src/consensus/consensus.js";
-import { Rounds } from "../../src/consensus/rounds.js";
-import { ValidatorSet } from "../../src/consensus/set.js";
-import { BlockTree } from "../../src/consensus/tree.js";
-import { hashOf } from "../../src/crypto.js";
+import { sealHeader, ZERO_HASH, type Header } from "../../src/core/codec/block.js";
+import { PRECOMMIT, PROPOSAL } from "../../src/core/codec/votes.js";
+import { Consensus } from "../../src/core/consensus/consensus.js";
+import { Rounds } from "../../src/core/consensus/rounds.js";
+import { ValidatorSet } from "../../src/core/consensus/set.js";
+import { BlockTree } from "../../src/core/consensus/tree.js";
+import { hashOf } from "../../src/core/crypto.js";
 import { Announces } from "../../src/network/announces.js";
 import { Answerer } from "../../src/network/answers.js";
 import { Folding } from "../../src/network/folding.js";
@@ -20,7 +20,7 @@ import { Executor } from "../../src/node/executor.js";
 import { Node } from "../../src/node/node.js";
 import { Reports } from "../../src/node/reports.js";
 import { patch, type Plant } from "./patch.js";
-import { Signer } from "../../src/signing/signer.js";
+import { Signer } from "../../src/core/signing/signer.js";
 import { finish } from "../../src/steps.js";
 
 const WRONG_ROOT = { stateRoot: ZERO_HASH };

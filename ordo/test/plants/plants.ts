@@ -4,16 +4,16 @@
  */
 
 import { Chain } from "../../src/chain/chain.js";
-import { Execution, FAILED } from "../../src/chain/execution.js";
-import { SCHEMES, verifiers } from "../../src/crypto.js";
+import { Execution, FAILED } from "../../src/core/execution/execution.js";
+import { SCHEMES, verifiers } from "../../src/core/crypto.js";
 import { MISBEHAVIOURS } from "./misbehaviours.js";
 import { patch, type Plant } from "./patch.js";
-import { Abort, Machine } from "../../src/sandbox/machine.js";
-import { stack } from "../../src/sandbox/meter.js";
-import { Overlay, toll } from "../../src/sandbox/overlay.js";
-import { Program } from "../../src/sandbox/program.js";
-import { Edit } from "../../src/trie/edit.js";
-import { layout } from "../../src/trie/node.js";
+import { Abort, Machine } from "../../src/core/sandbox/machine.js";
+import { stack } from "../../src/core/sandbox/meter.js";
+import { Overlay, toll } from "../../src/core/sandbox/overlay.js";
+import { Program } from "../../src/core/sandbox/program.js";
+import { Edit } from "../../src/core/trie/edit.js";
+import { layout } from "../../src/core/trie/node.js";
 
 const PLANTS: Record<string, Plant> = {
   "map-order": {

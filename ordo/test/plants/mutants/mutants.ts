@@ -8,7 +8,7 @@ import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { register, SourceMap, type SourceMapping } from "node:module";
 import { join } from "node:path";
 import { getLineInfo } from "acorn";
-import { blake2b } from "../../../src/crypto.js";
+import { blake2b } from "../../../src/core/crypto.js";
 import { changesIn, type Change } from "./changes.js";
 
 const COMPILED = new URL("../../../src/", import.meta.url);
@@ -16,18 +16,18 @@ const COMPILED = new URL("../../../src/", import.meta.url);
 const BUSY_LINES = new URL("../../../../test/plants/mutants/busy-lines.txt", import.meta.url);
 const BUSY_COUNT = 5;
 
-/** The first that matches a file is its part. */
+/** The first that matches a file, with no `core/` before it, is its part. */
 const PARTS = {
-  schedule: /^chain\/(schedule|stake)|^consensus\/(clock|slots|turns)|^node\/time/,
+  schedule: /^execution\/(schedule|stake)|^consensus\/(clock|slots|turns)|^node\/time/,
   "fork-choice": /^consensus\/tree|^node\/blocks/,
   signing: /^signing\/|^consensus\/(heartbeats|returning)/,
   finality: /^consensus\/|^node\/node/,
   store: /^chain\/(store|database)|^node\/records|^disk|^recent/,
-  execution: /^chain\//,
+  execution: /^chain\/|^execution\/(?!priority)/,
   sandbox: /^sandbox\//,
   trie: /^trie\//,
   codec: /^codec\/|^crypto/,
-  pool: /^pool\//,
+  pool: /^pool\/|^execution\/priority/,
   builder: /^node\/executor|^pairing\/drafts/,
   sync: /^network\/(sync|inquiry|wants|answers|announces)/,
   network: /^network\/|^steps|^budget/,
@@ -53,15 +53,16 @@ export function allMutants(): Mutant[] {
 }
 
 function mutantsIn(file: string): Mutant[] {
-  const [part] = Object.entries(PARTS).find(([, files]) => files.test(file)) ?? [];
+  const name = file.replace(/^core\//, "");
+  const [part] = Object.entries(PARTS).find(([, files]) => files.test(name)) ?? [];
   if (!part) return [];
   const source = read(file);
   return changesIn(source).flatMap((change) => {
     const lineStart = source.lastIndexOf("\n", change.start) + 1;
     const line = source.slice(lineStart, source.indexOf("\n", change.start));
     if (change.end > lineStart + line.length) return [];
-    const id = digest(file, line, change.start - lineStart, change.text).readUInt32LE() >>> 1;
-    return { ...change, id, part, file, lineDigest: digest(file, line).toString("hex", 0, 4) };
+    const id = digest(name, line, change.start - lineStart, change.text).readUInt32LE() >>> 1;
+    return { ...change, id, part, file, lineDigest: digest(name, line).toString("hex", 0, 4) };
   });
 }
 

@@ -1,6 +1,6 @@
 /** The blocks above F: where each header belongs (B4), its status (B5) and fork choice (B6). */
 
-import { authorIfPasses, authors } from "../chain/schedule.js";
+import { authorIfPasses, authors } from "../execution/schedule.js";
 import type { Challenge, Hash, Header, Key } from "../codec/block.js";
 import type { Hex } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";

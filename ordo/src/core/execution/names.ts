@@ -4,7 +4,7 @@ import { Key, type Transaction } from "../codec/block.js";
 import { ensure, fixed, prefixed, struct, tryDecode, u64 } from "../codec/scale.js";
 import type { Codec, Decoded } from "../codec/scale.js";
 import { SIGNATURE_BYTES } from "../crypto.js";
-import { Priority } from "../pool/priority.js";
+import { Priority } from "./priority.js";
 
 export type Name = Decoded<typeof Name>;
 export const Name = prefixed("\x00", struct({ sender: Key, nonce: u64, tip: Priority }));
