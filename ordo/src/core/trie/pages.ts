@@ -1,0 +1,76 @@
+/**
+ * The entries that a block adds lie side by side in numbered pages, each after its length. A leaf
+ * is next to its value and its branch, so one read finds all three, and new pages sort after old
+ * ones, so the database need not merge them. See journal/decisions/ordo/ordo-pages.md.
+ */
+
+import { crc32 } from "node:zlib";
+import { Node, type Address } from "./node.js";
+
+/** An entry that is larger has a page to itself. */
+export const PAGE_BYTES = 2048;
+const OFFSETS = 2 ** 11;
+const LENGTH_BYTES = 3;
+/** Each page ends in one. It starts from the page's number, so that none can pass for another. */
+const CHECKSUM_BYTES = 4;
+
+export interface Pages {
+  page(number: number): Buffer;
+  /** A number above 0 that no page has. */
+  newPage(): number;
+}
+
+export const pageNumberOf = (address: Address) => Math.floor(address / OFFSETS);
+const pageOf = (pages: Pages, address: Address) => pages.page(pageNumberOf(address));
+const startOf = (address: Address) => (address & (OFFSETS - 1)) + LENGTH_BYTES;
+const endOf = (page: Buffer, start: number) =>
+  start + page.readUIntLE(start - LENGTH_BYTES, LENGTH_BYTES);
+
+export function nodeAt(pages: Pages, address: Address): Node {
+  const page = pageOf(pages, address);
+  return new Node(page, startOf(address), endOf(page, startOf(address)), address);
+}
+
+export function entryAt(pages: Pages, address: Address): Buffer {
+  const page = pageOf(pages, address);
+  return page.subarray(startOf(address), endOf(page, startOf(address)));
+}
+
+const checksumOf = (page: Buffer, number: number) =>
+  crc32(page.subarray(0, -CHECKSUM_BYTES), number % 2 ** 32);
+
+export function isIntact(page: Buffer, number: number): boolean {
+  const end = page.length - CHECKSUM_BYTES;
+  return end > 0 && page.readUInt32LE(end) === checksumOf(page, number);
+}
+
+export class PageWriter {
+  private readonly written = new Map<number, Buffer>();
+  private page = Buffer.alloc(0);
+  private number = 0;
+  private length = 0;
+
+  constructor(private readonly pages: Pages) {}
+
+  /** Takes the first `bytes` of the source, of which the first `entryBytes` are the entry. */
+  add(source: Buffer, entryBytes: number, bytes = entryBytes): Address {
+    const needed = LENGTH_BYTES + bytes + CHECKSUM_BYTES;
+    if (this.length + needed > this.page.length) {
+      this.close();
+      this.page = Buffer.allocUnsafe(Math.max(PAGE_BYTES, needed));
+      this.number = this.pages.newPage();
+      this.length = 0;
+    }
+    const offset = this.length;
+    this.page.writeUIntLE(entryBytes, offset, LENGTH_BYTES);
+    this.length += LENGTH_BYTES + source.copy(this.page, offset + LENGTH_BYTES, 0, bytes);
+    return this.number * OFFSETS + offset;
+  }
+
+  close(): Map<number, Buffer> {
+    if (this.length === 0) return this.written;
+    const page = this.page.subarray(0, this.length + CHECKSUM_BYTES);
+    page.writeUInt32LE(checksumOf(page, this.number), this.length);
+    return this.written.set(this.number, page);
+  }
+}
