@@ -111,6 +111,7 @@ const TYPICAL: Record<string, Buffer> = {
   KeptPage: join(29, filled(16), hash, vec([transaction]), 1, hash),
   "the last KeptPage": join(29, filled(16), hash, vec([]), 0),
   GetKeptOf: join(30, key, filled(8)),
+  "GetKeptOf with the highest nonce": join(30, key, ...Array(8).fill(255)),
   KeptOf: join(31, key, filled(8), vec([transaction]), filled(1024)),
   Claims: join(32, vec([join(challenge, 0), join(filled(16), 4)])),
   Route: join(36, 3, 1),
