@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { encode, fromHex, toHex, u64 } from "../src/codec/scale.js";
+import { encode, fromHex, toHex, u64 } from "../src/core/codec/scale.js";
 import { withFeatures } from "../src/network/features.js";
 import { hasMark, MarkCounts, markOf } from "../src/pool/nonce-marks.js";
 import { dialler } from "./stranger.js";

@@ -3,8 +3,8 @@
  * it, so its successor can find what it accepted in no other way.
  */
 
-import { ZERO_HASH, type Key, type Transaction } from "../codec/block.js";
-import { encode, toHex, u64 } from "../codec/scale.js";
+import { ZERO_HASH, type Key, type Transaction } from "../core/codec/block.js";
+import { encode, toHex, u64 } from "../core/codec/scale.js";
 import type { Node } from "../node/node.js";
 import { hasMark, markOf, SUMMARY_BYTES } from "../pool/nonce-marks.js";
 import { attentiveMillis, inSlices, SHARES, type Steps } from "../steps.js";

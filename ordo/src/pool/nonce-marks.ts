@@ -1,6 +1,6 @@
 /** A summary of the open records, by which a peer rules a nonce out without asking (R5.8). */
 
-import type { Key } from "../codec/block.js";
+import type { Key } from "../core/codec/block.js";
 
 export const SUMMARY_BYTES = 1024;
 const MARKS = 8 * SUMMARY_BYTES;
