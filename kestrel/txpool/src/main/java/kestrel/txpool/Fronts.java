@@ -1,82 +1,100 @@
 package kestrel.txpool;
 
-import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.PriorityQueue;
-import java.util.function.LongUnaryOperator;
+import java.util.Set;
+import kestrel.crypto.Key;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The senders' next ready transactions, highest rank first (X11). Not thread-safe.
+ * What one block has still to choose from: each sender's next ready transaction, in two orders by
+ * turns (X11). Call under the pool's lock.
  *
- * <p>Among equals, every second choice is the oldest, so that all share the queue after an outage.
- * The others go to the sender that holds fewest, so that a wallet passes a flood.
+ * <p>Each choice fetches one more sender from the pool's index. None that is still there can go
+ * before that one, so the choice is the same as if all had been fetched.
  */
 final class Fronts {
-  /** {@code held} is how many its sender had in the pool when building began. */
-  record Front(PooledTransaction entry, int held) {}
-
-  /** A front in both queues, with all that orders it, so that comparing follows no reference. */
   private static final class Waiting {
     final Front front;
-    final long rank;
-    final long arrival;
-    final int held;
 
-    /** One queue has given it, and the other may still hold it. */
+    /** One line has given it, and the other may still hold it. */
     boolean isChosen;
 
-    Waiting(Front front, long rank) {
+    Waiting(Front front) {
       this.front = front;
-      this.rank = rank;
-      this.arrival = front.entry.arrival;
-      this.held = front.held;
-    }
-
-    int byAge(Waiting other) {
-      return rank != other.rank
-          ? Long.compareUnsigned(other.rank, rank)
-          : Long.compare(arrival, other.arrival);
-    }
-
-    int byFewest(Waiting other) {
-      return rank == other.rank && held != other.held
-          ? Integer.compare(held, other.held)
-          : byAge(other);
     }
   }
 
-  private final PriorityQueue<Waiting> byAge = new PriorityQueue<>(Waiting::byAge);
-  private final PriorityQueue<Waiting> byFewest = new PriorityQueue<>(Waiting::byFewest);
-  private final LongUnaryOperator rankOfPriority;
+  private static final class Line {
+    final Front.Order order;
+    final PriorityQueue<Waiting> waiting;
+
+    /** How far it has read in the index. */
+    @Nullable Front fetched;
+
+    Line(Front.Order order) {
+      this.order = order;
+      this.waiting = new PriorityQueue<>((a, b) -> order.compare(a.front, b.front));
+    }
+  }
+
+  private final FrontIndex index;
+  private final Set<Key> fetchedSenders = new HashSet<>();
+  private Line byAge = new Line(Front.Order.OLDEST);
+  private Line byFewest = new Line(Front.Order.FEWEST);
   private boolean isTurnOfAge;
 
-  Fronts(Collection<Front> fronts, LongUnaryOperator rankOfPriority) {
-    this.rankOfPriority = rankOfPriority;
-    fronts.forEach(this::add);
+  Fronts(FrontIndex index) {
+    this.index = index;
   }
 
-  /** Those that are left, in another order. */
-  Fronts rankedBy(LongUnaryOperator rankOfPriority) {
-    return new Fronts(
-        byAge.stream().filter(each -> !each.isChosen).map(each -> each.front).toList(),
-        rankOfPriority);
+  /**
+   * Says whether this sender has yet to be fetched. If so, adding its front is now the caller's.
+   */
+  boolean takeOver(Key sender) {
+    return fetchedSenders.add(sender);
+  }
+
+  boolean isInIndexOnly(Key sender) {
+    return !fetchedSenders.contains(sender);
+  }
+
+  void beginLastPlaces() {
+    List<Front> left =
+        byAge.waiting.stream().filter(each -> !each.isChosen).map(each -> each.front).toList();
+    byAge = new Line(Front.Order.OLDEST_FOR_LAST_PLACES);
+    byFewest = new Line(Front.Order.FEWEST_FOR_LAST_PLACES);
+    isTurnOfAge = false;
+    left.forEach(this::add);
   }
 
   void add(Front front) {
-    Waiting waiting = new Waiting(front, rankOfPriority.applyAsLong(front.entry.priority));
-    byAge.add(waiting);
-    byFewest.add(waiting);
+    Waiting waiting = new Waiting(front);
+    byAge.waiting.add(waiting);
+    byFewest.waiting.add(waiting);
   }
 
   @Nullable Front poll() {
     isTurnOfAge = !isTurnOfAge;
-    PriorityQueue<Waiting> queue = isTurnOfAge ? byAge : byFewest;
-    while (queue.poll() instanceof Waiting next) {
+    Line line = isTurnOfAge ? byAge : byFewest;
+    fetchOne(line);
+    while (line.waiting.poll() instanceof Waiting next) {
       if (!next.isChosen) {
         next.isChosen = true;
         return next.front;
       }
     }
     return null;
+  }
+
+  private void fetchOne(Line line) {
+    while (index.after(line.fetched, line.order) instanceof Front next) {
+      line.fetched = next;
+      if (takeOver(next.entry().sender)) {
+        add(next);
+        return;
+      }
+    }
   }
 }

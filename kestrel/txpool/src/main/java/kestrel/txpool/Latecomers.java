@@ -3,15 +3,14 @@ package kestrel.txpool;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import kestrel.protocol.wire.Wants;
-import kestrel.txpool.Fronts.Front;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,20 +24,16 @@ final class Latecomers {
   private Latecomers() {}
 
   static Set<PooledTransaction> among(
-      List<Front> firsts,
+      Stream<Front> firsts,
       Function<PooledTransaction, @Nullable PooledTransaction> successor,
       int limit) {
     long most = 7L * limit / 4;
-    List<PooledTransaction> ready = new ArrayList<>();
-    for (Front first : firsts) {
-      for (PooledTransaction next = first.entry(); next != null; next = successor.apply(next)) {
-        ready.add(next);
-        if (ready.size() > most) {
-          return Set.of();
-        }
-      }
-    }
-    if (ready.size() <= limit) {
+    List<PooledTransaction> ready =
+        firsts
+            .flatMap(first -> Stream.iterate(first.entry(), Objects::nonNull, successor::apply))
+            .limit(most + 1)
+            .toList();
+    if (ready.size() <= limit || ready.size() > most) {
       return Set.of();
     }
     // A priority that over half share is the median.

@@ -12,7 +12,11 @@ public record PoolLimits(int transactions, long bytes, int perSender) {
    * the total weight within {@link #bytes} therefore bounds the count as well.
    */
   long weightOf(Transaction transaction) {
-    return Math.max(transaction.encodedLength(), Math.ceilDiv(bytes, transactions));
+    return Math.max(transaction.encodedLength(), leastWeight());
+  }
+
+  long leastWeight() {
+    return Math.ceilDiv(bytes, transactions);
   }
 
   /** Future transactions cost their sender nothing, so they get only part of the pool. */

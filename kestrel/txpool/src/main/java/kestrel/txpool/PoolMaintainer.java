@@ -110,8 +110,16 @@ public final class PoolMaintainer {
       Setback.STATE_GONE.note(headMoved);
       return;
     }
-    pool.check();
+    pool.check(routineCalls());
     tryAhead();
+  }
+
+  /**
+   * How many of the program's calls each kind of tidying may make for one head. A thousand a second
+   * take a few hundredths of a core, however long the queue.
+   */
+  public int routineCalls() {
+    return Math.toIntExact(chain.store().genesis().params().slotMillis());
   }
 
   /** A trial holds only on the head that it was made on, so what is still pooled is tried again. */

@@ -61,9 +61,4 @@ final class PooledTransaction {
   static BigInteger unsigned(long priority) {
     return new BigInteger(Long.toUnsignedString(priority));
   }
-
-  /** Puts it first in line for the next check. */
-  void suspect() {
-    checkedAt = -1;
-  }
 }

@@ -2,6 +2,7 @@ package kestrel.txpool;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -23,19 +24,24 @@ import org.jspecify.annotations.Nullable;
  * <p>One thread runs it, and takes the pool's lock for all but the program's calls.
  */
 public final class Resubmitter {
-  /** A full pool refuses every sender that waits. The rest go first at the next head. */
-  private static final int STOPPED_SENDERS_PER_HEAD = 8_192;
-
   private static final SubmitResult CANNOT_PAY = new SubmitResult.Refused("fee");
 
   private final TransactionPool pool;
   private final Records records;
   private final BiFunction<Claim, Header, NonceIndex.Use> uses;
+  private final int fruitlessPerHead;
+
+  /** How many more offers may be refused at this head, or only push another out. */
+  private int fruitlessLeft;
 
   /**
    * @param uses tells what used a nonce that is used at that finalized block
+   * @param fruitlessPerHead how many offers may leave the pool no fuller. The senders that are not
+   *     reached go first at the next head.
    */
-  public Resubmitter(TransactionPool pool, BiFunction<Claim, Header, NonceIndex.Use> uses) {
+  public Resubmitter(
+      TransactionPool pool, BiFunction<Claim, Header, NonceIndex.Use> uses, int fruitlessPerHead) {
+    this.fruitlessPerHead = fruitlessPerHead;
     this.pool = pool;
     this.records = pool.records;
     this.uses = uses;
@@ -59,25 +65,27 @@ public final class Resubmitter {
 
   /** Closes nothing, and so is safe at any head. */
   public void offerAll() {
-    int stopped = 0;
-    for (Key sender : pool.locked(() -> List.copyOf(records.waiting.keySet()))) {
-      if (!offerRun(sender) && ++stopped == STOPPED_SENDERS_PER_HEAD) {
-        return;
+    fruitlessLeft = fruitlessPerHead;
+    for (int left = pool.locked(records.waiting::size); left > 0 && fruitlessLeft > 0; left--) {
+      if (pool.locked(records.waiting::firstEntry) instanceof Map.Entry<Key, ?> next) {
+        offerRun(next.getKey());
       }
     }
   }
 
   /** A gap stops nothing: the other nodes' nonces meet these only if all are offered. */
-  private boolean offerRun(Key sender) {
+  private void offerRun(Key sender) {
     long nonce = pool.atHead(at -> pool.nonceAt(at, sender), next -> begin(sender, next));
-    while (nextToOffer(sender, nonce) instanceof KeptTransaction leader) {
+    while (fruitlessLeft > 0 && nextToOffer(sender, nonce) instanceof KeptTransaction leader) {
+      boolean wasFull = pool.locked(pool.queues::isFull);
       SubmitResult result = offer(leader);
       if (result instanceof SubmitResult.Refused || result instanceof SubmitResult.Full) {
-        return false;
+        fruitlessLeft--;
+        return;
       }
+      fruitlessLeft -= wasFull ? 1 : 0;
       nonce = leader.record.claim.nonce() + 1;
     }
-    return true;
   }
 
   /** A tip that its sender cannot pay must not hold back the rivals that it can. */

@@ -7,15 +7,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.LastPlaces;
 import kestrel.protocol.wire.Wants;
-import kestrel.txpool.Fronts.Front;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +35,8 @@ final class Selection implements Candidates {
   private final int limit;
   private final Set<Hash> shunned;
   private final Object poolLock;
-  private final Function<PooledTransaction, @Nullable PooledTransaction> successor;
+  private final SenderQueues queues;
+  private final Fronts fronts;
   private final ToLongFunction<Key> nonceAtParent;
   private final Map<Hash, PooledTransaction> drawn = new ConcurrentHashMap<>();
 
@@ -49,44 +49,49 @@ final class Selection implements Candidates {
   private final List<Front> givingWay = new ArrayList<>();
 
   private Set<PooledTransaction> latecomers;
-  private Fronts fronts;
   private int placesLeft;
   private boolean isInLastPlaces;
 
+  /** Call under the pool's lock. */
   Selection(
-      List<Front> firsts,
+      SenderQueues queues,
       Set<Hash> taken,
-      int pooled,
       int limit,
       Set<Hash> shunned,
       Object poolLock,
-      Function<PooledTransaction, @Nullable PooledTransaction> successor,
       ToLongFunction<Key> nonceAtParent) {
-    this.pooled = pooled;
+    this.queues = queues;
+    this.pooled = queues.size();
     this.limit = limit;
     this.placesLeft = limit - taken.size();
-    List<Front> open = taken.isEmpty() ? firsts : after(taken, firsts, successor);
-    this.fronts = new Fronts(open, priority -> priority);
-    this.latecomers = pooled > limit ? Latecomers.among(open, successor, placesLeft) : Set.of();
+    this.fronts = new Fronts(queues.fronts);
     this.shunned = shunned;
     this.poolLock = poolLock;
-    this.successor = successor;
     this.nonceAtParent = nonceAtParent;
+    List<Front> resumed = after(taken);
+    resumed.forEach(fronts::add);
+    Stream<Front> open =
+        Stream.concat(
+            resumed.stream(),
+            queues.fronts.all().filter(front -> fronts.isInIndexOnly(front.entry().sender)));
+    this.latecomers =
+        pooled > limit ? Latecomers.among(open, queues::readyAfter, placesLeft) : Set.of();
   }
 
-  /** Each sender's first ready transaction that the block does not hold. */
-  private static List<Front> after(
-      Set<Hash> taken,
-      List<Front> firsts,
-      Function<PooledTransaction, @Nullable PooledTransaction> successor) {
+  /** For each sender that the block holds some of, its first ready one that it does not hold. */
+  private List<Front> after(Set<Hash> taken) {
     List<Front> open = new ArrayList<>();
-    for (Front first : firsts) {
-      PooledTransaction entry = first.entry();
-      while (entry != null && taken.contains(entry.transaction.hash())) {
-        entry = successor.apply(entry);
-      }
-      if (entry != null) {
-        open.add(new Front(entry, first.held()));
+    for (Hash hash : taken) {
+      if (queues.get(hash) instanceof PooledTransaction held
+          && queues.frontOf(held.sender) instanceof Front first
+          && fronts.takeOver(held.sender)) {
+        PooledTransaction entry = first.entry();
+        while (entry != null && taken.contains(entry.transaction.hash())) {
+          entry = queues.readyAfter(entry);
+        }
+        if (entry != null) {
+          open.add(new Front(entry, first.held()));
+        }
       }
     }
     return open;
@@ -98,7 +103,7 @@ final class Selection implements Candidates {
     int lastPlaces = LastPlaces.among(limit);
     if (placesLeft <= lastPlaces && !isInLastPlaces) {
       isInLastPlaces = true;
-      fronts = fronts.rankedBy(LastPlaces::rankOf);
+      fronts.beginLastPlaces();
     }
     // One place and many refusals must not mean a wait for the lock with each.
     int wanted = isInLastPlaces ? lastPlaces : Math.max(placesLeft - lastPlaces, lastPlaces / 4);
@@ -122,12 +127,13 @@ final class Selection implements Candidates {
 
   private List<Transaction> draw(int batchSize) {
     List<Transaction> batch = new ArrayList<>();
-    while (batch.size() < batchSize && next() instanceof Front(PooledTransaction entry, int held)) {
+    while (batch.size() < batchSize && next() instanceof Front front) {
+      PooledTransaction entry = front.entry();
       if (resumeAt(entry) != NEVER && !shunned.contains(entry.transaction.hash())) {
         drawn.put(entry.transaction.hash(), entry);
         batch.add(entry.transaction);
-        if (successor.apply(entry) instanceof PooledTransaction next) {
-          fronts.add(new Front(next, held));
+        if (queues.readyAfter(entry) instanceof PooledTransaction next) {
+          fronts.add(new Front(next, front.held()));
         }
       }
     }
@@ -161,6 +167,7 @@ final class Selection implements Candidates {
     if (Wants.isReport(entry.priority)) {
       reportsLeftOut.incrementAndGet();
     }
+    queues.rechecks.suspect(entry);
     long next = nonceAtParent.applyAsLong(entry.sender);
     resumeAt.put(entry.sender, entry.nonce < next ? next : NEVER);
   }

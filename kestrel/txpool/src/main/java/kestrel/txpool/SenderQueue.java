@@ -33,6 +33,9 @@ final class SenderQueue {
   /** Whether any of its entries has been ready. */
   boolean hasAdvanced;
 
+  /** As {@link FrontIndex} has it. */
+  @Nullable Front front;
+
   /** For {@link EvictionOrder}. */
   int unsortedAt;
 

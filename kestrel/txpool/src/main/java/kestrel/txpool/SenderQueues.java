@@ -7,11 +7,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.execution.Validity;
@@ -21,12 +22,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Each sender's transactions in nonce order, within the pool's bounds (X11). Not thread-safe. */
 final class SenderQueues {
+  final FrontIndex fronts = new FrontIndex();
+  final Rechecks rechecks = new Rechecks();
+
   private final PoolLimits limits;
   private final BiConsumer<PooledTransaction, RankedTransaction> ranked;
   private final Consumer<Transaction> gone;
   private final Map<Key, SenderQueue> queues = new HashMap<>();
   private final Map<Hash, PooledTransaction> byHash = new LinkedHashMap<>();
   private final EvictionOrder order = new EvictionOrder();
+
+  /** The queues that have a gap, with first those whose turn to be checked is next. */
+  private final SequencedSet<SenderQueue> gapped = new LinkedHashSet<>();
 
   /** Unsigned. No entry expires before this block, so most heads need no search. */
   private long firstExpiry = Validity.Valid.NO_EXPIRY;
@@ -65,8 +72,22 @@ final class SenderQueues {
     return queues.get(sender) instanceof SenderQueue queue && queue.entries.containsKey(nonce);
   }
 
-  Stream<PooledTransaction> firstOfEachSender() {
-    return queues.values().stream().map(queue -> queue.entries.firstEntry().getValue());
+  /** Whether there is no room for one more of the least weight. */
+  boolean isFull() {
+    return order.weight() + limits.leastWeight() > limits.bytes();
+  }
+
+  /** Some senders' first transactions that are not ready, and other senders' at the next call. */
+  List<PooledTransaction> nextBehindGaps(int most) {
+    List<PooledTransaction> firsts = new ArrayList<>();
+    for (int looks = gapped.size(); looks > 0 && firsts.size() < most; looks--) {
+      SenderQueue queue = gapped.getFirst();
+      gapped.addLast(queue);
+      if (queue.front == null) {
+        firsts.add(queue.entries.firstEntry().getValue());
+      }
+    }
+    return firsts;
   }
 
   /** The caller must remove them. */
@@ -165,8 +186,8 @@ final class SenderQueues {
 
   /** Call once for each check, so that a gap that stays can be told from one that is closing. */
   void ageGaps() {
-    for (SenderQueue queue : queues.values()) {
-      if (queue.futureWeight > 0 && queue.prospect() != SenderQueue.Prospect.STUCK) {
+    for (SenderQueue queue : gapped) {
+      if (queue.prospect() != SenderQueue.Prospect.STUCK) {
         order.remove(queue);
         queue.checksAtGap++;
         order.add(queue);
@@ -174,15 +195,9 @@ final class SenderQueues {
     }
   }
 
-  /** Each sender's first transaction, if it is ready. */
-  List<Fronts.Front> firsts() {
-    List<Fronts.Front> firsts = new ArrayList<>(queues.size());
-    for (SenderQueue queue : queues.values()) {
-      if (queue.readyAt(queue.accountNonce) instanceof PooledTransaction first) {
-        firsts.add(new Fronts.Front(first, queue.entries.size()));
-      }
-    }
-    return firsts;
+  /** The sender's first transaction, if it is ready. */
+  @Nullable Front frontOf(Key sender) {
+    return queues.get(sender) instanceof SenderQueue queue ? queue.front : null;
   }
 
   /** The ready transaction that follows this one, which may itself have left. */
@@ -273,6 +288,12 @@ final class SenderQueues {
 
   private void putBack(Key sender, SenderQueue queue) {
     order.add(queue);
+    fronts.update(queue);
+    if (queue.futureWeight > 0) {
+      gapped.add(queue);
+    } else {
+      gapped.remove(queue);
+    }
     if (queue.entries.isEmpty()) {
       queues.remove(sender);
     } else {
@@ -296,6 +317,7 @@ final class SenderQueues {
   private void link(SenderQueue queue, PooledTransaction entry) {
     queue.put(entry);
     noteExpiry(entry);
+    rechecks.add(entry);
     byHash.put(entry.transaction.hash(), entry);
     if (entry.nonce < queue.firstGap) {
       setReady(queue, entry, true);
@@ -308,6 +330,7 @@ final class SenderQueues {
 
   private void unlink(SenderQueue queue, PooledTransaction entry) {
     queue.remove(entry);
+    rechecks.remove(entry);
     byHash.remove(entry.transaction.hash());
   }
 
@@ -324,7 +347,7 @@ final class SenderQueues {
     promote(queue);
     // What has just run may have emptied the account.
     if (queue.readyAt(accountNonce) instanceof PooledTransaction first) {
-      first.suspect();
+      rechecks.suspect(first);
     }
   }
 

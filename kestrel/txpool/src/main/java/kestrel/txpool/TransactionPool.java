@@ -2,7 +2,6 @@ package kestrel.txpool;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -77,8 +76,6 @@ public final class TransactionPool {
   public static final String TOO_LONG = "longer than " + Transaction.MAX_BYTES + " bytes";
 
   private static final int RESTORED_AT_ONCE = 256;
-  private static final int CHECKS_PER_HEAD = 8_192;
-  private static final int HEADS_BETWEEN_CHECKS = 3;
   private static final int HEADS_BEHIND_A_GAP = 256;
   private static final int HEADS_READY = 1_024;
 
@@ -103,12 +100,8 @@ public final class TransactionPool {
   private volatile Header head;
   private long arrivals;
 
-  // These count steps: a block enacted or retracted, or an upgrade.
+  /** It counts steps: a block enacted or retracted, or an upgrade. */
   private long now;
-  private long suspectBefore;
-
-  /** The last {@link #suspectBefore} that no entry's check is older than. */
-  private long clearedBefore;
 
   public TransactionPool(
       TransactionValidator validator, PoolLimits limits, Header finalized, Listener listener) {
@@ -250,15 +243,7 @@ public final class TransactionPool {
   /** The same for a block that has taken some already. */
   public synchronized Candidates candidates(
       Header parent, int count, Set<Hash> shunned, Set<Hash> taken) {
-    return new Selection(
-        queues.firsts(),
-        taken,
-        queues.size(),
-        count,
-        shunned,
-        this,
-        queues::readyAfter,
-        sender -> nonceAt(parent, sender));
+    return new Selection(queues, taken, count, shunned, this, sender -> nonceAt(parent, sender));
   }
 
   /** The first of the {@link #candidates} on the pool's head, each with its sender (G7). */
@@ -412,8 +397,8 @@ public final class TransactionPool {
   public synchronized void retract(Block block, Header parent) {
     require(block.header().equals(head), block, "the head");
     head = parent;
-    doubts.blockRetracted(now + HEADS_BETWEEN_CHECKS);
-    suspectBefore = ++now;
+    doubts.blockRetracted(now + Rechecks.HEADS_BETWEEN_CHECKS);
+    queues.rechecks.suspectAllBefore(++now);
     recent.pop();
     records.retract(block.header());
     // Blocks are retracted newest first, and must return oldest first, or nonces would leave gaps.
@@ -435,20 +420,24 @@ public final class TransactionPool {
 
   /** Has every transaction checked again, as after an upgrade. */
   public synchronized void suspectAll() {
-    suspectBefore = ++now;
+    queues.rechecks.suspectAllBefore(++now);
     programSince = head.number();
     records.programChanged();
   }
 
-  /** Asks again about the transactions most likely to have changed. Call it after each new head. */
-  public void check() {
+  /**
+   * Asks again about the transactions most likely to have changed. Call it after each new head.
+   *
+   * @param routine how many to ask about that no block has put in doubt
+   */
+  public void check(int routine) {
     for (Transaction transaction : beginCheck()) {
       boolean isFull = admit(transaction, Source.PEER) instanceof SubmitResult.Full;
       synchronized (this) {
         doubts.tried(transaction, isFull, now);
       }
     }
-    for (PooledTransaction entry : due()) {
+    for (PooledTransaction entry : due(routine)) {
       atHead(at -> validateAgain(at, entry), finding -> update(entry, finding));
     }
   }
@@ -580,30 +569,16 @@ public final class TransactionPool {
       }
     }
     doubts.spendPatience(transaction -> queues.get(transaction) != null);
-    return doubts.next(CHECKS_PER_HEAD);
+    return doubts.next(Rechecks.MOST_URGENT);
   }
 
-  /**
-   * A sender's first transaction stands for the rest, since checking it also reads the account's
-   * nonce. One behind a gap is checked at every head, because any block may have filled the gap.
-   */
-  private synchronized List<PooledTransaction> due() {
-    if (clearedBefore < suspectBefore
-        && queues.entries().stream()
-            .allMatch(
-                entry -> entry.checkedAt >= suspectBefore || queues.isFirstOfItsSender(entry))) {
-      clearedBefore = suspectBefore;
-    }
-    return (clearedBefore < suspectBefore ? queues.entries().stream() : queues.firstOfEachSender())
-        .filter(entry ->
-            entry.checkedAt < suspectBefore
-                || (now - entry.checkedAt >= (entry.ready ? HEADS_BETWEEN_CHECKS : 1)
-                    && queues.isFirstOfItsSender(entry)))
-        .sorted(
-            Comparator.<PooledTransaction>comparingLong(entry -> entry.checkedAt)
-                .thenComparingLong(entry -> entry.arrival))
-        .limit(CHECKS_PER_HEAD)
-        .toList();
+  /** One behind a gap is due at every head, because any block may have filled the gap. */
+  private synchronized Set<PooledTransaction> due(int routine) {
+    Set<PooledTransaction> due = queues.rechecks.due(now, routine, queues::isFirstOfItsSender);
+    queues.nextBehindGaps(routine).stream()
+        .filter(entry -> entry.checkedAt < now)
+        .forEach(due::add);
+    return due;
   }
 
   /** Says whether the entry is still pooled. */

@@ -299,7 +299,7 @@ class FairnessTest extends PoolFixture {
       }
       if (random.nextBoolean()) {
         pool.retract(block, parent);
-        pool.check();
+        pool.check(ROUTINE);
       }
     }
   }

@@ -423,7 +423,7 @@ class KeptTest extends PoolFixture {
     restarted.restore(List.of(SavedTransaction.unclaimed(first)));
     List<TransactionStatus> fates = new ArrayList<>();
     restarted.accept(first, "client", fates::add);
-    new Resubmitter(restarted, chain::use).run();
+    new Resubmitter(restarted, chain::use, ROUTINE).run();
     assertThat(fates)
         .containsExactly(
             new TransactionStatus.InBlock(block.hash()),

@@ -13,6 +13,9 @@ import kestrel.protocol.block.Transaction;
 
 /** A pool on a {@link ToyChain}, and the moves that tests make with it. */
 abstract class PoolFixture implements TransactionPool.Listener {
+  /** As on the fast preset. */
+  static final int ROUTINE = 500;
+
   final ToyChain chain = new ToyChain();
   final Set<Transaction> gossiped = new LinkedHashSet<>();
   final List<SubmitResult> refusals = new ArrayList<>();
@@ -21,7 +24,7 @@ abstract class PoolFixture implements TransactionPool.Listener {
 
   PoolFixture(PoolLimits limits) {
     pool = new TransactionPool(chain, limits, chain.genesis, this);
-    resubmitter = new Resubmitter(pool, chain::use);
+    resubmitter = new Resubmitter(pool, chain::use, ROUTINE);
   }
 
   @Override
@@ -71,7 +74,7 @@ abstract class PoolFixture implements TransactionPool.Listener {
   Block extend(Transaction... transactions) {
     Block block = chain.child(pool.head(), transactions);
     pool.enact(block);
-    pool.check();
+    pool.check(ROUTINE);
     resubmitter.run();
     return block;
   }

@@ -67,7 +67,7 @@ class SetAsideTest extends PoolFixture {
 
     TransactionPool restarted = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
     restarted.restore(List.of(journal.getLast()));
-    new Resubmitter(restarted, chain::use).run();
+    new Resubmitter(restarted, chain::use, ROUTINE).run();
     assertThat(restarted.nextNonce(ToyChain.account(1), 0)).isEqualTo(new NextNonce(0, true));
   }
 

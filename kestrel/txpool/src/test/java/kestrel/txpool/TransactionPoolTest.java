@@ -190,7 +190,7 @@ class TransactionPoolTest extends PoolFixture {
     offer(sentBy(1, 1, 0));
     chain.broke.add(1);
     pool.suspectAll();
-    pool.check();
+    pool.check(ROUTINE);
     assertThat(gossiped).isEmpty();
     assertThat(pool.size()).isZero();
   }

@@ -164,14 +164,24 @@ public final class TransactionGossip {
     List<Peer> peers = owed.stream().filter(Peer::isActive).toList();
     peers.forEach(owed::remove);
     peers.forEach(withheld::remove);
-    List<Entry> lacked =
-        recent.allPooled().stream()
-            .filter(entry -> peers.stream().anyMatch(peer -> suits(peer, entry)))
+    // One more than each can be given, so that the best of what is withheld is known too.
+    List<OfferOrder.Shortlist> lacked =
+        peers.stream()
+            .map(peer -> (int) Math.max(0, allowanceOf(peer).balance(context.now())))
+            .map(allowed -> new OfferOrder.Shortlist(allowed + 1))
             .toList();
-    List<Entry> ordered = OfferOrder.of(lacked);
+    for (Entry entry : recent.allPooled()) {
+      for (int i = 0; i < peers.size(); i++) {
+        if (suits(peers.get(i), entry)) {
+          lacked.get(i).show(entry);
+        }
+      }
+    }
     // Some allowance is left for what comes next, which may outbid all of these.
     int reserve = context.params.maxTransactions() / 16;
-    peers.forEach(peer -> offer(peer, choose(peer, ordered, reserve)));
+    for (int i = 0; i < peers.size(); i++) {
+      offer(peers.get(i), choose(peers.get(i), lacked.get(i).ordered(), reserve));
+    }
     List.copyOf(owed).forEach(this::owe);
   }
 
@@ -220,7 +230,7 @@ public final class TransactionGossip {
 
   /** The first of these that the peer wants and lacks, as far as its allowance goes. */
   private List<Entry> choose(Peer peer, List<Entry> ordered, int reserve) {
-    TokenBucket allowance = allowances.computeIfAbsent(peer, _ -> newAllowance());
+    TokenBucket allowance = allowanceOf(peer);
     List<Entry> chosen = new ArrayList<>();
     for (Entry entry : ordered) {
       if (!suits(peer, entry)
@@ -236,6 +246,10 @@ public final class TransactionGossip {
       }
     }
     return chosen;
+  }
+
+  private TokenBucket allowanceOf(Peer peer) {
+    return allowances.computeIfAbsent(peer, _ -> newAllowance());
   }
 
   private TokenBucket newAllowance() {

@@ -113,7 +113,10 @@ public final class PoolService implements TransactionPool.Listener {
     this.journal = new TransactionJournal(journalDisk, pool, threads, clock);
     this.nonces = new NonceIndex(chain, substitutes);
     this.resubmitter =
-        new Resubmitter(pool, (claim, at) -> nonces.find(claim.sender(), claim.nonce(), at));
+        new Resubmitter(
+            pool,
+            (claim, at) -> nonces.find(claim.sender(), claim.nonce(), at),
+            maintainer.routineCalls());
     // A check may make thousands of calls, which is too many for every head of a short slot.
     this.checkSoon =
         slotsInUnit == 1

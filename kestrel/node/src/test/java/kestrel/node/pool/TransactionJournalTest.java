@@ -208,7 +208,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
       disk.write("journal", flipped(file, bit));
       disk.write("journal.copy", file);
       start();
-      new Resubmitter(pool, (_, _) -> new NonceIndex.Forgotten()).run();
+      new Resubmitter(pool, (_, _) -> new NonceIndex.Forgotten(), 500).run();
       assertThat(pooled).containsExactly(small(1, 2));
     }
   }
@@ -219,7 +219,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     save(small(1, 1));
     restartAfterAPowerCut();
     pool.finalized(enact(large(1)));
-    new Resubmitter(pool, (_, _) -> new NonceIndex.Forgotten()).run();
+    new Resubmitter(pool, (_, _) -> new NonceIndex.Forgotten(), 500).run();
     assertThat(pool.toSave()).isEmpty();
   }
 
@@ -425,7 +425,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   private void restartAfterAPowerCut() {
     disk.cutPower(100);
     start();
-    new Resubmitter(pool, (_, _) -> new NonceIndex.Forgotten()).run();
+    new Resubmitter(pool, (_, _) -> new NonceIndex.Forgotten(), 500).run();
   }
 
   private boolean isPooled(Transaction transaction) {

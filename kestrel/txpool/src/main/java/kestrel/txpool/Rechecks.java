@@ -1,0 +1,92 @@
+package kestrel.txpool;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
+import kestrel.protocol.wire.Wants;
+
+/**
+ * Which pooled transactions to ask the program about again. What blocks have touched goes first,
+ * and a few of the rest take their turn, so a longer queue costs no more. Times are the pool's
+ * steps. The pool's lock guards all but {@link #suspect}.
+ */
+final class Rechecks {
+  /** Of those that cannot wait for their turn. */
+  static final int MOST_URGENT = 8_192;
+
+  static final int HEADS_BETWEEN_CHECKS = 3;
+
+  /** Passing over a sender's later ones costs far less than a check. */
+  private static final int LOOKS_PER_CHECK = 16;
+
+  private final Queue<PooledTransaction> suspects = new ConcurrentLinkedQueue<>();
+
+  // Each has first those whose turn is next.
+  private final SequencedSet<PooledTransaction> reports = new LinkedHashSet<>();
+  private final SequencedSet<PooledTransaction> others = new LinkedHashSet<>();
+
+  /** What was last checked before this step was checked on another chain, or by another program. */
+  private long suspectBefore;
+
+  void add(PooledTransaction entry) {
+    lineOf(entry).add(entry);
+  }
+
+  void remove(PooledTransaction entry) {
+    lineOf(entry).remove(entry);
+  }
+
+  /** Puts it first in line. */
+  void suspect(PooledTransaction entry) {
+    suspects.add(entry);
+  }
+
+  void suspectAllBefore(long step) {
+    suspectBefore = step;
+  }
+
+  /**
+   * A sender's first transaction stands for the rest, since checking it also reads the account's
+   * nonce.
+   *
+   * @param routine how many to take that are due only by their turn
+   */
+  Set<PooledTransaction> due(long now, int routine, Predicate<PooledTransaction> isFirst) {
+    Set<PooledTransaction> due = new LinkedHashSet<>();
+    while (due.size() < MOST_URGENT && suspects.poll() instanceof PooledTransaction suspect) {
+      if (lineOf(suspect).contains(suspect)) {
+        due.add(suspect);
+      }
+    }
+    due.addAll(takeTurns(reports, now, MOST_URGENT, isFirst));
+    due.addAll(takeTurns(others, now, routine, isFirst));
+    return due;
+  }
+
+  private List<PooledTransaction> takeTurns(
+      SequencedSet<PooledTransaction> line,
+      long now,
+      int most,
+      Predicate<PooledTransaction> isFirst) {
+    List<PooledTransaction> due = new ArrayList<>();
+    int looks = Math.min(line.size(), LOOKS_PER_CHECK * most);
+    for (; looks > 0 && due.size() < most; looks--) {
+      PooledTransaction next = line.getFirst();
+      line.addLast(next);
+      if (next.checkedAt < suspectBefore
+          || (now - next.checkedAt >= HEADS_BETWEEN_CHECKS && isFirst.test(next))) {
+        due.add(next);
+      }
+    }
+    return due;
+  }
+
+  private SequencedSet<PooledTransaction> lineOf(PooledTransaction entry) {
+    return Wants.isReport(entry.priority) ? reports : others;
+  }
+}
