@@ -114,6 +114,16 @@ class LoadTest {
   }
 
   @Test
+  void aSlowImportLimitsIntakeBeforeAnyBlockShrinks() {
+    pool(4000, 0);
+    extendHead(400);
+    story.pass(PeerStory.SLOT_MILLIS / 2);
+
+    assertThat(story.engine.throttle()).isEqualTo(2000);
+    assertThat(story.sentTo(peer, Wants.class).getLast().leastPriority()).isEqualTo(1);
+  }
+
+  @Test
   void aBlockThatIsFullOfFuelIsFullHoweverFewItsTransactions() {
     story.handle(new Event.Pooled(RankedTransaction.equally(story.transactions(4000)), false));
     extendHead(0);

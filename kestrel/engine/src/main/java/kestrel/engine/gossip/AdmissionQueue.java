@@ -145,17 +145,17 @@ public final class AdmissionQueue {
 
   /** Sets the room and the least priority by what has arrived. Offers prove nothing (N14). */
   void takeStock() {
-    boolean isShedding = context.load.isShedding();
+    boolean isLimited = context.load.limitsIntake();
     // Tips that blocks do not collect count for nothing, or promising them would stop all others.
     List<RankedTransaction> ready =
-        isShedding || !context.load.blocksHaveRoom() ? ready() : List.of();
+        isLimited || !context.load.blocksHaveRoom() ? ready() : List.of();
     int perBlock = Math.max(1, context.load.transactionsPerSlot());
     // For the next block, and for those that are made while more are fetched.
     int stock = Math.toIntExact((1 + context.params.slotsIn(1)) * perBlock);
     wantsOnlyReports = context.load.level() == Load.Level.BEHIND;
     if (wantsOnlyReports) {
       room = 0;
-    } else if (isShedding
+    } else if (isLimited
         || ready.stream().filter(each -> each.ahead() < SHALLOW).count() >= perBlock) {
       room = (long) stock - ready.size() - outstanding;
     } else {

@@ -86,6 +86,11 @@ public final class Load {
     return level() != Level.NORMAL;
   }
 
+  /** Whether to pool only what the next blocks can take. That begins before blocks shrink. */
+  public boolean limitsIntake() {
+    return isShedding() || wasWorkSlow();
+  }
+
   /** How many transactions a slot the node allows for. */
   public int transactionsPerSlot() {
     return Math.ceilDiv(context.params.maxTransactions(), judged.shrinkage);
@@ -164,7 +169,7 @@ public final class Load {
     boolean isCatchingUp = context.isOld(head) && !context.consensus.isCaughtUp();
     long due =
         head.number() - (ageMillis(head) < unitMillis * 2 / 3 ? context.params.slotsIn(1) : 0);
-    boolean wasWorkSlow = slowMillis >= context.now() - context.units(2);
+    boolean wasWorkSlow = wasWorkSlow();
     int level = LEVELS.indexOf(judged);
     boolean wasLate = isLate;
     // Half of a short U is little more than the trips of one round, so a busy chain never meets it.
@@ -178,6 +183,10 @@ public final class Load {
     }
     judged = LEVELS.get(Math.clamp(level, 0, LEVELS.indexOf(Level.SWAMPED)));
     context.consensus.limitBlocks(transactionsPerSlot());
+  }
+
+  private boolean wasWorkSlow() {
+    return slowMillis >= context.now() - context.units(2);
   }
 
   private void noteDelay(long millis) {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import kestrel.chain.BlockImporter;
@@ -57,6 +58,7 @@ public final class PoolService implements TransactionPool.Listener {
   private final Header firstHead;
   private final LongSupplier wallSlot;
   private final long slotsInUnit;
+  private final int placesInBlock;
   private final PoolMaintainer maintainer;
   private final TransactionJournal journal;
   private final NonceIndex nonces;
@@ -104,9 +106,14 @@ public final class PoolService implements TransactionPool.Listener {
     this.reportSoon = new PacedTrigger(threads, NodeThread.POOL_NEWS, clock, this::report);
     this.firstHead = chain.store().finalized();
     this.slotsInUnit = chain.store().genesis().params().slotsIn(1);
+    this.placesInBlock = chain.store().genesis().params().maxTransactions();
     this.wallSlot = () -> chain.store().genesis().params().slotAt(clock.wallMillis());
     this.pool =
-        new TransactionPool(new Program(chain.importer(), substitutes), limits, firstHead, this);
+        new TransactionPool(
+            new Program(chain.importer(), substitutes, this::isNextBlockTaken),
+            limits,
+            firstHead,
+            this);
     this.maintainer =
         new PoolMaintainer(
             chain, pool, limits, threads.executor(NodeThread.POOL_LOAD), recent::keep);
@@ -289,7 +296,12 @@ public final class PoolService implements TransactionPool.Listener {
     }
   }
 
-  private record Program(BlockImporter importer, Substitutes substitutes)
+  private boolean isNextBlockTaken() {
+    return pool.size() >= placesInBlock;
+  }
+
+  private record Program(
+      BlockImporter importer, Substitutes substitutes, BooleanSupplier isNextBlockTaken)
       implements TransactionValidator {
     @Override
     public boolean beginsProgram(Header block) {
@@ -299,12 +311,14 @@ public final class PoolService implements TransactionPool.Listener {
 
     @Override
     public Validity validate(Header at, Transaction transaction) {
-      return importer.validate(at, transaction);
+      return validateAll(at, List.of(transaction)).getFirst();
     }
 
     @Override
     public List<Validity> validateAll(Header at, List<Transaction> transactions) {
-      return importer.validate(at, transactions);
+      return isNextBlockTaken.getAsBoolean()
+          ? importer.validateForLater(at, transactions)
+          : importer.validate(at, transactions);
     }
 
     @Override
