@@ -100,6 +100,7 @@ export function newPool(
   /** These heads have no ancestors to search, so the blocks of the head's chain are listed. */
   const holders = new Map<string, Header>();
   accepted.fates.blockHolding = (bytes) => holders.get(String(bytes));
+  accepted.fates.recentBlockHolding = () => undefined;
   accepted.fates.findingUse = function* (sender, nonce) {
     const text = [...holders.keys()].find((it) => `${it} `.startsWith(`${sender} ${nonce} `));
     return text ? { transaction: text, block: holders.get(text)!, index: 0 } : undefined;

@@ -251,15 +251,18 @@ test("entries go to those who ask, and one whose check is wrong is fetched", asy
   assert.deepEqual(a.all("announce"), []);
 });
 
-test("an author takes fewer only while finality lags and its own work has been late for 2U", () => {
-  function most(finalized: number, lateMillis: number): number {
+test("while finality lags, a late author sheds intake after 2U, and takes fewer only after 6U", () => {
+  function state(finalized: number, lateMillis: number): string {
     const tree = { head: { header: { number: 3 } }, finalized: { header: { number: finalized } } };
     const store = { params: FULL_PRESET, body: () => Array(2000) };
     const peers = new Set([{ status: { headNumber: 0 }, silentMillis: 0 }]);
     const node = { tree, store, peers, consensus: { slots: new Slots(FULL_PRESET) } };
     const executor = new Executor(node as unknown as Node);
     executor["lateMillis"] = lateMillis;
-    return executor.mostTransactions();
+    return `${executor.isShedding} ${executor.mostTransactions()}`;
   }
-  assert.deepEqual([most(1, 12_000), most(1, 11_999), most(2, 12_000)], [1000, 2000, 2000]);
+  assert.deepEqual(
+    [state(1, 11_999), state(1, 12_000), state(1, 35_999), state(1, 36_000), state(2, 36_000)],
+    ["false 2000", "true 2000", "true 2000", "true 1000", "false 2000"],
+  );
 });

@@ -47,10 +47,9 @@ export class Wants {
     const sources = new Set([...best.slice(0, KEPT_SOURCES), ...shuffled]);
     this.sources = [...sources].slice(0, OFFER_SOURCES);
     for (const peer of this.peers.connected) peer.firsts /= 2;
-    const { executor, pool, store } = this.node;
-    const most = executor.mostTransactions();
-    const isShedding = most < store.params.maxTransactions;
-    this.outbidding = isShedding ? pool.priorityWithin(BLOCKS_WANTED * most) : 0n;
+    const { executor, pool } = this.node;
+    const wanted = BLOCKS_WANTED * executor.mostTransactions();
+    this.outbidding = executor.isShedding ? pool.priorityWithin(wanted) : 0n;
   }
 
   private noteAttention(): void {

@@ -14,6 +14,8 @@ import type { Divergence } from "./records.js";
 import { describe, report } from "../report.js";
 
 const LAGGING_UNITS = 2;
+/** Smaller blocks leave a longer queue, so they are tried only once shedding intake has failed. */
+const [SHEDDING_UNITS, SHRINKING_UNITS] = [2, 6];
 const BEHIND_WEIGHT = 4;
 /** The search for losers visits every live block, so in a long stall many jobs share one. */
 const SEARCHED_PER_JOB = 256;
@@ -255,11 +257,19 @@ export class Executor {
   }
 
   /** N13: only the node's own work is a measure of load. */
+  private hasBeenLateFor(units: number): boolean {
+    return this.isLagging && this.lateMillis >= units * this.node.consensus.slots.U;
+  }
+
+  /** It then pools only what the next blocks can take. */
+  get isShedding(): boolean {
+    return this.hasBeenLateFor(SHEDDING_UNITS);
+  }
+
   mostTransactions(): number {
-    const { tree, store, consensus } = this.node;
+    const { tree, store } = this.node;
     const { maxTransactions } = store.params;
-    if (!this.isLagging || this.lateMillis < LAGGING_UNITS * consensus.slots.U)
-      return maxTransactions;
+    if (!this.hasBeenLateFor(SHRINKING_UNITS)) return maxTransactions;
     return Math.max(store.body(tree.head.header.hash)!.length / 2, maxTransactions / 16);
   }
 

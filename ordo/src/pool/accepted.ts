@@ -115,6 +115,9 @@ export class Accepted extends EventEmitter<KeptEvents> {
     const { table } = this;
     const { origin, isOwn, isAlone, owner } = source;
     const mayHaveLost = pool.mayHaveLost(hash);
+    // A keeper that is behind gets mostly these.
+    const recent = pool.entry(hash) ? undefined : this.fates.recentBlockHolding(hash);
+    if (recent && recent.number <= told.finalized.number) return { hash, finalIn: recent.hash };
     let answer = pool.validationOf(hash) ?? pool.validate(transaction);
     let block: Header | undefined;
     if ("refused" in answer && (block = this.fates.blockHolding(transaction))) {

@@ -1,29 +1,33 @@
 /** The order in which an author takes ready transactions (X11, Building). */
 
 import Heap from "tinyqueue";
-import {
-  highestFirst,
-  inLastPlaces,
-  REPORT_PRIORITY,
-  type Priority,
-} from "../core/execution/priority.js";
+import { highestFirst, REPORT_PRIORITY } from "../core/execution/priority.js";
+import { FIRST_PLACES, LAST_PLACES } from "./fronts.js";
+import type { Order, Place, Ready, Snapshot } from "./fronts.js";
 
-interface Ready {
-  readonly priority: Priority;
-  readonly arrival: number;
-}
+/** Gives the sender's next after this one, if that is ready. */
+type Successor<T> = (item: T) => T | undefined;
 
-/** The next of a sender's ready transactions. `pooled` is what it held when building began. */
-interface Place<T> {
-  readonly ready: T[];
-  readonly index: number;
-  readonly pooled: number;
+/** Each sender's ready transactions, or none if there are more than so many in all. */
+function runsIfAtMost<T>(most: number, fronts: Snapshot<T>, after: Successor<T>): T[][] {
+  const [sorted] = fronts.sorted.values();
+  if (fronts.unsorted.length + sorted.size > most) return [];
+  const runs: T[][] = [];
+  for (const place of [...fronts.unsorted, ...sorted.keysArray()]) {
+    const run: T[] = [];
+    for (let item: T | undefined = place.item; item; item = after(item)) {
+      if (--most < 0) return [];
+      run.push(item);
+    }
+    runs.push(run);
+  }
+  return runs;
 }
 
 /** In a short queue, those of the usual priority that first come, first served would leave out. */
 function latecomersAmong<T extends Ready>(runs: T[][], most: number): T[] {
   const ready = runs.flat();
-  if (ready.length <= most || ready.length > (7 * most) / 4) return [];
+  if (ready.length <= most) return [];
   const usual = ready.map(({ priority }) => priority).sort(highestFirst)[ready.length >> 1];
   const isUsual = ({ priority }: T) => priority === usual;
   if (usual >= REPORT_PRIORITY || 2 * ready.filter(isUsual).length <= ready.length) return [];
@@ -44,59 +48,89 @@ function withEarliestArrivals<T extends Ready>(run: T[]) {
     .reverse();
 }
 
+/** The places in one order. It reads only as far into those that are sorted as it gives. */
+class Line<T extends Ready> {
+  private readonly heap: Heap<Place<T>>;
+  /** None that is yet to be read goes before this one. */
+  private lastRead?: Place<T>;
+
+  constructor(
+    order: Order,
+    places: Place<T>[],
+    private readonly sorted: Iterator<Place<T>>,
+    private readonly isLate: (place: Place<T>) => boolean,
+  ) {
+    this.heap = new Heap(places, (a, b) => Number(isLate(a)) - Number(isLate(b)) || order(a, b));
+    this.read();
+  }
+
+  push(place: Place<T>): void {
+    this.heap.push(place);
+  }
+
+  pop(): Place<T> | undefined {
+    const place = this.heap.pop();
+    if (place && place === this.lastRead) this.read();
+    return place;
+  }
+
+  private read(): void {
+    while ((this.lastRead = this.sorted.next().value)) {
+      this.heap.push(this.lastRead);
+      if (!this.isLate(this.lastRead)) return;
+    }
+  }
+}
+
 export class BuildingOrder<T extends Ready> {
-  private readonly open: Set<Place<T>>;
   /** Choices alternate between the two. Each also holds the places that the other has chosen. */
-  private heaps: Heap<Place<T>>[];
+  private lines: Line<T>[];
+  private readonly chosen = new Set<Place<T>>();
+  /** All but the sorted ones. */
+  private readonly places: Place<T>[];
   private readonly latecomers: Set<T>;
   private choices = 0;
   private last?: Place<T>;
   private isInLastPlaces = false;
 
-  constructor(senders: { ready: T[]; pooled: number }[], most: number) {
-    this.latecomers = new Set(
-      latecomersAmong(
-        senders.map(({ ready }) => ready),
-        most,
-      ),
-    );
-    const withReady = senders.filter(({ ready }) => ready.length > 0);
-    this.open = new Set(withReady.map((sender) => ({ ...sender, index: 0 })));
-    this.heaps = this.sorted((priority) => priority);
+  constructor(
+    private readonly fronts: Snapshot<T>,
+    private readonly after: Successor<T>,
+    most: number,
+  ) {
+    this.latecomers = new Set(latecomersAmong(runsIfAtMost((7 * most) / 4, fronts, after), most));
+    this.places = [...fronts.unsorted];
+    this.lines = this.linesIn(FIRST_PLACES);
   }
 
   choose(): T | undefined {
-    const heap = this.heaps[this.choices++ % 2];
-    do this.last = heap.pop();
-    while (this.last && !this.open.delete(this.last));
-    return this.last?.ready[this.last.index];
+    const line = this.lines[this.choices++ % 2];
+    do this.last = line.pop();
+    while (this.last && this.chosen.has(this.last));
+    if (this.last) this.chosen.add(this.last);
+    return this.last?.item;
   }
 
   /** The last choice is in the block, so its sender's next may follow. */
   noteTaken(): void {
-    const next = { ...this.last!, index: this.last!.index + 1 };
-    if (next.index === next.ready.length) return;
-    this.open.add(next);
-    for (const heap of this.heaps) heap.push(next);
+    const item = this.after(this.last!.item);
+    if (!item) return;
+    const next = { item, pooled: this.last!.pooled };
+    this.places.push(next);
+    for (const line of this.lines) line.push(next);
   }
 
   beginLastPlaces(): void {
     if (this.isInLastPlaces) return;
     this.isInLastPlaces = true;
-    this.heaps = this.sorted(inLastPlaces);
+    this.lines = this.linesIn(LAST_PLACES);
   }
 
-  private sorted(rankOf: (priority: Priority) => Priority): Heap<Place<T>>[] {
-    return [false, true].map((fewestFirst) => {
-      return new Heap([...this.open], (a, b) => {
-        const [first, second] = [a.ready[a.index], b.ready[b.index]];
-        return (
-          Number(this.latecomers.has(first)) - Number(this.latecomers.has(second)) ||
-          highestFirst(rankOf(first.priority), rankOf(second.priority)) ||
-          (fewestFirst && a.pooled - b.pooled) ||
-          first.arrival - second.arrival
-        );
-      });
+  private linesIn(orders: Order[]): Line<T>[] {
+    const open = this.places.filter((place) => !this.chosen.has(place));
+    const isLate = ({ item }: Place<T>) => this.latecomers.has(item);
+    return orders.map((order) => {
+      return new Line(order, [...open], this.fronts.sorted.get(order)!.keys(), isLate);
     });
   }
 }

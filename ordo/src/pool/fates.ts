@@ -4,32 +4,55 @@
  */
 
 import { unlessDropped } from "../chain/states.js";
-import type { Hash, Header, Key, Transaction } from "../core/codec/block.js";
+import {
+  hashesOf,
+  type Hash,
+  type Header,
+  type Key,
+  type Transaction,
+} from "../core/codec/block.js";
 import { hashOf } from "../core/crypto.js";
 import type { Core } from "../node/core.js";
 import { Recent } from "../core/recent.js";
 import type { Steps } from "../steps.js";
+
+/** So many blocks are searched by hash, as far as they hold so many. */
+const [RECENT_BLOCKS, RECENT_TRANSACTIONS] = [16, 2 ** 15];
 
 export type Use = { transaction: Hash; block: Header; index: number };
 
 export class Fates {
   /** For each block, the index of each sender and nonce. */
   private readonly places = new Recent<Map<string, number>>(2 ** 15, ({ size }) => size + 1);
-  private readonly hashes = new Recent<Set<Hash>>(2 ** 14, ({ size }) => size + 1);
+  private readonly hashes = new Recent<Set<Hash>>(2 ** 16, ({ size }) => size + 1);
 
   constructor(private readonly node: Pick<Core, "chain" | "store" | "told">) {}
 
+  /** The same as `blockHolding`, among the last few, but it runs no program. */
+  recentBlockHolding(hash: Hash): Header | undefined {
+    const { store, told } = this.node;
+    let [block, room] = [told.head, RECENT_TRANSACTIONS];
+    for (let count = 0; count < RECENT_BLOCKS && block.number > store.states.oldest; count++) {
+      const hashes = this.hashesIn(block);
+      if (hashes.has(hash)) return block;
+      if ((room -= hashes.size) < 0) break;
+      block = store.header(block.parentHash)!;
+    }
+    return undefined;
+  }
+
+  private hashesIn({ hash }: Header): Set<Hash> {
+    return this.hashes.obtain(hash, () => new Set(hashesOf(this.node.store.body(hash)!)));
+  }
+
   /** The block of the head's chain that holds these very bytes. */
   blockHolding(transaction: Transaction): Header | undefined {
-    const { chain, store, told } = this.node;
+    const { chain, told } = this.node;
+    const recent = this.recentBlockHolding(hashOf(transaction));
+    if (recent) return recent;
     const name = chain.identify(told.head, transaction);
     const block = name && this.blockUsing(name.sender, name.nonce, told.head);
-    if (!block) return undefined;
-    const hashes = this.hashes.obtain(
-      block.hash,
-      () => new Set(store.body(block.hash)!.map((it) => hashOf(it))),
-    );
-    return hashes.has(hashOf(transaction)) ? block : undefined;
+    return block && this.hashesIn(block).has(hashOf(transaction)) ? block : undefined;
   }
 
   /** For a nonce that is used at F. Gives nothing if that was long ago, or by no transaction. */

@@ -4,6 +4,7 @@
  */
 
 import { EventEmitter } from "node:events";
+import btree from "sorted-btree";
 import type { Chain, Validation } from "../chain/chain.js";
 import { MAX_TRANSACTION_BYTES, type Rule } from "../core/execution/execution.js";
 import { isReport } from "../core/execution/stake.js";
@@ -11,6 +12,7 @@ import { hasThreads } from "../core/checks.js";
 import { hashesOf, shortId } from "../core/codec/block.js";
 import type { Body, Hash, Header, Key, Transaction } from "../core/codec/block.js";
 import { hashOf } from "../core/crypto.js";
+import { Rotation } from "../rotation.js";
 import { finish, type Steps } from "../steps.js";
 import { Arrivals, isSmall, weightOf } from "./arrivals.js";
 import { BuildingOrder } from "./building.js";
@@ -23,6 +25,7 @@ import {
   REPORT_PRIORITY,
   type Priority,
 } from "../core/execution/priority.js";
+import { Fronts } from "./fronts.js";
 import { Weakest } from "./weakest.js";
 
 const CAPACITY = 2 ** 25;
@@ -30,7 +33,8 @@ const CAPACITY = 2 ** 25;
 const LAST_PART = 64;
 /** Once so many are left out of a block, the other reports are passed over (X11). */
 const MAX_STALE_REPORTS = 2000;
-const RECHECKS_PER_HEAD = 256;
+/** After each head, so many senders' next are validated again, out of so many that are looked at. */
+const [RECHECKS_PER_HEAD, LOOKS_AT_ONCE, LOOKS_PER_HEAD] = [256, 256, 4096];
 /** About the least that a transaction can be. */
 const SMALL_BYTES = 128;
 const NOT_READY = -1n;
@@ -66,6 +70,17 @@ interface Account {
   gap?: { nonce: number; since: number };
 }
 
+function frontOf({ run }: Account) {
+  const [item] = run;
+  return item && item.rank !== NOT_READY ? { item, pooled: run.length } : undefined;
+}
+
+/** The sender's next, if that is ready. */
+function after({ account: { run }, nonce }: Entry): Entry | undefined {
+  const next = run[nonce + 1 - run[0]?.nonce];
+  return next?.nonce === nonce + 1 && next.rank !== NOT_READY ? next : undefined;
+}
+
 type Named = Pick<Validation, "sender" | "nonce">;
 
 export type Refusal = { why: "invalid" | "pooled" | "full"; reason: string };
@@ -80,6 +95,11 @@ export class Pool extends EventEmitter<{
   /** That of the record for this sender and nonce, pooled or not (R5). */
   leaderAt: (name: Named) => { hash: Hash; tip(): bigint } | undefined = () => undefined;
   private readonly accounts = new Map<Key, Account>();
+  private readonly fronts = new Fronts(frontOf);
+  private readonly senders = new Rotation(this.accounts);
+  private readonly reports = new Set<Entry>();
+  /** By their last blocks. */
+  private readonly mortal = new btree.default<number, Set<Entry>>();
   private weight = 0;
   private bytes = 0;
   private heads = 0;
@@ -90,7 +110,7 @@ export class Pool extends EventEmitter<{
   private submitted = 0;
   /** What outbids the last to go for want of room. It lapses once a block has made some. */
   private floor = 0n;
-  /** Only while the pool is full, and until the next head. */
+  /** Only once the pool has been full. */
   private order?: { weakest: Weakest<Account>; means: number[] };
 
   constructor(
@@ -289,7 +309,7 @@ export class Pool extends EventEmitter<{
   /** How firmly a sender's last holds its place. An old gap is less likely to close than a new one. */
   private standing(account: Account): Priority {
     const { rank } = account.run.at(-1)!;
-    if (rank === NOT_READY) return NOT_READY - BigInt(this.heads - account.gap!.since);
+    if (rank === NOT_READY) return BigInt(account.gap!.since) - ABOVE_ALL;
     if (this.isSpared(account.bytes)) return ABOVE_ALL;
     return this.isHeavy(account) ? 0n : rank;
   }
@@ -326,7 +346,10 @@ export class Pool extends EventEmitter<{
     this.weight += weightOf(transaction);
     account.bytes += transaction.length;
     this.bytes += transaction.length;
-    this.order?.weakest.changed.add(account);
+    if (entry.priority >= REPORT_PRIORITY) this.reports.add(entry);
+    if (!this.mortal.has(entry.lastBlock)) this.mortal.set(entry.lastBlock, new Set());
+    this.mortal.get(entry.lastBlock)!.add(entry);
+    this.noteChange(account);
   }
 
   private remove(entry: Entry): void {
@@ -338,7 +361,17 @@ export class Pool extends EventEmitter<{
     this.weight -= weightOf(transaction);
     account.bytes -= transaction.length;
     this.bytes -= transaction.length;
+    this.reports.delete(entry);
+    const coevals = this.mortal.get(entry.lastBlock)!;
+    if (coevals.delete(entry) && coevals.size === 0) this.mortal.delete(entry.lastBlock);
+    this.noteChange(account);
+  }
+
+  private noteChange(account: Account): void {
+    this.fronts.noteChange(account);
     this.order?.weakest.changed.add(account);
+    // To make it anew then costs no more than has gone into it.
+    if (this.order && this.order.weakest.size > 4 * this.accounts.size) this.order = undefined;
   }
 
   private drop(entry: Entry): void {
@@ -348,7 +381,6 @@ export class Pool extends EventEmitter<{
 
   /** Drops what the account's nonce has passed, and ranks the rest. */
   private settle(account: Account, nonce: number): void {
-    this.order?.weakest.changed.add(account);
     account.nonce = nonce;
     while (account.run[0]?.nonce < nonce) this.drop(account.run[0]);
     let rank = ABOVE_ALL;
@@ -360,6 +392,7 @@ export class Pool extends EventEmitter<{
       if (hasChanged) this.emit("status", entry.hash, this.status(entry.hash)!);
     }
     if (account.gap?.nonce !== nonce) account.gap = { nonce, since: this.heads };
+    this.noteChange(account);
   }
 
   /** Validates later what this node has held before. */
@@ -396,7 +429,6 @@ export class Pool extends EventEmitter<{
     this.head = head;
     this.heads++;
     this.floor = 0n;
-    this.order = undefined;
     const lost = [...retracted];
     if (lost.length > 0) this.retractedAt = this.heads;
     for (const transaction of lost.flat()) {
@@ -413,8 +445,7 @@ export class Pool extends EventEmitter<{
         nonces.set(entry.account, Math.max(entry.account.nonce, entry.nonce + 1));
       }
     }
-    for (const entry of this.entries.values()) {
-      if (entry.lastBlock > head.number) continue;
+    for (const entry of this.mortal.getRange(0, head.number, true).flatMap(([, it]) => [...it])) {
       this.drop(entry);
       nonces.set(entry.account, nonces.get(entry.account) ?? entry.account.nonce);
     }
@@ -423,15 +454,21 @@ export class Pool extends EventEmitter<{
       this.settle(account, nonce);
       if (account.run.length > 0) this.reconsider(account.run[0]);
     }
-    for (const entry of this.entries.values()) {
-      if (this.mayBeStale(entry)) this.reconsider(entry, "reports");
+    for (const entry of this.reports) if (this.mayBeStale(entry)) this.reconsider(entry, "reports");
+    this.recheckSome();
+  }
+
+  /** A block may have closed a gap, or spent a balance, with a transaction never seen here. */
+  private recheckSome(): void {
+    let looks = Math.min(this.accounts.size, LOOKS_PER_HEAD);
+    for (let rechecks = 0; looks > 0 && rechecks < RECHECKS_PER_HEAD; looks -= LOOKS_AT_ONCE) {
+      for (const key of this.senders.next(Math.min(looks, LOOKS_AT_ONCE))) {
+        const [entry] = this.accounts.get(key)!.run;
+        if (entry.rank !== NOT_READY && entry.checkedAt >= this.heads - 1) continue;
+        this.reconsider(entry);
+        rechecks++;
+      }
     }
-    // A block may have closed a gap, or spent a balance, with a transaction never seen here.
-    const suspects = [...this.accounts.values()]
-      .map(({ run }) => run[0])
-      .filter(({ rank, checkedAt }) => rank === NOT_READY || checkedAt < this.heads - 1)
-      .sort((a, b) => a.checkedAt - b.checkedAt);
-    for (const entry of suspects.slice(0, RECHECKS_PER_HEAD)) this.reconsider(entry);
   }
 
   /**
@@ -443,13 +480,7 @@ export class Pool extends EventEmitter<{
     partOfTimeUsed = () => 0,
     begunWith: Body = [],
   ): Generator<Transaction, void, Rule | undefined> {
-    const order = new BuildingOrder(
-      [...this.accounts.values()].map(({ run }) => ({
-        ready: run.filter(({ rank }) => rank !== NOT_READY),
-        pooled: run.length,
-      })),
-      most,
-    );
+    const order = new BuildingOrder(this.fronts.snapshot(), after, most);
     let staleReports = 0;
     const begun = new Set(begunWith);
     for (let entry, taken = begun.size; taken < most && (entry = order.choose());) {

@@ -11,6 +11,7 @@ import {
 } from "../core/codec/block.js";
 import type { Core } from "../node/core.js";
 import { report } from "../report.js";
+import { Rotation } from "../rotation.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
 import { Births } from "./births.js";
 import { factsOf, NEVER, type Kept, type Reign } from "./kept.js";
@@ -18,6 +19,9 @@ import type { Refusal } from "./pool.js";
 import { leastToReplace } from "../core/execution/priority.js";
 import { hasPlace, LIFETIME_BLOCKS, withoutPlace } from "./rooms.js";
 import type { PaymentRecord, Table } from "./table.js";
+
+/** For each second of a U, a pass looks at so many senders that wait, and at so many of any kind. */
+const [WAITING_PER_SECOND, ANY_PER_SECOND] = [512, 128];
 
 /** Any transfer can end these refusals (X3). */
 export const isForLackOfFunds = (reason: string) => reason === "account" || reason === "fee";
@@ -35,7 +39,7 @@ export type Host = Pick<Core, "on" | "pool" | "chain" | "store" | "told"> & {
     answersClients: boolean;
     diverged: boolean;
     slot: number;
-    slots: { perUnit: number };
+    slots: { perUnit: number; U: number };
   };
 };
 
@@ -54,6 +58,9 @@ export interface KeptEvents {
 
 export class Review {
   private readonly births: Births;
+  /** The senders that had a record which was not on its way, when they were last looked at. */
+  private readonly waiting = new Set<Key>();
+  private readonly turns: Record<"waiting" | "any", Rotation<Key>>;
   private isDue = false;
   private isStopped = false;
   private last?: { head: Header; reign: Reign };
@@ -66,12 +73,14 @@ export class Review {
     private readonly events: EventEmitter<KeptEvents>,
   ) {
     this.births = new Births(node);
+    this.turns = { waiting: new Rotation(this.waiting), any: new Rotation(table.bySender) };
     node.pool.leaderAt = (name) => {
       const leader = this.leaderOf(table.record(name));
       return leader && { hash: leader.hash, tip: () => this.tipOf(leader) };
     };
     node.pool.on("status", (hash, status) => {
       const kept = table.byHash.get(hash);
+      if (kept && status !== "ready") table.changed.add(kept);
       if (kept && !kept.block && status !== "dropped") events.emit("progress", hash, status);
     });
     node.on("head", ({ retracted, enacted }) => this.moveHead(retracted, enacted));
@@ -197,6 +206,7 @@ export class Review {
     this.followProgram();
     for (const [kept, block] of this.within(retracted)) {
       kept.block = undefined;
+      this.table.changed.add(kept);
       this.events.emit("progress", kept.hash, { retracted: block });
     }
     for (const [kept, block] of this.within(enacted)) {
@@ -237,9 +247,31 @@ export class Review {
         if (this.table.hearsay.has(kept)) this.rulesOut(kept);
         yield;
       }
-      for (const sender of [...this.table.bySender.keys()]) yield* this.reviewingSender(sender);
+      yield* this.reviewingSome();
     }
     this.pass = undefined;
+  }
+
+  /** Its work follows what has changed, and the room that the pool has gained, not what is kept. */
+  private *reviewingSome(): Steps<void> {
+    const { table, turns, waiting } = this;
+    const { consensus, pool } = this.node;
+    const seconds = consensus.slots.U / 1000;
+    const due = new Set(turns.any.next(ANY_PER_SECOND * seconds));
+    for (const kept of [...table.changed]) {
+      if (table.changed.delete(kept) && !this.needsNothing(table.record(kept)))
+        due.add(kept.sender);
+      yield;
+    }
+    let unseen = waiting.size;
+    for (const sender of due) yield* this.reviewingSender(sender);
+    for (let inVain = 0; inVain < WAITING_PER_SECOND * seconds && unseen-- > 0;) {
+      const [sender] = turns.waiting.next(1);
+      if (!sender || due.has(sender)) continue;
+      const pooled = pool.entries.size;
+      yield* this.reviewingSender(sender);
+      if (pool.entries.size <= pooled) inVain++;
+    }
   }
 
   /** R5.2: for those that the program could not name when they were restored. */
@@ -264,8 +296,10 @@ export class Review {
     const { chain, pool, told } = this.node;
     yield* pool.droppingDead(sender);
     const records = [...(this.table.bySender.get(sender) ?? [])]
-      .filter(([, record]) => !record.some((kept) => this.isOnItsWay(kept)))
+      .filter(([, record]) => !this.needsNothing(record))
       .sort(([a], [b]) => a - b);
+    if (records.length > 0) this.waiting.add(sender);
+    else this.waiting.delete(sender);
     let known: { head: Header; first: number; next: number } | undefined;
     let isOffering = true;
     for (const [nonce, record] of records) {
@@ -290,6 +324,10 @@ export class Review {
       for (const kept of [...record]) this.age(kept);
       yield;
     }
+  }
+
+  private needsNothing(record: PaymentRecord): boolean {
+    return record.some((kept) => this.isOnItsWay(kept));
   }
 
   /** The pool's own checks drop what is ready but cannot run, and it is then looked at here. */

@@ -17,6 +17,8 @@ export class Table {
   /** Those that nothing has named yet. */
   readonly unnamed = new Set<Kept>();
   readonly hearsay = new Set<Kept>();
+  /** Those that the review has yet to look at, since they or their records changed. */
+  readonly changed = new Set<Kept>();
   /** By an owner's name, and then the hash. */
   private readonly byOwner = new btree.default<string, Kept>();
   readonly rooms: Rooms;
@@ -93,6 +95,7 @@ export class Table {
     record.splice(record.findLastIndex(({ order }) => order <= kept.order) + 1, 0, kept);
     this.bySender.set(sender, records.set(nonce, record));
     this.byHash.set(hash, kept);
+    this.changed.add(kept);
     if (sender === hash) this.unnamed.add(kept);
     if (kept.hearsay) this.hearsay.add(kept);
     for (const owner of kept.owners) this.byOwner.set(owner + hash, kept);
@@ -106,6 +109,8 @@ export class Table {
     if (record.length === 0) records.delete(nonce);
     if (records.size === 0) this.bySender.delete(sender);
     this.byHash.delete(hash);
+    this.changed.delete(kept);
+    for (const rival of record) this.changed.add(rival);
     this.unnamed.delete(kept);
     this.hearsay.delete(kept);
     for (const owner of kept.owners) this.byOwner.delete(owner + hash);

@@ -26,6 +26,11 @@ export class Weakest<T extends { weight: number }> {
     this.changed = new Set(senders);
   }
 
+  /** How much it holds. */
+  get size(): number {
+    return this.heap.length + this.changed.size;
+  }
+
   /** Of the lowest priority, the one that holds most. */
   besides(newcomer: T): T | undefined {
     this.changed.delete(newcomer);
