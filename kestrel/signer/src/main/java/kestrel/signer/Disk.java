@@ -16,6 +16,9 @@ public interface Disk extends Closeable {
 
   List<String> names() throws IOException;
 
+  /** For a file's name. No other call gives the same, in any process that shares the folder. */
+  String uniqueWord();
+
   /** Null if there is no such file. */
   byte @Nullable [] read(String name) throws IOException;
 

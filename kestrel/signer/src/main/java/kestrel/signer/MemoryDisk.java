@@ -23,9 +23,18 @@ public final class MemoryDisk implements Disk {
   private Map<String, File> files = new TreeMap<>();
   private Map<String, File> syncedFiles = new TreeMap<>();
   private boolean locked;
+  private long words;
   private long operationsLeft = Long.MAX_VALUE;
 
   private final Queue<Runnable> duringSyncs = new ArrayDeque<>();
+  private long operationsToPause = -1;
+  private Runnable duringPause = () -> {};
+
+  /** After this many more changes and syncs, the caller is frozen for as long as this takes. */
+  public void pauseAfter(long operations, Runnable meanwhile) {
+    operationsToPause = operations;
+    duringPause = meanwhile;
+  }
 
   /** The next sync of a file hangs for as long as this takes. */
   public void duringNextSync(Runnable meanwhile) {
@@ -57,6 +66,7 @@ public final class MemoryDisk implements Disk {
   /** A backup of the files as they are now. */
   public MemoryDisk copy() {
     MemoryDisk copy = new MemoryDisk();
+    copy.words = words;
     files.forEach((name, file) -> {
       File twin = new File();
       twin.bytes = file.bytes;
@@ -77,6 +87,11 @@ public final class MemoryDisk implements Disk {
   @Override
   public List<String> names() {
     return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public String uniqueWord() {
+    return Long.toString(words++);
   }
 
   @Override
@@ -156,6 +171,9 @@ public final class MemoryDisk implements Disk {
   }
 
   private void operate() throws IOException {
+    if (operationsToPause-- == 0) {
+      duringPause.run();
+    }
     if (operationsLeft == 0) {
       throw new IOException("the disk has failed");
     }

@@ -76,15 +76,17 @@ final class Migrations {
    */
   static boolean upgradeMirror(
       Mirror mirror, Collection<Key> keys, Map<Key, SigningHistory.Entry> logs) throws IOException {
-    if (mirror.isDamaged() && marksIn(mirror.file()).isEmpty()) {
-      return false;
-    }
     List<Mark> marks = new ArrayList<>();
-    for (RecordFile file : mirror.unreadableFiles()) {
-      marks.addAll(marksIn(file));
+    for (MirrorFolder.Source file : mirror.unreadableFiles()) {
+      List<Mark> found = marksIn(file.contents());
+      if (file.isOfTheseKeys() && found.isEmpty()) {
+        return false;
+      }
+      marks.addAll(found);
     }
     List<SigningHistory.Entry> copies = new ArrayList<>();
-    boolean isUpgraded = false;
+    // A crash may have left the marks beside the whole copies.
+    boolean isUpgraded = mirror.isDamaged();
     for (Key key : keys) {
       List<Mark> own = marks.stream().filter(mark -> mark.key.equals(key)).toList();
       if (mirror.find(key) instanceof SigningHistory.Entry copy) {
@@ -116,16 +118,15 @@ final class Migrations {
   }
 
   /** None, if the file is damaged or of another format. */
-  private static List<Mark> marksIn(RecordFile file) {
+  private static List<Mark> marksIn(RecordFile.Contents contents) {
+    if (contents.ending() == RecordFile.Ending.DAMAGED) {
+      return List.of();
+    }
     try {
-      if (!(file.read() instanceof RecordFile.Contents contents)
-          || contents.ending() == RecordFile.Ending.DAMAGED) {
-        return List.of();
-      }
       return contents.records().stream()
           .flatMap(record -> ScaleReader.decode(record, in -> in.list(Mark::read)).stream())
           .toList();
-    } catch (IOException | DecodeException _) {
+    } catch (DecodeException _) {
       return List.of();
     }
   }

@@ -22,15 +22,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * S10: a whole copy of each key's log, kept outside the data folder.
  *
- * <p>Many nodes may share the folder. Each writes one file, named after its chain and its keys, so
- * that a batch is one sync; and reads them all, so that adding a key does not lose the others'.
+ * <p>Many nodes may share the folder. Each writes one file ({@link MirrorFolder}), so that a batch
+ * is one sync; and reads them all, so that adding a key does not lose the others'.
  *
- * <p>A standby may even share the file. So a write only adds, and a copy that is behind has no say
- * in whether the key is trusted.
+ * <p>A standby may even have the same keys. So a write only adds, and a copy that is behind has no
+ * say in whether the key is trusted.
  */
 final class Mirror {
-  private static final String SUFFIX = ".mirror";
-
   private static final Comparator<SigningLog> PROGRESS =
       Comparator.<SigningLog, Claim>comparing(log -> log.term().claim(), Claim.ORDER)
           .thenComparing(SigningLog::reached);
@@ -52,46 +50,47 @@ final class Mirror {
     }
   }
 
-  private final Disk disk;
+  private final MirrorFolder folder;
   private final Hash genesisHash;
   private final Collection<Key> keys;
-  private final String name;
-  private final RecordFile file;
   private final Map<Key, SigningHistory.Entry> copies = new TreeMap<>();
-  private final List<RecordFile> unreadableFiles = new ArrayList<>();
+  private final List<MirrorFolder.Source> unreadableFiles = new ArrayList<>();
   private long generation;
   private boolean isTorn;
   private boolean hasWritten;
 
-  /** Whether its own file is unreadable. Another file's word on its keys may be out of date. */
+  /** Whether a file of its list of keys is unreadable. Another's word may be out of date. */
   private boolean isDamaged;
 
   Mirror(Disk disk, Hash genesisHash, Collection<Key> keys) throws IOException {
     Hash keysHash =
         Hash.of(new ScaleWriter().list(new TreeSet<>(keys), ScaleWriter::key).toBytes());
-    this.disk = disk;
+    this.folder = new MirrorFolder(disk, genesisHash, keysHash);
     this.genesisHash = genesisHash;
     this.keys = keys;
-    this.name = shortName(genesisHash) + "-" + shortName(keysHash) + SUFFIX;
-    this.file = new RecordFile(disk, name);
-    read();
+    load(folder.read());
   }
 
-  private void read() throws IOException {
+  private void load(List<MirrorFolder.Source> sources) {
     copies.clear();
     unreadableFiles.clear();
     isDamaged = false;
     isTorn = false;
-    String chain = shortName(genesisHash) + "-";
+    // The common file is never mended, so its torn end is news only until a snapshot follows it.
+    boolean isCommonFileLatest =
+        sources.stream().filter(MirrorFolder.Source::isOfTheseKeys).count() == 1;
     List<Change> changes = new ArrayList<>();
-    for (String other : disk.names()) {
-      if (other.startsWith(chain) && other.endsWith(SUFFIX)) {
-        RecordFile source = new RecordFile(disk, other);
-        if (!load(source, changes)) {
-          unreadableFiles.add(source);
-          isDamaged |= other.equals(name);
-        }
+    for (MirrorFolder.Source source : sources) {
+      List<Change> found = changesIn(source);
+      changes.addAll(found);
+      if (!isWhole(source, found)) {
+        unreadableFiles.add(source);
+        isDamaged |= source.isOfTheseKeys();
       }
+      isTorn |=
+          source.contents().ending() == RecordFile.Ending.TORN
+              && (isCommonFileLatest || !folder.isCommonFile(source.name()))
+              && found.stream().anyMatch(this::hasOneOfTheKeys);
     }
     changes.sort(Comparator.comparingLong(Change::generation));
     for (Change change : changes) {
@@ -109,12 +108,8 @@ final class Mirror {
     return copies.get(key);
   }
 
-  RecordFile file() {
-    return file;
-  }
-
   /** This chain's files that are damaged, or of an earlier format. */
-  List<RecordFile> unreadableFiles() {
+  List<MirrorFolder.Source> unreadableFiles() {
     return unreadableFiles;
   }
 
@@ -132,27 +127,19 @@ final class Mirror {
     if (added.isEmpty()) {
       return;
     }
-    while (!tryToRewrite(added)) {
-      // Another process is at work on the file, and a slow disk might never get ahead of it.
-      if (file.read() instanceof RecordFile.Contents now
-          && now.ending() == RecordFile.Ending.WHOLE) {
-        file.append(encode(List.copyOf(added)));
-        disk.syncFolder();
-        break;
-      }
-    }
+    folder.rewrite(sources -> snapshot(sources, added));
     hasWritten = true;
   }
 
-  private boolean tryToRewrite(Collection<SigningHistory.Entry> added) throws IOException {
-    byte[] before = file.bytesIfReadable();
-    read();
+  private byte[] snapshot(
+      List<MirrorFolder.Source> sources, Collection<SigningHistory.Entry> added) {
+    load(sources);
     if (isDamaged) {
       copies.replaceAll(
           (_, copy) -> new SigningHistory.Entry(copy.log().withTrust(false), copy.retired()));
     }
     added.forEach(entry -> copies.merge(entry.log().key(), entry, Mirror::followedBy));
-    return file.rewriteShared(before, encode(List.copyOf(copies.values())));
+    return encode(List.copyOf(copies.values()));
   }
 
   /**
@@ -160,32 +147,39 @@ final class Mirror {
    */
   void append(List<SigningHistory.Entry> changed, Supplier<List<SigningHistory.Entry>> all)
       throws IOException {
-    if (!hasWritten || !file.appendIfRoom(encode(changed))) {
+    if (!hasWritten || !folder.append(encode(changed))) {
       rewrite(all.get());
     }
   }
 
-  private boolean load(RecordFile source, List<Change> changes) {
-    try {
-      RecordFile.Contents contents = source.read();
-      if (contents == null) {
-        return false;
-      }
-      long latest = 0;
-      for (byte[] record : contents.records()) {
+  static boolean isReadable(MirrorFolder.Source source) {
+    return isWhole(source, changesIn(source));
+  }
+
+  private static boolean isWhole(MirrorFolder.Source source, List<Change> changes) {
+    return source.contents().ending() != RecordFile.Ending.DAMAGED
+        && changes.size() == source.contents().records().size();
+  }
+
+  /** Those before the first that is of another format. */
+  private static List<Change> changesIn(MirrorFolder.Source source) {
+    List<Change> changes = new ArrayList<>();
+    long latest = 0;
+    for (byte[] record : source.contents().records()) {
+      try {
         Change change = ScaleReader.decode(record, Change::read);
-        // An earlier process may have appended to a later one's snapshot.
+        // In the common file, an earlier process may have appended to a later one's snapshot.
         latest = Math.max(latest, change.generation());
         changes.add(new Change(latest, change.history()));
-        isTorn |=
-            contents.ending() == RecordFile.Ending.TORN
-                && change.history().logs().stream()
-                    .anyMatch(each -> keys.contains(each.log().key()));
+      } catch (DecodeException unreadable) {
+        break;
       }
-      return contents.ending() != RecordFile.Ending.DAMAGED;
-    } catch (IOException | DecodeException unreadable) {
-      return false;
     }
+    return changes;
+  }
+
+  private boolean hasOneOfTheKeys(Change change) {
+    return change.history().logs().stream().anyMatch(each -> keys.contains(each.log().key()));
   }
 
   private static SigningHistory.Entry followedBy(
@@ -198,9 +192,5 @@ final class Mirror {
 
   private byte[] encode(List<SigningHistory.Entry> entries) {
     return new Change(generation, new SigningHistory(genesisHash, entries)).encode();
-  }
-
-  private static String shortName(Hash hash) {
-    return hash.toString().substring(2, 26);
   }
 }

@@ -71,41 +71,11 @@ public final class RecordFile {
   }
 
   void rewrite(List<byte[]> records) throws IOException {
-    writeAside(name + UNFINISHED, records);
-    replaceBy(name + UNFINISHED, records);
-  }
-
-  /**
-   * For a file that another process may be writing too. A sync can hang for long, so this does
-   * nothing if the file no longer has the bytes that were read. Says whether it was rewritten.
-   */
-  boolean rewriteShared(byte @Nullable [] read, byte[] snapshot) throws IOException {
-    String aside = name + "." + Long.toHexString(checksum(snapshot)) + UNFINISHED;
-    writeAside(aside, List.of(snapshot));
-    if (!Arrays.equals(read, bytesIfReadable())) {
-      disk.delete(aside);
-      return false;
-    }
-    replaceBy(aside, List.of(snapshot));
-    return true;
-  }
-
-  byte @Nullable [] bytesIfReadable() {
-    try {
-      return disk.read(name);
-    } catch (IOException unreadable) {
-      return null;
-    }
-  }
-
-  private void writeAside(String aside, List<byte[]> records) throws IOException {
+    String aside = name + UNFINISHED;
     ScaleWriter whole = new ScaleWriter();
     records.forEach(record -> whole.raw(frame(record)));
     disk.write(aside, whole.toBytes());
     disk.sync(aside);
-  }
-
-  private void replaceBy(String aside, List<byte[]> records) throws IOException {
     disk.rename(aside, name);
     disk.syncFolder();
     changeBytes = 0;

@@ -4,6 +4,7 @@ import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.BlockId;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
@@ -26,6 +27,12 @@ final class Machine {
       logs.trust(List.of(KEY));
     }
     return machine;
+  }
+
+  /** The file that every process with this key wrote, up to release 0.2.0. */
+  static String commonMirrorName() {
+    Hash keys = Hash.of(new ScaleWriter().list(List.of(KEY), ScaleWriter::key).toBytes());
+    return GENESIS.toString().substring(2, 26) + "-" + keys.toString().substring(2, 26) + ".mirror";
   }
 
   static Ballot ballot(long round, VoteKind kind, int target) {

@@ -36,7 +36,7 @@ class MigrationsTest {
     UnsealedHeader header = new UnsealedHeader(GENESIS, 1, Hash.ZERO, Hash.ZERO, 100, 0, null);
     signer.carryOut(List.of(new SigningRequest.Seal(KEY, header, 0)));
     before = signer.logs().getFirst();
-    ownName = machine.mirrorDisk.names().getFirst();
+    ownName = Machine.commonMirrorName();
     machine.mirrorDisk = new MemoryDisk();
   }
 
@@ -88,7 +88,7 @@ class MigrationsTest {
 
   @Test
   void aPowerCutAtAnyMomentOfTheMigrationCostsNoTrust() throws Exception {
-    for (int operations = 0; operations < 10; operations++) {
+    for (int operations = 0; operations < 20; operations++) {
       machine.mirrorDisk = new MemoryDisk();
       writeMark(ownName, 5, PREVOTE, 100);
       machine.cutPower(0);

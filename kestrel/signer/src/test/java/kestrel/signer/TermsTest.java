@@ -130,7 +130,7 @@ class TermsTest {
       throws Exception {
     for (int operations = 0; operations < 20; operations++) {
       Machine machine = new Machine();
-      writeFormat2(machine, mirrorName());
+      writeFormat2(machine, Machine.commonMirrorName());
       (operations < 10 ? machine.logDisk : machine.mirrorDisk).failAfter(operations % 10);
       try {
         SlashingProtection.open(GENESIS, List.of(KEY), machine.logDisk, machine.mirrorDisk, true);
@@ -150,7 +150,7 @@ class TermsTest {
   @Test
   void anotherProcesssMirrorOfFormat2IsReadAndLeftAlone() throws Exception {
     Machine machine = new Machine();
-    String name = mirrorName().replace(".mirror", "0.mirror");
+    String name = Machine.commonMirrorName().replace(".mirror", "0.mirror");
     writeFormat2(machine, name);
     byte[] written = machine.mirrorDisk.read(name);
 
@@ -169,10 +169,6 @@ class TermsTest {
      "retired": true, "last_slot": 0, "floor": {"set": 0, "round": 0}, "votes": []}]}\
     """
         .formatted(GENESIS, KEY, moreFields);
-  }
-
-  private static String mirrorName() throws IOException, SignerException {
-    return Machine.trusted().mirrorDisk.names().getFirst();
   }
 
   private static void writeFormat2(Machine machine, String mirrorName) throws IOException {
