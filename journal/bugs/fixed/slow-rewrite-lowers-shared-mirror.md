@@ -8,6 +8,6 @@
 
 **Fix.** It looks again after the sync. If the file has changed, it appends its logs instead.
 
-**Cost.** A rewrite reads the file twice more. A process that is frozen between that look and the rename can still undo another's changes, until that one's next write.
+**Cost.** A rewrite reads the file twice more. A process that is frozen between that look and the rename can still undo another's changes, until that one's next write. That was [mended later](frozen-rewrite-undoes-mirror.md).
 
 **Test.** `MirrorTest.aRewriteThatHangsUndoesNothingThatAStandbyWroteMeanwhile`.

@@ -24,7 +24,14 @@ class MainTest {
   @ParameterizedTest
   @CsvSource({
     "-XX:+UseCompactObjectHeaders, JDK-8380060",
-    "-XX:+SplitIfBlocks, -XX:-SplitIfBlocks"
+    "-XX:+SplitIfBlocks, -XX:-SplitIfBlocks",
+    "'-XX:CompileCommand=MaxNodeLimit,*::*,80000', 80000",
+    "'-XX:CompileCommand=inline,program.Gate::run', =inline",
+    "'-XX:CompileCommand=dontinline,program.Gate::run,false', false",
+    "'-XX:CompileCommand=ControlIntrinsic,*::*,+_compareUnsigned_i', ControlIntrinsic",
+    "-XX:CompileCommandFile=/dev/null, CompileCommandFile",
+    "-XX:-TieredCompilation, TieredCompilation=false",
+    "-XX:CompilationMode=high-only, high-only"
   })
   void refusesAFlagThatUndoesItsOwn(String flag, String words) throws Exception {
     assertThat(refusalOf(Main.class, "@" + OPTIONS, flag)).contains(words);

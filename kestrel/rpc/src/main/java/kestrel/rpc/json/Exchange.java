@@ -69,7 +69,7 @@ final class Exchange {
 
   private JsonNode parse() {
     if (parsed == null) {
-      parsed = Session.JSON.readTree(message);
+      parsed = RequestText.parse(message);
     }
     return parsed;
   }

@@ -25,16 +25,13 @@ import kestrel.protocol.wire.BoundedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.NullNode;
 
 /** One connection's requests and subscriptions. Several threads may handle its requests at once. */
 final class Session {
-  /** R1: of two fields with one name, a proxy that filters requests might read the other. */
-  static final JsonMapper JSON =
-      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+  static final JsonMapper JSON = new JsonMapper();
 
   private static final Logger log = LoggerFactory.getLogger(Session.class);
   private static final byte[] END = {'}'};
@@ -280,9 +277,10 @@ final class Session {
     return RpcError.noRoom(why);
   }
 
+  /** {@link RequestText} keeps some numbers as their text, in a node of a third kind. */
   static JsonNode idOf(JsonNode request) {
     JsonNode id = request.path("id");
-    return id.isString() || id.isNumber() ? id : NullNode.instance;
+    return id.isString() || id.isNumber() || id.isPojo() ? id : NullNode.instance;
   }
 
   static Outgoing failure(JsonNode id, RpcError error) {

@@ -94,6 +94,16 @@ class RefusalsTest {
   }
 
   @Test
+  void anIdComesBackAsItWasWritten() throws IOException {
+    for (String id : List.of("1e400", "1.50", "-1E-400", "0.1234567890123456789012")) {
+      String request = call("public").replace(":1,", ":" + id + ",\"params\":[{\"id\":2.5}],");
+      assertThat(post(request)).contains("\"id\":" + id + ",\"result");
+      assertThat(post("[" + call("public") + "," + request + "]"))
+          .containsSubsequence("\"id\":1,", "\"id\":" + id + ",\"result");
+    }
+  }
+
+  @Test
   void eachSizeHasItsLimit() throws IOException {
     assertThat(post(call("large"))).contains("would pass 1000 bytes");
     assertThat(post(Collections.nCopies(3, call("public")).toString())).contains("1 to 2 requests");

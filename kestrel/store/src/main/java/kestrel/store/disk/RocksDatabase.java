@@ -60,6 +60,7 @@ public final class RocksDatabase implements AutoCloseable {
   private final Path path;
   private final boolean synced;
   private final ManifestNote manifest;
+  private final ProcessLock lock;
   private final RocksOptions tuning;
   private final RocksDB rocks;
   private final List<ColumnFamilyHandle> tables = new ArrayList<>();
@@ -79,20 +80,23 @@ public final class RocksDatabase implements AutoCloseable {
     this.path = path;
     this.synced = options.synced();
     this.manifest = new ManifestNote(path);
-    inspectFiles();
+    this.lock = lock(path);
+    boolean mayMend = options.purpose() != StoreOptions.Purpose.LOOK;
     this.tuning = new RocksOptions(options, true);
     try {
+      inspectFiles(mayMend);
       if (RocksFiles.lacksLogs(path)) {
         beginLog(options);
       }
-      rocks = open(tuning.families(), options.purpose() != StoreOptions.Purpose.LOOK);
+      rocks = open(tuning.families(), mayMend);
     } catch (RocksDBException e) {
-      tuning.close();
-      if (String.valueOf(e.getMessage()).matches("(?s).*(While lock file|lock hold by).*")) {
-        throw new StoreRefused(
-            path.getParent() + " is in use by another node. Stop it, or choose another folder.", e);
-      }
-      throw fault(path, e);
+      release();
+      throw String.valueOf(e.getMessage()).contains("While lock file")
+          ? inUse(path)
+          : fault(path, e);
+    } catch (RuntimeException e) {
+      release();
+      throw e;
     }
     try {
       lastWrite = readLastWrite();
@@ -119,9 +123,36 @@ public final class RocksDatabase implements AutoCloseable {
     }
   }
 
-  private void inspectFiles() {
+  /** RocksDB's own lock, taken early, since what another node is writing can look like damage. */
+  private static ProcessLock lock(Path path) {
     try {
-      if (RocksFiles.inspect(path).orElse(manifest.damage().orElse(null))
+      if (ProcessLock.tryToTake(Files.createDirectories(path), "LOCK")
+          instanceof ProcessLock taken) {
+        return taken;
+      }
+      throw inUse(path);
+    } catch (IOException e) {
+      throw fault(path, e);
+    }
+  }
+
+  private static StoreRefused inUse(Path path) {
+    return new StoreRefused(
+        path.getParent() + " is in use by another node. Stop it, or choose another folder.");
+  }
+
+  private void release() {
+    tuning.close();
+    try {
+      lock.close();
+    } catch (IOException e) {
+      throw fault(path, e);
+    }
+  }
+
+  private void inspectFiles(boolean mayMend) {
+    try {
+      if (RocksFiles.inspect(path, mayMend).orElse(manifest.damage().orElse(null))
           instanceof String damage) {
         throw corrupt(damage);
       }
@@ -320,7 +351,7 @@ public final class RocksDatabase implements AutoCloseable {
     tables.forEach(ColumnFamilyHandle::close);
     rocks.close();
     manifest.update();
-    tuning.close();
+    release();
   }
 
   public LocalFault corrupt(String what) {

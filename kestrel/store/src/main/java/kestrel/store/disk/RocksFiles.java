@@ -7,7 +7,6 @@ import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +20,7 @@ import java.util.zip.CRC32C;
  * a checksum, a length, a type and the data, and never crosses into the next block.
  */
 final class RocksFiles {
+  private static final String MANIFEST = "MANIFEST-";
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int LENGTH_AT = 4;
   private static final int TYPE_AT = 6;
@@ -36,11 +36,13 @@ final class RocksFiles {
 
   private RocksFiles() {}
 
-  /** Says what is damaged, if opening would delete intact tables because of it. */
-  static Optional<String> inspect(Path folder) throws IOException {
-    if (Files.notExists(folder)) {
-      return Optional.empty();
-    }
+  /**
+   * Says what is damaged, if opening would hang, or delete intact tables, because of it. The caller
+   * holds the database's lock.
+   *
+   * @param mayMend without it, nothing is written
+   */
+  static Optional<String> inspect(Path folder, boolean mayMend) throws IOException {
     List<String> names;
     try (Stream<Path> files = Files.list(folder)) {
       names = files.map(file -> file.getFileName().toString()).toList();
@@ -50,9 +52,11 @@ final class RocksFiles {
       return hasData ? Optional.of("its file CURRENT is missing") : Optional.empty();
     }
     for (String name : names) {
-      boolean isManifest = name.startsWith("MANIFEST-");
-      if ((isManifest || name.endsWith(".log")) && walk(folder.resolve(name)) && isManifest) {
-        return Optional.of("the length of a record in " + name + " is damaged");
+      if (name.startsWith(MANIFEST) || name.endsWith(".log")) {
+        Optional<String> damage = walk(folder.resolve(name), mayMend);
+        if (damage.isPresent()) {
+          return damage;
+        }
       }
     }
     return Optional.empty();
@@ -64,26 +68,29 @@ final class RocksFiles {
     return logs != null && logs.length == 0 && Files.exists(folder.resolve("CURRENT"));
   }
 
-  /** Says whether a damaged length makes a whole record look like a write that was cut short. */
-  private static boolean walk(Path file) throws IOException {
+  private static Optional<String> walk(Path file, boolean mayMend) throws IOException {
+    String name = file.getFileName().toString();
     try (InputStream in = Files.newInputStream(file)) {
       for (long start = 0; ; start += BLOCK_BYTES) {
         ByteBuffer block = ByteBuffer.wrap(in.readNBytes(BLOCK_BYTES)).order(LITTLE_ENDIAN);
         int at = firstBadRecord(block);
         if (at + HEADER_BYTES <= block.limit()) {
           if (Byte.toUnsignedInt(block.get(at + TYPE_AT)) > LAST_PART) {
+            if (!mayMend) {
+              return Optional.of(
+                  "the type of a record in %s is damaged, which starting the node may mend"
+                      .formatted(name));
+            }
             resetType(file, start + at);
-          } else if (isWholeAtAnotherLength(block, at)) {
-            return true;
+          } else if (name.startsWith(MANIFEST) && isWholeAtAnotherLength(block, at)) {
+            // RocksDB would take it for a write that was cut short.
+            return Optional.of("the length of a record in " + name + " is damaged");
           }
         }
         if (block.limit() < BLOCK_BYTES) {
-          return false;
+          return Optional.empty();
         }
       }
-    } catch (NoSuchFileException _) {
-      // Another node has the database open, which opening will say.
-      return false;
     }
   }
 

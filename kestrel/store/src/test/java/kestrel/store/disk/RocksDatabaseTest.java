@@ -86,6 +86,33 @@ class RocksDatabaseTest {
   }
 
   @Test
+  void aLookMendsNoRecord() throws IOException {
+    Path log = file(".log");
+    flip(log, recordStarts(Files.readAllBytes(log)).getLast() + TYPE_AT, 0x04);
+    byte[] damaged = Files.readAllBytes(log);
+
+    assertThatThrownBy(() -> new RocksDatabase(folder, TestChain.SMALL.withPurpose(Purpose.LOOK)))
+        .hasMessageContaining("the type of a record");
+
+    assertThat(log).hasBinaryContent(damaged);
+    assertIsWhole();
+  }
+
+  @Test
+  void aSecondOpeningWritesNothingIntoTheLogOfTheFirst() throws IOException {
+    try (RocksDatabase first = open()) {
+      first.writeDurably(batch -> batch.putNumber('s', 1));
+      Path log = file(".log");
+      flip(log, recordStarts(Files.readAllBytes(log)).getLast() + TYPE_AT, 0x04);
+      byte[] before = Files.readAllBytes(log);
+
+      assertThatThrownBy(this::open).hasMessageContaining("in use by another node");
+
+      assertThat(log).hasBinaryContent(before);
+    }
+  }
+
+  @Test
   void aLostListOfFilesIsNotTakenForANewDatabase() throws IOException {
     Path current = file("CURRENT");
     Path aside = Files.move(current, folder.resolve("aside"));
