@@ -26,6 +26,7 @@
   </developers>
 
   <modules>
+    <module>kestrel/files</module>
     <module>kestrel/crypto</module>
     <module>kestrel/protocol</module>
     <module>kestrel/trie</module>
@@ -99,6 +100,11 @@
       <dependency>
         <groupId>org.tessera</groupId>
         <artifactId>kestrel-transport</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tessera</groupId>
+        <artifactId>kestrel-files</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,6 +16,10 @@
   <dependencies>
     <dependency>
       <groupId>org.tessera</groupId>
+      <artifactId>kestrel-files</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
       <artifactId>kestrel-crypto</artifactId>
     </dependency>
     <dependency>

@@ -15,6 +15,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-files</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcprov-jdk18on</artifactId>
     </dependency>

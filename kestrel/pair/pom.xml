@@ -16,6 +16,11 @@
   <dependencies>
     <dependency>
       <groupId>org.tessera</groupId>
+      <artifactId>kestrel-files</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
       <artifactId>kestrel-crypto</artifactId>
     </dependency>
     <dependency>

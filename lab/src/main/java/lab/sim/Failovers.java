@@ -2,7 +2,7 @@ package lab.sim;
 
 import java.util.List;
 import kestrel.crypto.Key;
-import kestrel.signer.MemoryDisk;
+import kestrel.files.MemoryDisk;
 import kestrel.signer.Signer;
 import lab.Dice;
 

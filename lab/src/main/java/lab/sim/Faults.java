@@ -3,10 +3,10 @@ package lab.sim;
 import java.util.List;
 import java.util.function.Predicate;
 import kestrel.engine.api.Effect;
+import kestrel.files.MemoryDisk;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Votes;
-import kestrel.signer.MemoryDisk;
 import lab.Dice;
 
 /** Strikes at random, until the world is healed. */

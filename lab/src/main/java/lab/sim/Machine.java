@@ -7,10 +7,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import kestrel.crypto.Key;
+import kestrel.files.MemoryDisk;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Address;
-import kestrel.signer.MemoryDisk;
 import kestrel.signer.RoundsLog;
 import org.jspecify.annotations.Nullable;
 

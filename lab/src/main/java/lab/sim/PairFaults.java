@@ -2,7 +2,7 @@ package lab.sim;
 
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.signer.MemoryDisk;
+import kestrel.files.MemoryDisk;
 import lab.Dice;
 import lab.sim.PairPlan.Shape;
 

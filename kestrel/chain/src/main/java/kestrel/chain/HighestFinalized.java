@@ -1,12 +1,7 @@
 package kestrel.chain;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -15,13 +10,13 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
+import kestrel.files.DurableFiles;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.store.Store;
-import kestrel.store.disk.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -108,12 +103,7 @@ public final class HighestFinalized {
       if (writes == 0) {
         DurableFiles.write(file, out -> out.write(new ScaleWriter().raw(copy).raw(copy).toBytes()));
       } else {
-        try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
-          Channels.newOutputStream(channel.position(writes % 2 * COPY_BYTES)).write(copy);
-          if (store.isSynced()) {
-            channel.force(false);
-          }
-        }
+        DurableFiles.overwrite(file, writes % 2 * COPY_BYTES, copy, store.isSynced());
       }
       writes++;
     } catch (IOException e) {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
+import kestrel.files.DurableFiles;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.scale.DecodeException;
@@ -16,7 +17,6 @@ import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.vote.Justification;
-import kestrel.store.disk.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /** A name and a genesis hash, then for each block a {@code u32} length and an {@link Item}. */

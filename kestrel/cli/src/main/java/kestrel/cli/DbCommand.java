@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import java.util.stream.Stream;
 import kestrel.chain.Blockchain;
 import kestrel.chain.HighestFinalized;
 import kestrel.crypto.Hash;
+import kestrel.files.LosableFiles;
 import kestrel.node.config.Config;
 import kestrel.node.divergence.Divergence;
 import kestrel.node.monitor.DiskSpeed;
@@ -158,7 +158,7 @@ public final class DbCommand {
       // It must be read twice, which a pipe cannot be.
       Path copy = config.data().resolve("piped-blocks");
       try (InputStream in = Files.newInputStream(file)) {
-        Files.copy(in, copy, StandardCopyOption.REPLACE_EXISTING);
+        LosableFiles.write(copy, in);
         importFrom(copy, chain, config, false);
       } finally {
         Files.deleteIfExists(copy);

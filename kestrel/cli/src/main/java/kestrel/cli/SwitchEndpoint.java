@@ -5,13 +5,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.files.DurableFiles;
 import kestrel.node.config.Config;
 import kestrel.node.keys.ValidatorKeys;
 import kestrel.protocol.OperatorError;
 import kestrel.signer.SignerException;
 import kestrel.signer.SigningHistory;
 import kestrel.signer.SlashingProtection;
-import kestrel.store.disk.DurableFiles;
 
 /** One of the two stopped nodes in a switch, and its client's way to do S11 and R5.2. */
 sealed interface SwitchEndpoint {

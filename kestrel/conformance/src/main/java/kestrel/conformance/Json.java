@@ -2,10 +2,10 @@ package kestrel.conformance;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import kestrel.crypto.Hex;
+import kestrel.files.DurableFiles;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
@@ -64,8 +64,7 @@ public final class Json {
   /** Writes a tree, record or map for people to read. */
   public static void write(Path file, Object value) {
     try {
-      Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
-      Files.writeString(file, pretty(value));
+      DurableFiles.write(file, pretty(value));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + file, e);
     }

@@ -3,7 +3,7 @@ package kestrel.crypto;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +17,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import kestrel.files.LosableFiles;
 import org.jspecify.annotations.Nullable;
 
 /** libsodium's BLAKE2b and Ristretto255, called straight on heap arrays, where it can be loaded. */
@@ -124,7 +125,7 @@ final class Sodium {
   private static SymbolLookup load() throws IOException {
     Path file = Files.createTempFile("libsodium", ".so");
     try (InputStream packed = Sodium.class.getResourceAsStream("/linux64/libsodium.so")) {
-      Files.copy(packed, file, REPLACE_EXISTING);
+      LosableFiles.write(file, requireNonNull(packed));
       return SymbolLookup.libraryLookup(file, Arena.global());
     } finally {
       Files.delete(file);

@@ -1,12 +1,13 @@
 package kestrel.node;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import kestrel.chain.Blockchain;
+import kestrel.files.DurableFiles;
+import kestrel.files.FileDisk;
 import kestrel.node.config.Config;
 import kestrel.node.config.IdentityCopy;
 import kestrel.node.disk.SnapshotService;
@@ -26,7 +27,6 @@ import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.wire.Address;
 import kestrel.rpc.json.RpcServer;
 import kestrel.rpc.json.Service;
-import kestrel.signer.FileDisk;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.statesync.Backfill;
@@ -177,7 +177,7 @@ public final class KestrelNode {
     Address asked = config.rpc().operatorListen();
     RpcServer server = new RpcServer(asked, service, threads.executor(NodeThread.RPC), 1);
     listeners.push(server);
-    Files.writeString(
+    DurableFiles.write(
         config.operatorAddressFile(), new Address(asked.host(), server.port()) + "\n");
   }
 

@@ -1,17 +1,17 @@
 package kestrel.node;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.files.DurableFiles;
+import kestrel.files.LosableFiles;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
@@ -114,13 +114,8 @@ public final class Launch {
     if (!Files.isDirectory(folder)) {
       return false;
     }
-    try (FileChannel entries = FileChannel.open(folder, StandardOpenOption.READ)) {
-      boolean isFirst = true;
-      for (Path claim : claimsOf(keys, data)) {
-        isFirst &= claim.toFile().createNewFile();
-      }
-      entries.force(true);
-      return isFirst;
+    try {
+      return DurableFiles.createEmpty(folder, claimsOf(keys, data));
     } catch (IOException e) {
       log.warn("{} cannot be written: {}", folder, e.toString());
       return false;
@@ -155,7 +150,7 @@ public final class Launch {
   private void remove() {
     Path spent = folder.resolveSibling(folder.getFileName() + "-" + ProcessHandle.current().pid());
     try {
-      Files.move(folder, spent);
+      LosableFiles.rename(folder, spent);
       try (Stream<Path> files = Files.list(spent)) {
         for (Path file : files.toList()) {
           Files.delete(file);

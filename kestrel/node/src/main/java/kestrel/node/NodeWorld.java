@@ -4,11 +4,11 @@ import java.util.random.RandomGenerator;
 import kestrel.chain.Blockchain;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.files.Disk;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.Threads;
 import kestrel.pair.link.SignerLink;
 import kestrel.protocol.block.Challenge;
-import kestrel.signer.Disk;
 import kestrel.signer.Signer;
 import org.jspecify.annotations.Nullable;
 

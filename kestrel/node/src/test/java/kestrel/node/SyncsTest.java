@@ -10,18 +10,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import kestrel.chain.HighestFinalized;
+import kestrel.files.DurableFiles;
+import kestrel.files.FileDisk;
 import kestrel.protocol.block.Header;
-import kestrel.signer.FileDisk;
+import kestrel.store.SnapshotFile;
 import kestrel.store.Store;
 import kestrel.store.api.FinalHeader;
 import kestrel.store.api.StoreOptions;
-import kestrel.store.disk.DurableFiles;
 import kestrel.store.disk.PagedFile;
 import kestrel.store.disk.StoreFolder;
+import kestrel.trie.KeyValue;
+import kestrel.trie.State;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,6 +50,28 @@ class SyncsTest {
         .containsExactly("a/b/.file.unfinished", "a/b");
     assertThat(syncedBy(() -> DurableFiles.delete(file))).containsExactly("a/b");
     assertThat(syncedBy(() -> DurableFiles.delete(file))).isEmpty();
+  }
+
+  @Test
+  void aSnapshotIsSyncedInPiecesAndThenItsName() throws IOException {
+    Header block = TestNetwork.writeGenesis(top, 1, 0);
+    State nineMebibytes =
+        State.of(
+            IntStream.range(0, 9)
+                .mapToObj(key -> new KeyValue(new byte[] {(byte) key}, new byte[1 << 20]))
+                .toList());
+    Path file = top.resolve("snapshot");
+
+    assertThat(
+            syncedBy(() -> SnapshotFile.write(file, block.hash(), block, nineMebibytes, () -> {})))
+        .containsExactly(
+            ".snapshot.unfinished", ".snapshot.unfinished", ".snapshot.unfinished", "");
+  }
+
+  @Test
+  void aGenesisFileIsSyncedAndThenItsName() throws IOException {
+    assertThat(syncedBy(() -> TestNetwork.writeGenesis(top, 1, 0)))
+        .containsExactly(".genesis.bin.unfinished", "");
   }
 
   @Test

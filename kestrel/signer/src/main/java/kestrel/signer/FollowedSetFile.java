@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.files.Disk;
+import kestrel.files.RecordFile;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;

@@ -3,6 +3,8 @@ package kestrel.signer;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import kestrel.files.Disk;
+import kestrel.files.RecordFile;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 

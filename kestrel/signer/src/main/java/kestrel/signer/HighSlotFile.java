@@ -1,6 +1,8 @@
 package kestrel.signer;
 
 import java.io.IOException;
+import kestrel.files.Disk;
+import kestrel.files.RecordFile;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.signing.HighSlot;
 

@@ -11,6 +11,8 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.files.Disk;
+import kestrel.files.RecordFile;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.crypto.Hash;
+import kestrel.files.Disk;
+import kestrel.files.RecordFile;
 
 /**
  * The files of a mirror (S10), which processes on several machines may write at once, with no lock.

@@ -13,6 +13,7 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
+import kestrel.files.Disk;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.scale.DecodeException;

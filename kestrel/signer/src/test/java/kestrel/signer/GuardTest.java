@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.files.MemoryDisk;
+import kestrel.files.RecordFile;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.signing.SigningLog;

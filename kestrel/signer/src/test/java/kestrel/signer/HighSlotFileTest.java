@@ -3,6 +3,7 @@ package kestrel.signer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import kestrel.files.MemoryDisk;
 import kestrel.protocol.signing.HighSlot;
 import org.junit.jupiter.api.Test;
 

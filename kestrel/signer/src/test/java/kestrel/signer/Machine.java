@@ -3,6 +3,7 @@ package kestrel.signer;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.files.MemoryDisk;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.SigningLog;

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import kestrel.crypto.Hash;
+import kestrel.files.MemoryDisk;
+import kestrel.files.RecordFile;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.SigningLog;

@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.KnownBug;
+import kestrel.files.MemoryDisk;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;

@@ -10,6 +10,8 @@ import java.util.stream.LongStream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
+import kestrel.files.MemoryDisk;
+import kestrel.files.RecordFile;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;

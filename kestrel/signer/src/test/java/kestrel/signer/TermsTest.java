@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;
 import kestrel.crypto.KnownBug;
+import kestrel.files.MemoryDisk;
+import kestrel.files.RecordFile;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;

@@ -1,19 +1,19 @@
 package kestrel.store;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import kestrel.crypto.Hash;
+import kestrel.files.DurableFiles;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
@@ -39,18 +39,20 @@ public final class GenesisFile {
   public static Header write(
       Path file, ChainParams params, ValidatorSet validators, Iterable<KeyValue> pairs) {
     RootBuilder root = new RootBuilder();
+    AtomicReference<Header> header = new AtomicReference<>();
+    DurableFiles.Contents contents =
+        out -> {
+          // The root is known only at the end, and the header's length does not depend on it.
+          out.write(opening(Header.genesis(params, validators, Hash.ZERO)));
+          for (KeyValue pair : pairs) {
+            root.add(pair.key(), pair.value());
+            out.write(new ScaleWriter().bytes(pair.key()).bytes(pair.value()).toBytes());
+          }
+          header.set(Header.genesis(params, validators, root.finish()));
+        };
     try {
-      try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES)) {
-        out.write(opening(Header.genesis(params, validators, Hash.ZERO)));
-        for (KeyValue pair : pairs) {
-          root.add(pair.key(), pair.value());
-          out.write(new ScaleWriter().bytes(pair.key()).bytes(pair.value()).toBytes());
-        }
-      }
-      // The root is known only now, and the header's length does not depend on it.
-      Header header = Header.genesis(params, validators, root.finish());
-      Files.write(file, opening(header), StandardOpenOption.WRITE);
-      return header;
+      DurableFiles.write(file, contents, () -> opening(requireNonNull(header.get())));
+      return requireNonNull(header.get());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write the genesis file " + file, e);
     }

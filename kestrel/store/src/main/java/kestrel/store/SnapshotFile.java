@@ -2,14 +2,12 @@ package kestrel.store;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import kestrel.crypto.Hash;
+import kestrel.files.DurableFiles;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleWriter;
@@ -31,13 +29,15 @@ public final class SnapshotFile {
 
   public static void write(Path file, Hash genesis, Header block, State state, Runnable afterPair)
       throws IOException {
-    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file), 1 << 20)) {
-      out.write(new ScaleWriter().raw(MAGIC).hash(genesis).bytes(block.encode()).toBytes());
-      for (TrieCursor cursor = new TrieCursor(state, new byte[0], null); cursor.advance(); ) {
-        out.write(new ScaleWriter().bytes(cursor.key()).bytes(cursor.value()).toBytes());
-        afterPair.run();
-      }
-    }
+    DurableFiles.write(
+        file,
+        out -> {
+          out.write(new ScaleWriter().raw(MAGIC).hash(genesis).bytes(block.encode()).toBytes());
+          for (TrieCursor cursor = new TrieCursor(state, new byte[0], null); cursor.advance(); ) {
+            out.write(new ScaleWriter().bytes(cursor.key()).bytes(cursor.value()).toBytes());
+            afterPair.run();
+          }
+        });
   }
 
   /**

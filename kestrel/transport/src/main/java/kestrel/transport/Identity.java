@@ -9,11 +9,8 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.Socket;
-import java.nio.channels.FileChannel;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
@@ -34,6 +31,7 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.files.DurableFiles;
 import kestrel.protocol.scale.ScaleWriter;
 import org.bouncycastle.asn1.edec.EdECObjectIdentifiers;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -89,24 +87,7 @@ public final class Identity {
     if (seed.length != SEED_BYTES) {
       throw new IllegalArgumentException("that is no identity");
     }
-    // A temporary file is readable by its owner alone.
-    Path draft = Files.createTempFile(file.getParent(), "identity", ".tmp");
-    try {
-      Files.write(draft, seed, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-      Files.createLink(file, draft);
-    } catch (FileAlreadyExistsException _) {
-      // Unlike a rename, a link leaves the one that is there.
-    } finally {
-      Files.delete(draft);
-    }
-    // The folders may be as new as the file.
-    for (Path above = file.getParent(); above != null; above = above.getParent()) {
-      if (Files.isWritable(above) && Files.isReadable(above)) {
-        try (FileChannel folder = FileChannel.open(above, StandardOpenOption.READ)) {
-          folder.force(true);
-        }
-      }
-    }
+    DurableFiles.createPrivateIfAbsent(file, out -> out.write(seed));
   }
 
   public Key key() {

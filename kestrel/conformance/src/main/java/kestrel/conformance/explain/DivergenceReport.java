@@ -6,10 +6,10 @@ import kestrel.conformance.Json;
 import kestrel.conformance.ops.Results;
 import kestrel.crypto.Hex;
 import kestrel.execution.ExecutionTrace;
+import kestrel.files.DurableFiles;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Witness;
 import kestrel.protocol.vote.Justification;
-import kestrel.store.disk.DurableFiles;
 import tools.jackson.databind.node.ObjectNode;
 
 /**

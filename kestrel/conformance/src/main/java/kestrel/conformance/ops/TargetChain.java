@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.SigningKey;
 import kestrel.execution.BlockExecutor;
+import kestrel.files.LosableFiles;
 import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.Header;
 import kestrel.store.Store;
@@ -46,7 +46,9 @@ final class TargetChain implements AutoCloseable {
     try {
 
       genesisFile =
-          givenFile != null ? givenFile : Files.write(scratch.folder().resolve("genesis"), genesis);
+          givenFile != null
+              ? givenFile
+              : written(scratch.folder().resolve("genesis"), requireNonNull(genesis));
       dir = givenDir != null ? givenDir : scratch.folder().resolve("chain");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -108,5 +110,10 @@ final class TargetChain implements AutoCloseable {
     }
     store = null;
     importer = null;
+  }
+
+  private static Path written(Path file, byte[] bytes) throws IOException {
+    LosableFiles.write(file, bytes);
+    return file;
   }
 }

@@ -3,9 +3,9 @@ package kestrel.node.disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import kestrel.files.DurableFiles;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Header;
@@ -68,18 +68,14 @@ public final class SnapshotService implements AutoCloseable {
   }
 
   private Progress write(Header block) {
-    Path partial = folder.resolve("partial");
     Path file = folder.resolve(block.number() + ".snapshot");
     String failure;
     try {
-      Files.createDirectories(folder);
-      try {
-        SnapshotFile.write(
-            partial, store.genesis().hash(), block, store.state(block.hash()), this::count);
-        Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
-      } finally {
-        Files.deleteIfExists(partial);
+      if (Files.isDirectory(folder)) {
+        DurableFiles.deleteUnfinished(folder);
       }
+      SnapshotFile.write(
+          file, store.genesis().hash(), block, store.state(block.hash()), this::count);
       return new Progress(block.number(), 0, file.toString(), null);
     } catch (StateGone _) {
       failure = "its state was pruned meanwhile. Raise storage.kept_blocks";

@@ -3,8 +3,6 @@ package kestrel.node.divergence;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -16,6 +14,7 @@ import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.ShadowVote;
 import kestrel.engine.consensus.Consensus;
+import kestrel.files.LosableFiles;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import org.jspecify.annotations.Nullable;
@@ -128,11 +127,12 @@ public final class ShadowRecord {
     totals.merge(outcome, count, Long::sum);
     String line = JSON.createObjectNode().put("outcome", outcome).setAll(details) + "\n";
     try {
-      Files.writeString(lines, line, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-      Path next = Files.writeString(Path.of(totalsFile + ".new"), JSON.writeValueAsString(totals));
-      Files.move(next, totalsFile, StandardCopyOption.ATOMIC_MOVE);
+      LosableFiles.append(lines, line);
+      Path next = Path.of(totalsFile + ".new");
+      LosableFiles.write(next, JSON.writeValueAsBytes(totals));
+      LosableFiles.rename(next, totalsFile);
       if (Files.size(lines) > MAX_FILE_BYTES) {
-        Files.move(lines, Path.of(lines + ".old"), StandardCopyOption.ATOMIC_MOVE);
+        LosableFiles.rename(lines, Path.of(lines + ".old"));
       }
     } catch (IOException e) {
       log.warn("Could not write the shadow's record: {}", e.toString());

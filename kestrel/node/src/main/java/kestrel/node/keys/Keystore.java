@@ -1,14 +1,10 @@
 package kestrel.node.keys;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -19,12 +15,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
+import kestrel.files.DurableFiles;
+import kestrel.files.ProcessLock;
 import kestrel.node.config.Config;
 import kestrel.node.config.Ownership;
 import kestrel.protocol.OperatorError;
 import kestrel.signer.KeyFile;
 import kestrel.signer.Signer;
-import kestrel.store.disk.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /** One node's seeds: those in its folder of encrypted keys, and those in its plain seed file. */
@@ -140,11 +137,8 @@ public final class Keystore {
   /** Under a lock, or of two commands at once the later would write the file without a new key. */
   private void changePlain(Function<List<String>, Stream<String>> change) throws IOException {
     Path file = requireNonNull(config.seedFile());
-    var ownerOnly =
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-    try (FileChannel lock =
-        FileChannel.open(Path.of(file + ".lock"), Set.of(CREATE, WRITE), ownerOnly)) {
-      if (lock.tryLock() == null) {
+    try (ProcessLock lock = ProcessLock.tryToTake(Path.of(file + ".lock"))) {
+      if (lock == null) {
         throw new OperatorError("another command is changing " + file + ". Try again.");
       }
       String text = SecretInput.read(file, "seed file");

@@ -1,8 +1,6 @@
 package kestrel.node.monitor;
 
-import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +18,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import kestrel.files.FileDisk;
+import kestrel.files.LosableFiles;
 import kestrel.store.disk.PagedFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,7 +69,7 @@ public record DiskSpeed(long readsPerSecond, double syncMillis) {
     try {
       double syncMillis = fillAndSync(file);
       DiskSpeed speed = new DiskSpeed(readAtRandom(file), syncMillis);
-      JsonMapper.shared().writeValue(noteIn(data), speed);
+      LosableFiles.write(noteIn(data), JsonMapper.shared().writeValueAsBytes(speed));
       return speed;
     } finally {
       Files.deleteIfExists(file);
@@ -103,13 +103,15 @@ public record DiskSpeed(long readsPerSecond, double syncMillis) {
   private static double fillAndSync(Path file) throws IOException {
     byte[] noise = new byte[PAGES * PAGE_BYTES];
     ThreadLocalRandom.current().nextBytes(noise);
-    Files.write(file, noise);
+    LosableFiles.write(file, noise);
+    byte[] page = Arrays.copyOf(noise, PAGE_BYTES);
+    String name = file.getFileName().toString();
     double[] millis = new double[SYNCS];
-    try (FileChannel channel = FileChannel.open(file, WRITE, APPEND)) {
+    try (FileDisk disk = new FileDisk(file.resolveSibling(""))) {
       for (int i = 0; i < SYNCS; i++) {
         long startNanos = System.nanoTime();
-        channel.write(ByteBuffer.wrap(noise, 0, PAGE_BYTES));
-        channel.force(false);
+        disk.append(name, page);
+        disk.sync(name);
         millis[i] = (System.nanoTime() - startNanos) / 1e6;
       }
     }

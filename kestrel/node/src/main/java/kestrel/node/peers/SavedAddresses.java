@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import kestrel.engine.Engine;
+import kestrel.files.DurableFiles;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.wire.Lane;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Peers;
-import kestrel.store.disk.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

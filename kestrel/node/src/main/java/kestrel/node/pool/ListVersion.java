@@ -7,12 +7,12 @@ import java.util.List;
 import java.util.Objects;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.ListedKeeper;
+import kestrel.files.RecordFile;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.CopyName;
-import kestrel.signer.RecordFile;
 
 /**
  * What a list of keepers holds at one time (R5.4).

@@ -7,9 +7,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import kestrel.crypto.Key;
+import kestrel.files.DurableFiles;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.DecodeException;
-import kestrel.store.disk.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

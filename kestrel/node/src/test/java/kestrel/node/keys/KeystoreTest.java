@@ -16,11 +16,11 @@ import java.util.Map;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
+import kestrel.files.DurableFiles;
 import kestrel.node.config.Config;
 import kestrel.protocol.OperatorError;
 import kestrel.signer.KeyFile;
 import kestrel.signer.Signer;
-import kestrel.store.disk.DurableFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -8,10 +8,10 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.stream.IntStream;
 import kestrel.crypto.Hex;
+import kestrel.files.Disk;
+import kestrel.files.MemoryDisk;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleWriter;
-import kestrel.signer.Disk;
-import kestrel.signer.MemoryDisk;
 import kestrel.txpool.SavedTransaction;
 import org.junit.jupiter.api.Test;
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import kestrel.files.DurableFiles;
 import kestrel.protocol.LocalFault;
 import org.jspecify.annotations.Nullable;
 

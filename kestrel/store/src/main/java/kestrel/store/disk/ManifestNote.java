@@ -1,8 +1,6 @@
 package kestrel.store.disk;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +9,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
 import kestrel.crypto.Hash;
+import kestrel.files.DurableFiles;
+import kestrel.files.LosableFiles;
 import kestrel.protocol.scale.ScaleWriter;
 
 /**
@@ -51,7 +51,7 @@ final class ManifestNote {
       byte[] note = encode(manifest, Files.size(manifest));
       if (!Arrays.equals(note, written)) {
         DurableFiles.sync(manifest);
-        Files.write(file(), note, CREATE, WRITE);
+        LosableFiles.overwriteStart(file(), note);
         written = note;
       }
     } catch (IOException _) {

@@ -7,9 +7,10 @@ import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.jar.JarEntry;
+import kestrel.files.DurableFiles;
+import kestrel.files.LosableFiles;
 import kestrel.store.api.StoreRefused;
 import org.rocksdb.RocksDB;
 import org.rocksdb.util.Environment;
@@ -62,10 +63,11 @@ final class NativeLibrary {
     if (!Files.exists(library) || Files.size(library) != entry.getSize()) {
       Path partial = Files.createTempFile(Files.createDirectories(folder), "unpacking", null);
       try (InputStream in = jar.getInputStream()) {
-        Files.copy(in, partial, StandardCopyOption.REPLACE_EXISTING);
+        LosableFiles.write(partial, in);
       }
       DurableFiles.sync(partial);
-      Files.move(partial, library, StandardCopyOption.ATOMIC_MOVE);
+      // Many nodes may do this at once. If the name is lost, the next start does it again.
+      LosableFiles.rename(partial, library);
     }
     return folder;
   }

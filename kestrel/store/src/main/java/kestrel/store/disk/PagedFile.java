@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import kestrel.files.DurableFiles;
 
 /**
  * A file that never changes, read and written in whole pages, as bypassing the page cache needs.

@@ -12,6 +12,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import kestrel.files.ProcessLock;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
@@ -126,7 +127,7 @@ public final class RocksDatabase implements AutoCloseable {
   /** RocksDB's own lock, taken early, since what another node is writing can look like damage. */
   private static ProcessLock lock(Path path) {
     try {
-      if (ProcessLock.tryToTake(Files.createDirectories(path), "LOCK")
+      if (ProcessLock.tryToTake(Files.createDirectories(path).resolve("LOCK"))
           instanceof ProcessLock taken) {
         return taken;
       }

@@ -4,7 +4,6 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import kestrel.files.DurableFiles;
 
 /**
  * Looks at a database's files before RocksDB does, for the damage that it would mishandle.
@@ -128,9 +128,6 @@ final class RocksFiles {
    * the checksum, which covers the type, and so either reads the record or reports it as damaged.
    */
   private static void resetType(Path file, long recordAt) throws IOException {
-    try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
-      out.seek(recordAt + TYPE_AT);
-      out.write(WHOLE);
-    }
+    DurableFiles.overwrite(file, recordAt + TYPE_AT, new byte[] {WHOLE}, true);
   }
 }

@@ -1,17 +1,14 @@
 package kestrel.store.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import kestrel.files.DurableFiles;
 import kestrel.protocol.LocalFault;
 import kestrel.store.api.StoreRefused;
 
@@ -51,20 +48,12 @@ public record StoreFolder(Path path) {
         checkParts();
       } else {
         checkEmpty();
-        try (FileChannel channel = FileChannel.open(marker(), CREATE, WRITE)) {
-          Channels.newOutputStream(channel).write((FORMAT + "\n").getBytes(UTF_8));
-          channel.force(true);
-        }
+        DurableFiles.overwrite(marker(), 0, (FORMAT + "\n").getBytes(UTF_8), true);
       }
       Files.createDirectories(chain());
       Files.createDirectories(state());
       Files.createDirectories(rows());
-      // A folder's name is durable only once the folder that holds it is synced.
-      for (Path above = path.toAbsolutePath(); above != null; above = above.getParent()) {
-        if (Files.isWritable(above)) {
-          DurableFiles.sync(above);
-        }
-      }
+      DurableFiles.syncFoldersAbove(marker());
     } catch (IOException e) {
       throw new StoreRefused("cannot use " + path + " for the database: " + e, e);
     }

@@ -1,8 +1,7 @@
-package kestrel.signer;
+package kestrel.files;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -16,10 +15,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -29,12 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A real folder, made when it is first used. */
 public final class FileDisk implements Disk {
-  /**
-   * The folders that this process has locked. Closing any channel on a file drops the process's
-   * POSIX lock on it, so a second attempt must not get as far as opening one.
-   */
-  private static final Set<Path> LOCKED = ConcurrentHashMap.newKeySet();
-
   private static final Executor WRITERS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-writer").daemon().factory());
 
@@ -46,7 +37,7 @@ public final class FileDisk implements Disk {
    */
   private final Map<String, FileChannel> unsynced = new ConcurrentHashMap<>();
 
-  private @Nullable FileChannel lock;
+  private @Nullable ProcessLock lock;
 
   public FileDisk(Path folder) {
     this.folder = folder.toAbsolutePath().normalize();
@@ -54,28 +45,15 @@ public final class FileDisk implements Disk {
 
   @Override
   public boolean lock() throws IOException {
-    createDurably(folder);
-    FileChannel channel = null;
-    if (!LOCKED.add(folder)) {
-      return false;
-    }
-    try {
-      // Whoever could read the file could hold a lock on it, and keep the node from starting.
-      var ownerOnly =
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-      channel = FileChannel.open(folder.resolve("lock"), Set.of(CREATE, WRITE), ownerOnly);
-      lock = channel.tryLock() == null ? null : channel;
-      return lock != null;
-    } finally {
-      if (lock == null) {
-        release(channel);
-      }
-    }
+    DurableFiles.createFolder(folder);
+    ProcessLock taken = ProcessLock.tryToTake(folder.resolve("lock"));
+    lock = taken == null ? lock : taken;
+    return taken != null;
   }
 
   @Override
   public List<String> names() throws IOException {
-    createDurably(folder);
+    DurableFiles.createFolder(folder);
     try (Stream<Path> files = Files.list(folder)) {
       return files.map(file -> file.getFileName().toString()).sorted().toList();
     }
@@ -106,7 +84,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public void write(String name, byte[] bytes) throws IOException {
-    createDurably(folder);
+    DurableFiles.createFolder(folder);
     forget(name);
     writeAll(channelOf(name, CREATE, TRUNCATE_EXISTING, WRITE), bytes);
   }
@@ -143,7 +121,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public void syncFolder() throws IOException {
-    syncEntries(folder);
+    DurableFiles.sync(folder);
   }
 
   @Override
@@ -156,10 +134,10 @@ public final class FileDisk implements Disk {
     for (String name : unsynced.keySet()) {
       forget(name);
     }
-    FileChannel held = lock;
+    ProcessLock held = lock;
     if (held != null) {
       lock = null;
-      release(held);
+      held.close();
     }
   }
 
@@ -186,29 +164,5 @@ public final class FileDisk implements Disk {
   private static void writeAll(FileChannel channel, byte[] bytes) throws IOException {
     // In pieces, since the JDK copies what it writes into native memory, and keeps that.
     new ByteArrayInputStream(bytes).transferTo(Channels.newOutputStream(channel));
-  }
-
-  private void release(@Nullable FileChannel channel) throws IOException {
-    try (channel) {
-      // Closing the channel is all there is to do.
-    } finally {
-      LOCKED.remove(folder);
-    }
-  }
-
-  /** A synced file is lost all the same if its folder's own entry is. */
-  private static void createDurably(Path path) throws IOException {
-    Path parent = path.getParent();
-    if (parent != null && !Files.isDirectory(path)) {
-      createDurably(parent);
-      Files.createDirectories(path);
-      syncEntries(parent);
-    }
-  }
-
-  private static void syncEntries(Path path) throws IOException {
-    try (FileChannel entries = FileChannel.open(path, READ)) {
-      entries.force(true);
-    }
   }
 }

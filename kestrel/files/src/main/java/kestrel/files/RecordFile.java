@@ -1,5 +1,6 @@
-package kestrel.signer;
+package kestrel.files;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
-import kestrel.protocol.scale.ScaleWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordFile {
   /** Beyond this many bytes of changes, the file is rewritten as one snapshot. */
-  static final int MAX_CHANGE_BYTES = 1 << 18;
+  public static final int MAX_CHANGE_BYTES = 1 << 18;
 
   /** But a rewrite takes two syncs, and a few votes of many keys are that long. */
   private static final int SNAPSHOTS_OF_CHANGES = 64;
@@ -70,11 +70,11 @@ public final class RecordFile {
     rewrite(List.of(snapshot));
   }
 
-  void rewrite(List<byte[]> records) throws IOException {
+  public void rewrite(List<byte[]> records) throws IOException {
     String aside = name + UNFINISHED;
-    ScaleWriter whole = new ScaleWriter();
-    records.forEach(record -> whole.raw(frame(record)));
-    disk.write(aside, whole.toBytes());
+    ByteArrayOutputStream whole = new ByteArrayOutputStream();
+    records.forEach(record -> whole.writeBytes(frame(record)));
+    disk.write(aside, whole.toByteArray());
     disk.sync(aside);
     disk.rename(aside, name);
     disk.syncFolder();
@@ -90,13 +90,13 @@ public final class RecordFile {
   }
 
   /** Makes the change durable, however long the file then is. */
-  void append(byte[] change) throws IOException {
+  public void append(byte[] change) throws IOException {
     disk.append(name, frame(change));
     disk.sync(name);
   }
 
   /** Says whether it did. If not, a snapshot must take the change's place. */
-  boolean appendIfRoom(byte[] change) throws IOException {
+  public boolean appendIfRoom(byte[] change) throws IOException {
     changeBytes += change.length;
     boolean hasRoom =
         changeBytes <= Math.max(MAX_CHANGE_BYTES, SNAPSHOTS_OF_CHANGES * snapshotBytes);
@@ -135,7 +135,12 @@ public final class RecordFile {
   }
 
   private static byte[] frame(byte[] record) {
-    return new ScaleWriter().u32(record.length).u32(checksum(record)).raw(record).toBytes();
+    return ByteBuffer.allocate(HEADER_BYTES + record.length)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(record.length)
+        .putInt((int) checksum(record))
+        .put(record)
+        .array();
   }
 
   private static long checksum(byte[] record) {

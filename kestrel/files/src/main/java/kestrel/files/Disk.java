@@ -1,4 +1,4 @@
-package kestrel.signer;
+package kestrel.files;
 
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package kestrel.signer;
+package kestrel.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package kestrel.store.disk;
+package kestrel.files;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -28,9 +28,9 @@ public final class ProcessLock implements Closeable {
     this.channel = channel;
   }
 
-  /** Null if it is taken. The folder must exist. */
-  public static @Nullable ProcessLock tryToTake(Path folder, String name) throws IOException {
-    Path file = folder.toRealPath().resolve(name);
+  /** Null if it is taken. Its folder must exist. */
+  public static @Nullable ProcessLock tryToTake(Path path) throws IOException {
+    Path file = path.toAbsolutePath().resolveSibling("").toRealPath().resolve(path.getFileName());
     if (!LOCKED.add(file)) {
       return null;
     }

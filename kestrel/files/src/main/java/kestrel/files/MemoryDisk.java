@@ -1,8 +1,9 @@
-package kestrel.signer;
+package kestrel.files;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
-import kestrel.protocol.scale.ScaleWriter;
 import org.jspecify.annotations.Nullable;
 
 /** A folder in memory that knows what has been synced, so that its power can be cut. */
@@ -115,7 +115,7 @@ public final class MemoryDisk implements Disk {
   public void append(String name, byte[] bytes) throws IOException {
     File file = operateOn(name);
     file.bytes =
-        new ScaleWriter(file.bytes.length + bytes.length).raw(file.bytes).raw(bytes).toBytes();
+        ByteBuffer.allocate(file.bytes.length + bytes.length).put(file.bytes).put(bytes).array();
   }
 
   @Override

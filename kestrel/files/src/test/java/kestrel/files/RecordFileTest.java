@@ -1,11 +1,11 @@
-package kestrel.signer;
+package kestrel.files;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Arrays;
-import kestrel.signer.RecordFile.Ending;
+import kestrel.files.RecordFile.Ending;
 import org.junit.jupiter.api.Test;
 
 /** A crash can spoil only the last change, so anything else that is wrong is damage. */

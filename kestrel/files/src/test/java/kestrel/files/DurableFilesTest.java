@@ -1,4 +1,4 @@
-package kestrel.store.disk;
+package kestrel.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.Random;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,36 +60,34 @@ class DurableFilesTest {
   }
 
   @Test
-  void aStoreThatIsHalfDeletedCanBeDeletedAgain(@TempDir Path path) throws IOException {
-    StoreFolder folder = new StoreFolder(path);
-    folder.claim();
-    Files.delete(folder.chain());
-
-    folder.delete();
-
-    assertThat(path).isEmptyDirectory();
-  }
-
-  /** It cannot be opened to be synced, unless by root. */
-  @Test
-  void aStoreMayLieBelowAFolderThatCanOnlyBePassedThrough(@TempDir Path above) throws IOException {
-    StoreFolder folder = new StoreFolder(Files.createDirectory(above.resolve("store")));
-    Files.setPosixFilePermissions(above, PosixFilePermissions.fromString("--x------"));
-    try {
-      folder.claim();
-    } finally {
-      Files.setPosixFilePermissions(above, PosixFilePermissions.fromString("rwx------"));
-    }
-
-    assertThat(folder.chain()).isDirectory();
-  }
-
-  @Test
   void aFileOfLikeNameIsLeftAlone(@TempDir Path folder) throws IOException {
     Path neighbour = Files.writeString(folder.resolve("backup.new"), "the only copy");
 
     DurableFiles.write(folder.resolve("backup"), "another");
 
     assertThat(neighbour).hasContent("the only copy");
+  }
+
+  @Test
+  void aLongFileKeepsEveryByteAndGetsItsFirstOnesLast(@TempDir Path folder) throws IOException {
+    byte[] bytes = new byte[2 * SyncingOutput.PIECE_BYTES + 5];
+    new Random(1).nextBytes(bytes);
+    Path file = folder.resolve("long");
+
+    DurableFiles.write(file, out -> out.write(bytes, 0, bytes.length), () -> new byte[] {7});
+
+    bytes[0] = 7;
+    assertThat(Arrays.mismatch(Files.readAllBytes(file), bytes)).isEqualTo(-1);
+  }
+
+  @Test
+  void whatAKilledProcessLeftCanBeSwept(@TempDir Path folder) throws IOException {
+    Path left = Files.createFile(folder.resolve(".9.snapshot.unfinished"));
+    Path whole = Files.createFile(folder.resolve("8.snapshot"));
+
+    DurableFiles.deleteUnfinished(folder);
+
+    assertThat(left).doesNotExist();
+    assertThat(whole).exists();
   }
 }
