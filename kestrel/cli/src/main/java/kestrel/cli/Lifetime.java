@@ -1,19 +1,26 @@
 package kestrel.cli;
 
+import java.io.PrintStream;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import kestrel.node.activity.LogQueue;
 
 /**
  * Sees to it that a process which is to end does end, so that its supervisor can start it again.
  *
  * <p>It turns Ctrl-C and SIGTERM into a call, and waits until it is closed. Being asked to stop is
  * a success, but the JVM's own exit code for a signal says otherwise.
+ *
+ * <p>From its start, nothing waits for a reader of standard error: no duty, and no exit.
  */
 final class Lifetime implements AutoCloseable {
   /** Closing takes seconds, and a crash loses nothing. systemd waits for 90. */
   private static final Duration USUAL_PATIENCE = Duration.ofSeconds(60);
 
+  private static final Duration LAST_LINES_PATIENCE = Duration.ofSeconds(2);
+
+  private final LogQueue log = LogQueue.before(System.err);
   private final CountDownLatch ending = new CountDownLatch(1);
   private final CountDownLatch closed = new CountDownLatch(1);
 
@@ -22,8 +29,9 @@ final class Lifetime implements AutoCloseable {
   }
 
   Lifetime(Runnable stop, Duration patience) {
+    System.setErr(new PrintStream(log, false, System.err.charset()));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopUnlessClosed(stop)));
-    Thread.setDefaultUncaughtExceptionHandler(Lifetime::haltFor);
+    Thread.setDefaultUncaughtExceptionHandler(this::haltFor);
     // It starts now, since a process in trouble may be unable to make a thread.
     Thread.ofPlatform().name("lifetime").daemon().start(() -> haltIfSlowToEnd(patience));
   }
@@ -44,10 +52,27 @@ final class Lifetime implements AutoCloseable {
       stop.run();
       try {
         closed.await();
-        Runtime.getRuntime().halt(0);
+        halt(0);
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
       }
+    }
+    awaitLastLines();
+  }
+
+  private void halt(int code) {
+    try {
+      awaitLastLines();
+    } finally {
+      Runtime.getRuntime().halt(code);
+    }
+  }
+
+  private void awaitLastLines() {
+    try {
+      log.awaitEmpty(LAST_LINES_PATIENCE);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 
@@ -56,7 +81,7 @@ final class Lifetime implements AutoCloseable {
       ending.await();
       if (!closed.await(patience.toMillis(), TimeUnit.MILLISECONDS)) {
         System.err.println("kestrel: not stopped after " + patience.toSeconds() + " s, so exiting");
-        Runtime.getRuntime().halt(1);
+        halt(1);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -64,12 +89,12 @@ final class Lifetime implements AutoCloseable {
   }
 
   /** With one of its threads gone, the process could stay up and do nothing. */
-  private static void haltFor(Thread thread, Throwable failure) {
+  private void haltFor(Thread thread, Throwable failure) {
     try {
       System.err.println("kestrel: the thread " + thread.getName() + " has failed, so exiting");
       failure.printStackTrace(System.err);
     } finally {
-      Runtime.getRuntime().halt(1);
+      halt(1);
     }
   }
 }

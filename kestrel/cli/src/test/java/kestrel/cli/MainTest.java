@@ -44,6 +44,16 @@ class MainTest {
         .contains("MaxNodeLimit", "program.Gate::run", "DisableIntrinsic", "@jvm.options");
   }
 
+  @ParameterizedTest
+  @CsvSource({"-XX:ActiveProcessorCount=1, Using G1", "-XX:+UseSerialGC, Using Serial"})
+  void theCollectorIsG1UnlessAnotherIsNamed(String flag, String words) throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    Process process =
+        new ProcessBuilder(java, "@" + OPTIONS, flag, "-Xlog:gc", "--version").start();
+
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains(words);
+  }
+
   private static String refusalOf(Class<?> main, String... flags)
       throws IOException, InterruptedException {
     List<String> line = new ArrayList<>(List.of(flags));

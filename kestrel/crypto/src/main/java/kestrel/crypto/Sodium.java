@@ -1,6 +1,7 @@
 package kestrel.crypto;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.Objects.requireNonNull;
@@ -22,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /** libsodium's BLAKE2b and Ristretto255, called straight on heap arrays, where it can be loaded. */
 final class Sodium {
-  /** No collection can start during a call, so one must be short. */
+  /** No collection can start during a call on heap arrays, so one must take only microseconds. */
+  static final int MAX_HEAP_INPUT_BYTES = 8 << 10;
+
+  /** A longer input is hashed from a copy outside the heap, up to this length. */
   static final int MAX_INPUT_BYTES = 1 << 20;
 
   private static final @Nullable SymbolLookup LIBRARY = open();
@@ -41,6 +45,9 @@ final class Sodium {
     if (!isLoaded() || length > MAX_INPUT_BYTES) {
       return false;
     }
+    if (length > MAX_HEAP_INPUT_BYTES) {
+      return blake2bOfACopy(digest, MemorySegment.ofArray(data).asSlice(offset, length));
+    }
     MemorySegment out = MemorySegment.ofArray(digest);
     MemorySegment in = MemorySegment.ofArray(data).asSlice(offset, length);
     try {
@@ -49,6 +56,31 @@ final class Sodium {
     } catch (Throwable e) {
       throw unchecked(e);
     }
+  }
+
+  private static boolean blake2bOfACopy(byte[] digest, MemorySegment data) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment in = arena.allocateFrom(JAVA_BYTE, data, JAVA_BYTE, 0, data.byteSize());
+      MemorySegment out = arena.allocate(digest.length);
+      int failure =
+          (int)
+              OffHeap.HASH.invokeExact(
+                  out, out.byteSize(), in, in.byteSize(), MemorySegment.NULL, 0L);
+      MemorySegment.ofArray(digest).copyFrom(out);
+      return failure == 0;
+    } catch (Throwable e) {
+      throw unchecked(e);
+    }
+  }
+
+  /** An ordinary call, during which the JVM may collect. It is linked on first use. */
+  private static final class OffHeap {
+    static final MethodHandle HASH =
+        Linker.nativeLinker()
+            .downcallHandle(
+                requireNonNull(LIBRARY).findOrThrow("crypto_generichash"),
+                FunctionDescriptor.of(
+                    JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG));
   }
 
   /** The encoding of [s]B - [k]A, or null if A is no point. Each has 32 bytes. */

@@ -27,6 +27,20 @@ class SodiumTest {
   }
 
   @Test
+  void agreesOnInputsThatAreTooLongToHashOnTheHeap() {
+    byte[] data = new byte[Sodium.MAX_INPUT_BYTES + 3];
+    new Random(3).nextBytes(data);
+    int most = Sodium.MAX_HEAP_INPUT_BYTES;
+    for (int length : new int[] {most, most + 1, Sodium.MAX_INPUT_BYTES}) {
+      byte[] quick = new byte[32];
+      byte[] portable = new byte[32];
+      assertThat(Sodium.blake2b(quick, data, 3, length)).isTrue();
+      Blake2b.portable(portable, data, 3, length);
+      assertThat(quick).isEqualTo(portable);
+    }
+  }
+
+  @Test
   void agreesWithThePortableRistrettoOnPointsOtherBytesAndTheIdentity() {
     Random random = new Random(2);
     int points = 0;

@@ -61,7 +61,11 @@ class KestrelNodeTest {
       assertThat(get(config, "/status.json").body()).contains(TestNetwork.key(0).toString());
       assertThat(get(config, "/metrics").body())
           .containsPattern("kestrel_finalized_number [1-9]")
-          .contains("kestrel_dropped_total", "kestrel_setbacks_total", "kestrel_log_lines_total");
+          .contains(
+              "kestrel_dropped_total",
+              "kestrel_setbacks_total",
+              "kestrel_log_lines_total",
+              "kestrel_log_lines_dropped_total");
       assertThat(get(config, "/").body()).contains("status.js");
       assertThat(get(config, "/nothing").statusCode()).isEqualTo(404);
     } finally {

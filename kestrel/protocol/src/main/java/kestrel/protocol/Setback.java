@@ -22,6 +22,7 @@ public enum Setback {
   private final LongAdder count = new LongAdder();
 
   public void note(Throwable cause) {
+    OutOfMemory.escalate(cause);
     count.increment();
     LoggerFactory.getLogger(Setback.class)
         .debug("Carrying on after {}: {}", this, cause.toString());

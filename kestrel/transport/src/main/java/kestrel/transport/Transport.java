@@ -33,6 +33,7 @@ import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
+import kestrel.protocol.OutOfMemory;
 import kestrel.protocol.Setback;
 import kestrel.protocol.VitalThreads;
 import kestrel.protocol.wire.Address;
@@ -355,6 +356,7 @@ public final class Transport implements PeerNetwork, AutoCloseable {
   private static final class CloseOnError extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+      OutOfMemory.escalate(error);
       context.close();
     }
   }

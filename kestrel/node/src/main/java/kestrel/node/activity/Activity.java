@@ -93,6 +93,11 @@ public final class Activity implements Reasons {
                 .forEach(kind -> series.call((double) kind.count(), label(kind))))
         .register(registry);
     CounterWithCallback.builder()
+        .name("kestrel_log_lines_dropped_total")
+        .help("Lines of the log that were dropped, because it was read too slowly.")
+        .callback(series -> series.call((double) LogQueue.DROPPED.sum()))
+        .register(registry);
+    CounterWithCallback.builder()
         .name("kestrel_log_lines_total")
         .help("Warnings and errors logged.")
         .labelNames("level")

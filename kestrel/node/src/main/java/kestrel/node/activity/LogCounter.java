@@ -2,8 +2,10 @@ package kestrel.node.activity;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.ThrowableProxy;
 import ch.qos.logback.core.UnsynchronizedAppenderBase;
 import java.util.concurrent.atomic.LongAdder;
+import kestrel.protocol.OutOfMemory;
 
 /**
  * Counts the process's warnings and errors, so that an exception that is only logged still shows in
@@ -15,6 +17,10 @@ public final class LogCounter extends UnsynchronizedAppenderBase<ILoggingEvent> 
 
   @Override
   protected void append(ILoggingEvent line) {
+    // A library may log that, and carry on.
+    if (line.getThrowableProxy() instanceof ThrowableProxy thrown) {
+      OutOfMemory.escalate(thrown.getThrowable());
+    }
     if (line.getLevel().equals(Level.ERROR)) {
       ERRORS.increment();
     } else if (line.getLevel().equals(Level.WARN)) {
