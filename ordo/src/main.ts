@@ -13,6 +13,7 @@ import {
   withLogs,
 } from "./node/commands.js";
 import { readConfig } from "./node/config.js";
+import { CLIENT } from "./node/node.js";
 import { outliveTerminal } from "./terminal.js";
 
 const USAGE = `Usage: ordo COMMAND
@@ -33,7 +34,8 @@ Ordo is the reference node of Tessera.
   conform [--plant NAME]                  Answer conformance requests on standard input (C1)
   plants                                  List the bugs that can be planted for tests
   mutants list [--seed S] [--count N]     List generated bugs, each to be planted as mutant-ID
-  mutants cover --file FOLDER             Confine that list to the lines that a run kept busy`;
+  mutants cover --file FOLDER             Confine that list to the lines that a run kept busy
+  --version                               Print the version`;
 
 /** Planted bugs are no part of the node, and are loaded only when one is named. */
 const plants = () => import("../test/plants/plants.js");
@@ -44,6 +46,7 @@ async function main(): Promise<void> {
     allowPositionals: true,
     options: {
       help: { type: "boolean", short: "h" },
+      version: { type: "boolean" },
       plant: { type: "string", default: "" },
       config: { type: "string" },
       file: { type: "string" },
@@ -55,6 +58,7 @@ async function main(): Promise<void> {
     },
   });
   if (values.help) return console.log(USAGE);
+  if (values.version) return console.log(`${CLIENT.name} ${CLIENT.version}`);
   const required = (name: "config" | "file" | "round") => {
     if (!values[name]) throw new Error(`this command needs --${name}. See ordo --help.`);
     return values[name];

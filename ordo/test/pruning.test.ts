@@ -169,6 +169,18 @@ test("blocks may be added, finalized, dropped and stored again during a pass", a
   await scene.assertWhole();
 });
 
+test("a pass walks no state that came after it began, since the list may lack its parent", async (context) => {
+  const scene = await start(context, 5);
+  const { database, states } = scene.store;
+  const { address } = scene.store.state(scene.grow(30));
+  const walks = context.mock.method(states, "forWalk");
+  const pass = new Pruning(scene.store, undefined, KEPT_BLOCKS).prune();
+  scene.grow(KEPT_BLOCKS);
+  await Promise.all([database.flush(), pass]);
+  assert.equal(Math.max(...walks.mock.calls.map((it) => it.arguments[0].address)), address);
+  await scene.assertWhole();
+});
+
 test("a pass that is stopped anywhere loses nothing, and the next does its work", async (context) => {
   const scene = await start(context, 4);
   for (let most = 1, steps = Infinity; steps >= most; most += 1 + (most >> 1)) {

@@ -51,7 +51,7 @@ export class Pruning {
     const oldest = held.find(({ hash }) => hash === oldestHash);
     if (!oldest) return;
 
-    // A state that came too late for the list adds only later pages to those of one that is in it.
+    // A state that is not in the list adds only later pages to those of one that is.
     const lastPage = pageNumberOf(oldest.address);
     const marks = new Marks(lastPage);
     await this.run(this.marking(marks, oldest, held));
@@ -59,9 +59,13 @@ export class Pruning {
     if (!this.isStopped) report(`let go of the states before block ${states.oldest}`);
   }
 
-  /** All that stay, final or not, with parents first. */
+  /**
+   * All that stay and are stored by now, final or not, with parents first. Keys come in the order of
+   * hashes, so a later state could be listed without its parent, and would then cost a long walk.
+   */
   private async listStates(): Promise<Held[]> {
     const { database, states } = this.store;
+    const { lastPage } = states;
     const held: Held[] = [];
     await database.flush();
     await this.forEachKey(STATES, `${STATES}~`, (hash) => {
@@ -71,7 +75,9 @@ export class Pruning {
       if (header.number < states.oldest) database.delete(STATES + hash);
       else held.push({ ...states.find(header), parentHash: header.parentHash });
     });
-    return held.sort((a, b) => a.number - b.number);
+    return held
+      .filter(({ address }) => pageNumberOf(address) <= lastPage)
+      .sort((a, b) => a.number - b.number);
   }
 
   private *marking(marks: Marks, oldest: Held, held: Held[]): Steps<void> {

@@ -52,7 +52,7 @@ export class States {
   private readonly tries = new Recent<Trie>(16);
   /** The blocks above F that this process was the first to store. The others wait to be pruned. */
   private readonly droppable = new Map<Hash, { number: number; pages: number[] }>();
-  private lastPage: number;
+  lastPage: number;
   /** No block with a lower number has its state. */
   oldest: number;
 
