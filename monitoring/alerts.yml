@@ -87,17 +87,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} could not write its signing log."
       - alert: KestrelUnwell
-        expr: kestrel_condition{condition=~"expired|wrong_checkpoint|must_join|recalling|unreadable_block|cut_off|behind|not_voting|taken_over|handover_stalled"} == 1
+        expr: kestrel_condition{condition=~"expired|wrong_checkpoint|must_join|recalling|unreadable_block|cut_off|behind|not_voting|taken_over|handover_stalled|not_launched|no_keys"} == 1
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} is {{ $labels.condition }}. Its /health says what to do."
+      - alert: KestrelLostSeat
+        expr: kestrel_condition{condition="lost_seat"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "A key of {{ $labels.instance }} has lost its seat. `kestrel validator status` says why."
       - alert: KestrelNoMargin
         expr: kestrel_condition{condition="no_margin"} == 1
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "One more failed validator would stop finality."
+          summary: "Finality would stop without one more validator, or without {{ $labels.instance }}."
       - alert: KestrelFinalityStalled
         expr: kestrel_finality_lag_slots > 10
         for: 1m

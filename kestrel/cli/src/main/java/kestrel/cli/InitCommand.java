@@ -1,17 +1,23 @@
 package kestrel.cli;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import kestrel.chain.Blockchain;
+import kestrel.cli.genesis.GenesisCheck;
 import kestrel.node.Launch;
 import kestrel.node.config.Config;
 import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.Header;
+import kestrel.store.Store;
 import kestrel.store.api.StoreOptions.Purpose;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "init", description = "Loads the genesis state into the data folder, and exits.")
+@Command(
+    name = "init",
+    description = "Checks the genesis, loads its state into the data folder, and exits.")
 final class InitCommand implements Callable<Integer> {
   @Mixin private ConfigOptions config;
 
@@ -39,19 +45,33 @@ final class InitCommand implements Callable<Integer> {
     }
     Config settings = config.read();
     Purpose purpose = discardHistory ? Purpose.DISCARD_HISTORY : Purpose.RUN;
+    boolean isNewFolder = !Store.exists(settings.chainFolder());
+    Header genesis;
+    List<String> flaws = List.of();
     try (Blockchain chain = settings.openChain(settings.storeOptions().withPurpose(purpose))) {
-      if (launch) {
-        if (chain.store().finalized().number() > 0) {
-          throw new OperatorError("this network has finalized blocks, so it cannot be launched");
-        }
-        if (!Launch.isInTime(chain.store().genesis().params(), System.currentTimeMillis())) {
-          throw new OperatorError(
-              "slot 0 began over ten minutes ago, so it is too late for a launch. If no key has signed on this chain, use history trust");
-        }
-        new Launch(settings.genesis()).declare();
+      genesis = chain.store().genesis();
+      if (chain.store().finalized().number() == 0) {
+        flaws = GenesisCheck.flawsOf(genesis, chain.store().state(genesis.hash()));
+      } else if (launch) {
+        throw new OperatorError("this network has finalized blocks, so it cannot be launched");
       }
-      System.out.println("Ready, with genesis " + chain.store().genesis().hash());
     }
+    if (!flaws.isEmpty()) {
+      // Once slot 0 has begun a chain may be running on it, and its nodes must be able to join.
+      if (launch || System.currentTimeMillis() < genesis.params().slotStartMillis(0)) {
+        if (isNewFolder) {
+          Store.delete(settings.chainFolder());
+        }
+        throw GenesisCheck.refusal(settings.genesis(), flaws);
+      }
+      System.err.println(
+          "kestrel: unless its network is already running, do not use this genesis:"
+              + GenesisCheck.listed(flaws));
+    }
+    if (launch) {
+      new Launch(settings.genesis()).declareInTime(genesis.params());
+    }
+    System.out.println("Ready, with genesis " + genesis.hash());
     return 0;
   }
 }

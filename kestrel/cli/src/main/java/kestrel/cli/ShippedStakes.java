@@ -18,13 +18,18 @@ final class ShippedStakes implements StakeReport.Reader {
       if (!(storage.apply(StorageItem.votingKey(key)) instanceof byte[] registration)) {
         return null;
       }
-      Key owner = Registration.decode(registration).owner();
+      Registration voter = Registration.decode(registration);
+      Key owner = voter.owner();
       if (!(storage.apply(StorageItem.staker(owner)) instanceof byte[] bytes)) {
         return null;
       }
       Staker staker = Staker.decode(bytes);
+      boolean wasReleased = voter.freeAt() != 0 && voter.freeAt() != Staker.SERVING;
       return new StakeReport(
-          owner.toString(), Amounts.inTokens(staker.stake()), Amounts.inTokens(staker.slashed()));
+          owner.toString(),
+          Amounts.inTokens(staker.stake()),
+          Amounts.inTokens(staker.slashed()),
+          wasReleased && (staker.key().equals(key) || staker.incident() != 0));
     } catch (DecodeException _) {
       return null;
     }

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.stream.Collectors;
 import kestrel.node.monitor.Condition;
 import kestrel.node.monitor.FinalityReport;
+import kestrel.node.monitor.LaunchReport;
 import kestrel.store.api.Unexecuted;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -27,11 +29,19 @@ record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boo
     JsonNode votes = status.path("participation");
     if (votes.path("voted").asInt() > 0) {
       lines.add(
-          "Voters     %d in the last round, and %d more may fail. Votes missed here: %d"
+          "Voters     %d in the last round, %d of them here. A quorum can spare %d. Votes missed here: %d"
               .formatted(
                   votes.path("voted").asInt(),
+                  votes.path("own").asInt(0),
                   votes.path("spare").asInt(),
                   votes.path("missedVotes").asLong()));
+    }
+    if (launch() instanceof LaunchReport launch) {
+      lines.add("Genesis    " + status.path("genesis").asString());
+      lines.add("Heard      " + keys(launch.heard()));
+      lines.add("Not heard  " + keys(launch.unheard()));
+    } else if (status.has("safeToStop")) {
+      lines.add("Stopping   " + stopping());
     }
     lines.add("Peers      " + status.path("peers").asLong());
     lines.add("Clock      " + describeClock(status.path("clock")));
@@ -67,6 +77,21 @@ record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boo
     return lines;
   }
 
+  boolean isSafeToStop() {
+    return status.path("safeToStop").asBoolean(false);
+  }
+
+  String stopping() {
+    return isSafeToStop()
+        ? "is safe: finality does not depend on this node's keys"
+        : "is NOT SAFE: finality needs this node's keys";
+  }
+
+  private @Nullable LaunchReport launch() {
+    JsonNode launch = status.path("launch");
+    return launch.isObject() ? JsonMapper.shared().treeToValue(launch, LaunchReport.class) : null;
+  }
+
   /** Between blocks nobody is missing, since nobody has anything to vote for (F9, Wake). */
   private boolean isRoundAsleep() {
     return finality.head().equals(finality.finalized())
@@ -82,6 +107,9 @@ record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boo
     if (status.path("conflict").isString()) {
       return "ALARM: a quorum finalized a block that is not on this node's chain. The proof is in "
           + status.get("conflict").asString();
+    }
+    if (launch() instanceof LaunchReport launch) {
+      return "WAITING FOR THE LAUNCH: " + launch.inWords();
     }
     long slots = finality.slot() - finality.finalized().slot();
     String alarm = alarm();
@@ -189,6 +217,9 @@ record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boo
     if (key.path("contested").asBoolean(false)) {
       return name + " IN USE ELSEWHERE: stop one of the two processes";
     }
+    if (key.path("lostSeat").asBoolean(false)) {
+      return name + " LOST ITS SEAT";
+    }
     String state = key.path("voting").asBoolean() ? " voting" : " SILENT";
     return name
         + (finality.hasMember(name) ? state : " not elected")
@@ -196,6 +227,9 @@ record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boo
   }
 
   private String keys(List<String> keys) {
+    if (keys.isEmpty()) {
+      return "none";
+    }
     String shown =
         keys.stream()
             .limit(all ? keys.size() : KEYS_SHOWN)

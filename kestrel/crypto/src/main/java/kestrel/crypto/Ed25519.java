@@ -38,6 +38,11 @@ public final class Ed25519 {
     return nativeAccepts(key, message, signature) || portableAccepts(key, message, signature);
   }
 
+  /** False if nobody can sign under this key, or anybody can: no seed gives it. */
+  public static boolean couldHaveSeed(Key key) {
+    return org.bouncycastle.math.ec.rfc8032.Ed25519.validatePublicKeyFull(key.toBytes(), 0);
+  }
+
   /** Whether the point that these bytes start with has a reduced y, and is not of small order. */
   private static boolean isOrdinary(byte[] encoded) {
     byte[] y = Arrays.reverseInPlace(Arrays.copyOf(encoded, Key.BYTES));

@@ -125,7 +125,7 @@ public final class KestrelNode {
             identity.secretHash(),
             surroundings.challenge(),
             new SplittableRandom());
-    NodeWiring node = new NodeWiring(config, world, launch);
+    NodeWiring node = new NodeWiring(config, world, launch, stakes);
     files.push(node::stopped);
     new IdentityCopy(config).save();
 
@@ -137,11 +137,7 @@ public final class KestrelNode {
     StatusCollector status = node.collector();
     listeners.push(
         new MonitorServer(
-            config.http(),
-            rpc.access(),
-            () -> status.take(stakes),
-            status.activity(),
-            transport.traffic()));
+            config.http(), rpc.access(), status::take, status.activity(), transport.traffic()));
     Service operatorsRpc = node.operatorsRpc();
     SnapshotService snapshots =
         new SnapshotService(chain.store(), config.data(), threads.executor(NodeThread.SNAPSHOT));

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
@@ -48,6 +49,15 @@ public final class Launch {
   /** Says that nothing has been signed on this chain. What has used the word stays used. */
   public void declare() throws IOException {
     Files.createDirectories(folder);
+  }
+
+  /** The same on an operator's word, which comes too late once no start could use it. */
+  public void declareInTime(ChainParams params) throws IOException {
+    if (!isInTime(params, System.currentTimeMillis())) {
+      throw new OperatorError(
+          "slot 0 began over ten minutes ago, so it is too late for a launch. If no key has signed on this chain, use history trust");
+    }
+    declare();
   }
 
   /** Whether a network with these parameters can still be new. */

@@ -25,9 +25,11 @@ import kestrel.node.loop.EventLoop;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.node.monitor.DiskRoom;
+import kestrel.node.monitor.LostSeats;
 import kestrel.node.monitor.MissedBlocks;
 import kestrel.node.monitor.OperatorMethods;
 import kestrel.node.monitor.Participation;
+import kestrel.node.monitor.StakeReport;
 import kestrel.node.monitor.StatusCollector;
 import kestrel.node.monitor.Warnings;
 import kestrel.node.pair.PairService;
@@ -94,7 +96,8 @@ final class NodeWiring {
   private final StatusCollector collector;
   private final ChainApi api;
 
-  NodeWiring(Config config, NodeWorld world, Launch launch) throws IOException, SignerException {
+  NodeWiring(Config config, NodeWorld world, Launch launch, StakeReport.Reader stakes)
+      throws IOException, SignerException {
     this.config = config;
     clock = world.clock();
     threads = world.threads();
@@ -201,6 +204,8 @@ final class NodeWiring {
             new DiskRoom(
                 List.of(config.data(), config.chainFolder(), config.validator().mirror()),
                 threads.executor(NodeThread.FILES)),
+            stakes,
+            new LostSeats(threads.executor(NodeThread.FILES)),
             silentKeys());
     operator = new OperatorMethods(loop, disk, divergences, chain, collector, shadow);
     api =

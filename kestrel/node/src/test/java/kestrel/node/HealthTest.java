@@ -1,5 +1,8 @@
 package kestrel.node;
 
+import static java.math.BigDecimal.TEN;
+import static java.math.BigDecimal.ZERO;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +15,8 @@ import kestrel.crypto.SigningKey;
 import kestrel.node.divergence.DivergenceService;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.monitor.Condition;
+import kestrel.node.monitor.LaunchReport;
+import kestrel.node.monitor.StakeReport;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Ballot;
@@ -53,6 +58,91 @@ class HealthTest {
       network.runSlots(4);
       assertThat(node.overview().condition()).isEqualTo(Condition.CUT_OFF);
       assertThat(node.overview().participation().missedVotes()).isZero();
+    }
+  }
+
+  @Test
+  void aNodeCountsItsOwnKeysBeforeItSaysThatItMayStop() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 7)) {
+      TestNode three = network.start(0, 1, 2);
+      TestNode two = network.start(3, 4);
+      TestNode one = network.start(5);
+      TestNode other = network.start(6);
+      network.runSlots(10);
+      assertThat(three.overview().participation().own()).isEqualTo(3);
+      assertThat(three.overview().safeToStop()).isFalse();
+      assertThat(two.overview().safeToStop()).isTrue();
+
+      other.kill();
+      network.runSlots(4);
+      assertThat(two.overview().safeToStop()).isFalse();
+      assertThat(two.overview().condition()).isEqualTo(Condition.NO_MARGIN);
+      assertThat(one.overview().safeToStop()).isTrue();
+      assertThat(one.overview().condition()).isEqualTo(Condition.HEALTHY);
+    }
+  }
+
+  @Test
+  void beforeSlotZeroANodeGivesTheTimeLeftAndTheKeysThatItHasHeard() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 4)) {
+      network.freezeFor(-19 * TestNetwork.SLOT_MILLIS);
+      TestNode node = network.start(0);
+      network.runSlots(2);
+      assertThat(node.overview().conditions())
+          .containsExactly(Condition.CUT_OFF, Condition.WAITING_FOR_LAUNCH);
+
+      network.start(1, 2);
+      network.runSlots(8);
+      LaunchReport launch = requireNonNull(node.overview().launch());
+      assertThat(node.overview().conditions()).containsExactly(Condition.WAITING_FOR_LAUNCH);
+      assertThat(launch.unheard()).containsExactly(TestNetwork.key(3).toString());
+      assertThat(launch.inWords())
+          .isEqualTo("slot 0 is in 0:00:06. Heard 3 of 4 validators, and finality needs 3.");
+
+      network.start(3);
+      network.runUntil(() -> node.overview().condition() == Condition.HEALTHY);
+      assertThat(node.overview().finality().finalized().number()).isPositive();
+      assertThat(node.overview().launch()).isNull();
+    }
+  }
+
+  @Test
+  void aFoundingKeyThatWasNotToldOfTheLaunchSaysSoInTime() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 4)) {
+      network.freezeFor(-19 * TestNetwork.SLOT_MILLIS);
+      new Launch(folder.resolve("genesis.bin")).end();
+      TestNode node = network.start(0);
+      network.runSlots(2);
+      assertThat(node.overview().condition()).isEqualTo(Condition.NOT_LAUNCHED);
+    }
+  }
+
+  @Test
+  void aNodeWithAnEmptyFolderOfKeysIsNotHealthy() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 1)) {
+      network.start(0);
+      TestNode standby = network.start(Map.of("validator.keys", "keys"));
+      TestNode full = network.start();
+      network.runSlots(10);
+      assertThat(standby.overview().conditions()).containsExactly(Condition.NO_KEYS);
+      assertThat(full.overview().condition()).isEqualTo(Condition.HEALTHY);
+    }
+  }
+
+  @Test
+  void aKeyThatHasLostItsSeatIsNotHealthyButACandidateIs() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 1)) {
+      network.start(0);
+      TestNode outbid = network.add(Map.of(), 1);
+      TestNode candidate = network.add(Map.of(), 2);
+      for (TestNode node : List.of(outbid, candidate)) {
+        node.stakes =
+            (key, _) -> new StakeReport("owner", TEN, ZERO, key.equals(TestNetwork.key(1)));
+        node.start();
+      }
+      network.runSlots(10);
+      assertThat(outbid.overview().conditions()).containsExactly(Condition.LOST_SEAT);
+      assertThat(candidate.overview().condition()).isEqualTo(Condition.HEALTHY);
     }
   }
 

@@ -51,6 +51,7 @@ final class TestNode {
   final MemoryDisk mirror = new MemoryDisk();
   MemoryDisk transactions = new MemoryDisk();
   MemoryDisk keepers = new MemoryDisk();
+  StakeReport.Reader stakes = StakeReport.Reader.NONE;
 
   private final TestNetwork network;
   private final int index;
@@ -95,7 +96,8 @@ final class TestNode {
                   Hash.of(identity().toBytes()),
                   challenge,
                   random),
-              new Launch(config.genesis()));
+              new Launch(config.genesis()),
+              stakes);
       TestWires wires = new TestWires(network, this, wiring::post);
       DirectClient rpc =
           new DirectClient(wiring.rpc(), () -> threads.step(NodeThread.JOURNAL) || network.step());
@@ -194,7 +196,7 @@ final class TestNode {
   }
 
   Overview overview() {
-    return life().wiring().collector().take(StakeReport.Reader.NONE);
+    return life().wiring().collector().take();
   }
 
   TransactionPool pool() {

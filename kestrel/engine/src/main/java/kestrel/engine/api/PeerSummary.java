@@ -18,6 +18,7 @@ public record PeerSummary(
     String address,
     boolean dialled,
     boolean member,
+    List<Key> provedKeys,
     boolean pinned,
     Status status,
     @Nullable Long wallOffsetMillis) {

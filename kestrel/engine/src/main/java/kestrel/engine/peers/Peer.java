@@ -203,6 +203,7 @@ public final class Peer {
         address,
         dialled != null,
         isMemberOf(set),
+        provedKeys,
         isPinned,
         status(),
         clock.offsetMillis());

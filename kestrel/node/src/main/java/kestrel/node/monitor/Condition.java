@@ -42,6 +42,9 @@ public enum Condition {
   UNREADABLE_BLOCK(
       false,
       "A quorum finalized a block that no peer gives in a form which this node can read. Check its peers and its bandwidth. If they are sound, the clients may disagree on what decodes: treat it as a divergence."),
+  NOT_LAUNCHED(
+      false,
+      "Slot 0 is still ahead, and a key of the first set has an untrusted log, so it will not vote. If this network is new, stop the node, run kestrel init --launch, and start it again."),
   CATCHING_UP(
       false,
       "No block made since this node started is final yet. If this lasts, check its peers and its clock. If finality has stopped, see When finality stops in docs/operating.md: untrusted logs need kestrel history trust, exported keys need kestrel history import, and a round that cannot end needs kestrel history skip."),
@@ -57,7 +60,9 @@ public enum Condition {
   WRONG_CLOCK(
       true,
       "This node's clock has jumped, or differs from most of its peers'. Check the machine's time service."),
-  CUT_OFF(false, "This node has no peers. Check its network, its firewall and network.boot_nodes."),
+  CUT_OFF(
+      false,
+      "This node has no peers. Check its network, its firewall, network.boot_nodes, and that its genesis is theirs."),
   BEHIND(
       false,
       "Most peers have finalized blocks that this node has not. Check its disk, cores and bandwidth."),
@@ -73,12 +78,21 @@ public enum Condition {
   DISK_LOW(
       true,
       "A disk that this node writes to is almost full, and the node stops when a write fails. Free some space, or lower storage.history_gib."),
+  NO_KEYS(
+      true,
+      "The settings name a place for keys, and no key is there. Check validator.keys and validator.seed_file. For a full node, remove them."),
+  LOST_SEAT(
+      true,
+      "One of this node's keys has lost its seat, and earns nothing. kestrel validator status KEY says why, and what to do."),
+  WAITING_FOR_LAUNCH(
+      true,
+      "The network has no final block yet. kestrel status gives the time left, and the validators that this node has heard."),
   ONE_CLIENT(
       true,
       "One client signs unchecked: a node of this pair is absent, or both run the same client. Bring the other client back, or find why it is slow."),
   NO_MARGIN(
       true,
-      "Validators are missing, and one more would stop finality. Put off any restart, and tell the operators of those that are down."),
+      "Validators are missing, and finality would stop without one more, or without this node. Put off any restart, and tell the operators of those that are down."),
   HEALTHY(true, "Caught up, and finality is advancing.");
 
   /** Finality has stalled when F is this many U (B1.0) old. */

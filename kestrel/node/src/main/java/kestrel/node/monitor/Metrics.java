@@ -84,6 +84,10 @@ final class Metrics {
             now.participation().voted()),
         gauge("spare_voters", "How many more of those may fail.", now.participation().spare()),
         gauge(
+            "safe_to_stop",
+            "1 if finality would go on without this node's keys.",
+            now.safeToStop() ? 1 : 0),
+        gauge(
             "missed_votes",
             "Rounds that lacked one of this node's keys, since it started.",
             now.participation().missedVotes()),
@@ -130,6 +134,7 @@ final class Metrics {
             "1 if another node with this one's identity was met in the last hour.",
             now.peers().sharedIdentity() ? 1 : 0),
         gauge("version", "1 for the version that runs.", "version", Map.of(now.version(), 1L)),
+        gauge("genesis", "1 for the chain that it follows.", "hash", Map.of(now.genesis(), 1L)),
         gauge("peers", "Connected peers.", "client", now.peersByClient()),
         gauge("round_votes", "Members who have voted in this round.", "kind", voters(finality)),
         gauge("keys", "This node's validator keys.", "state", keys(now)),
@@ -175,8 +180,9 @@ final class Metrics {
         now.duties().stream()
             .map(Overview.Duty::stake)
             .filter(Objects::nonNull)
-            .distinct()
-            .map(amount)
+            .collect(Collectors.toMap(StakeReport::account, amount, (first, _) -> first))
+            .values()
+            .stream()
             .reduce(BigDecimal.ZERO, BigDecimal::add));
   }
 

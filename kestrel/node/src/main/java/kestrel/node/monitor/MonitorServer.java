@@ -79,6 +79,8 @@ public final class MonitorServer implements AutoCloseable {
     body.put("conditions", now.conditions());
     body.put("advice", now.advice());
     body.put("participation", now.participation());
+    body.put("safeToStop", now.safeToStop());
+    body.put("launch", now.launch());
     body.put("clock", now.clock());
     body.put(
         "contested",

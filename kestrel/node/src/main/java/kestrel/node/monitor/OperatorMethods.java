@@ -44,6 +44,9 @@ public record OperatorMethods(
       Condition condition,
       String advice,
       Participation.Report participation,
+      boolean safeToStop,
+      @Nullable LaunchReport launch,
+      String genesis,
       boolean caughtUp,
       boolean expired,
       @Nullable Summary head,
@@ -66,6 +69,8 @@ public record OperatorMethods(
       ConsensusStatus consensus,
       Condition condition,
       Participation.Report participation,
+      boolean isSafeToStop,
+      @Nullable LaunchReport launch,
       int peers,
       boolean isAlarmed,
       Divergence.@Nullable Summary divergence,
@@ -82,7 +87,7 @@ public record OperatorMethods(
   /** How far the node has got, which after a start on an old disk is less than it has said. */
   record Progress(Summary head, Summary finalized) {}
 
-  record OwnKey(String key, boolean voting, boolean trusted, boolean contested) {}
+  record OwnKey(String key, boolean voting, boolean trusted, boolean contested, boolean lostSeat) {}
 
   record Rehearsed(
       List<String> witnesses,
@@ -182,6 +187,8 @@ public record OperatorMethods(
         consensus,
         collector.condition(consensus, peers),
         collector.votes(),
+        collector.isSafeToStop(consensus),
+        collector.launch(consensus, peers),
         peers.size(),
         collector.isAlarmed(),
         divergences.summary(),
@@ -201,6 +208,9 @@ public record OperatorMethods(
         moment.condition(),
         moment.condition().advice(),
         moment.participation(),
+        moment.isSafeToStop(),
+        moment.launch(),
+        chain.store().genesis().hash().toString(),
         isCaughtUp,
         now.expired(),
         isCaughtUp ? progress.head() : null,
@@ -226,7 +236,8 @@ public record OperatorMethods(
                         && !now.diverged()
                         && moment.divergence() == null,
                     key.trusted(),
-                    key.contested()))
+                    key.contested(),
+                    collector.lostSeats().has(key)))
             .toList());
   }
 }

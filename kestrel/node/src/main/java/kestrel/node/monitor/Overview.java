@@ -12,10 +12,13 @@ import org.jspecify.annotations.Nullable;
 public record Overview(
     String name,
     String version,
+    String genesis,
     Condition condition,
     String advice,
     List<Condition> conditions,
     Participation.Report participation,
+    boolean safeToStop,
+    @Nullable LaunchReport launch,
     long slot,
     long slotMillis,
     ClockReport clock,
@@ -44,6 +47,7 @@ public record Overview(
   public record Duty(
       String key,
       boolean member,
+      boolean lostSeat,
       boolean trusted,
       boolean voting,
       boolean contested,

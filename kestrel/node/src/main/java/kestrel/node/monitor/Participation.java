@@ -20,10 +20,16 @@ public final class Participation {
   /**
    * @param voted how many members voted in the last counted round, or 0 if none is recent
    * @param spare how many more of them may fail before finality stops
+   * @param own how many of them are this node's keys, which all fail together
    * @param missedVotes for each of this node's member keys, the counted rounds that lacked it
    * @param blocksWithoutOwnVote how many blocks have been finalized since all those keys last voted
    */
-  public record Report(int voted, int spare, long missedVotes, long blocksWithoutOwnVote) {}
+  public record Report(int voted, int spare, int own, long missedVotes, long blocksWithoutOwnVote) {
+    /** Whether a recent round had a quorum even without this node's keys. */
+    boolean canSpareOwn() {
+      return voted > 0 && own <= spare;
+    }
+  }
 
   /** They have a log here and were never exported, but the node has not found them. */
   private final List<Key> lostKeys;
@@ -32,12 +38,13 @@ public final class Participation {
   private Position position = Position.ZERO;
   private int voted;
   private int spare;
+  private int own;
   private long missedVotes;
   private long enteredAtNumber;
   private long ownVotesAtNumber;
   private volatile long countedMillis;
   private volatile long finalizedMillis;
-  private volatile Report report = new Report(0, 0, 0, 0);
+  private volatile Report report = new Report(0, 0, 0, 0, 0);
 
   public Participation(List<Key> lostKeys) {
     this.lostKeys = lostKeys;
@@ -48,7 +55,7 @@ public final class Participation {
     Report last = report;
     return countedMillis >= timerMillis
         ? last
-        : new Report(0, 0, last.missedVotes, last.blocksWithoutOwnVote);
+        : new Report(0, 0, 0, last.missedVotes, last.blocksWithoutOwnVote);
   }
 
   long millisSinceFinality(long timerMillis) {
@@ -78,7 +85,7 @@ public final class Participation {
     } else if (missingKeys(consensus) == 0) {
       ownVotesAtNumber = Math.max(ownVotesAtNumber, enteredAtNumber);
     }
-    report = new Report(voted, spare, missedVotes, finalized - ownVotesAtNumber);
+    report = new Report(voted, spare, own, missedVotes, finalized - ownVotesAtNumber);
   }
 
   /** A new set drops the old one's votes before they are all in, so nobody is blamed for those. */
@@ -99,6 +106,11 @@ public final class Participation {
       countedMillis = timerMillis;
       voted = voters.cardinality();
       spare = voted - set.threshold();
+      own =
+          (int)
+              consensus.keyStates().stream()
+                  .filter(key -> set.contains(key.key()) && voters.get(set.indexOf(key.key())))
+                  .count();
       missedVotes += consensus.isCaughtUp() ? missingKeys(consensus) : 0;
     }
   }

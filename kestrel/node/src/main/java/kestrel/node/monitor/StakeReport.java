@@ -5,8 +5,12 @@ import java.util.function.Function;
 import kestrel.crypto.Key;
 import org.jspecify.annotations.Nullable;
 
-/** What stands behind a voting key, in TSR, as of the finalized block. */
-public record StakeReport(String account, BigDecimal bonded, BigDecimal slashed) {
+/**
+ * What stands behind a voting key, in TSR, as of the finalized block.
+ *
+ * @param lostSeat it had a seat and has none, though its owner has not stepped down or replaced it
+ */
+public record StakeReport(String account, BigDecimal bonded, BigDecimal slashed, boolean lostSeat) {
   /** A node does not know where a program keeps its stakes, so whoever starts it says. */
   public interface Reader {
     Reader NONE = (_, _) -> null;

@@ -55,6 +55,8 @@ public record StatusCollector(
     MissedBlocks missedBlocks,
     DiskWait diskWait,
     DiskRoom diskRoom,
+    StakeReport.Reader stakes,
+    LostSeats lostSeats,
     List<Key> silentKeys) {
 
   private static final int SLOTS_LOOKED_AHEAD = 1_000;
@@ -94,7 +96,32 @@ public record StatusCollector(
   /** Call on the consensus thread, after the engine has handled the event. */
   public void warn(Event event, Engine engine) {
     diskRoom.look(clock.timerMillis());
-    warnings.look(event, engine, status -> condition(status, engine.peers()));
+    warnings.look(event, engine, status -> look(status, engine.peers()));
+  }
+
+  private Condition look(ConsensusStatus status, List<PeerSummary> peers) {
+    lostSeats.look(
+        status.keys(),
+        key ->
+            stakeOf(key, chain.store().finalized()) instanceof StakeReport stake
+                && stake.lostSeat());
+    warnings.note(launch(status, peers));
+    return condition(status, peers);
+  }
+
+  /** Null once the network has a final block, or is overdue for one. */
+  @Nullable LaunchReport launch(ConsensusStatus status, List<PeerSummary> peers) {
+    boolean isWaiting =
+        status.finalized().header().number() == 0
+            && status.slot() < (chain.isCaughtUp(status) ? stallSlots() : 0);
+    return isWaiting ? LaunchReport.of(status, peers, params()) : null;
+  }
+
+  /** Whether finality would go on without this node's keys. A partner would go on using them. */
+  boolean isSafeToStop(ConsensusStatus status) {
+    return status.keys().stream().noneMatch(KeyState::member)
+        || votes().canSpareOwn()
+        || (pair() instanceof PairReport pair && pair.partnerPresent());
   }
 
   FinalityReport finality() {
@@ -113,7 +140,7 @@ public record StatusCollector(
     return Math.max(0, now.status().slot());
   }
 
-  public Overview take(StakeReport.Reader stakes) {
+  public Overview take() {
     Reading now = loop.ask(Reading::new);
     long slot = slot(now);
     List<PeerSummary> peers = now.peers();
@@ -122,15 +149,18 @@ public record StatusCollector(
     return new Overview(
         config.name(),
         Version.NUMBER,
+        chain.store().genesis().hash().toString(),
         condition,
         condition.advice(),
         conditions,
         votes(),
+        isSafeToStop(now.status()),
+        launch(now.status(), peers),
         slot,
         params().slotMillis(),
         warnings.clockReport(),
         finality(now),
-        duties(now.status(), slot, stakes),
+        duties(now.status(), slot),
         missedBlocks.upTo(
             now.status().finalized(),
             now.status().keys().stream().map(KeyState::key).collect(toSet())),
@@ -173,10 +203,27 @@ public record StatusCollector(
   private List<Condition> conditions(ConsensusStatus status, List<PeerSummary> peers) {
     Set<Condition> holding = EnumSet.noneOf(Condition.class);
     noteFaults(status, holding);
+    noteKeys(status, holding);
+    if (launch(status, peers) instanceof LaunchReport launch) {
+      holding.add(Condition.WAITING_FOR_LAUNCH);
+      note(holding, Condition.CUT_OFF, peers.isEmpty() && !launch.hasQuorum());
+    }
     if (!status.diverged() && chain.isCaughtUp(status)) {
       noteProgress(status, peers, holding);
     }
     return holding.isEmpty() ? List.of(Condition.HEALTHY) : List.copyOf(holding);
+  }
+
+  private void noteKeys(ConsensusStatus status, Set<Condition> holding) {
+    Config.Validator settings = config.validator();
+    boolean namesKeys = settings.keys() != null || settings.seedFile() != null;
+    note(holding, Condition.NO_KEYS, namesKeys && status.keys().isEmpty());
+    note(holding, Condition.LOST_SEAT, status.keys().stream().anyMatch(lostSeats::has));
+    note(
+        holding,
+        Condition.NOT_LAUNCHED,
+        status.slot() < 0
+            && status.keys().stream().anyMatch(key -> key.member() && !key.trusted()));
   }
 
   private void noteFaults(ConsensusStatus status, Set<Condition> holding) {
@@ -236,7 +283,10 @@ public record StatusCollector(
         lacksOwnVotes || silentKeys.stream().anyMatch(set::contains));
     note(holding, Condition.ONE_CLIENT, pair() instanceof PairReport pair && pair.oneClient());
     boolean someAreMissing = votes.voted() > 0 && votes.voted() < set.size();
-    note(holding, Condition.NO_MARGIN, someAreMissing && votes.spare() == 0);
+    note(
+        holding,
+        Condition.NO_MARGIN,
+        someAreMissing && (votes.spare() == 0 || !isSafeToStop(status)));
   }
 
   private boolean waitsForDisk(ConsensusStatus status) {
@@ -279,7 +329,7 @@ public record StatusCollector(
     return status.keys().stream().anyMatch(key -> key.tenure() == tenure);
   }
 
-  private List<Overview.Duty> duties(ConsensusStatus status, long slot, StakeReport.Reader stakes) {
+  private List<Overview.Duty> duties(ConsensusStatus status, long slot) {
     Map<Key, Long> nextSlots = new HashMap<>();
     for (long ahead = 1; ahead <= SLOTS_LOOKED_AHEAD && !status.keys().isEmpty(); ahead++) {
       List<Key> authors =
@@ -293,15 +343,16 @@ public record StatusCollector(
             new Overview.Duty(
                 key.key().toString(),
                 key.member(),
+                lostSeats.has(key),
                 key.trusted(),
                 key.votesInEarnest() && status.signing() && !hasLostSigner(),
                 key.contested(),
                 key.contested() ? null : nextSlots.get(key.key()),
-                stakeOf(key.key(), status.finalized().header(), stakes)))
+                stakeOf(key.key(), status.finalized().header())))
         .toList();
   }
 
-  private @Nullable StakeReport stakeOf(Key key, Header finalized, StakeReport.Reader stakes) {
+  private @Nullable StakeReport stakeOf(Key key, Header finalized) {
     try {
       return stakes.read(key, chain.store().state(finalized.hash())::get);
     } catch (StateGone _) {

@@ -15,6 +15,7 @@ import kestrel.engine.validator.Tenure;
 import kestrel.node.loop.Clock;
 import kestrel.protocol.block.ChainParams;
 import kestrel.store.api.StoreOptions;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -35,6 +36,7 @@ public final class Warnings {
   private volatile boolean mustJoin;
   private long wallOffsetMillis;
   private long jumps;
+  private @Nullable List<String> heardBeforeLaunch;
   private Condition condition = Condition.CATCHING_UP;
   private long lookedMillis = Long.MIN_VALUE;
 
@@ -148,11 +150,19 @@ public final class Warnings {
     report = now;
   }
 
+  /** Call on the consensus thread. */
+  void note(@Nullable LaunchReport launch) {
+    if (launch != null && !launch.heard().equals(heardBeforeLaunch)) {
+      heardBeforeLaunch = launch.heard();
+      log.info("Waiting for the launch: {}", launch.inWords());
+    }
+  }
+
   private void note(Condition now) {
     if (now != condition) {
       condition = now;
-      log.atLevel(now == Condition.HEALTHY ? Level.INFO : Level.WARN)
-          .log("Now {}: {}", now, now.advice());
+      boolean isWell = now == Condition.HEALTHY || now == Condition.WAITING_FOR_LAUNCH;
+      log.atLevel(isWell ? Level.INFO : Level.WARN).log("Now {}: {}", now, now.advice());
     }
   }
 

@@ -8,6 +8,7 @@ const CONDITIONS = {
   healthy: (now) => ["Healthy.", `${now.advice} ${turnout(now)}`],
   no_margin: (now) => ["No margin.", `${now.advice} ${turnout(now)}`],
   not_voting: (now) => ["Not voting.", `${now.advice} ${turnout(now)}`],
+  waiting_for_launch: (now) => ["Waiting for the launch.", countdown(now.launch)],
   disk_low: (now) => ["Disk almost full.", now.advice],
   expired: (now) => ["Needs a checkpoint.", now.advice],
   seeking_checkpoint: (now) => ["Seeking the checkpoint.", now.advice],
@@ -87,9 +88,25 @@ function table(headings, rows) {
   return make("table", {}, row("th", headings), ...rows.map((cells) => row("td", cells)));
 }
 
-function turnout({ participation: { voted, spare, missedVotes }, finality }) {
+function turnout({ participation: { voted, spare, own, missedVotes }, safeToStop, finality }) {
   if (voted === 0) return "";
-  return `${voted} of ${finality.members} voted in the last round, and ${spare} more may fail. Votes missed here: ${missedVotes}.`;
+  const needed = safeToStop ? "" : " Finality would stop without this node.";
+  return `${voted} of ${finality.members} voted in the last round, ${own} of them here. A quorum can spare ${spare}.${needed} Votes missed here: ${missedVotes}.`;
+}
+
+function countdown({ millisLeft }) {
+  if (millisLeft === 0) return "Slot 0 has begun, and no block is final yet.";
+  const seconds = Math.ceil(millisLeft / 1000);
+  const twoDigits = (part) => String(Math.floor(part) % 60).padStart(2, "0");
+  return `Slot 0 is in ${Math.floor(seconds / 3600)}:${twoDigits(seconds / 60)}:${twoDigits(seconds)}.`;
+}
+
+function founders({ heard, unheard, threshold }) {
+  return [
+    make("p", {}, `${heard.length} of ${heard.length + unheard.length} heard, of ${threshold} needed`),
+    faint(`Heard: ${heard.map(brief).join(" ") || "none"}`),
+    faint(`Not heard: ${unheard.map(brief).join(" ") || "none"}`),
+  ];
 }
 
 function showCondition(name, [title, detail]) {
@@ -195,11 +212,14 @@ function duties(now) {
   if (now.duties.length === 0) {
     return [faint("This node holds no validator key.")];
   }
-  const state = (duty) => (!duty.member ? "not elected" : duty.voting ? "voting" : "silent");
+  const state = (duty) => {
+    if (duty.member) return duty.voting ? "voting" : "silent";
+    return duty.lostSeat ? "lost its seat" : "not elected";
+  };
   const next = ({ nextSlot }) =>
     nextSlot === null
       ? "not soon"
-      : `in ${Math.round(((nextSlot - now.slot) * now.slotMillis) / 1000)} s`;
+      : `in ${Math.round(((nextSlot - now.slot) * now.slotMillis + (now.launch?.millisLeft ?? 0)) / 1000)} s`;
   const rows = now.duties.map((duty) => [
     brief(duty.key),
     state(duty),
@@ -246,11 +266,16 @@ function show(now) {
   const { finality, recent } = now;
   document.title = `${now.name}: #${finality.finalized.number}, ${now.condition}`;
   showCondition(now.condition, CONDITIONS[now.condition]?.(now) ?? [titleOf(now.condition), now.advice]);
-  fill("name", `${now.name}, version ${now.version}`);
+  fill("name", `${now.name}, version ${now.version}, genesis ${brief(now.genesis)}`);
   fill("figures", ...figures(now));
   const asleep = finality.tallies.every((each) => each.targets.length === 0);
-  fill("round", `Votes in round ${finality.round}${asleep ? ", which waits for a block" : ""}`);
-  fill("votes", ...finality.tallies.map((each) => tally(each, finality)));
+  if (now.launch) {
+    fill("round", `Validators. ${countdown(now.launch)}`);
+    fill("votes", ...founders(now.launch));
+  } else {
+    fill("round", `Votes in round ${finality.round}${asleep ? ", which waits for a block" : ""}`);
+    fill("votes", ...finality.tallies.map((each) => tally(each, finality)));
+  }
   fill("forks", ...forkTree(finality));
   fill("finality-times", ...times(recent.map((block) => block.finalityMillis)));
   fill("import-times", ...times(recent.flatMap((block) => block.importMillis ?? [])));
