@@ -46,7 +46,7 @@ const ROWS: [RegExp, Partial<Needs>][] = [
     { cores: 4, seconds: 130 },
   ],
   [/^checks\/clients\/light/, { cores: 3, seconds: 90, uses: ["programs", "light"] }],
-  [/^light\/test\/ledger|\/ProposedProgramTest/, { uses: ["runtime"] }],
+  [/^light\/test\/ledger|\/(ProposedProgram|InitCommand|GenesisCheck)Test/, { uses: ["runtime"] }],
   [/^checks\/attacks\/short-forms/, { cores: 4, seconds: 50, isSplit: true }],
   [/#from (rpc-from-a-web-page|foreign-evidence)$/, { seconds: 400 }],
 
