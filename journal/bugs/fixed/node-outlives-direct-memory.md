@@ -11,6 +11,5 @@ The limit stays the JVM's default, which is the heap's size. The review proposed
 `-XX:+AlwaysActAsServerClassMachine` changes only the default.
 
 **Long critical calls.** No collection can start while libsodium hashes a heap array, and those could have 1 MiB. Now they have at most 8 KiB, and a longer one is copied out of the heap for an ordinary call.
-HASH_FIGURES
 
 **Tests.** `LifetimeTest`, `MainTest.theCollectorIsG1UnlessAnotherIsNamed`, and `SodiumTest`, which checks the digests and not the pause.

@@ -24,7 +24,7 @@ The two copies of the POSIX lock and the three of "sync every folder above" beca
 
 ## Syncing in pieces
 
-Every long file is synced after each 4 MiB, so that a vote's sync never finds gigabytes ahead of it. SYNC_FIGURES
+Every long file is synced after each 4 MiB, so that a vote's sync never finds gigabytes ahead of it.
 
 ## Tests
 

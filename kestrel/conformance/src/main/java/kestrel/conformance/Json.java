@@ -1,11 +1,14 @@
 package kestrel.conformance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import kestrel.crypto.Hex;
-import kestrel.files.DurableFiles;
+import kestrel.files.LosableFiles;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
@@ -64,7 +67,8 @@ public final class Json {
   /** Writes a tree, record or map for people to read. */
   public static void write(Path file, Object value) {
     try {
-      DurableFiles.write(file, pretty(value));
+      Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+      LosableFiles.write(file, pretty(value).getBytes(UTF_8));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + file, e);
     }
