@@ -20,7 +20,8 @@ import { blake2b } from "./core/crypto.js";
 const CHECKSUM_BYTES = 8;
 
 /** A local fault (X6) that ends a running node. Its message is for the operator. */
-export class DiskFault extends Error {}
+export class LocalFault extends Error {}
+export class DiskFault extends LocalFault {}
 
 function checksum(name: string, contents: Buffer): Buffer {
   return blake2b(Buffer.concat([Buffer.from(name), contents])).subarray(0, CHECKSUM_BYTES);

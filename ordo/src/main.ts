@@ -2,7 +2,7 @@
 
 import { parseArgs } from "node:util";
 import { conform } from "./conform/target.js";
-import { DiskFault } from "./disk.js";
+import { LocalFault } from "./disk.js";
 import {
   init,
   moveAccepted,
@@ -108,7 +108,7 @@ async function main(): Promise<void> {
 
 // Anything else that gets here is a bug in Ordo, and deserves its trace.
 process.on("uncaughtException", (error) => {
-  console.error(error instanceof DiskFault ? `ordo: stopped: ${error.message}` : error);
+  console.error(error instanceof LocalFault ? `ordo: stopped: ${error.message}` : error);
   process.exit(1);
 });
 

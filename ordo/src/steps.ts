@@ -7,8 +7,8 @@ import type { Steps } from "./core/steps.js";
 export { finish, type Steps } from "./core/steps.js";
 
 const SLICE_MILLIS = 8;
-/** No longer wait than this makes a slice grow. */
-const MAX_MATCHED_MILLIS = 64;
+/** A rest that overruns by more than this shows that the process is short of CPU. */
+const OVERRUN_MILLIS = 64;
 /** On a crowded machine a job can seem long only because the process had to wait for a core. */
 const MAX_REST_MILLIS = 200;
 /** Everyone waits out a rest, so what one long job owes is paid in parts of this length. */
@@ -64,13 +64,17 @@ export class FairQueue {
   }
 
   add(origin: string, job: () => void): void {
+    this.queueOf(origin).jobs.push(job);
+    this.length++;
+  }
+
+  private queueOf(origin: string): Queue {
     if (!this.origins.has(origin)) {
       const usage = this.usages.obtain(origin, () => ({ millis: 0, atMillis: 0 }));
       this.count(usage, 0);
       this.origins.set(origin, { jobs: [], usedMillis: 0, usage });
     }
-    this.origins.get(origin)!.jobs.push(job);
-    this.length++;
+    return this.origins.get(origin)!;
   }
 
   private count(usage: Usage, millis: number): void {
@@ -99,6 +103,16 @@ export class FairQueue {
     next.jobs.shift()!();
     const millis = performance.now() - waivedMillis - startMillis;
     this.length--;
+    this.chargeQueue(next, millis);
+    return millis;
+  }
+
+  /** For time that a job took elsewhere. A negative one corrects an estimate. */
+  charge(origin: string, millis: number): void {
+    this.chargeQueue(this.queueOf(origin), millis);
+  }
+
+  private chargeQueue(next: Queue, millis: number): void {
     const chargedMillis = Math.min(millis, MAX_CHARGE_MILLIS);
     next.usedMillis += chargedMillis;
     this.count(next.usage, chargedMillis);
@@ -107,7 +121,6 @@ export class FairQueue {
       queue.usedMillis -= dueMillis;
       if (queue.usedMillis <= 0 && queue.jobs.length === 0) this.origins.delete(origin);
     }
-    return millis;
   }
 }
 
@@ -167,7 +180,7 @@ export class Share {
         const dueMillis = performance.now() + millis;
         await new Promise<void>((resolve) => setTimeout((this.endRest = resolve), millis));
         const lateMillis = performance.now() - dueMillis;
-        if (lateMillis > MAX_MATCHED_MILLIS)
+        if (lateMillis > OVERRUN_MILLIS)
           this.freeUntilMillis = performance.now() + Math.min(lateMillis, this.makeUpMillis);
       }
       const jobMillis = this.queue.runNext();
@@ -182,7 +195,7 @@ export class Share {
  */
 export const SHARES = {
   strangers: new Share(1 / 4),
-  vetted: new Share(3 / 4, YIELDING_FRACTION, 4 * MAX_MATCHED_MILLIS),
+  vetted: new Share(3 / 4, YIELDING_FRACTION, 4 * OVERRUN_MILLIS),
   sync: new Share(1 / 8),
   clients: new Share(3 / 4),
   /** With short slots a block or a vote is nearly always in hand, and it must still keep up. */
@@ -199,29 +212,6 @@ export async function inSlices<T>(steps: Steps<T>, share?: Share, origin?: strin
           share.run(() => resolve(slice(steps, share.sliceMillis)), origin),
         )
       : slice(steps, SLICE_MILLIS);
-    if (step.done) return step.value;
-  }
-}
-
-/** For what the whole network waits for. On a busy thread, others' turns outlast a usual slice. */
-export async function inLongSlices<T>(steps: Steps<T>): Promise<T> {
-  for (;;) {
-    await breathe();
-    const step = slice(steps, 4 * SLICE_MILLIS);
-    if (step.done) return step.value;
-  }
-}
-
-/**
- * For what the node must keep up with. The less CPU it has, the more messages wait in each turn of the
- * event loop, so a slice grows with the wait before it: by `weight`, or not at all while that is 0.
- */
-export async function inGrowingSlices<T>(steps: Steps<T>, weight: () => number): Promise<T> {
-  for (;;) {
-    const pausedMillis = performance.now();
-    await breathe();
-    const waitMillis = Math.min(performance.now() - pausedMillis, MAX_MATCHED_MILLIS);
-    const step = slice(steps, Math.max(weight() * waitMillis, SLICE_MILLIS));
     if (step.done) return step.value;
   }
 }

@@ -6,7 +6,7 @@ import { hashOf } from "../src/core/crypto.js";
 import { BuildingOrder } from "../src/pool/building.js";
 import { Fronts, type Place, type Ready } from "../src/pool/fronts.js";
 import { Random } from "./random.js";
-import { imported, newPool, transaction } from "./toy-pool.js";
+import { candidates, imported, newPool, transaction } from "./toy-pool.js";
 
 const senders = (count: number, rest = "0") =>
   Array.from({ length: count }, (_, sender) => `s${sender} ${rest}`);
@@ -29,7 +29,7 @@ test("a block of 500 and its head look at under half of 30,000 that are pooled",
   const { pool, submit, move } = newPool(32_768);
   submit(...senders(30_000));
   const read = await countRead(pool.entries.values(), ["priority", "rank", "lastBlock"], () => {
-    const body = [...pool.candidates(500)].map(String);
+    const body = [...candidates(pool, 500)].map(String);
     assert.deepEqual(body, senders(500));
     return move(Object.fromEntries(body.map((it) => [it.split(" ")[0], 1])), [], body);
   });
@@ -53,7 +53,7 @@ test("what the pool has no room for costs a head little, and all is offered as r
   assert.ok(validated.length < 5000, `${validated.length} were validated`);
   const nonces: Record<string, number> = {};
   for (let block = 0; block < 6; block++) {
-    const body = [...pool.candidates(2000)].map(String);
+    const body = [...candidates(pool, 2000)].map(String);
     assert.equal(body.length, 2000, `block ${block}`);
     for (const text of body) nonces[text.split(" ")[0]] = 1;
     await move(nonces, [], body);

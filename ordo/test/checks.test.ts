@@ -11,6 +11,7 @@ import { Check, startThreads } from "../src/core/checks.js";
 import { sealHeader, ZERO_HASH } from "../src/core/codec/block.js";
 import { fromHex } from "../src/core/codec/scale.js";
 import { SCHEMES } from "../src/core/crypto.js";
+import { Overlay } from "../src/core/sandbox/overlay.js";
 import { readConfig } from "../src/node/config.js";
 import { finish } from "../src/steps.js";
 import { member, Testnet, until } from "./testnet.js";
@@ -82,11 +83,20 @@ test("a forged transaction is refused, though it was validated ahead", async (co
 
 test("a block is rejected whose root is right but for a forged signature", async (context) => {
   const { chain, parent, honest, forged } = await withForgery(context);
-  const setting = { ...chain.setting(parent, 1, member(0).key), assumed: [] };
+  const [program, state] = [chain.program(parent), new Overlay(chain.store.state(parent))];
+  const setting = {
+    genesis: parent,
+    parent,
+    slot: 1,
+    author: member(0).key,
+    program,
+    state,
+    assumed: [],
+  };
   const draft = finish(new Execution(setting).building(0, [honest, forged]));
   assert.ok(draft.verdict === "valid" && draft.body.length === 2);
   const block = { header: sealHeader(draft.header, member(0)), body: draft.body };
-  const verdict = finish(chain.importing(block, member(0).key));
+  const verdict = await chain.import(block, member(0).key);
   assert.deepEqual(verdict, {
     verdict: "rejected",
     rule: "admit",

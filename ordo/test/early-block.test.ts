@@ -10,15 +10,15 @@ import { fromHex } from "../src/core/codec/scale.js";
 import type { Consensus, Duty } from "../src/core/consensus/consensus.js";
 import { Slots } from "../src/core/consensus/slots.js";
 import { drawFor } from "../src/core/execution/stake.js";
+import { Builder } from "../src/node/builder.js";
 import { readConfig } from "../src/node/config.js";
 import { EarlyBlock } from "../src/node/early-block.js";
 import { Pool } from "../src/pool/pool.js";
-import { finish } from "../src/steps.js";
 import { member, Testnet } from "./testnet.js";
 
 /** The only member, at the end of slot 0, with so many payments pooled. */
 async function start(context: TestContext, pooled: number) {
-  const net = new Testnet(1, { users: pooled + 300, hasStake: true });
+  const net = new Testnet(1, { users: pooled + 300, hasStake: true, slotMillis: 600_000 });
   const { data, genesis } = readConfig(net.add([]).config);
   const options = { durable: false, executedBy: ZERO_HASH };
   const store = await ChainStore.open(join(data, "chain"), genesis, options);
@@ -37,30 +37,25 @@ async function start(context: TestContext, pooled: number) {
   const slots = new Slots(store.params);
   const consensus = {
     slots,
-    clock: { slot: 0, millisIntoSlot: slots.millis - 1 },
+    clock: { slot: 0, millisIntoSlot: slots.millis - 25_000 },
     tree: { head },
     turns: { order: (keys: string[]) => keys },
     signer: () => signer,
   } as unknown as Consensus;
   const early = new EarlyBlock({ chain, consensus, pool, store });
-  const beginning = early.beginIfDue(() => () => 0);
-  if (beginning) finish(beginning);
+  await early.beginIfDue();
 
   /** Gives the body of a block that an importer finds valid, and whether it was begun early. */
-  function build(slot = 1) {
+  async function build(slot = 1) {
     const builder = early.takeFor({ parent: head, slot, signer } as unknown as Duty, 2000);
     const draw = drawFor(store.state(parent), parent.hash, slot, pair);
     const order = { parent, slot, rank: 0, author: pair.key, draw };
-    const draft = finish(
-      chain.building(
-        order,
-        pool.candidates(2000, () => 0, builder?.body),
-        builder,
-      ),
-    );
+    const used = builder ?? new Builder(chain.executing, order);
+    await used.fill(pool, 2000, 25_000);
+    const draft = await used.end(0);
     assert.ok(draft.verdict === "valid");
     const block = { header: sealHeader(draft.header, pair), body: draft.body };
-    assert.equal(finish(chain.importing(block, pair.key)).verdict, "valid");
+    assert.equal((await chain.import(block, pair.key)).verdict, "valid");
     return { body: draft.body, wasBegun: !!builder };
   }
   return { pay, build };
@@ -70,21 +65,22 @@ test("a block that was begun early has room for the best of those that came sinc
   const { pay, build } = await start(context, 2000);
   for (let user = 2000; user < 2299; user++) pay(user);
   const tipped = pay(2299, 1e9);
-  const { body, wasBegun } = build();
+  const { body, wasBegun } = await build();
   assert.deepEqual([wasBegun, new Set(body).size, body.includes(tipped)], [true, 2000, true]);
 });
 
 test("it is given up if one of its payments has been replaced", async (context) => {
   const { pay, build } = await start(context, 100);
   const replacement = pay(7, 1e9);
-  const { body, wasBegun } = build();
+  const { body, wasBegun } = await build();
   assert.deepEqual([wasBegun, body.length, body.includes(replacement)], [false, 100, true]);
 });
 
 test("it serves no other slot", async (context) => {
-  assert.equal((await start(context, 100)).build(2).wasBegun, false);
+  assert.equal((await (await start(context, 100)).build(2)).wasBegun, false);
 });
 
-test("none is begun when not all would fit", async (context) => {
-  assert.equal((await start(context, 2001)).build().wasBegun, false);
+test("one is begun with a backlog too, and is full", async (context) => {
+  const { body, wasBegun } = await (await start(context, 4000)).build();
+  assert.deepEqual([wasBegun, new Set(body).size], [true, 2000]);
 });

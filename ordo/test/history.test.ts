@@ -8,7 +8,6 @@ import { Chain } from "../src/chain/chain.js";
 import { ChainStore } from "../src/chain/store.js";
 import { sealHeader, ZERO_HASH } from "../src/core/codec/block.js";
 import { fromHex } from "../src/core/codec/scale.js";
-import { finish } from "../src/steps.js";
 import { accountKey } from "./program.js";
 import { member, Testnet, until, type TestNode } from "./testnet.js";
 
@@ -34,7 +33,7 @@ before(async () => {
     const nonce = PAID_AT.indexOf(slot);
     const body = nonce < 0 ? [] : [fromHex(net.transfer(alice, bob, nonce))];
     const order = { parent: store.finalized, slot, rank: 0, author: author.key };
-    const draft = finish(chain.building(order, body));
+    const draft = await chain.build(order, body);
     assert.ok(draft.verdict === "valid");
     const header = sealHeader(draft.header, author);
     chain.commit(draft, header);

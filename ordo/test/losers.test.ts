@@ -37,17 +37,17 @@ async function start(context: TestContext) {
   });
   const keepers = await KeeperList.open(config, store.genesis.hash, journal, Buffer.from("secret"));
   const node = new Node(config, store, undefined, undefined, journal, keepers);
+  const [building, author] = [new Chain(authors), member(0)];
   let slot = 0;
 
   /** Its one payment, and so its state, differs by the tip. */
-  function build(parent: Header, tip: number, echo?: string[]): Block {
-    const [chain, author] = [new Chain(authors), member(0)];
+  async function build(parent: Header, tip: number, echo?: string[]): Promise<Block> {
     const payment = fromHex(net.transfer(net.users[0], net.users[1], parent.number, tip));
     const order = { parent, slot: ++slot, rank: 0, author: author.key };
-    const draft = finish(chain.building(order, [payment]));
+    const draft = await building.build(order, [payment]);
     assert.ok(draft.verdict === "valid" && draft.body.length === 1);
     const header = sealHeader({ ...draft.header, echo }, author);
-    chain.commit(draft, header);
+    building.commit(draft, header);
     return { header, body: draft.body };
   }
   /** A child whose body is never given. */
@@ -67,8 +67,8 @@ async function start(context: TestContext) {
     return header;
   }
   /** A filled block that loses, but leads by two headers. */
-  function fork(parent: Header, tip: number): Promise<Header> {
-    const block = build(parent, tip);
+  async function fork(parent: Header, tip: number): Promise<Header> {
+    const block = await build(parent, tip);
     node.blocks.add(block.header);
     bare(bare(block.header));
     return give(block);
@@ -91,7 +91,7 @@ async function start(context: TestContext) {
   const valid = () =>
     [...node.tree.live.values()].filter((it) => it.status === "valid").map((it) => it.header);
   const chain = [net.genesis];
-  while (chain.length <= 3) chain.push(await give(build(chain.at(-1)!, 0)));
+  while (chain.length <= 3) chain.push(await give(await build(chain.at(-1)!, 0)));
   return { node, store, chain, build, bare, give, fork, valid, entriesOf, storedEntries };
 }
 
@@ -108,7 +108,7 @@ function afterWaiting(call: () => unknown): () => unknown {
 test("a block that the node lacks is never denied (R3.3)", async (context) => {
   const { node, chain, build } = await start(context);
   const calls = methods(node);
-  const unknown = build(chain[1], 1).header;
+  const unknown = (await build(chain[1], 1)).header;
   node.consensus.caughtUp = true;
   for (const name of ["chain_getHeader", "chain_getBlock", "tessera_justification"]) {
     assert.throws(
@@ -158,9 +158,9 @@ test("forks that lead only by headers are within the budget, and leave nothing o
 test("a dropped block can come again, and win", async (context) => {
   const { node, chain, build, bare, give, fork, entriesOf } = await start(context);
   for (let tip = 1; tip <= 40; tip++) await fork(chain[1], tip);
-  const loser = build(chain[2], 1000);
+  const loser = await build(chain[2], 1000);
   node.blocks.add(loser.header);
-  const child = build(loser.header, 0);
+  const child = await build(loser.header, 0);
   node.blocks.add(child.header);
   await give(loser);
   // The author's best block is now elsewhere.
@@ -177,15 +177,15 @@ test("a dropped block can come again, and win", async (context) => {
 test("a long fork is kept while an author's best block is on it, and then the chain it beat", async (context) => {
   const { node, store, chain, build, give, fork, valid, entriesOf } = await start(context);
   for (let tip = 1; tip <= 40; tip++) await fork(chain[1], tip);
-  while (chain.length <= 100) chain.push(await give(build(chain.at(-1)!, 0)));
+  while (chain.length <= 100) chain.push(await give(await build(chain.at(-1)!, 0)));
   const reading = unlessDropped(
     (function* (state) {
       yield;
       return [...state.keys(Buffer.of())];
     })(store.state(chain[100])),
   );
-  const rival = [build(chain[1], 1000)];
-  while (rival.length < 100) rival.push(build(rival.at(-1)!.header, 0));
+  const rival = [await build(chain[1], 1000)];
+  while (rival.length < 100) rival.push(await build(rival.at(-1)!.header, 0));
   for (const { header } of rival) node.blocks.add(header);
   for (const block of rival) await give(block);
   assert.equal(node.tree.head.header, rival.at(-1)!.header);
@@ -195,17 +195,17 @@ test("a long fork is kept while an author's best block is on it, and then the ch
   entriesOf(valid());
   // Someone who was still reading a dropped state must not take that for damage.
   const cache = store.states["cache"];
-  for (const half of [cache["young"], cache["old"]]) half.clear();
-  store.states["numbers"].fill(0);
+  for (const half of [cache["others"]["young"], cache["others"]["old"]]) half.clear();
+  cache["numbers"].fill(0);
   assert.equal(finish(reading), undefined);
 });
 
 test("a better fork is executed, though its headers do not fit in their budget", async (context) => {
   const { node, chain, build, give } = await start(context);
   const echo = Array.from({ length: 2000 }, (_, it) => toHex(Buffer.from(`${it}`.padStart(16))));
-  while (chain.length < 540) chain.push(await give(build(chain.at(-1)!, 0)));
-  const rival = [build(chain[1], 1000, echo)];
-  while (rival.length < 540) rival.push(build(rival.at(-1)!.header, 0, echo));
+  while (chain.length < 540) chain.push(await give(await build(chain.at(-1)!, 0)));
+  const rival = [await build(chain[1], 1000, echo)];
+  while (rival.length < 540) rival.push(await build(rival.at(-1)!.header, 0, echo));
   let fetches = 0;
   for (const block of rival) {
     if (!node.tree.live.has(block.header.hash)) {
@@ -230,8 +230,8 @@ test(
 
 test("a state stays whole when another block with the same entries is dropped", async (context) => {
   const { node, store, chain, build, give, entriesOf } = await start(context);
-  const [dropped, lasting] = [build(chain[3], 7), build(chain[3], 7)];
-  finish(node.chain.importing(dropped, member(0).key));
+  const [dropped, lasting] = [await build(chain[3], 7), await build(chain[3], 7)];
+  await node.chain.import(dropped, member(0).key);
   await give(lasting);
   store.forget(dropped.header.hash);
   assert.equal(store.isValid(dropped.header.hash), false);

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { Chain } from "../src/chain/chain.js";
 import { shortId, ZERO_HASH, type Header } from "../src/core/codec/block.js";
 import { fromHex } from "../src/core/codec/scale.js";
 import { hashOf } from "../src/core/crypto.js";
@@ -8,7 +9,7 @@ import { Weakest } from "../src/pool/weakest.js";
 import { transfer } from "./program.js";
 import { Random } from "./random.js";
 import { member, until } from "./testnet.js";
-import { newPool, run, transaction } from "./toy-pool.js";
+import { candidates, newPool, run, transaction } from "./toy-pool.js";
 
 test("a transaction behind a gap waits until the gap is filled", () => {
   const { pool, submit, ready, statusOf } = newPool();
@@ -125,21 +126,21 @@ test("a flood shuts out neither wallets, nor a call that ranks higher in the las
   for (let wallet = 0; wallet < 1500; wallet++) submit(`wallet${wallet} 0 ${TRANSFER}`);
   submit(`put 0 ${PUT}`);
   const expected = Array.from({ length: 2000 }, (_, place) => ["bot", "wallet"][place % 2]);
-  const kinds = [...pool.candidates(2000)].map((it) => /[a-z]+/.exec(String(it))![0]);
+  const kinds = [...candidates(pool, 2000)].map((it) => /[a-z]+/.exec(String(it))![0]);
   assert.deepEqual(kinds, expected.with(1969, "put"));
 });
 
 test("the last places begin with what is taken, not tried, and reports lead there too", () => {
   const { pool, submit } = newPool(1000);
   submit(`refused 0 ${2 * TRANSFER}`, ...run("a", 0, 140, TRANSFER), `put 0 ${PUT}`);
-  const candidates = pool.candidates(128);
-  candidates.next();
-  const given = [candidates.next("admit").value!, ...candidates].map(String);
+  const offered = candidates(pool, 128);
+  offered.next();
+  const given = [offered.next("admit").value!, ...offered].map(String);
   assert.deepEqual([given.length, given.indexOf(`put 0 ${PUT}`)], [128, 126]);
 
   const other = newPool(1000);
   other.submit(...run("a", 0, 126, TRANSFER), `a 126 ${2n ** 62n}`, `put 0 ${PUT}`);
-  const last = [...other.pool.candidates(128)].slice(126).map(String);
+  const last = [...candidates(other.pool, 128)].slice(126).map(String);
   assert.deepEqual(last, [`a 126 ${2n ** 62n}`, `put 0 ${PUT}`]);
 });
 
@@ -163,25 +164,39 @@ test("an author passes over all reports once 2,000 have been left out", () => {
   const { pool, submit } = newPool(5000);
   submit(...reports(3000), "a 0");
   pool.arrivals.stop();
-  const candidates = pool.candidates(2000);
-  const given = [candidates.next().value];
-  while (given.at(-1)) given.push(candidates.next("admit").value);
+  const offered = candidates(pool, 2000);
+  const given = [offered.next().value];
+  while (given.at(-1)) given.push(offered.next("admit").value);
   assert.deepEqual([given.length, String(given[2000])], [2002, "a 0"]);
 });
 
 test("an author that runs out of time still has last places", () => {
   const { pool, submit } = newPool(1000);
   submit(...run("a", 0, 200, TRANSFER), `put 0 ${PUT}`);
-  let tried = 0;
-  const given = [...pool.candidates(2000, () => ++tried / 128)].map(String);
-  assert.deepEqual([given.length, given.indexOf(`put 0 ${PUT}`)], [129, 127]);
+  const selection = pool.select(2000);
+  selection.report(selection.next(), Array(126).fill(null));
+  selection.noteTimeIsUp();
+  const last = selection.next().map(({ transaction }) => String(transaction));
+  assert.deepEqual([last, selection.next()], [[`put 0 ${PUT}`, `a 126 ${TRANSFER}`], []]);
+});
+
+test("the places of a run that is cut short in a batch go to others in the next", () => {
+  const { pool, submit } = newPool();
+  submit(...run("a", 0, 20, 1), ...run("b", 0, 20));
+  pool.arrivals.stop();
+  const selection = pool.select(10);
+  selection.report(selection.next(), [null, ...Array(9).fill("admit")]);
+  assert.deepEqual(
+    selection.next().map(({ transaction }) => String(transaction)),
+    run("b", 0, 9),
+  );
 });
 
 test("in a short queue the newest of the usual priority go last, and in a long one they do not", () => {
   function block(transfers: number): string {
     const { pool, submit } = newPool();
     submit("put 0 1", ...Array.from({ length: transfers }, (_, index) => `${index} 0 5`));
-    return [...pool.candidates(4)].map((it) => String(it).split(" ")[0]).join();
+    return [...candidates(pool, 4)].map((it) => String(it).split(" ")[0]).join();
   }
   assert.deepEqual([4, 6, 7].map(block), ["0,1,2,put", "0,1,2,put", "0,1,2,3"]);
 });
@@ -189,7 +204,7 @@ test("in a short queue the newest of the usual priority go last, and in a long o
 test("a transaction that an old one waits for is no latecomer", () => {
   const { pool, submit } = newPool();
   submit("a 1 5", "put 0 1", "b 0 5", "c 0 5", "d 0 5", "a 0 5");
-  assert.deepEqual([...pool.candidates(4)].map(String).sort(), [
+  assert.deepEqual([...candidates(pool, 4)].map(String).sort(), [
     "a 0 5",
     "a 1 5",
     "b 0 5",
@@ -200,7 +215,7 @@ test("a transaction that an old one waits for is no latecomer", () => {
 test("a high priority goes as soon as its sender's lower nonces have", () => {
   const { pool, submit } = newPool();
   submit("a 0 1", "b 0 1", "a 1 9");
-  assert.equal([...pool.candidates(9)].join(), "a 0 1,a 1 9,b 0 1");
+  assert.equal([...candidates(pool, 9)].join(), "a 0 1,a 1 9,b 0 1");
 });
 
 test("a sender with under half of the mean is let in at any priority, wanted, and kept", () => {
@@ -223,8 +238,8 @@ test("a run goes as soon as a block has left its sender unable to pay", async ()
 test("an author passes over the rest of a sender's run once one is left out", () => {
   const { pool, submit } = newPool();
   submit(...run("a", 0, 20, 1), "b 0");
-  const candidates = pool.candidates(100);
-  const given = [candidates.next(), candidates.next(), candidates.next("admit")];
+  const offered = candidates(pool, 100);
+  const given = [offered.next(), offered.next(), offered.next("admit")];
   assert.deepEqual(
     given.map(({ value }) => String(value)),
     ["a 0 1", "a 1 1", "b 0"],
@@ -255,13 +270,40 @@ test("an abandoned block's transactions return, unless the new chain has them", 
   assert.deepEqual([ready(), statusOf("b 0")], [["a 0", "a 1", "a 2"], undefined]);
 });
 
+/** `check` is called as each is validated, and gives how long that took. */
+function arrivalsWith(capacity: number, check: (transaction: Buffer) => number, priority?: bigint) {
+  const head = {} as Header;
+  return new Arrivals(capacity, {
+    head: () => head,
+    validateAll: async (_, all) =>
+      all.map((it) => ({ answer: { refused: "" }, millis: check(it) })),
+    take: () => priority,
+  });
+}
+
+test("an answer is not taken if the head has moved since it was asked for", async () => {
+  const { node, pool, move, ready } = newPool();
+  const { validateAll } = node.chain as unknown as Chain;
+  let moved: Promise<void> | undefined;
+  Object.assign(node.chain, {
+    async validateAll(at: Header, all: Buffer[]) {
+      moved ??= move({ a: 1 }, [], []);
+      return validateAll(at, all);
+    },
+  });
+  for (const text of run("a", 0, 2))
+    pool.arrivals.add(hashOf(transaction(text)), transaction(text), "peer");
+  await until("all are validated", () => pool.arrivals.isIdle);
+  assert.deepEqual(ready(), ["a 1 0"]);
+});
+
 test("a higher tip waits behind no flood, even one from its own origin", async () => {
   const checked: string[] = [];
-  const arrivals = new Arrivals(100 * 1024, (hash) => {
-    checked.push(hash);
-    for (const end = performance.now() + 2; performance.now() < end;);
-    return 63n;
-  });
+  const check = (bytes: Buffer) => {
+    if (checked.push(hashOf(bytes)) === 40) arrivals.stop();
+    return 2;
+  };
+  const arrivals = arrivalsWith(100 * 1024, check, 63n);
   function add(nonce: number, tip: number) {
     const bytes = fromHex(
       transfer({ hash: ZERO_HASH } as Header, member(0), ZERO_HASH, nonce, tip),
@@ -302,33 +344,26 @@ test("a flood from one origin takes neither another's room nor its turn", async 
   assert.deepEqual(validated.slice(0, 2), ["a 0 0", "b 0"]);
 });
 
-test("an origin's refused transactions cost no more time than another's good ones", async (context) => {
-  let millis = performance.now();
-  context.mock.method(performance, "now", () => millis);
+test("an origin's refused transactions cost no more time than another's good ones", async () => {
   const spent = { bad: 0, good: 0 };
-  const arrivals = new Arrivals(2 ** 20, (_, text) => {
+  const arrivals = arrivalsWith(2 ** 22, (text) => {
     const [kind, cost] = String(text).startsWith("a")
       ? (["bad", 5] as const)
       : (["good", 0.25] as const);
-    millis += cost;
-    if (spent.good < 20) spent[kind] += cost;
+    if (spent.good < 200) spent[kind] += cost;
+    return cost;
   });
-  for (const text of [...run("a", 0, 200), ...run("b", 0, 80)]) {
+  for (const text of [...run("a", 0, 1000), ...run("b", 0, 800)]) {
     arrivals.add(hashOf(transaction(text)), transaction(text), text[0]);
   }
-  await until("the good ones are checked", () => spent.good === 20);
+  await until("the good ones are checked", () => spent.good === 200);
   arrivals.stop();
-  assert.ok(spent.bad <= 20 + 5, `refusals took ${spent.bad} ms`);
+  assert.ok(spent.bad <= 200 + 2 * 5, `refusals took ${spent.bad} ms`);
 });
 
-test("an origin's large transactions delay none of its small ones, and leave them wanted", async (context) => {
-  let millis = performance.now();
-  context.mock.method(performance, "now", () => millis);
+test("an origin's large transactions delay none of its small ones, and leave them wanted", async () => {
   const checked: string[] = [];
-  const arrivals = new Arrivals(2 ** 20, (_, text) => {
-    millis += 1;
-    return BigInt(checked.push(String(text).trim()));
-  });
+  const arrivals = arrivalsWith(2 ** 20, (text) => (checked.push(String(text).trim()), 1));
   for (const text of [...run("a", 0, 100).map((it) => it.padEnd(513)), "b 0"]) {
     arrivals.add(hashOf(transaction(text)), transaction(text), "relay");
   }

@@ -7,7 +7,7 @@ import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
 import type { Message } from "../src/network/messages.js";
 import { Wants } from "../src/network/wants.js";
 import { REPORT_PRIORITY } from "../src/core/execution/priority.js";
-import { inGrowingSlices, SHARES } from "../src/steps.js";
+import { SHARES } from "../src/steps.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 
 const genesis = genesisHeader(FULL_PRESET, ZERO_HASH, [ZERO_HASH]);
@@ -65,15 +65,3 @@ test("vetted peers make up for a rest that has overrun", async () => {
   const turns = await turnsFor(() => Promise.all(Array.from({ length: 24 }, job)), 250);
   assert.ok(turns <= 12, `reading took ${turns} turns`);
 });
-
-test(
-  "a block that is far behind gets half the thread, however long all else takes",
-  { todo: "known bug ordo-arrears: under half" },
-  async () => {
-    function* executing() {
-      for (let step = 0; step < 8; step++) yield holdThread(300);
-    }
-    const turns = await turnsFor(() => inGrowingSlices(executing(), () => 4), 600);
-    assert.ok(turns <= 5, "it had under half");
-  },
-);

@@ -4,6 +4,7 @@ import { EventEmitter } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Header } from "../src/core/codec/block.js";
 import { hashOf } from "../src/core/crypto.js";
+import type { Rule } from "../src/core/execution/execution.js";
 import type { Node } from "../src/node/node.js";
 import { Accepted, type Taken } from "../src/pool/accepted.js";
 import { restored, save, type Disk } from "../src/pool/kept.js";
@@ -15,6 +16,14 @@ import { finish, type Steps } from "../src/steps.js";
 /** A transaction is text: its sender, nonce, steps of tip and last block. A head is each sender's nonce. */
 export const transaction = (text: string) => Buffer.from(text);
 const head = (nonces: Record<string, number>) => ({ number: 0, ...nonces }) as unknown as Header;
+
+/** What an author is given, one at a time. Each `next` says why the last was left out, if it was. */
+export function* candidates(pool: Pool, most: number): Generator<Buffer, void, Rule | undefined> {
+  const selection = pool.select(most);
+  for (let batch; (batch = selection.next(1)).length > 0;) {
+    selection.report(batch, [(yield batch[0].transaction) ?? null]);
+  }
+}
 
 export function diskOf(records: Map<string, unknown>): Disk {
   return {
@@ -70,7 +79,9 @@ export function newPool(
       return { sender, nonce: Number(own), accountNonce, priority, lastBlock };
     },
   };
-  const pool = new Pool(chain, head({}), 1024 * count);
+  const validateAll = async (at: Header, all: Buffer[]) =>
+    all.map((bytes) => ({ answer: chain.validate(at, bytes), millis: 0.1 }));
+  const pool = new Pool(Object.assign(chain, { validateAll }), head({}), 1024 * count);
   const statuses = new Map<string, unknown>();
   pool.on("status", (hash, status) => statuses.set(hash, status));
   /** A block's hash is its body. */
@@ -121,7 +132,7 @@ export function newPool(
     diverge: () => node.emit("diverged"),
     submit: (...texts: string[]) => texts.map((text) => pool.submit(transaction(text))?.why),
     reason: (text: string) => pool.submit(transaction(text))?.reason,
-    ready: () => [...pool.candidates(1e9)].map(String),
+    ready: () => [...candidates(pool, 1e9)].map(String),
     statusOf: (text: string) => statuses.get(hashOf(transaction(text))),
     watch(text: string) {
       const heard: unknown[] = [];
@@ -142,7 +153,7 @@ export function newPool(
       for (const text of enacted) holders.set(text, blocks(enacted)[0] as Header);
       node.emit("head", { retracted: blocks(retracted), enacted: blocks(enacted) });
       pool.moveHead(told.head, [retracted.map(transaction)], [enacted.map(transaction)]);
-      while (pool.arrivals["state"] === "working") await sleep(1);
+      while (!pool.arrivals.isIdle) await sleep(1);
       await accepted.review.pass;
     },
   };

@@ -18,7 +18,6 @@ import { ValidatorSet } from "../src/core/consensus/set.js";
 import { StuckWarning } from "../src/network/stuck.js";
 import { Executor } from "../src/node/executor.js";
 import type { Node } from "../src/node/node.js";
-import { finish } from "../src/steps.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { dialler, type Caller } from "./stranger.js";
 import { member, Testnet, until, type TestNode } from "./testnet.js";
@@ -239,9 +238,7 @@ test("an upgrade with no mark is not the head until it is backed, even after a r
   const store = await ChainStore.open(folder, file, { durable: false, executedBy: ZERO_HASH });
   const [author] = authors(genesis, keys, genesis, 1);
   const body = [transactionFor(upgradingTo(2))];
-  const draft = finish(
-    new Chain(store).building({ parent: genesis, slot: 1, rank: 0, author }, body),
-  );
+  const draft = await new Chain(store).build({ parent: genesis, slot: 1, rank: 0, author }, body);
   await store.database.close();
   assert.ok(draft.verdict === "valid" && draft.header.upgrades);
   const block = sealHeader({ ...draft.header, upgrades: undefined }, members[keys.indexOf(author)]);
@@ -344,13 +341,11 @@ test("an author more than 1,024 blocks above F takes no transactions", async () 
       tree: { head, finalized: { header: { number: 5 } } },
       consensus: { slot: 1, slots: { T: 1000, U: 6000, blockMillis: 1000, inSlots: Number } },
       store: { params: { maxTransactions: 7 } },
-      pool: { candidates: (most: number) => offered.push(most) },
+      pool: { select: (most: number) => (offered.push(most), { next: () => [] }) },
       now: () => 0,
     };
-    const building = function* () {
-      return { verdict: "valid" };
-    };
-    const executor = new Executor({ ...node, chain: { building } } as unknown as Node);
+    const executing = { baseOf: () => ({}), run: async () => ({ verdict: "rejected" }) };
+    const executor = new Executor({ ...node, chain: { executing } } as unknown as Node);
     await executor["build"]({ parent: head, slot: 1, signer: {} } as unknown as Duty);
   }
   assert.deepEqual(offered, [7, 0]);

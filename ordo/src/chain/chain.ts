@@ -1,65 +1,56 @@
-/** Runs the program over the stored chain: for blocks (X3, X5), the pool (X7) and clients. */
+/**
+ * Runs the program over the stored chain. Blocks (X3, X5) run on one thread, and what peers send for
+ * the pool (X7) on another. Only single calls and witnesses run on the caller's.
+ */
 
-import {
-  Key,
-  type Block,
-  type Header,
-  type Transaction,
-  type Witness,
-} from "../core/codec/block.js";
-import {
-  byteLength,
-  fromHex,
-  prefixed,
-  struct,
-  tryDecode,
-  u64,
-  type Decoded,
-} from "../core/codec/scale.js";
-import { Priority } from "../core/execution/priority.js";
+import { Body, type Block, type Draw, type Header, type Key } from "../core/codec/block.js";
+import type { Transaction, Witness } from "../core/codec/block.js";
+import { byteLength, encode, fromHex, toHex, tryDecode, u64 } from "../core/codec/scale.js";
+import { contextAfter, MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
+import type { Draft, Rejected, TracedCall, Valid, Verdict } from "../core/execution/execution.js";
+import { eraOf, Name, nameByLayout } from "../core/execution/names.js";
+import { authors } from "../core/execution/schedule.js";
+import { programOf, type Substitute } from "../core/execution/substitutes.js";
+import { askToValidate, validationIn, type Answer } from "../core/execution/validation.js";
+import { witnessing } from "../core/execution/witness.js";
 import { Recent } from "../core/recent.js";
 import type { Assumption } from "../core/sandbox/machine.js";
 import { Overlay } from "../core/sandbox/overlay.js";
 import type { Outcome, Program } from "../core/sandbox/program.js";
 import type { Steps } from "../steps.js";
-import {
-  contextAfter,
-  Execution,
-  MAX_TRANSACTION_BYTES,
-  reasonForRefusal,
-} from "../core/execution/execution.js";
-import type {
-  Candidates,
-  Draft,
-  Setting,
-  TracedCall,
-  Valid,
-  Verdict,
-} from "../core/execution/execution.js";
-import { eraOf, Name, nameByLayout } from "../core/execution/names.js";
-import { authors } from "../core/execution/schedule.js";
+import type { Jobs } from "../threads/jobs.js";
+import { asBuffer } from "../threads/messages.js";
+import { Thread, unpacked } from "../threads/thread.js";
 import type { ChainStore } from "./store.js";
-import { programOf, type Substitute } from "../core/execution/substitutes.js";
-import { witnessing } from "../core/execution/witness.js";
 
-const standing = { sender: Key, nonce: u64, accountNonce: u64, priority: Priority };
-const Immortal = prefixed("\x00", struct(standing));
-const IMMORTAL_BYTES = 1 + 32 + 3 * 8;
-const Mortal = prefixed("\x00", struct({ ...standing, lastBlock: u64 }));
-export type Validation = Decoded<typeof Immortal> & { lastBlock?: number };
+export type { Validation } from "../core/execution/validation.js";
+
+/** Of 2 KiB each. A block of 2,000 payments adds about 1,300. */
+const [EXECUTING_PAGES, VALIDATING_PAGES] = [2 ** 16, 2 ** 14];
 
 /** All that a block is built from, apart from its transactions. */
-type Order = Pick<Setting, "parent" | "slot" | "author" | "draw"> & { rank: number };
+export type Order = { parent: Header; slot: number; rank: number; author: Key; draw?: Draw };
 
-function* holding(assumed: Assumption[]): Steps<boolean> {
-  for (const { isValid } of assumed) {
-    if (!isValid) return false;
-    yield;
-  }
-  return true;
+type Built = ReturnType<Jobs["drafted"]>;
+
+function validOf(sent: Omit<Exclude<Built, Rejected>, "header" | "count">): Valid {
+  const receipts = sent.receipts.map((it) => {
+    return { ...it, note: asBuffer(it.note), output: asBuffer(it.output) };
+  });
+  return { ...sent, pages: unpacked(sent.pages), receipts };
+}
+
+/** `taken` is what the thread took, before `end` made it give any back (X5). */
+export function draftOf(built: Built, taken: Body): Draft | Rejected {
+  if (built.verdict !== "valid") return built;
+  const { header, count, ...valid } = built;
+  const inherent = header.inherent && Buffer.from(header.inherent);
+  return { ...validOf(valid), header: { ...header, inherent }, body: taken.slice(0, count) };
 }
 
 export class Chain {
+  readonly executing: Thread;
+  private readonly validating: Thread;
   /** What the transactions of recent blocks used. */
   private readonly fuel = new Recent<number>(64);
   private readonly contexts = new Recent<Buffer>(4);
@@ -68,10 +59,25 @@ export class Chain {
     { at: Header; outcome: Outcome; assumed: Assumption[] }
   >();
 
+  /** Its threads end when the store's database is closed. */
   constructor(
     readonly store: ChainStore,
     private readonly substitutes: Substitute[] = [],
-  ) {}
+    givesReceipts = false,
+  ) {
+    const listed = substitutes.map(({ from, replaces, code }) => {
+      return { from, replaces, code: toHex(code) };
+    });
+    const thread = (cachedPages: number, isHumble: boolean) =>
+      new Thread(store, { substitutes: listed, givesReceipts, cachedPages, isHumble });
+    this.executing = thread(EXECUTING_PAGES, false);
+    this.validating = thread(VALIDATING_PAGES, true);
+  }
+
+  /** So that no first block or payment waits for one. */
+  startThreads(): void {
+    for (const thread of [this.executing, this.validating]) thread.start();
+  }
 
   /** X2.2, for a valid block. */
   program(at: Header): Program {
@@ -79,32 +85,49 @@ export class Chain {
   }
 
   /** Executes a block that passed B3 and E6, on a valid parent, and stores it if it is valid. */
-  *importing(block: Block, author: Key, trace?: TracedCall[]): Steps<Verdict> {
-    const verdict = yield* this.judging(block, author, trace);
+  async import(block: Block, author: Key, calls?: TracedCall[]): Promise<Verdict> {
+    const verdict = await this.judge(block, author, calls);
     if (verdict.verdict === "valid") this.keep(block, verdict);
     return verdict;
   }
 
   /** The same, but it stores nothing. */
-  *judging(block: Block, author: Key, trace?: TracedCall[]): Steps<Verdict> {
-    const assumed: Assumption[] | undefined = trace ? undefined : [];
-    let verdict = yield* this.execution(block, author, trace, assumed).checking(block);
-    if (!(yield* holding(assumed ?? [])))
-      verdict = yield* this.execution(block, author).checking(block);
-    return verdict;
+  async judge(block: Block, author: Key, calls?: TracedCall[]): Promise<Verdict> {
+    const { executing } = this;
+    const parent = this.parentOf(block);
+    const encoded = [block.header.bytes, encode(Body, block.body)] as const;
+    const base = executing.baseOf(parent);
+    const { verdict, trace } = await executing.run(
+      parent,
+      "judge",
+      base,
+      ...encoded,
+      author,
+      !!calls,
+    );
+    for (const call of trace ?? []) calls!.push(call);
+    return verdict.verdict === "valid" ? validOf(verdict) : verdict;
   }
 
-  execution(block: Block, author: Key, trace?: TracedCall[], assumed?: Assumption[]): Execution {
-    const setting = this.setting(this.parentOf(block), block.header.slot, author);
-    return new Execution({ draw: block.header.draw, trace, assumed, ...setting });
+  async build({ parent, slot, rank, author, draw }: Order, candidates: Body) {
+    const { executing } = this;
+    const input = [executing.baseOf(parent), { slot, author, draw }, rank] as const;
+    const { draft, isTaken } = await executing.run(
+      parent,
+      "build",
+      ...input,
+      encode(Body, candidates),
+    );
+    return draftOf(
+      draft,
+      candidates.filter((_, index) => isTaken[index]),
+    );
   }
 
-  builder({ parent, slot, author, draw }: Omit<Order, "rank">): Execution {
-    return new Execution({ draw, ...this.setting(parent, slot, author) });
-  }
-
-  building(order: Order, candidates: Candidates, builder = this.builder(order)) {
-    return builder.building(order.rank, candidates);
+  /** Gives each one's answer, and the time that it took. */
+  async validateAll(at: Header, transactions: Body): Promise<{ answer: Answer; millis: number }[]> {
+    const { validating } = this;
+    return validating.run(at, "validate", validating.baseOf(at), encode(Body, transactions));
   }
 
   /** Stores a draft as valid, under its sealed header. */
@@ -114,8 +137,7 @@ export class Chain {
 
   keep(block: Block, valid: Valid): void {
     this.store.putValid(block, valid);
-    const used = valid.receipts.reduce((sum, it) => sum + it.admitUsed + it.dispatchUsed, 0);
-    this.fuel.obtain(block.header.hash, () => used);
+    this.fuel.obtain(block.header.hash, () => valid.fuelUsed);
   }
 
   /** X11, for a valid block. */
@@ -160,19 +182,16 @@ export class Chain {
 
   private askToValidate(at: Header, transaction: Transaction, assumed?: Assumption[]): Outcome {
     const context = this.contexts.obtain(at.hash, () => contextAfter(this.store.genesis, at));
-    return this.ask(at, "Tessera_validate", Buffer.concat([context, transaction]), assumed);
+    const [program, state] = [this.program(at), this.store.state(at)];
+    const asked = { program, state, context, fuel: this.store.params.admitFuel };
+    return askToValidate(asked, transaction, assumed);
   }
 
-  validate(at: Header, transaction: Transaction): Validation | { refused: string } {
+  validate(at: Header, transaction: Transaction): Answer {
     const early = this.foreseen.get(transaction);
     if (early) this.foreseen.delete(transaction);
     const holds = early?.at === at && early.assumed.every(({ isValid }) => isValid);
-    const outcome = holds ? early.outcome : this.askToValidate(at, transaction);
-    const validation = tryDecode<Validation>(
-      outcome.output.length > IMMORTAL_BYTES ? Mortal : Immortal,
-      outcome.output,
-    );
-    return validation ?? { refused: reasonForRefusal(outcome) };
+    return validationIn(holds ? early.outcome : this.askToValidate(at, transaction));
   }
 
   /** Nothing if the program gives none. Its blocks are still valid, so the node must go on. */
@@ -198,18 +217,11 @@ export class Chain {
 
   readonly eraOf = eraOf;
 
-  /** The program is the parent's for the whole block, whatever the block writes (X2). */
-  setting(parent: Header, slot: number, author: Key): Setting {
-    const state = new Overlay(this.store.state(parent));
-    const program = this.program(parent);
-    return { genesis: this.store.genesis, parent, slot, author, program, state };
-  }
-
   /** Its writes are discarded. */
-  ask(at: Header, entry: string, input: Buffer, assumed?: Assumption[]) {
+  ask(at: Header, entry: string, input: Buffer) {
     const state = new Overlay(this.store.state(at));
     const fuel = this.store.params.admitFuel;
-    return this.program(at).call({ entry, input, fuel, state, assumed });
+    return this.program(at).call({ entry, input, fuel, state });
   }
 
   private parentOf({ header }: Block): Header {

@@ -35,6 +35,7 @@ const VITAL_BATCH = "vital-batch";
 const BUFFER_BYTES = 16_000_000;
 
 const TUNING = {
+  multithreading: true,
   keyEncoding: "buffer",
   valueEncoding: "buffer",
   compression: false,
@@ -60,7 +61,16 @@ function faultOf(folder: string, advice: string, error: unknown): DiskFault {
   return new DiskFault(`cannot use the database in ${folder}: ${message}`);
 }
 
+/** For another thread of the process that has it open. */
+export async function openForReading(folder: string) {
+  const level = new ClassicLevel<Buffer, Buffer>(folder, { ...TUNING, createIfMissing: false });
+  await level.open();
+  return level;
+}
+
 export class Database {
+  /** Each stops a thread that reads it. */
+  readonly readers: (() => Promise<void>)[] = [];
   /** Null deletes. */
   private waiting = new Map<Binary, Buffer | null>();
   private writing = new Map<Binary, Buffer | null>();
@@ -78,7 +88,7 @@ export class Database {
   checked?: Promise<void>;
 
   private constructor(
-    private readonly folder: string,
+    readonly folder: string,
     private readonly level: ClassicLevel<Buffer, Buffer>,
     private readonly durable: boolean,
     private readonly advice: string,
@@ -143,7 +153,7 @@ export class Database {
     return damageOf(this.folder, this.advice, what);
   }
 
-  private fault(error: unknown): DiskFault {
+  fault(error: unknown): DiskFault {
     return faultOf(this.folder, this.advice, error);
   }
 
@@ -155,6 +165,11 @@ export class Database {
     } catch (error) {
       throw this.fault(error);
     }
+  }
+
+  /** Whether only this thread can read its last write. */
+  isUnwritten(key: Binary): boolean {
+    return this.waiting.has(key) || this.writing.has(key);
   }
 
   /** The readable names with this prefix that are on disk. */
@@ -236,6 +251,7 @@ export class Database {
 
   async close(): Promise<void> {
     this.closing.abort();
+    await Promise.all(this.readers.map((stop) => stop()));
     await this.flush().finally(() => this.level.close());
   }
 

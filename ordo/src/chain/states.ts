@@ -4,26 +4,25 @@
  */
 
 import type { Hash, Header } from "../core/codec/block.js";
-import { EMPTY, toHex, u64 } from "../core/codec/scale.js";
+import { u64 } from "../core/codec/scale.js";
 import { Recent } from "../core/recent.js";
 import type { Steps } from "../steps.js";
 import type { Update } from "../core/trie/edit.js";
-import { digest, fromBinary, NO_ADDRESS, type Address, type Binary } from "../core/trie/node.js";
-import { isIntact, PAGE_BYTES } from "../core/trie/pages.js";
+import { NO_ADDRESS, type Address } from "../core/trie/node.js";
 import { Trie, type Entries } from "../core/trie/trie.js";
 import type { Database } from "./database.js";
+import { PageCache, pageKey, PAGES } from "./page-cache.js";
 
-/** A page has the place that its number ends in, so new ones push out the oldest. */
+export { pageKey, PAGES };
+
 const CACHED_PAGES = 2 ** 14;
-const CACHE_BYTES = 2 ** 24;
 const WALKED_BYTES = 2 ** 20;
 const LAST_PAGE = "last-page";
 const OLDEST = "oldest-state";
 /** A folder that lacks it is an archive, as all were in earlier releases. */
 const PRUNES = "prunes";
 
-export const [PAGES, STATES] = ["page/", "state/"];
-export const pageKey = (number: number) => PAGES + number.toString(16).padStart(10, "0");
+export const STATES = "state/";
 
 export type Stored = Pick<Header, "hash" | "number" | "stateRoot"> & { address: Address };
 
@@ -41,18 +40,19 @@ export function* unlessDropped<T>(steps: Steps<T>): Steps<T | undefined> {
   }
 }
 
+/** The same, for a job of another thread. */
+export function orDropped(error: unknown): undefined {
+  if (!(error instanceof DroppedState)) throw error;
+}
+
 export class States {
-  private readonly numbers = new Float64Array(CACHED_PAGES);
-  private readonly pages = Array<Buffer>(CACHED_PAGES).fill(EMPTY);
-  /** Oversized pages by their numbers, and entries by their hashes. */
-  private readonly cache = new Recent<Buffer, number | Binary>(
-    CACHE_BYTES,
-    (it) => 250 + it.length,
-  );
+  /** Holds the number of the last page, for all threads. */
+  readonly counter = new BigInt64Array(new SharedArrayBuffer(8));
+  private readonly cache = new PageCache(CACHED_PAGES, this.counter, (it) => this.database.get(it));
+  private readonly newest = new Map<number, Update["pages"]>();
   private readonly tries = new Recent<Trie>(16);
   /** The blocks above F that this process was the first to store. The others wait to be pruned. */
   private readonly droppable = new Map<Hash, { number: number; pages: number[] }>();
-  lastPage: number;
   /** No block with a lower number has its state. */
   oldest: number;
 
@@ -60,8 +60,20 @@ export class States {
     private readonly database: Database,
     private readonly isValid: (block: Hash) => boolean,
   ) {
-    this.lastPage = database.read(u64, LAST_PAGE) ?? 0;
+    this.counter[0] = BigInt(database.read(u64, LAST_PAGE) ?? 0);
     this.oldest = database.read(u64, OLDEST) ?? 0;
+  }
+
+  get lastPage(): number {
+    return Number(Atomics.load(this.counter, 0));
+  }
+
+  /** The pages that other threads cannot find in the database yet, by their first numbers. */
+  get unwritten(): ReadonlyMap<number, Update["pages"]> {
+    for (const first of this.newest.keys()) {
+      if (!this.database.isUnwritten(pageKey(first))) this.newest.delete(first);
+    }
+    return this.newest;
   }
 
   get isArchive(): boolean {
@@ -120,42 +132,21 @@ export class States {
     throw new DroppedState(`${stored.hash} was dropped`);
   }
 
-  entries(stored?: Stored, cached = this.page.bind(this)): Entries {
-    const { cache, database } = this;
-    const lacking = (what: string): never => {
-      if (stored) this.requireStored(stored);
-      throw database.damage(`${what} is missing or altered`);
-    };
-    function readEntry(hash: Binary): Buffer {
-      const entry = database.get(hash);
-      if (entry && digest(entry) === hash) return entry;
-      return lacking(`the trie entry ${toHex(fromBinary(hash))}`);
-    }
-    function readPage(number: number): Buffer {
-      const page = database.get(pageKey(number));
-      return page && isIntact(page, number) ? page : lacking(pageKey(number));
-    }
-    return {
-      page: (number) => cached(number, readPage),
-      newPage: () => ++this.lastPage,
-      byHash: (hash) => cache.obtain(hash, () => readEntry(hash)),
-    };
+  /** Throws the reason why that part of a state cannot be read. */
+  lack(what: string, stored?: Stored): never {
+    if (stored) this.requireStored(stored);
+    throw this.database.damage(`${what} is missing or altered`);
   }
 
-  private page(number: number, load: (number: number) => Buffer): Buffer {
-    const place = number & (CACHED_PAGES - 1);
-    if (this.numbers[place] === number) return this.pages[place];
-    const page = this.cache.obtain(number, () => undefined) ?? load(number);
-    if (page.length > PAGE_BYTES) return this.cache.obtain(number, () => page);
-    this.numbers[place] = number;
-    return (this.pages[place] = page);
+  entries(stored?: Stored, cached?: Parameters<PageCache["entries"]>[1]): Entries {
+    return this.cache.entries((what) => this.lack(what, stored), cached);
   }
 
   putPages(pages: Update["pages"]): void {
-    for (const [number, page] of pages) {
-      this.database.put(pageKey(number), page);
-      this.page(number, () => page);
-    }
+    const [first] = pages.keys();
+    if (first && !this.unwritten.has(first)) this.newest.set(first, pages);
+    for (const [number, page] of pages) this.database.put(pageKey(number), page);
+    this.cache.add(pages);
     this.database.write(u64, LAST_PAGE, this.lastPage);
   }
 

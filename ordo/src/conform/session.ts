@@ -70,10 +70,11 @@ export class ChainSession {
     this.chain = new Chain(
       await ChainStore.open(this.directory, this.file, STORE_OPTIONS),
       this.substitutes,
+      true,
     );
   }
 
-  build(request: Request) {
+  async build(request: Request) {
     const parent = this.extensible(hashIn(request.parent));
     const slot = natural(request.slot);
     const rank = natural(request.rank);
@@ -85,17 +86,17 @@ export class ChainSession {
     if (!pair) throw new Error("the author's seed was not given");
 
     const draw = drawFor(this.store.state(parent), this.store.genesis.hash, slot, pair);
-    const draft = finish(this.chain.building({ parent, slot, rank, author, draw }, candidates));
+    const draft = await this.chain.build({ parent, slot, rank, author, draw }, candidates);
     if (draft.verdict === "rejected") return draft;
     const block = { header: sealHeader(draft.header, pair), body: draft.body };
     this.chain.commit(draft, block.header);
     // A trace is that of importing, without the candidates that were left out.
     const calls = traceFor<TracedCall>(request);
-    const verdict = calls ? finish(this.chain.importing(block, pair.key, calls)) : draft;
+    const verdict = calls ? await this.chain.import(block, pair.key, calls) : draft;
     return { ...result(block.header, verdict, calls), block: toHex(encode(Block, block)) };
   }
 
-  import(request: Request) {
+  async import(request: Request) {
     const calls = traceFor<TracedCall>(request);
     const rejected = (rule: string) => ({ verdict: "rejected", rule, calls });
     const block = tryDecode(Block, fromHex(request.block));
@@ -106,7 +107,7 @@ export class ChainSession {
     const author = authorIfPasses(this.store.genesis, set, parent, block.header);
     if (!author) return rejected("header");
     if (!isBodyOf(block.header, block.body)) return rejected("body");
-    return result(block.header, finish(this.chain.importing(block, author, calls)), calls);
+    return result(block.header, await this.chain.import(block, author, calls), calls);
   }
 
   finalize(request: Request) {

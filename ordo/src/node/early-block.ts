@@ -1,11 +1,10 @@
 /** An author runs what is pooled just before its slot, so that only the latest are left for it (X11). */
 
-import type { Execution } from "../core/execution/execution.js";
 import { authors } from "../core/execution/schedule.js";
 import { drawFor } from "../core/execution/stake.js";
 import type { Header } from "../core/codec/block.js";
 import type { Duty } from "../core/consensus/consensus.js";
-import type { Steps } from "../steps.js";
+import { Builder } from "./builder.js";
 import type { Core } from "./core.js";
 
 /** Fewer take only a few milliseconds. */
@@ -15,12 +14,12 @@ const PART_OF_PLACES = 7 / 8;
 
 export class EarlyBlock {
   private parent?: Header;
-  private builder?: Execution;
+  private builder?: Builder;
 
   constructor(private readonly node: Pick<Core, "chain" | "consensus" | "pool" | "store">) {}
 
-  /** Gives the work, if there is any. When not all would fit, the whole choice waits for the slot. */
-  beginIfDue(timer: (millis: number) => () => number): Steps<unknown> | undefined {
+  /** Gives the work, if there is any. */
+  beginIfDue(): Promise<void> | undefined {
     const { chain, consensus, pool, store } = this.node;
     const { clock, slots, tree } = consensus;
     const parent = tree.head.header;
@@ -30,9 +29,7 @@ export class EarlyBlock {
     if (parent.slot !== clock.slot || clock.millisIntoSlot < slots.millis - leadMillis)
       return undefined;
     this.parent = parent;
-    const { maxTransactions } = store.params;
-    if (pool.entries.size < LEAST_TRANSACTIONS || pool.entries.size > maxTransactions)
-      return undefined;
+    if (pool.entries.size < LEAST_TRANSACTIONS) return undefined;
     const slot = clock.slot + 1;
     const [author] = consensus.turns.order(
       authors(store.genesis, tree.head.nextAuthors, parent, slot),
@@ -40,25 +37,22 @@ export class EarlyBlock {
     const signer = consensus.signer(author);
     if (!signer?.pair || !signer.voting) return undefined;
     const draw = drawFor(store.state(parent), store.genesis.hash, slot, signer.pair);
-    this.builder = chain.builder({ parent, slot, author, draw });
-    const most = Math.floor(PART_OF_PLACES * maxTransactions);
-    return this.builder.filling(pool.candidates(most, timer(slots.millis - clock.millisIntoSlot)));
+    this.builder = new Builder(chain.executing, { parent, slot, author, draw });
+    const most = Math.floor(PART_OF_PLACES * store.params.maxTransactions);
+    return this.builder.fill(pool, most, slots.millis - clock.millisIntoSlot);
   }
 
   /** What was begun for that duty, unless it leaves little room, or holds one that has left the pool. */
-  takeFor({ parent, slot, signer }: Omit<Duty, "rank">, most: number): Execution | undefined {
-    const { builder } = this;
+  takeFor({ parent, slot, signer }: Omit<Duty, "rank">, most: number): Builder | undefined {
+    const { builder, node } = this;
     this.builder = undefined;
-    if (!builder?.body || builder.body.length > most) return undefined;
-    const { setting, body } = builder;
+    if (!builder || builder.body.length > most) return undefined;
+    const { order, address, hashes, partUsed } = builder;
     const isSame =
-      setting.parent === parent.header && setting.slot === slot && setting.author === signer.key;
+      order.parent === parent.header && order.slot === slot && order.author === signer.key;
     // Its parent may have been dropped since, and stored anew in other pages (F10).
-    if (!isSame || setting.state.parent.address !== this.node.store.state(parent.header).address)
-      return undefined;
-    const pooled = new Set([...this.node.pool.entries.values()].map((it) => it.transaction));
-    return builder.partUsed <= PART_OF_PLACES && body.every((it) => pooled.has(it))
-      ? builder
-      : undefined;
+    if (!isSame || address !== node.store.state(parent.header).address) return undefined;
+    const isPooled = hashes.every((hash) => node.pool.entry(hash));
+    return partUsed <= PART_OF_PLACES && isPooled ? builder : undefined;
   }
 }

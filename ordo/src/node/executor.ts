@@ -1,4 +1,4 @@
-/** Executes and builds blocks, one at a time and in slices, so that votes keep flowing. */
+/** Executes and builds blocks, one at a time. Another thread runs them, so votes keep flowing. */
 
 import type { Draft, Verdict } from "../core/execution/execution.js";
 import { drawMessages, drawOf } from "../core/execution/stake.js";
@@ -6,8 +6,8 @@ import { ZERO_HASH, type Draw, type Header } from "../core/codec/block.js";
 import type { Duty } from "../core/consensus/consensus.js";
 import { isUndoubted, nextToExecute } from "../core/consensus/rationing.js";
 import type { TreeBlock } from "../core/consensus/tree-block.js";
-import { inGrowingSlices, inLongSlices, inSlices } from "../steps.js";
 import type { Blocks } from "./blocks.js";
+import { Builder } from "./builder.js";
 import type { Core } from "./core.js";
 import { EarlyBlock } from "./early-block.js";
 import type { Divergence } from "./records.js";
@@ -16,7 +16,6 @@ import { describe, report } from "../report.js";
 const LAGGING_UNITS = 2;
 /** Smaller blocks leave a longer queue, so they are tried only once shedding intake has failed. */
 const [SHEDDING_UNITS, SHRINKING_UNITS] = [2, 6];
-const BEHIND_WEIGHT = 4;
 /** The search for losers visits every live block, so in a long stall many jobs share one. */
 const SEARCHED_PER_JOB = 256;
 /** B7: higher above F than this, a block gets no transactions, so that a stall fills no disk. */
@@ -33,12 +32,6 @@ type Host = Core & {
     };
   };
 };
-
-/** Gives the part of that time that is used. */
-function timer(millis: number): () => number {
-  const startMillis = performance.now();
-  return () => (performance.now() - startMillis) / millis;
-}
 
 export class Executor {
   /** Why each rejected block was, in case it is later justified (D3). */
@@ -89,8 +82,8 @@ export class Executor {
   }
 
   private useSpareTime(): void {
-    const beginning = this.early.beginIfDue(timer);
-    if (beginning) this.run(inSlices(beginning));
+    const beginning = this.early.beginIfDue();
+    if (beginning) this.run(beginning);
     else if (this.isWarmingDue) this.run(this.warmUp());
   }
 
@@ -119,8 +112,11 @@ export class Executor {
       author: tree.head.nextAuthors[0],
       draw,
     };
-    const candidates = pool.candidates(WARMING_TRANSACTIONS, timer(this.fillingMillis));
-    await inSlices(chain.building(order, candidates));
+    const candidates = pool.select(WARMING_TRANSACTIONS).next();
+    await chain.build(
+      order,
+      candidates.map(({ transaction }) => transaction),
+    );
     this.warmth.transactions += WARMING_TRANSACTIONS;
     // The pool gives way meanwhile, and on a crowded machine it must not fall behind.
     this.warmth.atMillis = startMillis + 3 * (performance.now() - startMillis);
@@ -150,9 +146,11 @@ export class Executor {
     this.node.wake();
   }
 
-  /** N13: clients give way to a block in hand, and to finality that lags but has not stalled. */
+  /** N13: clients give way to catching up, and to finality that lags but has not stalled. */
   get isPressed(): boolean {
-    return !!this.job || (this.isLagging && !this.node.consensus.isStalled);
+    const { isStalled, slot, slots } = this.node.consensus;
+    const isBehind = (this.importing?.header.slot ?? slot) < slot - slots.inSlots(LAGGING_UNITS);
+    return isBehind || (this.isLagging && !isStalled);
   }
 
   private get isLagging(): boolean {
@@ -183,8 +181,7 @@ export class Executor {
     // Its parent may have been dropped since, and stored anew in other pages (F10).
     const { address } = store.state(store.header(header.parentHash)!);
     if (asDraft?.verdict === "valid" && asDraft.baseAddress !== address) asDraft = undefined;
-    const judging = chain.judging(block, chain.authorOf(header));
-    const verdict = asDraft ?? (await inGrowingSlices(judging, () => this.weightOf(live)));
+    const verdict = asDraft ?? (await chain.judge(block, chain.authorOf(header)));
     if (verdict.verdict === "valid") {
       if (live) live.isUnmarkedUpgrade = !!verdict.isUnmarkedUpgrade;
       if (!live?.isWithheld) chain.keep(block, verdict);
@@ -193,14 +190,6 @@ export class Executor {
     report(`rejected ${describe(header)} by the rule ${verdict.rule}: ${verdict.reason}`);
     const { hash, number, stateRoot: headerRoot } = header;
     return { hash, number, rule: verdict.rule, headerRoot, computedRoot: verdict.root ?? null };
-  }
-
-  /** How much time a block gets for each millisecond of all else. Rivals and losers get no more. */
-  private weightOf(block?: TreeBlock): number {
-    const { slot, slots, tree } = this.node.consensus;
-    if (!block || !(block.isBacked || (isUndoubted(block) && block.parent === tree.head))) return 0;
-    const isOld = block.header.slot < slot - slots.inSlots(LAGGING_UNITS);
-    return isOld ? BEHIND_WEIGHT : Number(block.isBacked);
   }
 
   private async import(block: TreeBlock): Promise<void> {
@@ -231,16 +220,10 @@ export class Executor {
     const isLoaded = parent.header.number < tree.finalized.header.number + LOADED_BLOCKS;
     const mayFill = isLoaded && !this.node.pairing?.drafts.mustBeEmpty(slot);
     const most = mayFill ? Math.ceil(this.mostTransactions()) : 0;
-    const builder = this.early.takeFor(duty, most);
-    const candidates = pool.candidates(most, timer(this.fillingMillis), builder?.body);
-    const order = {
-      parent: parent.header,
-      slot,
-      rank,
-      author: signer.key,
-      draw: this.draws.get(duty),
-    };
-    const draft = await inLongSlices(chain.building(order, candidates, builder));
+    const order = { parent: parent.header, slot, author: signer.key, draw: this.draws.get(duty) };
+    const builder = this.early.takeFor(duty, most) ?? new Builder(chain.executing, order);
+    await builder.fill(pool, most, this.fillingMillis);
+    const draft = await builder.end(rank);
     if (draft.verdict !== "valid") {
       report(`cannot build a block in slot ${slot}: ${draft.reason}`);
       duty.built = null;
@@ -253,7 +236,7 @@ export class Executor {
   /** A late block loses to a backup's, so a slow author takes fewer. */
   private get fillingMillis(): number {
     const { T, millis } = this.node.consensus.slots;
-    return Math.min(T, millis / 6);
+    return Math.min(T, millis / 4);
   }
 
   /** N13: only the node's own work is a measure of load. */

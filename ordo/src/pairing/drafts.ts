@@ -1,7 +1,7 @@
 /** When this node drafts (G6), and what it knows of its own drafts and its partner's. */
 
 import type { Draft, Verdict } from "../core/execution/execution.js";
-import { unlessDropped } from "../chain/states.js";
+import { orDropped } from "../chain/states.js";
 import { draftHeader } from "../core/codec/block.js";
 import type { Block, Hash, Header, Key, UnsealedHeader } from "../core/codec/block.js";
 import { byteLength } from "../core/codec/scale.js";
@@ -10,7 +10,6 @@ import { isInLease } from "../core/consensus/seals.js";
 import { hashOf } from "../core/crypto.js";
 import type { Node } from "../node/node.js";
 import { Recent } from "../core/recent.js";
-import { inSlices, type Steps } from "../steps.js";
 import type { SignerLine } from "./line.js";
 import type { SignerMessage } from "./messages.js";
 
@@ -186,7 +185,7 @@ export class Drafts {
     draft.isExecuting = true;
     this.work = this.work.then(async () => {
       if (this.partners !== draft) return;
-      draft.verdict = await inSlices(unlessDropped(this.checking(draft)));
+      draft.verdict = await this.check(draft).catch(orDropped);
       draft.isExecuting = !!draft.verdict;
       this.node.wake();
     });
@@ -194,10 +193,10 @@ export class Drafts {
   }
 
   /** Its parent may have been dropped since it was judged (F10). */
-  private *checking(draft: PartnerDraft): Steps<Verdict | undefined> {
+  private async check(draft: PartnerDraft): Promise<Verdict | undefined> {
     const { chain, store } = this.node;
     if (!store.isValid(draft.header.parentHash)) return undefined;
-    return yield* chain.execution(draft, draft.key).checking(draft);
+    return chain.judge(draft, draft.key);
   }
 
   /** G2, for a block that has been built. */

@@ -1,9 +1,8 @@
 /** Saying whether this node agrees with its partner on some transactions (G7). */
 
-import { unlessDropped } from "../chain/states.js";
+import { orDropped } from "../chain/states.js";
 import { ZERO_HASH } from "../core/codec/block.js";
 import type { Node } from "../node/node.js";
-import { inSlices } from "../steps.js";
 import type { Drafts } from "./drafts.js";
 import type { SignerMessage } from "./messages.js";
 
@@ -18,8 +17,8 @@ export async function tried(
   for (const { body, root } of parent?.status === "valid" ? bodies : []) {
     await Promise.all([executor.job, drafts.work]);
     if (!chain.store.isValid(hash)) break;
-    const building = chain.building({ parent: parent!.header, slot, rank: 0, author }, body);
-    const block = await inSlices(unlessDropped(building));
+    const building = chain.build({ parent: parent!.header, slot, rank: 0, author }, body);
+    const block = await building.catch(orDropped);
     if (!block) break;
     agrees.push(root === (block.verdict === "valid" ? block.root : ZERO_HASH));
     if (performance.now() > endMillis) break;

@@ -1,12 +1,17 @@
 /** Transactions that wait to be validated. Their origins share the room, and the time (N4). */
 
-import { CHECKS_AHEAD, hasThreads } from "../core/checks.js";
-import { shortId, type Hash, type Transaction } from "../core/codec/block.js";
-import { FairQueue, inSlices, SHARES, type Steps } from "../steps.js";
+import { orDropped } from "../chain/states.js";
+import { shortId, type Hash, type Header, type Transaction } from "../core/codec/block.js";
 import type { Priority } from "../core/execution/priority.js";
+import type { Answer } from "../core/execution/validation.js";
+import { FairQueue, SHARES } from "../steps.js";
 
-/** Other threads can check signatures only while the node has more to do. */
-const GATHERING_MILLIS = 12;
+/** Another thread validates them, a batch at a time. With two, it need not wait for this one. */
+const MAX_BATCHES = 2;
+/** A batch ends at so many, or when it should take so long, by what its origins' last ones took. */
+const [BATCH_COUNT, BATCH_MILLIS] = [128, 8];
+/** What a new origin's are thought to take: refusing a bad signature. */
+const FIRST_MILLIS = 0.25;
 
 /** Roughly the bytes that it takes to hold, so that one bound serves for number and size. */
 export function weightOf({ length }: { length: number }): number {
@@ -31,9 +36,18 @@ function likelyTip(transaction: Transaction): number {
 }
 
 /** `queue` is the shortest that it waits in. */
-type Item = { hash: Hash; transaction: Transaction; tip: number; queue?: Queue };
-/** `priority` is that of the last to be pooled from it. Its first `foreseen` items have been. */
-type Queue = { weight: number; items: Item[]; foreseen: number; priority?: Priority };
+type Item = { hash: Hash; transaction: Transaction; tip: number; queue?: Queue; isSent?: true };
+/** `priority` is that of the last to be pooled from it, and `millis` what one of its last took. */
+type Queue = { origin: string; weight: number; items: Item[]; millis: number; priority?: Priority };
+/** Its origin has been charged `millis` for it. */
+type Sent = { item: Item; queue: Queue; millis: number };
+
+interface Host {
+  head(): Header;
+  validateAll(at: Header, all: Transaction[]): Promise<{ answer: Answer; millis: number }[]>;
+  /** For an answer at the head. Gives its priority, if it is pooled. */
+  take(hash: Hash, transaction: Transaction, answer: Answer): Priority | void;
+}
 
 const bySize = (origin: string, { transaction }: Item) =>
   isSmall(transaction) ? origin : `${origin}/large`;
@@ -44,16 +58,18 @@ export class Arrivals {
   private readonly queues = new Map<string, Queue>();
   private readonly turns = new FairQueue();
   private weight = 0;
-  private state: "idle" | "working" | "stopped" = "idle";
+  private batches = 0;
+  /** The one whose turn has just come. */
+  private next?: Sent;
+  private isStopped = false;
 
   constructor(
     private readonly capacity: number,
-    private readonly check: (hash: Hash, transaction: Transaction) => Priority | void,
-    private readonly foresee: (transaction: Transaction) => void = () => {},
+    private readonly host: Host,
   ) {}
 
   get isIdle(): boolean {
-    return this.state === "idle";
+    return this.batches === 0;
   }
 
   find(id: string): Item | undefined {
@@ -84,21 +100,16 @@ export class Arrivals {
     const { hash, transaction, tip } = item;
     origin = bySize(origin, item);
     if (tip > (this.queues.get(origin)?.items[0]?.tip ?? Infinity)) origin += "/tipped";
-    const queue = this.queues.get(origin) ?? { weight: 0, items: [], foreseen: 0 };
+    const queue = this.queues.get(origin) ?? { origin, weight: 0, items: [], millis: FIRST_MILLIS };
     if (Math.min(this.weight, queue.weight * this.queues.size) >= this.capacity) return false;
     item.queue = queue;
     queue.items.push(item);
     queue.weight += weightOf(transaction);
     this.weight += weightOf(transaction);
-    if (!this.queues.has(origin)) this.turns.add(origin, () => this.checkNext(origin));
+    if (!this.queues.has(origin)) this.turns.add(origin, () => this.takeTurn(queue));
     this.queues.set(origin, queue);
     this.waiting.set(shortId(hash), item);
-    if (this.state === "idle") {
-      this.state = "working";
-      const work = () => void inSlices(this.working(), SHARES.pool, "arrivals");
-      if (hasThreads()) setTimeout(work, GATHERING_MILLIS);
-      else work();
-    }
+    if (this.batches < MAX_BATCHES) void this.work();
     return true;
   }
 
@@ -106,34 +117,79 @@ export class Arrivals {
     this.waiting.delete(id);
   }
 
-  /** What counts is time, since refusing a bad signature is slow. */
-  private *working(): Steps<void> {
-    while (this.state === "working") {
-      this.turns.runNext();
-      if (this.turns.length > 0) yield;
-      else this.state = "idle";
+  private async work(): Promise<void> {
+    this.batches++;
+    // The rest of the message that brought this one.
+    await new Promise(setImmediate);
+    while (this.turns.length > 0 && !this.isStopped) {
+      const batch = this.chooseBatch();
+      while (batch.length > 0 && !(await this.validate(batch)));
     }
+    this.batches--;
   }
 
-  private checkNext(origin: string): void {
-    const queue = this.queues.get(origin)!;
-    const isFirstLook = hasThreads() && queue.foreseen === 0;
-    while (hasThreads() && queue.foreseen < Math.min(queue.items.length, CHECKS_AHEAD)) {
-      const { hash, transaction } = queue.items[queue.foreseen++];
-      if (this.waiting.has(shortId(hash))) this.foresee(transaction);
+  /** What counts is time, since refusing a bad signature is slow. */
+  private chooseBatch(): Sent[] {
+    const batch: Sent[] = [];
+    for (
+      let millis = 0;
+      this.turns.length > 0 && batch.length < BATCH_COUNT && millis < BATCH_MILLIS;
+    ) {
+      this.turns.runNext();
+      const sent = this.next!;
+      if (sent.item.isSent || this.waiting.get(shortId(sent.item.hash)) !== sent.item) continue;
+      sent.item.isSent = true;
+      batch.push(sent);
+      this.turns.charge(sent.queue.origin, sent.millis);
+      millis += sent.millis;
     }
-    if (isFirstLook) return this.turns.add(origin, () => this.checkNext(origin));
-    const { hash, transaction } = queue.items.shift()!;
-    queue.foreseen = Math.max(queue.foreseen - 1, 0);
-    queue.weight -= weightOf(transaction);
-    this.weight -= weightOf(transaction);
-    if (queue.items.length > 0) this.turns.add(origin, () => this.checkNext(origin));
-    else this.queues.delete(origin);
-    if (!this.waiting.delete(shortId(hash))) return;
-    queue.priority = this.check(hash, transaction) ?? queue.priority;
+    return batch;
+  }
+
+  private takeTurn(queue: Queue): void {
+    const item = queue.items.shift()!;
+    queue.weight -= weightOf(item.transaction);
+    this.weight -= weightOf(item.transaction);
+    if (queue.items.length > 0) this.turns.add(queue.origin, () => this.takeTurn(queue));
+    else this.queues.delete(queue.origin);
+    this.next = { item, queue, millis: queue.millis };
+  }
+
+  /** Returns false if the head has moved meanwhile, so that they must be validated again. */
+  private async validate(batch: Sent[]): Promise<boolean> {
+    const head = this.host.head();
+    const transactions = batch.map(({ item }) => item.transaction);
+    const results = await this.host.validateAll(head, transactions).catch(orDropped);
+    return new Promise((resolve) => {
+      SHARES.pool.run(() => {
+        const holds = !!results && head === this.host.head();
+        if (holds && !this.isStopped) this.takeAll(batch, results);
+        resolve(holds || this.isStopped);
+      }, "arrivals");
+    });
+  }
+
+  private takeAll(batch: Sent[], results: { answer: Answer; millis: number }[]): void {
+    const totals = new Map<Queue, { count: number; millis: number; chargedMillis: number }>();
+    for (const [index, { item, queue, millis }] of batch.entries()) {
+      const startMillis = performance.now();
+      if (this.waiting.delete(shortId(item.hash))) {
+        const priority = this.host.take(item.hash, item.transaction, results[index].answer);
+        queue.priority = priority ?? queue.priority;
+      }
+      const total = totals.get(queue) ?? { count: 0, millis: 0, chargedMillis: 0 };
+      total.count++;
+      total.millis += results[index].millis + performance.now() - startMillis;
+      total.chargedMillis += millis;
+      totals.set(queue, total);
+    }
+    for (const [queue, { count, millis, chargedMillis }] of totals) {
+      queue.millis = millis / count;
+      this.turns.charge(queue.origin, millis - chargedMillis);
+    }
   }
 
   stop(): void {
-    this.state = "stopped";
+    this.isStopped = true;
   }
 }

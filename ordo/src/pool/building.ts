@@ -85,13 +85,13 @@ class Line<T extends Ready> {
 export class BuildingOrder<T extends Ready> {
   /** Choices alternate between the two. Each also holds the places that the other has chosen. */
   private lines: Line<T>[];
-  private readonly chosen = new Set<Place<T>>();
+  private readonly chosen = new Set<T>();
   /** All but the sorted ones. */
-  private readonly places: Place<T>[];
+  private readonly places: (Place<T> & { before?: T })[];
   private readonly latecomers: Set<T>;
   private choices = 0;
   private last?: Place<T>;
-  private isInLastPlaces = false;
+  isInLastPlaces = false;
 
   constructor(
     private readonly fronts: Snapshot<T>,
@@ -103,11 +103,11 @@ export class BuildingOrder<T extends Ready> {
     this.lines = this.linesIn(FIRST_PLACES);
   }
 
-  choose(): T | undefined {
+  choose(isPassedOver = (_: T) => false): T | undefined {
     const line = this.lines[this.choices++ % 2];
     do this.last = line.pop();
-    while (this.last && this.chosen.has(this.last));
-    if (this.last) this.chosen.add(this.last);
+    while (this.last && (this.chosen.has(this.last.item) || isPassedOver(this.last.item)));
+    if (this.last) this.chosen.add(this.last.item);
     return this.last?.item;
   }
 
@@ -115,19 +115,24 @@ export class BuildingOrder<T extends Ready> {
   noteTaken(): void {
     const item = this.after(this.last!.item);
     if (!item) return;
-    const next = { item, pooled: this.last!.pooled };
+    const next = { item, pooled: this.last!.pooled, before: this.last!.item };
     this.places.push(next);
     for (const line of this.lines) line.push(next);
   }
 
-  beginLastPlaces(): void {
+  /** Those that were chosen and never tried may be chosen again. */
+  beginLastPlaces(untried: T[] = []): void {
     if (this.isInLastPlaces) return;
+    for (const item of untried) this.chosen.delete(item);
     this.isInLastPlaces = true;
     this.lines = this.linesIn(LAST_PLACES);
   }
 
   private linesIn(orders: Order[]): Line<T>[] {
-    const open = this.places.filter((place) => !this.chosen.has(place));
+    const { chosen } = this;
+    const open = this.places.filter(
+      ({ item, before }) => !chosen.has(item) && (!before || chosen.has(before)),
+    );
     const isLate = ({ item }: Place<T>) => this.latecomers.has(item);
     return orders.map((order) => {
       return new Line(order, [...open], this.fronts.sorted.get(order)!.keys(), isLate);

@@ -6,13 +6,14 @@
 import { EventEmitter } from "node:events";
 import btree from "sorted-btree";
 import type { Chain, Validation } from "../chain/chain.js";
-import { MAX_TRANSACTION_BYTES, type Rule } from "../core/execution/execution.js";
+import { MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
 import { isReport } from "../core/execution/stake.js";
 import { hasThreads } from "../core/checks.js";
 import { hashesOf, shortId } from "../core/codec/block.js";
 import type { Body, Hash, Header, Key, Transaction } from "../core/codec/block.js";
 import { hashOf } from "../core/crypto.js";
 import { Rotation } from "../rotation.js";
+import type { Answer } from "../core/execution/validation.js";
 import { finish, type Steps } from "../steps.js";
 import { Arrivals, isSmall, weightOf } from "./arrivals.js";
 import { BuildingOrder } from "./building.js";
@@ -26,13 +27,10 @@ import {
   type Priority,
 } from "../core/execution/priority.js";
 import { Fronts } from "./fronts.js";
+import { Selection } from "./selection.js";
 import { Weakest } from "./weakest.js";
 
 const CAPACITY = 2 ** 25;
-/** A block's last places are one in so many (X11). */
-const LAST_PART = 64;
-/** Once so many are left out of a block, the other reports are passed over (X11). */
-const MAX_STALE_REPORTS = 2000;
 /** After each head, so many senders' next are validated again, out of so many that are looked at. */
 const [RECHECKS_PER_HEAD, LOOKS_AT_ONCE, LOOKS_PER_HEAD] = [256, 256, 4096];
 /** About the least that a transaction can be. */
@@ -114,16 +112,19 @@ export class Pool extends EventEmitter<{
   private order?: { weakest: Weakest<Account>; means: number[] };
 
   constructor(
-    private readonly chain: Pick<Chain, "validate" | "nonce" | "identify" | "foresee">,
+    private readonly chain: Pick<
+      Chain,
+      "validate" | "validateAll" | "nonce" | "identify" | "foresee"
+    >,
     private head: Header,
     private readonly capacity = CAPACITY,
   ) {
     super();
-    this.arrivals = new Arrivals(
-      capacity,
-      (hash, transaction) => this.check(hash, transaction),
-      (transaction) => this.foresee(transaction),
-    );
+    this.arrivals = new Arrivals(capacity, {
+      head: () => this.head,
+      validateAll: (at, transactions) => chain.validateAll(at, transactions),
+      take: (hash, transaction, answer) => this.take(hash, transaction, answer),
+    });
   }
 
   find(id: string): Pick<Entry, "hash" | "transaction"> | undefined {
@@ -248,7 +249,7 @@ export class Pool extends EventEmitter<{
   submit(
     transaction: Transaction,
     isLocal = true,
-    validation?: Validation,
+    validation?: Answer,
     hash = hashOf(transaction),
     isOffered = false,
   ): Refusal | undefined {
@@ -404,17 +405,16 @@ export class Pool extends EventEmitter<{
   }
 
   /** Returns its priority, if it is pooled. */
-  private check(hash: Hash, transaction: Transaction): Priority | undefined {
+  private take(hash: Hash, transaction: Transaction, answer: Answer): Priority | undefined {
     const entry = this.entry(hash);
-    if (entry) this.recheck(entry);
-    else this.submit(transaction, false, undefined, hash);
+    if (entry) this.recheck(entry, answer);
+    else this.submit(transaction, false, answer, hash);
     return this.entry(hash)?.priority;
   }
 
-  private recheck(entry: Entry): void {
-    const { account, transaction } = entry;
+  private recheck(entry: Entry, result = this.chain.validate(this.head, entry.transaction)): void {
+    const { account } = entry;
     entry.checkedAt = this.heads;
-    const result = this.chain.validate(this.head, transaction);
     if (!("refused" in result)) return this.settle(account, result.accountNonce);
     const nonce = this.chain.nonce(this.head, account.key) ?? account.nonce;
     this.settle(account, nonce);
@@ -471,36 +471,9 @@ export class Pool extends EventEmitter<{
     }
   }
 
-  /**
-   * For a block of at most so many, in X11's order. It is told why one was left out. An author that
-   * runs out of time fills fewer places, so the same part of its time is for the last places.
-   */
-  *candidates(
-    most: number,
-    partOfTimeUsed = () => 0,
-    begunWith: Body = [],
-  ): Generator<Transaction, void, Rule | undefined> {
+  /** For a block of at most so many, in X11's order. */
+  select(most: number, begunWith: Body = []): Selection<Entry> {
     const order = new BuildingOrder(this.fronts.snapshot(), after, most);
-    let staleReports = 0;
-    const begun = new Set(begunWith);
-    for (let entry, taken = begun.size; taken < most && (entry = order.choose());) {
-      if (begun.has(entry.transaction)) {
-        order.noteTaken();
-        continue;
-      }
-      const isFree = entry.priority >= REPORT_PRIORITY;
-      if (isFree && staleReports >= MAX_STALE_REPORTS) continue;
-      const broken = yield entry.transaction;
-      if (broken && isFree) staleReports++;
-      if (broken === "admit") this.reconsider(entry);
-      if (!broken) {
-        order.noteTaken();
-        taken++;
-      }
-      const used = partOfTimeUsed();
-      if (used > 1) return;
-      if (taken >= most - Math.floor(most / LAST_PART) || used > 1 - 1 / LAST_PART)
-        order.beginLastPlaces();
-    }
+    return new Selection(order, most, new Set(begunWith), (entry) => this.reconsider(entry));
   }
 }

@@ -9,7 +9,6 @@ import { fromHex, toHex } from "../../src/core/codec/scale.js";
 import { PRECOMMIT, PREVOTE, voteMessage, type Ballot } from "../../src/core/codec/votes.js";
 import { ValidatorSet } from "../../src/core/consensus/set.js";
 import { blake2b, KeyPair } from "../../src/core/crypto.js";
-import { finish } from "../../src/steps.js";
 import { accountKey, accountWith, FULL_PRESET, transfer, writeGenesis } from "../program.js";
 
 const ACCOUNTS = 100_000;
@@ -70,7 +69,7 @@ export async function makeTraffic(
     );
     const [author] = authors(genesis, keys, parent, slot);
     if (author === keys[OWN]) throw new Error(`the node is due to author in slot ${slot}`);
-    const draft = finish(chain.building({ parent, slot, rank: 0, author }, body));
+    const draft = await chain.build({ parent, slot, rank: 0, author }, body);
     if (draft.verdict !== "valid" || draft.body.length < perBlock)
       throw new Error("too high a rate");
     parent = sealHeader(draft.header, MEMBERS[keys.indexOf(author)]);

@@ -1,6 +1,5 @@
 /** Planted bugs of consensus, and ways for a node to misbehave in a network. See plants.ts. */
 
-import { Chain } from "../../src/chain/chain.js";
 import { sealHeader, ZERO_HASH, type Header } from "../../src/core/codec/block.js";
 import { PRECOMMIT, PROPOSAL } from "../../src/core/codec/votes.js";
 import { Consensus } from "../../src/core/consensus/consensus.js";
@@ -21,7 +20,7 @@ import { Node } from "../../src/node/node.js";
 import { Reports } from "../../src/node/reports.js";
 import { patch, type Plant } from "./patch.js";
 import { Signer } from "../../src/core/signing/signer.js";
-import { finish } from "../../src/steps.js";
+import { Jobs } from "../../src/threads/jobs.js";
 
 const WRONG_ROOT = { stateRoot: ZERO_HASH };
 
@@ -148,7 +147,7 @@ function equivocateBlocks(): void {
     const { header } = effect;
     const author = authorOf(node, header);
     const parent = node.store.header(header.parentHash)!;
-    const empty = finish(node.chain.building({ ...header, parent, author: author.key }, []));
+    const empty = await node.chain.build({ ...header, parent, author: author.key }, []);
     if (empty.verdict !== "valid") return;
     const isSame = empty.header.bodyRoot === header.bodyRoot;
     node.blocks.add(sealHeader({ ...empty.header, ...(isSame && WRONG_ROOT) }, author), []);
@@ -161,8 +160,8 @@ function authorBadBlocks(): void {
     const isBad = header.stateRoot === ZERO_HASH;
     honest(header, isBad && status === "valid" ? "whole" : status, isOwn || isBad);
   });
-  patch(Chain.prototype, "building", function* (honest, _, ...args) {
-    const draft = yield* honest(...args);
+  patch(Jobs.prototype, "drafted", (honest, _, built) => {
+    const draft = honest(built);
     if (draft.verdict !== "valid") return draft;
     return { ...draft, header: { ...draft.header, ...WRONG_ROOT } };
   });

@@ -3,7 +3,7 @@
  * code at start, so that the honest code holds no trace of it.
  */
 
-import { Chain } from "../../src/chain/chain.js";
+import { setEnvironmentData } from "node:worker_threads";
 import { Execution, FAILED } from "../../src/core/execution/execution.js";
 import { SCHEMES, verifiers } from "../../src/core/crypto.js";
 import { MISBEHAVIOURS } from "./misbehaviours.js";
@@ -14,6 +14,7 @@ import { Overlay, toll } from "../../src/core/sandbox/overlay.js";
 import { Program } from "../../src/core/sandbox/program.js";
 import { Edit } from "../../src/core/trie/edit.js";
 import { layout } from "../../src/core/trie/node.js";
+import { Jobs } from "../../src/threads/jobs.js";
 
 const PLANTS: Record<string, Plant> = {
   "map-order": {
@@ -77,9 +78,9 @@ const PLANTS: Record<string, Plant> = {
     about: "programs are cached by block number, so a fork runs the code of the first branch",
     apply() {
       const programs = new Map<string, Program>();
-      patch(Chain.prototype, "setting", (honest, _, parent, ...rest) => {
-        const setting = honest(parent, ...rest);
-        const height = `${setting.genesis.hash}/${parent.number}`;
+      patch(Jobs.prototype, "setting", (honest, _, ...args) => {
+        const setting = honest(...args);
+        const height = `${setting.genesis.hash}/${setting.parent.number}`;
         if (!programs.has(height)) programs.set(height, setting.program);
         return { ...setting, program: programs.get(height)! };
       });
@@ -89,9 +90,9 @@ const PLANTS: Record<string, Plant> = {
     about: "a key created by the block executed last can still be read on another branch",
     apply() {
       let last: { genesis: string; number: number; state: Overlay } | undefined;
-      patch(Chain.prototype, "setting", (honest, _, parent, ...rest) => {
-        const setting = honest(parent, ...rest);
-        const { state, genesis } = setting;
+      patch(Jobs.prototype, "setting", (honest, _, ...args) => {
+        const setting = honest(...args);
+        const { state, genesis, parent } = setting;
         if (last?.genesis === genesis.hash && last.number > parent.number) {
           const stale = last.state.writes;
           patch(state, "get", (get, { writes }, key) =>
@@ -146,11 +147,12 @@ const PLANTS: Record<string, Plant> = {
       }),
   },
   "exit-on-failed-dispatch": {
-    about: "the process exits when a dispatch fails without aborting, importing or building",
+    about:
+      "the executing thread, and so the process, exits when a dispatch fails without aborting, importing or building",
     apply: () => onFailedDispatch(() => process.exit(70)),
   },
   "hang-on-failed-dispatch": {
-    about: "the thread stops for good when a dispatch fails without aborting",
+    about: "the executing thread stops for good when a dispatch fails without aborting",
     apply: () =>
       onFailedDispatch(() => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0)),
   },
@@ -180,4 +182,5 @@ export function plant(name: string): void {
     throw new Error(`there is no plant named ${name}. See ordo plants.`);
   }
   PLANTS[listed].apply(Number(n));
+  setEnvironmentData("plant", name);
 }

@@ -60,6 +60,8 @@ export interface Valid extends Update {
   seed: Hash | undefined;
   beginUsed: number;
   endUsed: number;
+  /** By its transactions. */
+  fuelUsed: number;
   receipts: Receipt[];
 }
 
@@ -306,9 +308,9 @@ export class Execution {
 
   private *concluding(ending: Pick<Valid, "announcement" | "seed" | "endUsed">): Steps<Valid> {
     const { parent, writes } = this.setting.state;
-    const { beginUsed, receipts } = this;
+    const { beginUsed, fuelUsed, receipts } = this;
     const update = yield* new Edit(parent).applying(writes);
-    return { verdict: "valid", ...ending, ...update, beginUsed, receipts };
+    return { verdict: "valid", ...ending, ...update, beginUsed, fuelUsed, receipts };
   }
 
   call(entry: string, input: Buffer, fuel: number): Outcome {

@@ -11,7 +11,8 @@ import type { Trie } from "../trie/trie.js";
 export interface Substitute {
   readonly from: number;
   readonly replaces: Hash;
-  /** Of its own code. */
+  readonly code: Buffer;
+  /** Of that. */
   readonly hash: Hash;
   readonly program: Program;
 }
@@ -34,6 +35,7 @@ export function readSubstitutes(list: unknown, load: (code: string) => Buffer): 
       return {
         from: natural(from, 2 ** 32),
         replaces: hashIn(replaces),
+        code: bytes,
         hash: hashOf(bytes),
         program: Program.of(bytes),
       };

@@ -2,11 +2,11 @@
 
 import { Check } from "../checks.js";
 import { blake2b, SCHEMES, SIGNATURE_BYTES } from "../crypto.js";
-import { Recent } from "../recent.js";
-import { digest, type Nibbles } from "../trie/node.js";
+import type { Nibbles } from "../trie/node.js";
 import { Abort, type HostFunctions, type Machine } from "./machine.js";
 import { flawIn } from "./module.js";
 import { CODE, MAX_VALUE_BYTES, NEXT_CODE } from "./overlay.js";
+import { isVerified, nameOf, noteVerified } from "./verified.js";
 
 function hash(machine: Machine, span: bigint, length: number): number {
   const input = machine.span(span);
@@ -14,20 +14,38 @@ function hash(machine: Machine, span: bigint, length: number): number {
   return machine.place(blake2b(input, length));
 }
 
+function noting(name: Buffer, isValid: boolean): boolean {
+  if (isValid) noteVerified(name);
+  return isValid;
+}
+
+class Assumed {
+  constructor(
+    private readonly name: Buffer,
+    private readonly check: Check,
+  ) {}
+
+  get isValid(): boolean {
+    return noting(this.name, this.check.isValid);
+  }
+}
+
 function verifying(scheme: keyof typeof SCHEMES, fuel: number, fuelPerByte: number) {
-  /** A transaction's signature is checked by the pool, again after each block, and in its block. */
-  const verdicts = new Recent<Pick<Check, "isOpen" | "isValid">>(40_000);
+  const tag = Buffer.from(scheme.slice(0, 2));
   return (machine: Machine, signatureAt: number, span: bigint, keyAt: number) => {
     const signature = machine.range(signatureAt, SIGNATURE_BYTES[scheme]);
     const message = machine.span(span);
     const key = machine.range(keyAt, 32);
     machine.charge(fuel + fuelPerByte * message.length);
-    const question = digest(Buffer.concat([signature, key, message]));
-    const check = verdicts.obtain(question, () => {
-      if (scheme === "ed25519") return new Check(key, message, signature);
-      return { isOpen: false, isValid: SCHEMES[scheme](key, message, signature) };
-    });
-    return Number((check.isOpen && machine.assume(check)) || check.isValid);
+    const name = nameOf(tag, signature, key, message);
+    if (isVerified(name)) return 1;
+    if (scheme !== "ed25519" || !machine.assumed) {
+      return Number(noting(name, SCHEMES[scheme](key, message, signature)));
+    }
+    const check = new Check(key, message, signature);
+    if (!check.isOpen) return Number(noting(name, check.isValid));
+    machine.assumed.push(new Assumed(name, check));
+    return 1;
   };
 }
 

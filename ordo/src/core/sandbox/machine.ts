@@ -99,9 +99,9 @@ export class Machine {
     return output.length > 0 ? Buffer.from(output) : EMPTY;
   }
 
-  /** Returns false if the call allows none. */
-  assume(assumption: Assumption): boolean {
-    return !!this.call.assumed?.push(assumption);
+  /** Nothing if the call allows none. */
+  get assumed(): Assumption[] | undefined {
+    return this.call.assumed;
   }
 
   charge(fuel: number): void {

@@ -7,6 +7,7 @@
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { register, SourceMap, type SourceMapping } from "node:module";
 import { join } from "node:path";
+import { setEnvironmentData } from "node:worker_threads";
 import { getLineInfo } from "acorn";
 import { blake2b } from "../../../src/core/crypto.js";
 import { changesIn, type Change } from "./changes.js";
@@ -23,12 +24,12 @@ const PARTS = {
   signing: /^signing\/|^consensus\/(heartbeats|returning)/,
   finality: /^consensus\/|^node\/node/,
   store: /^chain\/(store|database)|^node\/records|^disk|^recent/,
-  execution: /^chain\/|^execution\/(?!priority)/,
+  execution: /^chain\/|^threads\/|^execution\/(?!priority)/,
   sandbox: /^sandbox\//,
   trie: /^trie\//,
   codec: /^codec\/|^crypto/,
   pool: /^pool\/|^execution\/priority/,
-  builder: /^node\/executor|^pairing\/drafts/,
+  builder: /^node\/(executor|builder)|^pairing\/drafts/,
   sync: /^network\/(sync|inquiry|wants|answers|announces)/,
   network: /^network\/|^steps|^budget/,
   pairing: /^pairing\//,
@@ -107,6 +108,7 @@ export async function runMutant(name: string, configFile: string): Promise<void>
   if (!mutant) throw new Error(`there is no plant named ${name}. See ordo mutants list.`);
   const data = { url: new URL(mutant.file, COMPILED).href, source: mutatedSource(mutant) };
   register("./loader.js", import.meta.url, { data });
+  setEnvironmentData("plant", data);
   const { run } = await import(`${COMPILED}node/commands.js?mutant`);
   const { readConfig } = await import(`${COMPILED}node/config.js?mutant`);
   await run({ ...readConfig(configFile), plant: name });

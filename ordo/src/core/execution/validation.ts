@@ -1,0 +1,44 @@
+/** Asking the program whether a transaction may be pooled (X7). */
+
+import { Key, type Transaction } from "../codec/block.js";
+import { prefixed, struct, tryDecode, u64, type Decoded } from "../codec/scale.js";
+import type { Assumption } from "../sandbox/machine.js";
+import { Overlay } from "../sandbox/overlay.js";
+import type { Outcome, Program } from "../sandbox/program.js";
+import type { Trie } from "../trie/trie.js";
+import { reasonForRefusal } from "./execution.js";
+import { Priority } from "./priority.js";
+
+const standing = { sender: Key, nonce: u64, accountNonce: u64, priority: Priority };
+const Immortal = prefixed("\x00", struct(standing));
+const IMMORTAL_BYTES = 1 + 32 + 3 * 8;
+const Mortal = prefixed("\x00", struct({ ...standing, lastBlock: u64 }));
+
+export type Validation = Decoded<typeof Immortal> & { lastBlock?: number };
+export type Answer = Validation | { refused: string };
+
+/** Its writes are discarded. */
+export function askToValidate(
+  {
+    program,
+    state,
+    context,
+    fuel,
+  }: { program: Program; state: Trie; context: Buffer; fuel: number },
+  transaction: Transaction,
+  assumed?: Assumption[],
+): Outcome {
+  const input = Buffer.concat([context, transaction]);
+  return program.call({
+    entry: "Tessera_validate",
+    input,
+    fuel,
+    state: new Overlay(state),
+    assumed,
+  });
+}
+
+export function validationIn(outcome: Outcome): Answer {
+  const codec = outcome.output.length > IMMORTAL_BYTES ? Mortal : Immortal;
+  return tryDecode<Validation>(codec, outcome.output) ?? { refused: reasonForRefusal(outcome) };
+}

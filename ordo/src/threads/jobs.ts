@@ -1,0 +1,133 @@
+/** What a thread can be asked to do. Each job is a function of a stored state, and writes nothing. */
+
+import { Body, Header, type Key } from "../core/codec/block.js";
+import { decode, fromHex } from "../core/codec/scale.js";
+import { contextAfter, Execution, MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
+import type { Candidates, Draft, Rejected, Rule, Setting } from "../core/execution/execution.js";
+import type { TracedCall, Valid } from "../core/execution/execution.js";
+import { programOf, readSubstitutes } from "../core/execution/substitutes.js";
+import { askToValidate, validationIn } from "../core/execution/validation.js";
+import { Recent } from "../core/recent.js";
+import type { Assumption } from "../core/sandbox/machine.js";
+import { Overlay } from "../core/sandbox/overlay.js";
+import { finish } from "../core/steps.js";
+import type { Update } from "../core/trie/edit.js";
+import { Trie, type Entries } from "../core/trie/trie.js";
+import { asBuffer, pack, sharedMillis } from "./messages.js";
+import type { Authorship, Base, Setup } from "./messages.js";
+
+const headerIn = (bytes: Uint8Array) => decode(Header, asBuffer(bytes));
+const bodyIn = (bytes: Uint8Array) => decode(Body, asBuffer(bytes));
+
+export class Jobs {
+  private readonly genesis: Header;
+  private readonly substitutes;
+  private readonly tries = new Recent<Trie>(4);
+  /** The block that this node is authoring. */
+  private open?: Execution;
+
+  constructor(
+    private readonly setup: Setup,
+    private readonly entries: Entries,
+    private readonly cache: (pages: Update["pages"]) => void,
+  ) {
+    this.genesis = headerIn(setup.genesis);
+    this.substitutes = readSubstitutes(setup.substitutes, fromHex);
+  }
+
+  /** X3. It runs ahead of the threads that check signatures, and again if one proves bad. */
+  judge(base: Base, headerBytes: Uint8Array, body: Uint8Array, author: Key, isTraced: boolean) {
+    const block = { header: headerIn(headerBytes), body: bodyIn(body) };
+    const { slot, draw } = block.header;
+    const run = (more: Partial<Setting>) =>
+      finish(
+        new Execution({ ...this.setting(base, { slot, author, draw }), ...more }).checking(block),
+      );
+    const trace: TracedCall[] | undefined = isTraced ? [] : undefined;
+    const assumed: Assumption[] = [];
+    let verdict = run(trace ? { trace } : { assumed });
+    if (!assumed.every(({ isValid }) => isValid)) verdict = run({});
+    return { verdict: verdict.verdict === "valid" ? this.packed(verdict) : verdict, trace };
+  }
+
+  /** X5, with all its candidates at once. */
+  build(base: Base, authorship: Authorship, rank: number, candidateBytes: Uint8Array) {
+    const candidates = bodyIn(candidateBytes);
+    const draft = finish(new Execution(this.setting(base, authorship)).building(rank, candidates));
+    const taken = new Set(draft.verdict === "valid" ? draft.body : []);
+    return { draft: this.drafted(draft), isTaken: candidates.map((it) => taken.has(it)) };
+  }
+
+  /** X5 in parts: this, `fill` any number of times, and `end`. It gives up any earlier block. */
+  begin(base: Base, authorship: Authorship): void {
+    this.open = undefined;
+    const open = new Execution(this.setting(base, authorship));
+    finish(open.filling([]));
+    this.open = open;
+  }
+
+  /**
+   * Gives the rule that left out each, or null. It tries at least one, and no more once it is late.
+   * Those that have the same number in `senders` are left out with the first of them that is.
+   */
+  fill(candidates: Uint8Array, senders: number[], untilMillis: number) {
+    const rules: (Rule | null)[] = [];
+    const broken = new Map<number, Rule | undefined>();
+    function* trying(): Candidates {
+      for (const [index, candidate] of bodyIn(candidates).entries()) {
+        const rule: Rule | undefined = broken.get(senders[index]) ?? (yield candidate);
+        if (rule) broken.set(senders[index], rule);
+        rules.push(rule ?? null);
+        if (sharedMillis() > untilMillis) return;
+      }
+    }
+    finish(this.open!.filling(trying()));
+    return { rules, partUsed: this.open!.partUsed };
+  }
+
+  end(rank: number) {
+    const open = this.open!;
+    this.open = undefined;
+    return this.drafted(finish(open.building(rank, [])));
+  }
+
+  /** X7, with the time that each took. */
+  validate(base: Base, transactions: Uint8Array) {
+    const { parent, program, state } = this.stateAt(base);
+    const context = contextAfter(this.genesis, parent);
+    const asked = { program, state, context, fuel: this.genesis.params!.admitFuel };
+    let lastMillis = performance.now();
+    return bodyIn(transactions).map((transaction) => {
+      const answer =
+        transaction.length > MAX_TRANSACTION_BYTES
+          ? { refused: "malformed" }
+          : validationIn(askToValidate(asked, transaction));
+      return { answer, millis: -lastMillis + (lastMillis = performance.now()) };
+    });
+  }
+
+  /** The program is the parent's for the whole block, whatever the block writes (X2). */
+  setting(base: Base, authorship: Authorship): Setting {
+    const { parent, program, state } = this.stateAt(base);
+    return { genesis: this.genesis, parent, program, state: new Overlay(state), ...authorship };
+  }
+
+  private stateAt({ header, address }: Base) {
+    const parent = headerIn(header);
+    const { stateRoot: root, number } = parent;
+    const state = this.tries.obtain(root + address, () => new Trie(root, address, this.entries));
+    return { parent, state, program: programOf(this.substitutes, number, state) };
+  }
+
+  private packed({ pages, receipts, ...rest }: Valid) {
+    this.cache(pages);
+    return { ...rest, pages: pack(pages), receipts: this.setup.givesReceipts ? receipts : [] };
+  }
+
+  /** The node has the transactions, and needs only their count. */
+  drafted(draft: Draft | Rejected) {
+    if (draft.verdict !== "valid") return draft;
+    const { body, header, ...valid } = draft;
+    return { ...this.packed(valid), header, count: body.length };
+  }
+}

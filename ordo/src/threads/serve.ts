@@ -1,0 +1,65 @@
+/** A thread that runs the program. It reads the node's database, and does its jobs in order. */
+
+import { getPriority, setPriority } from "node:os";
+import { parentPort, workerData } from "node:worker_threads";
+import { openForReading } from "../chain/database.js";
+import { PageCache, PAGES } from "../chain/page-cache.js";
+import type { Update } from "../core/trie/edit.js";
+import { fromBinary, type Binary } from "../core/trie/node.js";
+import { Jobs } from "./jobs.js";
+import { unpack, type Reply, type Request, type Setup } from "./messages.js";
+
+/** It then gets a third of what another thread does, where cores are short. */
+const HUMBLE_PRIORITY = 5;
+
+class Unanswered extends Error {
+  constructor(readonly reply: Reply) {
+    super();
+  }
+}
+
+const setup: Setup = workerData;
+// Only Linux gives each thread a priority.
+if (setup.isHumble && process.platform === "linux") {
+  setPriority(Math.min(getPriority() + HUMBLE_PRIORITY, 19));
+}
+const level = await openForReading(setup.folder);
+let unwritten = new Map<number, Update["pages"]>();
+
+function get(key: Binary): Buffer | undefined {
+  for (const pages of key.startsWith(PAGES) ? unwritten.values() : []) {
+    const page = pages.get(parseInt(key.slice(PAGES.length), 16));
+    if (page) return page;
+  }
+  try {
+    return level.getSync(fromBinary(key));
+  } catch (error) {
+    throw new Unanswered({ unread: error as Error });
+  }
+}
+
+function lacking(what: string): never {
+  throw new Unanswered({ lacking: what });
+}
+
+const cache = new PageCache(setup.cachedPages, setup.lastPage, get);
+const jobs = new Jobs(setup, cache.entries(lacking), (pages) => cache.add(pages));
+
+function answer(request: Request): Reply {
+  const earlier = unwritten;
+  unwritten = new Map();
+  for (const [first, packed] of request.unwritten) {
+    unwritten.set(first, packed ? unpack(packed) : earlier.get(first)!);
+    if (packed) cache.add(unwritten.get(first)!);
+  }
+  try {
+    return { output: Reflect.apply(jobs[request.job as keyof Jobs], jobs, request.input) };
+  } catch (error) {
+    return error instanceof Unanswered ? error.reply : { failure: error as Error };
+  }
+}
+
+parentPort!.on("message", (request: Request | "close") => {
+  if (request === "close") void level.close().then(() => process.exit());
+  else parentPort!.postMessage(answer(request));
+});

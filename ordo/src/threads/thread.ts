@@ -1,0 +1,99 @@
+/** A thread that runs the program, as the node sees it. See journal/decisions/ordo/ordo-threads.md. */
+
+import { once } from "node:events";
+import { Worker } from "node:worker_threads";
+import type { ChainStore } from "../chain/store.js";
+import type { Header } from "../core/codec/block.js";
+import type { Update } from "../core/trie/edit.js";
+import { LocalFault } from "../disk.js";
+import type { Jobs } from "./jobs.js";
+import { pack, unpack } from "./messages.js";
+import type { Base, Packed, Reply, Request, Setup } from "./messages.js";
+
+/** Pages go on to other threads in the form in which they came. */
+const packedForms = new WeakMap<Update["pages"], Packed>();
+
+export function unpacked(packed: Packed): Update["pages"] {
+  const pages = unpack(packed);
+  packedForms.set(pages, packed);
+  return pages;
+}
+
+export class Thread {
+  private worker?: Worker;
+  private readonly waiting: ((reply: Reply) => void)[] = [];
+  /** The first numbers of the unwritten pages that it holds. */
+  private sent = new Set<number>();
+  /** Once it has ended, every job fails with this. */
+  private end?: Reply;
+
+  constructor(
+    private readonly store: ChainStore,
+    private readonly setup: Omit<Setup, "genesis" | "folder" | "lastPage">,
+  ) {}
+
+  /** Otherwise its first job does. */
+  start(): Worker {
+    if (this.worker) return this.worker;
+    const { database, genesis, states } = this.store;
+    const shared = { genesis: genesis.bytes, folder: database.folder, lastPage: states.counter };
+    const workerData: Setup = { ...this.setup, ...shared };
+    const worker = new Worker(new URL("./main.js", import.meta.url), { workerData });
+    worker.on("message", (reply: Reply) => {
+      this.waiting.shift()?.(reply);
+      if (this.waiting.length === 0 && !this.end) worker.unref();
+    });
+    worker.on("error", (error) => this.fail(error.stack ?? `${error}`));
+    worker.on("exit", (code) => this.fail(`it ended with code ${code}`));
+    worker.unref();
+    database.readers.push(() => this.stop());
+    return (this.worker = worker);
+  }
+
+  baseOf(header: Header): Base {
+    return { header: header.bytes, address: this.store.state(header).address };
+  }
+
+  /** For a job that reads the state of `at`. If it fails, that judges nothing (X6). */
+  async run<K extends keyof Jobs>(at: Header, job: K, ...input: Parameters<Jobs[K]>) {
+    const { database, states } = this.store;
+    const { hash, number, stateRoot } = at;
+    const stored = { hash, number, stateRoot, address: this.store.state(at).address };
+    const reply = this.end ?? (await this.ask({ job, input, unwritten: this.unwritten() }));
+    if ("lacking" in reply) return states.lack(reply.lacking, stored);
+    if ("unread" in reply) throw database.fault(reply.unread);
+    if ("failure" in reply) throw reply.failure;
+    return reply.output as ReturnType<Jobs[K]>;
+  }
+
+  private ask(request: Request): Promise<Reply> {
+    const worker = this.start();
+    worker.ref();
+    worker.postMessage(request);
+    return new Promise((resolve) => this.waiting.push(resolve));
+  }
+
+  private unwritten(): Request["unwritten"] {
+    const unwritten: Request["unwritten"] = new Map();
+    for (const [first, pages] of this.store.states.unwritten) {
+      const isSent = this.sent.has(first);
+      unwritten.set(first, isSent ? undefined : (packedForms.get(pages) ?? pack(pages)));
+    }
+    this.sent = new Set(unwritten.keys());
+    return unwritten;
+  }
+
+  private fail(why: string): void {
+    this.end ??= { failure: new LocalFault(`a thread that runs programs has died: ${why}`) };
+    for (const resolve of this.waiting.splice(0)) resolve(this.end);
+  }
+
+  /** It first does the jobs that it has. */
+  private async stop(): Promise<void> {
+    if (this.end) return;
+    this.end = { failure: new LocalFault("the database is closed") };
+    this.worker!.ref();
+    this.worker!.postMessage("close");
+    await once(this.worker!, "exit");
+  }
+}

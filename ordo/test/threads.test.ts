@@ -1,0 +1,111 @@
+/** Programs run on other threads. Whatever goes wrong there is a local fault, never a verdict (X6). */
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { Chain } from "../src/chain/chain.js";
+import { orDropped, pageKey } from "../src/chain/states.js";
+import { ChainStore } from "../src/chain/store.js";
+import { sealHeader, ZERO_HASH, type Block, type Header } from "../src/core/codec/block.js";
+import { fromHex } from "../src/core/codec/scale.js";
+import { pageNumberOf } from "../src/core/trie/pages.js";
+import { DiskFault, LocalFault } from "../src/disk.js";
+import { Builder } from "../src/node/builder.js";
+import { readConfig } from "../src/node/config.js";
+import { Pool } from "../src/pool/pool.js";
+import { member, Testnet, until } from "./testnet.js";
+
+const author = member(0);
+
+async function start(context: TestContext) {
+  const net = new Testnet(1);
+  const { data, genesis } = readConfig(net.add([]).config);
+  const options = { durable: false, executedBy: ZERO_HASH };
+  const store = await ChainStore.open(join(data, "chain"), genesis, options);
+  context.after(() => store.database.close().then(() => net.close()));
+  const chain = new Chain(store);
+  const pay = (nonce: number, user = 0) =>
+    fromHex(net.transfer(net.users[user], net.users[3], nonce));
+  async function extend(parent: Header, count = 1): Promise<Block> {
+    const order = { parent, slot: parent.slot + 1, rank: 0, author: author.key };
+    const body = Array.from({ length: count }, (_, it) => pay(parent.number + it));
+    const draft = await chain.build(order, body);
+    assert.ok(draft.verdict === "valid" && draft.body.length === count);
+    const header = sealHeader(draft.header, author);
+    chain.commit(draft, header);
+    return { header, body };
+  }
+  return { store, chain, pay, extend };
+}
+
+test("a thread reads states that the database has yet to write, however many", async (context) => {
+  const { store, chain, pay, extend } = await start(context);
+  const flush = context.mock.method(store.database, "flush", async () => {});
+  let head = store.genesis;
+  for (let block = 0; block < 20; block++) head = (await extend(head)).header;
+  const answers = async (chain: Chain) =>
+    (await chain.validateAll(head, [pay(19), pay(20)])).map(({ answer }) =>
+      "refused" in answer ? answer.refused : answer.accountNonce,
+    );
+  assert.deepEqual([await answers(chain), store.states.unwritten.size], [["stale", 20], 20]);
+  flush.mock.restore();
+  await store.database.flush();
+  assert.deepEqual(
+    [await answers(new Chain(store)), store.states.unwritten.size],
+    [["stale", 20], 0],
+  );
+});
+
+test("a block is executed however long the node's own thread is held up", async (context) => {
+  const { store, chain, extend } = await start(context);
+  const block = await extend(store.genesis, 1000);
+  const before = store.states.lastPage;
+  const verdict = chain.judge(block, author.key);
+  for (const end = Date.now() + 60_000; store.states.lastPage === before;) {
+    assert.ok(Date.now() < end, "it has not got as far as its new state");
+  }
+  assert.equal((await verdict).verdict, "valid");
+});
+
+test("a thread that dies gives no verdict, on that block or any later", async (context) => {
+  const { store, chain, extend } = await start(context);
+  const block = await extend(store.genesis, 1000);
+  const judged = assert.rejects(chain.judge(block, author.key), LocalFault);
+  await chain.executing.start().terminate();
+  await judged;
+  await assert.rejects(chain.judge(block, author.key), /has died/);
+});
+
+test("a page that a thread cannot read is damage, unless its state was dropped", async (context) => {
+  const { store, extend } = await start(context);
+  const first = await extend(store.genesis);
+  const second = await extend(first.header);
+  store.database.put(pageKey(pageNumberOf(store.state(first.header).address)), Buffer.alloc(99));
+  await store.database.flush();
+  await assert.rejects(new Chain(store).judge(second, author.key), DiskFault);
+  const verdict = new Chain(store).judge(second, author.key);
+  for (const { header } of [second, first]) store.forget(header.hash);
+  assert.equal(await verdict.catch(orDropped), undefined);
+});
+
+test("an author goes on with others once a sender's is left out, and tells the pool", async (context) => {
+  const { store, chain, pay } = await start(context);
+  const pool = new Pool(chain, store.genesis);
+  const forged = pay(1);
+  forged[70] ^= 1;
+  const validation = chain.validate(store.genesis, pay(1));
+  const others = [0, 1, 2].map((nonce) => pay(nonce, 1));
+  pool.submit(pay(0));
+  pool.submit(forged, true, validation);
+  for (const transaction of [pay(2), pay(3), pay(4), ...others]) pool.submit(transaction);
+  const builder = new Builder(chain.executing, {
+    parent: store.genesis,
+    slot: 1,
+    author: author.key,
+  });
+  await builder.fill(pool, 4, 60_000);
+  const draft = await builder.end(0);
+  assert.ok(draft.verdict === "valid");
+  assert.deepEqual(new Set(draft.body), new Set([pay(0), ...others]));
+  await until("the rest of its run is dropped", () => pool.entries.size === 4);
+});
