@@ -42,7 +42,8 @@ export class Chain {
   /** Parents come before their children. */
   readonly blocks = new Map<Hex, Block>();
   readonly root: Block;
-  private readonly submissions: Map<Hex, Lines["transaction"]>;
+  /** When each transaction was first sent. */
+  private readonly submissions = new Map<Hex, number>();
 
   constructor(
     readonly genesis: Genesis,
@@ -58,7 +59,9 @@ export class Chain {
       order: 0,
       lastOrder: 0,
     };
-    this.submissions = groupBy(lines.transaction, ({ hash }) => hash);
+    for (const { hash, sent } of lines.transaction) {
+      this.submissions.set(hash, Math.min(sent, this.submissions.get(hash) ?? Infinity));
+    }
 
     const children = groupBy(decodeAll(lines), (header) => header.parentHash);
     const pending = [this.root];
@@ -89,16 +92,16 @@ export class Chain {
     const set = parent.nextSet;
     const scheduled = this.scheduledAuthor(parent, header);
     const { message, signature } = header.seal!;
-    const firstSent = (header.body ?? []).flatMap(({ hash }) => {
-      const lines = this.submissions.get(hash);
-      return lines ? [Math.min(...lines.map(({ sent }) => sent))] : [];
-    });
+    const madeAfter = (header.body ?? []).reduce(
+      (latest, { hash }) => Math.max(latest, this.submissions.get(hash) ?? -Infinity),
+      parent.madeAfter,
+    );
     return {
       ...header,
       parent,
       nextSet: header.announced ? validatorSet(set.id + 1, header.announced) : set,
       author: scheduled && isSigned(scheduled, message, signature) ? scheduled : undefined,
-      madeAfter: Math.max(parent.madeAfter, ...firstSent),
+      madeAfter,
       order: 0,
       lastOrder: 0,
     };

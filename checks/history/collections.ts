@@ -12,9 +12,19 @@ export function groupBy<T, Key>(items: Iterable<T>, keyOf: (item: T) => Key): Ma
   return groups;
 }
 
+/** Makes one if there is none. */
+export function entryOf<Key, T>(map: Map<Key, T>, key: Key, make: () => T): T {
+  return map.get(key) ?? map.set(key, make()).get(key)!;
+}
+
 /** Of the items that share a key, keeps the first. */
 export function distinctBy<T>(items: Iterable<T>, keyOf: (item: T) => unknown): T[] {
-  return [...groupBy(items, keyOf).values()].map(([first]) => first);
+  const keys = new Set();
+  const distinct: T[] = [];
+  for (const item of items) {
+    if (keys.add(keyOf(item)).size > distinct.length) distinct.push(item);
+  }
+  return distinct;
 }
 
 /** Works a thing out once for each object. */

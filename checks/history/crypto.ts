@@ -1,21 +1,28 @@
+import { createPublicKey, verify } from "node:crypto";
 import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
 import { secp256k1 } from "@noble/curves/secp256k1.js";
 import { sr25519Verify } from "@polkadot/util-crypto";
 import { createBLAKE2b, type IHasher } from "hash-wasm";
 import { type Hex, toUint, unhex } from "./scale.js";
-import { passesOpenSsl } from "./verify-ahead.js";
 
 function digestWith(hasher: IHasher): (bytes: Buffer) => Buffer {
   return (bytes) => Buffer.from(hasher.init().update(bytes).digest("binary"));
 }
 
+const hasher256 = await createBLAKE2b(256);
 export const blake128 = digestWith(await createBLAKE2b(128));
-export const blake256 = digestWith(await createBLAKE2b(256));
+export const blake256 = digestWith(hasher256);
+
+/** The same, in a third of the memory. */
+export function blake256Bytes(bytes: Buffer): Uint8Array {
+  return hasher256.init().update(bytes).digest("binary");
+}
 
 /** Spec E7. OpenSSL accepts less than ZIP-215 does, so only its yes is final. */
 export function isSigned(key: Hex, message: Buffer, signature: Buffer): boolean {
+  const jwk = { kty: "OKP", crv: "Ed25519", x: unhex(key).toString("base64url") };
   return (
-    passesOpenSsl({ key: unhex(key), message, signature }) ||
+    verify(null, message, createPublicKey({ key: jwk, format: "jwk" }), signature) ||
     ed25519.verify(signature, message, unhex(key), { zip215: true })
   );
 }

@@ -5,7 +5,7 @@ import { describe, test } from "node:test";
 import { Code, type LineTypes } from "./record.js";
 import { readPage } from "./ledger/events.js";
 import { Key } from "./ledger/state.js";
-import { checkRecord, CHECKS, describeReport } from "./report.js";
+import { checkOnThreads, checkRecord, CHECKS, describeReport } from "./report.js";
 import { Cursor, hex, type Hex, unhex } from "./scale.js";
 import { justify, reseal, type StoryBlock, transactionHash, vote } from "./stories/blocks.js";
 import {
@@ -990,6 +990,22 @@ for (const [promise, { name }] of CHECKS.entries()) {
     }
   });
 }
+
+describe("threads, which each judge a stretch of the chain, give the same report when", () => {
+  const all: Record<string, Doctor> = Object.assign({}, ...Object.values(LIES));
+  const lies = [
+    "a page lacks a key",
+    "every node finalizes a wrong root",
+    "a node serves a justification that is signed for another set",
+  ].map((lie) => [lie, all[lie]] as const);
+  for (const [lie, doctor] of [["nothing is wrong", () => {}] as const, ...lies]) {
+    test(lie, async () => {
+      const story = new Story();
+      doctor(story);
+      assert.deepEqual(await checkOnThreads(story.record, 3), checkRecord(story.record));
+    });
+  }
+});
 
 describe("nothing fails when", () => {
   for (const [alibi, doctor] of Object.entries(ALIBIS)) {

@@ -161,9 +161,10 @@ function readTransaction(cursor: Cursor): Transaction {
 export function readBlock(cursor: Cursor): { header: Header; body?: Transaction[] } {
   const header = readHeader(cursor);
   const body = cursor.vec(() => readTransaction(cursor));
-  const hashes = body.map(({ hash }) => unhex(hash));
-  if (header.inherent) hashes.push(blake256(unhex(header.inherent)));
-  const root = hex(blake256(Buffer.concat(hashes)));
+  const hashes = Buffer.from(body.map(({ hash }) => hash.slice(2)).join(""), "hex");
+  const root = hex(
+    blake256(concat(hashes, header.inherent ? blake256(unhex(header.inherent)) : "0x")),
+  );
   return { header, body: root === header.bodyRoot ? body : undefined };
 }
 

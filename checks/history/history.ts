@@ -1,17 +1,17 @@
 // A record, worked through: what the checks share.
 
 import { type Block, Chain, descends, lineage } from "./chain.js";
-import { advances, byTime, distinctBy, groupBy, lastBefore } from "./collections.js";
-import { readGenesis } from "./formats.js";
+import { advances, byTime, distinctBy, groupBy, lastBefore, remembering } from "./collections.js";
+import { readGenesis, type Transaction } from "./formats.js";
 import { examineJustifications, type Proof } from "./justifications.js";
+import { Skimmer } from "./ledger/skim.js";
 import type { Trie } from "./ledger/trie.js";
-import { likelyClaims } from "./likely-claims.js";
+import { type Lookup, queriesIn, type Query } from "./queries.js";
 import type { Answer, Lines, LineTypes, Manifest, Named, NodeEntry, RunRecord } from "./record.js";
-import { queriesIn, type Query, replay, type Verdict } from "./replay.js";
+import { firstState, judgeAll, type Outcome, type Verdict, verdictsFrom } from "./replay.js";
 import { Cursor, type Hex } from "./scale.js";
 import { Timeline } from "./timeline.js";
 import { calmTwins } from "./twins.js";
-import { verifyAhead } from "./verify-ahead.js";
 
 /** A node's word, by any route, that a block is final. */
 export interface Finality extends Answer, Named {
@@ -25,7 +25,6 @@ export class History {
   readonly lines: Lines;
   readonly timeline: Timeline;
   readonly chain: Chain;
-  readonly proofs: Proof[];
   /** The nodes that hold each validator key. */
   readonly holders: Map<Hex, NodeEntry[]>;
 
@@ -37,11 +36,19 @@ export class History {
 
   /** From genesis to the highest block that an honest node finalized, by number. */
   readonly finalChain: Block[];
-  readonly verdicts: Map<Block, Verdict>;
+  /** Why the conformance targets reject a block. */
+  readonly rejected: Map<Hex, string>;
   readonly calmTwins: Set<Hex>;
   /** The block of the finalized chain that first holds each transaction. */
   readonly finalIn = new Map<Hex, Block>();
   private readonly progress: Map<string, Finality[]>;
+  private readonly queriesByBlock: Map<Hex, Query[]>;
+  private examined?: Proof[];
+  private judged?: Map<Block, Verdict>;
+
+  /** What other threads have worked out, for `proofs` and `verdicts`. The rest is done on this one. */
+  genuine = new Set<Hex>();
+  outcomes?: Map<Hex, Outcome>;
 
   constructor({ manifest, genesis, lines }: RunRecord) {
     const decoded = Cursor.decode(genesis, readGenesis);
@@ -50,8 +57,6 @@ export class History {
     this.lines = lines;
     this.timeline = new Timeline(manifest, lines);
     this.chain = new Chain(decoded, lines);
-    verifyAhead(likelyClaims(this.chain, lines));
-    this.proofs = examineJustifications(this.chain, lines.justification);
     const held = manifest.nodes.flatMap((node) =>
       (node.keys ?? []).map((key) => ({ ...node, key })),
     );
@@ -71,7 +76,21 @@ export class History {
     }
     const byDisk = groupBy(this.finalities, ({ node, t }) => this.diskOf(node, t));
     this.progress = new Map([...byDisk].map(([disk, reports]) => [disk, advances(reports)]));
-    this.verdicts = replay(this.chain, this.queries, rejectedBlocks(lines));
+    this.rejected = rejectedBlocks(lines);
+    this.queriesByBlock = groupBy(this.queries, ({ at }) => at);
+  }
+
+  get proofs(): Proof[] {
+    return (this.examined ??= examineJustifications(
+      this.chain,
+      this.lines.justification,
+      this.genuine,
+    ));
+  }
+
+  /** Asking for these also fills in what the queries expect. */
+  get verdicts(): Map<Block, Verdict> {
+    return (this.judged ??= verdictsFrom(this, this.outcomes ?? judgeAll(this)));
   }
 
   honest<Line extends { node: string; t: number }>(lines: Line[]): Line[] {
@@ -83,22 +102,37 @@ export class History {
     return block !== undefined && descends(this.finalChain.at(-1)!, block);
   }
 
+  /** Undefined if the record lacks the block's body. */
+  holds(blockHash: Hex, transaction: Hex): boolean | undefined {
+    const block = this.chain.get(blockHash);
+    if (!block?.body) return undefined;
+    return this.finalIn.get(transaction) === block || hashesIn(block.body).has(transaction);
+  }
+
   verdictAt(hash: Hex): Verdict | undefined {
     const block = this.chain.get(hash);
     return block && this.verdicts.get(block);
   }
 
-  /** States are not kept, so this runs the model again. */
+  /** Of the valid ones among these finalized blocks. States are not kept, so it goes down the chain. */
   statesAt(blocks: Set<Block>): Map<Block, Trie> {
     const states = new Map<Block, Trie>();
-    if (blocks.size > 0)
-      replay(
-        this.chain,
-        [],
-        new Map(),
-        (block, state) => blocks.has(block) && states.set(block, state),
-      );
+    if (blocks.size === 0) return states;
+    const skimmer = new Skimmer(firstState(this.chain.genesis), this.chain.root.hash);
+    for (const block of this.finalChain) {
+      if (states.size === blocks.size || this.verdicts.get(block)!.kind !== "valid") break;
+      if (block.parent) skimmer.pass(block);
+      if (blocks.has(block)) states.set(block, skimmer.state());
+    }
     return states;
+  }
+
+  queriesAt(block: Hex): Query[] {
+    return this.queriesByBlock.get(block) ?? [];
+  }
+
+  lookupsAt(block: Hex): Lookup[] {
+    return this.queriesAt(block).map(({ lookup }) => lookup);
   }
 
   /** The heights that a node had reported finalized before `t`, from the database that it had then. */
@@ -118,6 +152,8 @@ export class History {
     return `${node} since ${this.timeline.lastLoss(node, "chain", t)}`;
   }
 }
+
+const hashesIn = remembering((body: Transaction[]) => new Set(body.map(({ hash }) => hash)));
 
 /**
  * The model cannot see a wrong fuel figure, but a conformance target can. No client is believed

@@ -20,7 +20,12 @@ export interface Proof {
   flaw?: string;
 }
 
-export function examineJustifications(chain: Chain, lines: LineTypes["justification"][]): Proof[] {
+/** The signatures of those in `genuine` have been verified already. */
+export function examineJustifications(
+  chain: Chain,
+  lines: LineTypes["justification"][],
+  genuine: Set<Hex>,
+): Proof[] {
   // Nodes make different justifications out of the same votes.
   const verdicts = new Map<string, boolean>();
   function isGenuineCached(vote: Vote): boolean {
@@ -43,16 +48,26 @@ export function examineJustifications(chain: Chain, lines: LineTypes["justificat
     if (!target?.parent) return { lines, precommits: [] };
 
     const set = target.parent.nextSet;
-    const precommits = precommitsOf(justification, set);
+    const precommits = precommitsOf(justification, set.id);
     const flaw =
       flawInShape(justification, target, set) ??
-      (precommits.every(isGenuineCached) ? undefined : "a signature is not valid");
+      (genuine.has(bytes) || precommits.every(isGenuineCached)
+        ? undefined
+        : "a signature is not valid");
     return { lines, target, precommits, flaw };
   });
 }
 
-export function precommitsOf({ precommits, round }: Justification, set: ValidatorSet): Vote[] {
-  return precommits.map((vote) => ({ ...vote, kind: PRECOMMIT, set: set.id, round }));
+export function precommitsOf({ precommits, round }: Justification, set: number): Vote[] {
+  return precommits.map(({ hash, number, key, signature }) => ({
+    kind: PRECOMMIT,
+    hash,
+    number,
+    round,
+    set,
+    key,
+    signature,
+  }));
 }
 
 /** Spec F7, but for the signatures. */

@@ -2,7 +2,7 @@ import { writeFileSync } from "node:fs";
 import { parseArgs } from "node:util";
 import { execute, needsExecutions } from "./executions.js";
 import { readRecord } from "./record.js";
-import { checkRecord, describeReport } from "./report.js";
+import { checkOnThreads, describeReport } from "./report.js";
 
 const VIOLATED = 1;
 const UNREADABLE = 2;
@@ -24,7 +24,7 @@ try {
     record.lines.execution = await execute(record);
   }
 
-  const report = checkRecord(record);
+  const report = await checkOnThreads(record);
   console.log(describeReport(report));
   if (values.report) writeFileSync(values.report, `${JSON.stringify(report, null, 2)}\n`);
   if (!report.passed) process.exitCode = VIOLATED;

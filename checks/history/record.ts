@@ -1,12 +1,13 @@
 // The record of a run, as docs/history-format.md defines it.
 
 import { createReadStream, readdirSync, readFileSync } from "node:fs";
-import { createInterface } from "node:readline";
 import { constants, createGunzip } from "node:zlib";
 import { byTime, distinctBy } from "./collections.js";
 import type { Hex } from "./scale.js";
 
 const FORMAT = "tessera-record-1";
+const CHUNK_BYTES = 2 ** 20;
+const NEWLINE = 10;
 
 /** Spec R3, and the code that stands for no answer at all. */
 export const Code = {
@@ -191,37 +192,56 @@ export async function readRecord(folder: string): Promise<RunRecord> {
     await readLines(`${folder}/${name}`, lines);
   }
   // Of a watch that was written more than once, the last line counts.
-  lines.watch = distinctBy(byTime(lines.watch).reverse(), ({ node, sent, hash }) =>
-    [node, sent, hash].join(),
+  lines.watch = distinctBy(
+    byTime(lines.watch).reverse(),
+    ({ node, sent, hash }) => `${node} ${sent} ${hash}`,
   );
   return { manifest, genesis: readFileSync(`${folder}/genesis.bin`), lines };
 }
 
 async function readLines(path: string, lines: Lines): Promise<void> {
-  const file = createReadStream(path);
+  const file = createReadStream(path, { highWaterMark: CHUNK_BYTES });
   // Ending on a flush, not a finish, accepts a file that a crash cut short.
   const input = path.endsWith(".gz")
-    ? file.pipe(createGunzip({ finishFlush: constants.Z_SYNC_FLUSH }))
+    ? file.pipe(createGunzip({ finishFlush: constants.Z_SYNC_FLUSH, chunkSize: CHUNK_BYTES }))
     : file;
 
   let number = 0;
   let torn = false;
-  for await (const text of createInterface({ input })) {
+  await eachLine(input, (text) => {
     if (torn) throw new Error(`${path}:${number} is not JSON`);
     number++;
     const line = parse(text);
     torn = !line;
-    if (!line || !Object.hasOwn(REQUIRED, line.type)) continue;
+    if (!line || !Object.hasOwn(REQUIRED, line.type)) return;
     const type: keyof Lines = line.type;
     const missing = REQUIRED[type].find((field) => line[field] == null);
     if (missing) throw new Error(`${path}:${number}: a ${type} line needs "${missing}"`);
     lines[type].push(line);
+  });
+}
+
+/** `readline` takes a turn of the event loop for each line, and searches a long one again and again. */
+async function eachLine(input: AsyncIterable<Buffer>, take: (text: string) => void): Promise<void> {
+  let begun: Buffer[] = [];
+  for await (const chunk of input) {
+    const end = chunk.lastIndexOf(NEWLINE);
+    if (end >= 0) {
+      Buffer.concat([...begun, chunk.subarray(0, end)])
+        .toString()
+        .split("\n")
+        .forEach(take);
+      begun = [];
+    }
+    begun.push(chunk.subarray(end + 1));
   }
+  const last = Buffer.concat(begun).toString();
+  if (last) take(last);
 }
 
 function parse(text: string): any {
   try {
-    return JSON.parse(text || "{}");
+    return JSON.parse(text.trim() || "{}");
   } catch {
     return undefined;
   }

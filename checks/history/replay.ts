@@ -2,16 +2,14 @@
 
 import { type Block, type Chain, label } from "./chain.js";
 import { groupBy } from "./collections.js";
+import type { Genesis } from "./formats.js";
+import type { History } from "./history.js";
 import type { Audit } from "./ledger/audit.js";
 import { model, type Modelled, type Notes, programVersion } from "./ledger/model.js";
-import { proven } from "./ledger/proof.js";
 import { Key } from "./ledger/state.js";
 import { Trie } from "./ledger/trie.js";
-import { type Answer, Code, type Lines } from "./record.js";
-import { subscriptions } from "./subscriptions.js";
-import { compact, hex, type Hex } from "./scale.js";
-
-const SHOWN_CHARACTERS = 80;
+import { type Lookup, lookUp } from "./queries.js";
+import { compact, type Hex } from "./scale.js";
 
 export interface Verdict {
   kind: Modelled["kind"];
@@ -34,142 +32,79 @@ export interface Verdict {
   audit?: Audit;
 }
 
-/** A question about the state of one block, with a node's answer. */
-export interface Query extends Answer {
-  at: Hex;
-  question: string;
-  answer?: string;
-  /** The RPC error that came in place of an answer. */
-  error?: number;
-  isAboutCode: boolean;
-  /** Whether it asks for the block itself, which outlives its state. */
-  isAboutBody?: boolean;
-  ask(state: Trie, exact: boolean): string | undefined;
-  /** The model's answer, if it has one. */
-  expected?: string;
+/** What the model made of one block, given its parent's state. */
+export interface Outcome extends Omit<Verdict, "origin"> {
+  /** To the lookups at that block, if it is valid. */
+  answers?: (string | undefined)[];
 }
 
-/** The place of the block among the parameters of each method that names one. */
-export const PLACE_OF_BLOCK: Record<string, number> = {
-  chain_getBlock: 0,
-  state_getRuntimeVersion: 0,
-  state_getReadProof: 1,
-  state_getKeysPaged: 3,
-};
-
-function valueQuery({ node, sent, t }: Answer, at: Hex, key: Hex, answer?: string): Query {
-  const needsFuel = [Key.Events, Key.MoreEvents, Key.LastBlock].some((one) => key.startsWith(one));
-  return {
-    ...{ node, sent, t, at, question: key, answer },
-    isAboutCode: [Key.Code, Key.NextCode, Key.At, Key.LastBlock].includes(key),
-    ask(state, exact) {
-      if (needsFuel && !exact) return undefined;
-      const found = state.get(key);
-      return found ? hex(found) : "null";
-    },
-  };
+/** Whether it takes the model to judge it, if its parent is valid. */
+export function isModelled(history: History, block: Block): boolean {
+  return reasonAgainst(history, block) === undefined;
 }
 
-/** After each notice, all that a subscription has been told must be the state of the block named. */
-function storageNotices(lines: Lines): Query[] {
-  return subscriptions(lines.notice, "storage").flatMap((notices) => {
-    const told = new Map<Hex, Hex | null>();
-    return notices.flatMap((notice) => {
-      notice.changes.forEach(([key, value]) => told.set(key, value));
-      // It is no answer to a question asked at the time of subscribing.
-      const asked = { ...notice, sent: notice.t };
-      return notice.keys.map((key) =>
-        valueQuery(asked, notice.at, key, told.has(key) ? String(told.get(key)) : "nothing"),
-      );
-    });
-  });
+/** All of the model's work, on this thread. */
+export function judgeAll(history: History): Map<Hex, Outcome> {
+  const { genesis, root, blocks } = history.chain;
+  const lookupsAt = (hash: Hex) => history.lookupsAt(hash);
+  const start = { hash: root.hash, state: firstState(genesis) };
+  const modelled = [...blocks.values()].filter((one) => one.parent && isModelled(history, one));
+  return new Map([
+    [root.hash, judgeFirst(genesis, start.state, lookupsAt(root.hash))],
+    ...judgeFrom(start, modelled, (block) => block, root.hash, lookupsAt),
+  ]);
 }
 
-export function queriesIn(lines: Lines, chain: Chain): Query[] {
-  const reads = lines.read.map((line): Query => {
-    const { at, key, value, error } = line;
-    return error == null
-      ? valueQuery(line, at, key, value ?? "null")
-      : { ...valueQuery(line, at, key), error };
-  });
-  const proofs = lines.proof.flatMap((line) => {
-    const root = chain.get(line.at)?.stateRoot;
-    if (!root) return [];
-    const shown = proven(line.proof, root, line.key);
-    return valueQuery(
-      line,
-      line.at,
-      line.key,
-      shown === undefined ? "a broken proof" : String(shown),
-    );
-  });
-  const bodies = lines.body.map(({ node, sent, t, at, hash, body_root }): Query => ({
-    ...{ node, sent, t, at, question: "the block", isAboutCode: false, isAboutBody: true },
-    ...(hash ? { answer: `${hash} ${body_root}` } : { error: Code.UnknownBlock }),
-    ask: () => `${at} ${chain.get(at)!.bodyRoot}`,
-  }));
-  const refusals = lines.error.flatMap(({ node, sent, t, method, code, params }): Query[] => {
-    const at = params?.[PLACE_OF_BLOCK[method]] as Hex | undefined;
-    if (!at) return [];
-    const about = {
-      question: method,
-      isAboutCode: false,
-      isAboutBody: method === "chain_getBlock",
-    };
-    return [{ node, sent, t, at, error: code, ...about, ask: () => undefined }];
-  });
-  const pages = lines.keys.map(({ node, sent, t, at, prefix, count, after, keys }): Query => ({
-    ...{ node, sent, t, at, answer: String(keys), isAboutCode: false },
-    question: `${count} keys under ${prefix} after ${after}`,
-    ask: (state) => String(state.keys(prefix, count, after ?? undefined)),
-  }));
-  const versions = lines.version.map(({ node, sent, t, at, spec_version }): Query => ({
-    ...{ node, sent, t, at, answer: String(spec_version), isAboutCode: true },
-    question: "the program's version",
-    ask: (state) => String(programVersion(state)),
-  }));
-  return [reads, proofs, bodies, refusals, pages, versions, storageNotices(lines)].flat();
+export function firstState({ pairs }: Genesis): Trie {
+  return pairs.reduce((trie, [key, value]) => trie.with(key, value), new Trie());
 }
 
-export function describeQuery({ node, t, at, question, answer, error }: Query): string {
-  const said = answer?.slice(0, SHOWN_CHARACTERS) ?? `error ${error}`;
-  return `${node} at ${t} answered ${said} for ${question} at ${at}`;
+export function judgeFirst({ header }: Genesis, trie: Trie, lookups: Lookup[]): Outcome {
+  if (trie.root() !== header.stateRoot) throw new Error("genesis.bin does not give its own root");
+  return outcomeOf({ kind: "valid", trie, exact: true }, lookups);
 }
 
-/** Gives every block a verdict, and fills in each query's `expected`. It shows each state to `visit`. */
-export function replay(
-  chain: Chain,
-  queries: Query[],
-  rejected: Map<Hex, string>,
-  visit?: (block: Block, state: Trie) => void,
-): Map<Block, Verdict> {
-  const queriesAt = groupBy(queries, (query) => query.at);
+/** Of those of the blocks that valid ones link to the start. */
+export function judgeFrom<Kept extends Pick<Block, "hash" | "parentHash">>(
+  start: { hash: Hex; state: Trie },
+  blocks: Kept[],
+  open: (kept: Kept) => Block,
+  genesisHash: Hex,
+  lookupsAt: (block: Hex) => Lookup[],
+): Map<Hex, Outcome> {
+  const children = groupBy(blocks, ({ parentHash }) => parentHash);
+  const outcomes = new Map<Hex, Outcome>();
+  // A state lives only as long as a block that is waiting for it.
+  const pending = [start];
+  for (let parent; (parent = pending.pop());) {
+    for (const block of children.get(parent.hash) ?? []) {
+      const result = model(open(block), parent.state, genesisHash);
+      outcomes.set(block.hash, outcomeOf(result, lookupsAt(block.hash)));
+      if (result.kind === "valid") pending.push({ hash: block.hash, state: result.trie });
+    }
+  }
+  return outcomes;
+}
+
+/** Gives every block a verdict, and fills in each query's `expected`. */
+export function verdictsFrom(history: History, outcomes: Map<Hex, Outcome>): Map<Block, Verdict> {
+  const { chain } = history;
   const children = groupBy(chain.blocks.values(), (block) => block.parent);
   const verdicts = new Map<Block, Verdict>();
-  // A state lives only as long as a block that is waiting for it.
-  const pending: [Block, Trie | undefined][] = [[chain.root, undefined]];
-
-  for (let next; (next = pending.pop());) {
-    const [block, parentState] = next;
+  for (let pending = [chain.root], block; (block = pending.pop());) {
     const inherited = block.parent && verdicts.get(block.parent)!;
-    const reason = block.parent && (brokenRule(chain, block) ?? rejected.get(block.hash));
-    let state: Trie | undefined;
+    const reason = block.parent && reasonAgainst(history, block);
     if (inherited && (inherited.kind === "invalid" || (inherited.kind === "unknown" && !reason))) {
       verdicts.set(block, inherited);
     } else if (reason) {
       verdicts.set(block, { kind: "invalid", reason, origin: block });
     } else {
-      const result = parentState ? model(block, parentState, chain.root.hash) : firstState(chain);
-      verdicts.set(block, verdictOf(result, block, inherited));
-      if (result.kind === "valid") {
-        state = result.trie;
-        visit?.(block, state);
-        for (const query of queriesAt.get(block.hash) ?? []) {
-          query.expected = query.ask(state, result.exact);
-        }
-      }
+      const { answers, ...verdict } = outcomes.get(block.hash)!;
+      const sawUpgrade = inherited?.sawUpgrade || verdict.sawUpgrade;
+      verdicts.set(block, answers ? { ...verdict, sawUpgrade } : { ...verdict, origin: block });
+      history.queriesAt(block.hash).forEach((query, at) => (query.expected = answers?.[at]));
     }
-    for (const child of children.get(block) ?? []) pending.push([child, state]);
+    pending.push(...(children.get(block) ?? []));
   }
   return verdicts;
 }
@@ -192,25 +127,21 @@ export function brokenRule({ genesis }: Chain, block: Block): string | undefined
   return size > genesis.maxBodyBytes ? `its body has ${size} bytes` : undefined;
 }
 
-function verdictOf(result: Modelled, block: Block, parent?: Verdict): Verdict {
-  if (result.kind !== "valid") return { ...result, origin: block };
-  const sawUpgrade = parent?.sawUpgrade || result.trie.get(Key.At) !== undefined;
-  const isDear = result.trie.get(Key.Multiplier) !== undefined;
-  const { exact, notes, audit } = result;
+function reasonAgainst({ chain, rejected }: History, block: Block): string | undefined {
+  return brokenRule(chain, block) ?? rejected.get(block.hash);
+}
+
+function outcomeOf(result: Modelled, lookups: Lookup[]): Outcome {
+  if (result.kind !== "valid") return result;
+  const { trie, exact, notes, audit } = result;
   return {
     kind: "valid",
     exact,
-    version: programVersion(result.trie),
-    sawUpgrade,
-    isDear,
+    version: programVersion(trie),
+    sawUpgrade: trie.get(Key.At) !== undefined,
+    isDear: trie.get(Key.Multiplier) !== undefined,
     notes,
     audit,
+    answers: lookups.map((lookup) => lookUp(lookup, trie, exact)),
   };
-}
-
-function firstState({ genesis }: Chain): Modelled {
-  const trie = genesis.pairs.reduce((trie, [key, value]) => trie.with(key, value), new Trie());
-  if (trie.root() !== genesis.header.stateRoot)
-    throw new Error("genesis.bin does not give its own root");
-  return { kind: "valid", trie, exact: true };
 }

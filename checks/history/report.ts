@@ -15,6 +15,7 @@ import * as stake from "./promises/stake.js";
 import * as wallets from "./promises/wallets.js";
 import { wholeRecord } from "./promises/whole-record.js";
 import type { RunRecord } from "./record.js";
+import { startThreads, threadsFor } from "./threads.js";
 
 /** Each at the number of its promise. */
 export const CHECKS: Check[] = [
@@ -56,17 +57,37 @@ export const CHECKS: Check[] = [
   pairsSignNothingInvalid,
 ];
 
-export type Report = ReturnType<typeof checkRecord>;
+export type Report = ReturnType<typeof reportOn>;
 
-export function checkRecord(record: RunRecord) {
+export function checkRecord(record: RunRecord): Report {
+  return reportOn(new History(record), new Map());
+}
+
+/** The same report, sooner. By default it takes as many threads as the record and the machine suit. */
+export async function checkOnThreads(record: RunRecord, wanted?: number): Promise<Report> {
   const history = new History(record);
-  const found = CHECKS.map((check) => {
-    const findings = new Findings();
-    check.run(history, findings);
-    return findings;
-  });
+  const count = wanted ?? threadsFor(history);
+  const early = new Map<Check, Findings>();
+  if (count > 1) {
+    const threads = startThreads(history, record.genesis, count);
+    // The two longest checks need no verdicts, so they are made meanwhile.
+    early.set(wallets.watches, findingsOf(wallets.watches, history));
+    history.genuine = await threads.genuine();
+    early.set(signing.noDoubleVote, findingsOf(signing.noDoubleVote, history));
+    history.outcomes = await threads.outcomes();
+  }
+  return reportOn(history, early);
+}
 
-  for (const [name, least] of Object.entries(record.manifest.require ?? {})) {
+function findingsOf(check: Check, history: History): Findings {
+  const findings = new Findings();
+  check.run(history, findings);
+  return findings;
+}
+
+function reportOn(history: History, early: Map<Check, Findings>) {
+  const found = CHECKS.map((check) => early.get(check) ?? findingsOf(check, history));
+  for (const [name, least] of Object.entries(history.manifest.require ?? {})) {
     const evidence = found[CHECKS.findIndex((check) => check.name === name)]?.evidence;
     if (evidence === undefined) throw new Error(`the manifest requires ${name}, which is no check`);
     found[0].expect(

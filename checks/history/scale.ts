@@ -4,6 +4,11 @@ export type Hex = `0x${string}`;
 
 class Malformed extends Error {}
 
+const U64_END = 2n ** 64n;
+/** A `u128` passes through these, since a buffer's own methods make a `bigint` for each step. */
+const wide = new Uint8Array(16);
+const halves = new DataView(wide.buffer);
+
 export function hex(bytes: Buffer): Hex {
   return `0x${bytes.toString("hex")}`;
 }
@@ -18,13 +23,25 @@ export function uint(size: number, value: number | bigint): Buffer {
     bytes.writeUIntLE(value, 0, size);
     return bytes;
   }
+  if (size === 16 && value >= 0 && value < U64_END) {
+    halves.setBigUint64(0, BigInt(value), true);
+    halves.setBigUint64(8, 0n, true);
+    return Buffer.from(wide);
+  }
   return Buffer.from(value.toString(16).padStart(2 * size, "0"), "hex").reverse();
 }
 
 export function toUint(bytes: Buffer): bigint {
   if (bytes.length === 8) return bytes.readBigUInt64LE();
-  if (bytes.length === 16) return bytes.readBigUInt64LE() + (bytes.readBigUInt64LE(8) << 64n);
+  if (bytes.length === 16) return u128At(bytes, 0);
+  if (bytes.length > 0 && bytes.length <= 6) return BigInt(bytes.readUIntLE(0, bytes.length));
   return BigInt(`0x0${Buffer.from(bytes).reverse().toString("hex")}`);
+}
+
+export function u128At(bytes: Buffer, at: number): bigint {
+  for (let i = 0; i < 16; i++) wide[i] = bytes[at + i];
+  const [low, high] = [halves.getBigUint64(0, true), halves.getBigUint64(8, true)];
+  return high === 0n ? low : low + (high << 64n);
 }
 
 /** A `Compact` below 2^30. */
@@ -39,7 +56,19 @@ export function prefixed(bytes: Buffer): Buffer {
 }
 
 export function concat(...parts: (Buffer | Hex)[]): Buffer {
-  return Buffer.concat(parts.map((part) => (typeof part === "string" ? unhex(part) : part)));
+  let size = 0;
+  for (const part of parts) size += typeof part === "string" ? (part.length >> 1) - 1 : part.length;
+  const whole = Buffer.allocUnsafe(size);
+  let at = 0;
+  for (const part of parts) at = put(whole, at, part);
+  return at === size ? whole : whole.subarray(0, at);
+}
+
+/** Writes the part there, and gives where it ends. */
+export function put(whole: Buffer, at: number, part: Buffer | Hex): number {
+  if (typeof part === "string") return at + whole.write(part.slice(2), at, "hex");
+  whole.set(part, at);
+  return at + part.length;
 }
 
 export function vec(items: Buffer[]): Buffer {
@@ -50,7 +79,7 @@ export function vec(items: Buffer[]): Buffer {
 export class Cursor {
   at = 0;
 
-  constructor(private readonly source: Buffer) {}
+  constructor(readonly source: Buffer) {}
 
   /** Reads exactly these bytes, or gives undefined. */
   static decode<T>(source: Buffer, read: (cursor: Cursor) => T): T | undefined {
@@ -73,9 +102,14 @@ export class Cursor {
   }
 
   take(size: number): Buffer {
+    return this.since(this.pass(size));
+  }
+
+  /** Moves on by so many bytes, and gives where they start. */
+  pass(size: number): number {
     this.require(this.at + size <= this.source.length);
     this.at += size;
-    return this.since(this.at - size);
+    return this.at - size;
   }
 
   since(start: number): Buffer {
@@ -90,16 +124,18 @@ export class Cursor {
   }
 
   hash(): Hex {
-    return hex(this.take(32));
+    return `0x${this.source.toString("hex", this.pass(32), this.at)}`;
   }
 
   /** An integer of this many bytes, for those that the spec keeps below 2^53. */
   number(size: number): number {
-    return size <= 6 ? this.take(size).readUIntLE(0, size) : Number(toUint(this.take(size)));
+    return size <= 6
+      ? this.source.readUIntLE(this.pass(size), size)
+      : Number(toUint(this.take(size)));
   }
 
   big(size: number): bigint {
-    return toUint(this.take(size));
+    return size === 16 ? u128At(this.source, this.pass(size)) : toUint(this.take(size));
   }
 
   compact(below: bigint): bigint {
@@ -119,6 +155,8 @@ export class Cursor {
   }
 
   count(most = 2 ** 32 - 1): number {
+    const first = this.source[this.at];
+    if ((first & 3) === 0 && first >> 2 <= most) return this.number(1) >> 2;
     return Number(this.compact(BigInt(most + 1)));
   }
 

@@ -29,6 +29,10 @@ const SIGNS: Partial<Record<EventName, [bigint, bigint]>> = {
   Slashed: [0n, -1n],
 };
 
+function differ(one: Balances, other: Balances): boolean {
+  return one.free !== other.free || one.reserved !== other.reserved;
+}
+
 /** It starts from the parent's balances, so a ledger kept from genesis is right if every block's is. */
 export function audit(events: RecordedEvent[], bills: Map<number, Bill>, state: State): Audit {
   const ledger = new Map<Hex, Balances>();
@@ -61,7 +65,7 @@ export function audit(events: RecordedEvent[], bills: Map<number, Bill>, state: 
   state.written.forEach(entryOf);
   const show = ({ free, reserved }: Balances) => `${free} free and ${reserved} reserved`;
   const discrepancies = [...ledger]
-    .filter(([id, entry]) => show(entry) !== show(stored(id)))
+    .filter(([id, entry]) => differ(entry, stored(id)))
     .map(([id, entry]) => `${id} has ${show(stored(id))}, but by the events ${show(entry)}`);
   if (unsettledFees !== 0n) discrepancies.push(`${unsettledFees} of its fees went nowhere`);
   return { payments, accounts: ledger.size, discrepancies };

@@ -1,4 +1,4 @@
-import { concat, Cursor, hex, type Hex, uint, vec } from "../scale.js";
+import { compact, concat, Cursor, type Hex, put } from "../scale.js";
 
 /** Each event's index bytes, and the size of its fields. That of a verdict is its fuel figures' alone. */
 export const EVENTS = {
@@ -35,7 +35,11 @@ export type EventName = keyof typeof EVENTS;
 
 /** 4 MiB, less 16 KiB and the count of records that comes before them. */
 const PAGE_BYTES = 2 ** 22 - 2 ** 14 - 4;
-const NAMES = new Map(Object.entries(EVENTS).map(([name, [id]]) => [id as Hex, name as EventName]));
+const NAMES = new Map(
+  Object.entries(EVENTS).map(([name, [id]]) => [Number(id), name as EventName]),
+);
+/** A record's phase, its index bytes and its empty list of topics. */
+const MOST_BUT_FIELDS = 5 + 2 + 1;
 
 /** The encoded `error` of `ExtrinsicFailed`. */
 export const Failure = {
@@ -67,33 +71,50 @@ export interface Metering {
 
 /** A block's events, as they are built up. */
 export class Events {
-  readonly records: Buffer[] = [];
-  /** Where each page starts in `records`. */
+  private bytes = Buffer.allocUnsafe(1024);
+  /** Where each record starts in `bytes`, and where the last ends. */
+  private readonly starts = [0];
+  /** The record with which each page starts. */
   private readonly pageStarts = [0];
-  private measured = 0;
-  private pageBytes = 0;
   /** The transaction being applied, or undefined at the block's end. */
   transaction: number | undefined;
 
+  get count(): number {
+    return this.starts.length - 1;
+  }
+
+  /** Undoes all but the first so many. */
+  keep(count: number): void {
+    this.starts.length = count + 1;
+  }
+
   emit(name: EventName, ...fields: (Buffer | Hex)[]): void {
-    const phase =
-      this.transaction === undefined ? "0x01" : concat("0x00", uint(4, this.transaction));
-    this.records.push(concat(phase, EVENTS[name][0], ...fields, "0x00"));
+    let at = this.starts[this.count];
+    const most = fields.reduce((sum, { length }) => sum + length, at + MOST_BUT_FIELDS);
+    if (most > this.bytes.length) this.bytes = Buffer.concat([this.bytes], 2 * most);
+    const { bytes, transaction } = this;
+    bytes[at++] = transaction === undefined ? 1 : 0;
+    if (transaction !== undefined) at = bytes.writeUInt32LE(transaction, at);
+    at = bytes.writeUInt16BE(Number(EVENTS[name][0]), at);
+    for (const field of fields) at = put(bytes, at, field);
+    bytes[at++] = 0;
+    this.starts.push(at);
   }
 
   /** To be called after each transaction's last event. */
   endTransaction(): void {
-    while (this.measured < this.records.length)
-      this.pageBytes += this.records[this.measured++].length;
-    if (this.pageBytes <= PAGE_BYTES) return;
-    this.pageStarts.push(this.measured);
-    this.pageBytes = 0;
+    const pageBytes = this.starts[this.count] - this.starts[this.pageStarts.at(-1)!];
+    if (pageBytes > PAGE_BYTES) this.pageStarts.push(this.count);
   }
 
   pages(): Buffer[] {
-    return this.pageStarts.map((start, page, starts) =>
-      vec(this.records.slice(start, starts[page + 1])),
-    );
+    return this.pageStarts.map((first, page) => {
+      const end = this.pageStarts[page + 1] ?? this.count;
+      return concat(
+        compact(end - first),
+        this.bytes.subarray(this.starts[first], this.starts[end]),
+      );
+    });
   }
 }
 
@@ -109,18 +130,18 @@ export interface RecordedEvent {
 export function readPage(cursor: Cursor): RecordedEvent[] {
   return cursor.vec(() => {
     const transaction = cursor.number(1) === 0 ? cursor.number(4) : undefined;
-    const name = NAMES.get(hex(cursor.take(2)))!;
+    const name = NAMES.get(256 * cursor.number(1) + cursor.number(1))!;
     cursor.require(name !== undefined);
     const failed = name === "ExtrinsicFailed";
     const aborted = failed && cursor.number(1) === 0;
-    if (failed && !aborted) cursor.take(5);
+    if (failed && !aborted) cursor.pass(5);
     // The `info` follows from the fuel figures.
     if (isVerdict(name)) {
       cursor.count();
-      cursor.take(3);
+      cursor.pass(3);
     }
     const fields = cursor.take(EVENTS[name][1]);
-    cursor.take(1);
+    cursor.pass(1);
     return { name, transaction, aborted, fields };
   });
 }

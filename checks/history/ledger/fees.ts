@@ -1,9 +1,10 @@
 // What transactions pay, who gets it, and how the price follows the load.
 
+import { remembering } from "../collections.js";
 import type { Params } from "../formats.js";
 import { concat, type Hex, uint } from "../scale.js";
 import { Key, keyOf, type State } from "./state.js";
-import type { Signed } from "./transactions.js";
+import { paidLength, type Signed } from "./transactions.js";
 
 /** By program version: the base, and the prices of a byte and of a unit of weight. */
 const FEES: Record<number, [number, number, number]> = {
@@ -51,22 +52,26 @@ function multiplierOf(step: number): bigint {
   return BigInt(8 + (step % 8)) << BigInt(Math.floor(step / 8));
 }
 
-function pricesAt(state: State, number: number): { step: number; changes: number } {
-  const cursor = state.read(keyOf(Key.Prices, uint(4, number)), 8);
-  return { step: cursor.number(4), changes: cursor.number(4) };
+type Prices = { step: number; changes: number };
+
+/** They change only as a block ends, and every transaction asks. */
+const pricesSeenBy = remembering((_: State) => new Map<number, Prices>());
+
+function pricesAt(state: State, number: number): Prices {
+  const seen = pricesSeenBy(state);
+  if (!seen.has(number)) {
+    const cursor = state.read(keyOf(Key.Prices, uint(4, number)), 8);
+    seen.set(number, { step: cursor.number(4), changes: cursor.number(4) });
+  }
+  return seen.get(number)!;
 }
 
 /** `birth` is absent if the transaction is immortal. */
-export function billFor(
-  state: State,
-  version: number,
-  { call, tip, length, signature }: Signed,
-  birth?: number,
-): Bill {
+export function billFor(state: State, version: number, signed: Signed, birth?: number): Bill {
+  const { call, tip } = signed;
   const paysOldFee = birth !== undefined && birth < state.uint(Key.OldFeesUntil);
   const [base, perByte, perWeight] = FEES[paysOldFee ? 1 : version];
-  const paidLength = length - signature.length + 64;
-  const baseFee = BigInt(base + perByte * paidLength + perWeight * call.weight);
+  const baseFee = BigInt(base + perByte * paidLength(signed) + perWeight * call.weight);
   const priceAt = (step: number) => (baseFee * multiplierOf(step)) / 8n;
   const today = pricesAt(state, state.number - 1);
   const born = pricesAt(state, birth ?? 0);

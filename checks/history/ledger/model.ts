@@ -3,7 +3,7 @@
 
 import type { Block } from "../chain.js";
 import { type Params, readParams, type Transaction } from "../formats.js";
-import { compact, concat, Cursor, hex, type Hex, prefixed, toUint, uint, unhex } from "../scale.js";
+import { compact, concat, Cursor, hex, type Hex, prefixed, uint, unhex } from "../scale.js";
 import { mayAbort } from "./aborts.js";
 import { audit, type Audit } from "./audit.js";
 import { dispatch } from "./calls.js";
@@ -25,6 +25,8 @@ const FUEL_SIZE = 8;
 const PARAMS_SIZE = 53;
 const MAX_WEIGHT = 2 ** 30 - 1;
 const NO_FUEL = Buffer.alloc(2 * FUEL_SIZE);
+/** The end of a verdict's `info`: no proof, the normal class, and whether it has a fee. */
+const [PAYS, IS_FREE] = [unhex("0x000000"), unhex("0x000001")];
 
 /** What checks need to know of a block, beyond its state. */
 export interface Notes {
@@ -50,7 +52,11 @@ export function programVersion(trie: Trie): number {
 }
 
 export function model(block: Block, parent: Trie, genesisHash: Hex): Modelled {
-  const version = programVersion(parent);
+  return runBlock(block, new State(parent, block.number, genesisHash));
+}
+
+export function runBlock(block: Block, state: State): Modelled {
+  const { version } = state;
   if (!block.body) return { kind: "unknown", reason: "its body is not in the record" };
   if (!isPriced(version)) return { kind: "unknown", reason: `it runs program version ${version}` };
   const recorded = block.events?.flatMap((page) => Cursor.decode(page, readPage) ?? []);
@@ -59,7 +65,7 @@ export function model(block: Block, parent: Trie, genesisHash: Hex): Modelled {
     return { kind: "invalid", reason: "its events do not have one verdict for each extrinsic" };
   }
 
-  const run = new BlockRun(block, new State(parent, block.number, genesisHash), version);
+  const run = new BlockRun(block, state, version);
   run.begin();
   for (const [index, transaction] of block.body.entries()) {
     const problem = run.apply(index, transaction, metering?.[index]);
@@ -104,8 +110,8 @@ class BlockRun {
   apply(index: number, { bytes }: Transaction, metering?: Metering): Modelled | void {
     const { events } = this.state;
     events.transaction = index;
-    const report = Cursor.decode(bytes, readReport);
-    const signed = report ? undefined : Cursor.decode(bytes, readSigned);
+    const signed = Cursor.decode(bytes, readSigned);
+    const report = signed ? undefined : Cursor.decode(bytes, readReport);
     if (!report && !signed) return inadmissible(index, "malformed");
     const problem = report
       ? this.applyReport(index, report, metering)
@@ -119,7 +125,7 @@ class BlockRun {
       this.load.bytes += bytes.length;
       this.load.fuel += metering ? totalOf(metering.fuel) : this.params.admitFuel + limit;
     }
-    const used = Number(toUint((metering?.fuel ?? NO_FUEL).subarray(FUEL_SIZE)));
+    const used = Number((metering?.fuel ?? NO_FUEL).readBigUInt64LE(FUEL_SIZE));
     this.notes.fuel += metering ? totalOf(metering.fuel) : limit;
     if (metering?.aborted ? used !== limit : used > limit) {
       return { kind: "invalid", reason: `transaction ${index} used ${used} fuel of ${limit}` };
@@ -149,6 +155,7 @@ class BlockRun {
     state.set(Key.LastBlock, summary);
     state.set(Key.Author, unhex(payee));
     state.set(Key.Now, uint(8, BigInt.asUintN(64, now)));
+    if (!state.isJudged) return { kind: "valid", trie: state.trie, exact: false };
 
     const exact = Boolean(block.events && block.lastBlock);
     const difference = [
@@ -170,7 +177,7 @@ class BlockRun {
     const refusal = applyReport(this.stake, report);
     if (refusal) return inadmissible(index, refusal);
     if (report.kind !== "presence") this.notes.offenders.push(report.key);
-    this.state.events.emit("ExtrinsicSuccess", figures("0x01", metering));
+    this.state.events.emit("ExtrinsicSuccess", ...figures(IS_FREE, metering));
   }
 
   private applySigned(index: number, signed: Signed, metering?: Metering): Modelled | void {
@@ -180,19 +187,19 @@ class BlockRun {
     if (typeof bill === "string") return inadmissible(index, bill);
     this.bills.set(index, bill);
 
-    const uncertain = mayAbort(state, sender, call);
+    const uncertain = state.isJudged ? mayAbort(state, sender, call) : metering !== undefined;
     // Alone, compute changes nothing but the events, however it ends.
     if (uncertain && !metering && call.name !== "compute") {
       return { kind: "unknown", reason: "only its events could say whether a call aborted" };
     }
-    const [trie, eventCount] = [state.trie, state.events.records.length];
+    const undo = state.mark();
     const failure =
       uncertain && metering?.aborted ? Failure.Aborted : dispatch(state, sender, call);
-    if (failure) [state.trie, state.events.records.length] = [trie, eventCount];
+    if (failure) undo();
 
     state.events.emit("TransactionFeePaid", sender, uint(16, bill.fee), uint(16, tip));
     const verdict = failure ? "ExtrinsicFailed" : "ExtrinsicSuccess";
-    state.events.emit(verdict, failure ?? "0x", figures("0x00", metering));
+    state.events.emit(verdict, ...(failure ? [failure] : []), ...figures(PAYS, metering));
   }
 
   /** Gives the reason for a refusal, or else takes the fee. */
@@ -202,7 +209,7 @@ class BlockRun {
     const birth = signed.era && birthOf(signed.era, state.number);
     const eraHash = birth === undefined ? state.genesisHash : birth >= 0 && state.blockHash(birth);
     if (!eraHash) return "era";
-    if (!isSignedFor(signed, state.genesisHash, eraHash)) return "signature";
+    if (state.isJudged && !isSignedFor(signed, state.genesisHash, eraHash)) return "signature";
 
     const account = state.account(signed.sender);
     if (!account) return "account";
@@ -264,9 +271,9 @@ function totalOf(fuel: Buffer): number {
 }
 
 /** A verdict's `info` and fuel figures. */
-function figures(isFree: Hex, metering?: Metering): Buffer {
+function figures(kind: Buffer, metering?: Metering): Buffer[] {
   const fuel = metering?.fuel ?? NO_FUEL;
-  return concat(compact(Math.min(totalOf(fuel), MAX_WEIGHT)), "0x0000", isFree, fuel);
+  return [compact(Math.min(totalOf(fuel), MAX_WEIGHT)), kind, fuel];
 }
 
 function inadmissible(index: number, refusal: string): Modelled {

@@ -1,11 +1,15 @@
 import { xxhashAsHex } from "@polkadot/util-crypto";
 import { blake128 } from "../crypto.js";
-import { concat, Cursor, hex, type Hex, toUint, uint, unhex } from "../scale.js";
+import { concat, Cursor, hex, type Hex, toUint, u128At, uint, unhex } from "../scale.js";
 import { Events } from "./events.js";
 import { versionOf } from "./sections.js";
 import type { Trie } from "./trie.js";
 
 export const MIN_BALANCE = 10n ** 9n;
+const ACCOUNT_KEYS_KEPT = 2 ** 17;
+/** The counters that never change, and the unused balances. */
+const BLANK_ACCOUNT = concat(Buffer.alloc(8), uint(4, 1), Buffer.alloc(68));
+const [FREE_AT, RESERVED_AT] = [16, 32];
 
 function prefix(pallet: string, item: string): Hex {
   return hex(concat(xxhashAsHex(pallet, 128), xxhashAsHex(item, 128)));
@@ -61,7 +65,20 @@ export function keyOf(...parts: (Buffer | Hex)[]): Hex {
 }
 
 export function hashedKey(prefix: Hex, id: Hex): Hex {
-  return keyOf(prefix, blake128(unhex(id)), id);
+  const bytes = unhex(id);
+  return keyOf(prefix, blake128(bytes), bytes);
+}
+
+/** A transfer reads and writes its two accounts several times, and their keys hold a hash. */
+const accountKeys = new Map<Hex, Hex>();
+
+function accountKey(id: Hex): Hex {
+  const known = accountKeys.get(id);
+  if (known) return known;
+  if (accountKeys.size === ACCOUNT_KEYS_KEPT) accountKeys.clear();
+  const key = hashedKey(Key.Account, id);
+  accountKeys.set(id, key);
+  return key;
 }
 
 export function blockHashKey(number: number): Hex {
@@ -75,9 +92,19 @@ export interface Account {
   reserved: bigint;
 }
 
+function encodeAccount({ nonce, free, reserved }: Account): Buffer {
+  const info = Buffer.from(BLANK_ACCOUNT);
+  info.writeUInt32LE(nonce);
+  info.set(uint(16, free), FREE_AT);
+  if (reserved !== 0n) info.set(uint(16, reserved), RESERVED_AT);
+  return info;
+}
+
 /** The state and events of one block while the model runs it. */
 export class State {
   readonly events = new Events();
+  /** False while a block is only skimmed for its state. */
+  readonly isJudged: boolean = true;
   /** How many keys this block has cleared, undone or not. */
   clears = 0;
   /** The accounts that this block has written, undone or not. */
@@ -129,17 +156,29 @@ export class State {
   }
 
   account(id: Hex, trie = this.trie): Account | undefined {
-    const info = trie.get(hashedKey(Key.Account, id));
+    const info = trie.get(accountKey(id));
     if (!info) return undefined;
-    const [free, reserved] = [16, 32].map((at) => toUint(info.subarray(at, at + 16)));
+    const [free, reserved] = [u128At(info, FREE_AT), u128At(info, RESERVED_AT)];
     return { id, nonce: info.readUInt32LE(), free, reserved };
   }
 
-  save({ id, nonce, free, reserved }: Account): void {
-    const counters = [nonce, 0, 1, 0].map((counter) => uint(4, counter));
-    const info = concat(...counters, uint(16, free), uint(16, reserved), Buffer.alloc(32));
-    this.set(hashedKey(Key.Account, id), info);
+  save(account: Account): void {
+    this.write(account.id, account);
+  }
+
+  /** Sets an account, or clears it. */
+  write(id: Hex, account: Account | undefined): void {
+    this.set(accountKey(id), account && encodeAccount(account));
     this.written.add(id);
+  }
+
+  /** Gives what undoes all that is done from now on. */
+  mark(): () => void {
+    const [trie, events] = [this.trie, this.events.count];
+    return () => {
+      this.trie = trie;
+      this.events.keep(events);
+    };
   }
 
   /** False, with nothing done, if the amount is too small to create the account. */
@@ -156,8 +195,7 @@ export class State {
   }
 
   reap({ id, nonce, free }: Account): void {
-    this.set(hashedKey(Key.Account, id), undefined);
-    this.written.add(id);
+    this.write(id, undefined);
     this.set(hashedKey(Key.ReapedNonce, id), uint(4, nonce));
     if (free > 0n) this.events.emit("DustLost", id, uint(16, free));
     this.events.emit("KilledAccount", id);

@@ -30,15 +30,15 @@ export type Named<Name> = Call & { name: Name };
 export interface Signed {
   sender: Hex;
   scheme: number;
-  signature: Buffer;
   era?: { period: number; phase: number };
   nonce: number;
   tip: bigint;
   call: Call;
-  /** Of the whole transaction, its prefix included. */
-  length: number;
-  /** The call, era, nonce and tip, with which the signed payload starts. */
-  payloadStart: Buffer;
+  /** The whole transaction, its prefix included. */
+  bytes: Buffer;
+  /** Where in those the era, nonce and tip start, and the call. The signature is just before. */
+  extensionsAt: number;
+  callAt: number;
 }
 
 const SCHEMES = [
@@ -65,34 +65,41 @@ export function limitOf(call: Call): number {
   return call.weight + TOLL_RESERVE * (transfers.length + Number(mayReap));
 }
 
+/** The cursor must have one transaction, and nothing else. */
 export function readSigned(cursor: Cursor): Signed {
   cursor.count();
   cursor.require(cursor.number(1) === 0x84);
   const sender = readAddress(cursor);
   const scheme = cursor.number(1);
   cursor.require(scheme < SCHEMES.length);
-  const signature = cursor.take(SCHEMES[scheme].size);
+  cursor.pass(SCHEMES[scheme].size);
 
   const extensionsAt = cursor.at;
   const era = readEra(cursor);
   const nonce = cursor.count(2 ** 32 - 2);
   const tip = cursor.compact(2n ** 62n);
-  const extensions = cursor.since(extensionsAt);
   const callAt = cursor.at;
   const call = readCall(cursor, false);
-  const payloadStart = Buffer.concat([cursor.since(callAt), extensions]);
-  return { sender, scheme, signature, era, nonce, tip, call, length: cursor.at, payloadStart };
+  return { sender, scheme, era, nonce, tip, call, bytes: cursor.source, extensionsAt, callAt };
 }
 
-export function messageFor(signed: Signed, genesisHash: Hex, eraHash: Buffer | Hex): Buffer {
-  const payload = concat(signed.payloadStart, uint(4, 1), genesisHash, eraHash);
+/** The length that it pays for, in which every scheme's signature has 64 bytes. */
+export function paidLength({ bytes, scheme }: Signed): number {
+  return bytes.length - SCHEMES[scheme].size + 64;
+}
+
+function messageFor(signed: Signed, genesisHash: Hex, eraHash: Buffer | Hex): Buffer {
+  const { bytes, extensionsAt, callAt } = signed;
+  const [call, extensions] = [bytes.subarray(callAt), bytes.subarray(extensionsAt, callAt)];
+  const payload = concat(call, extensions, uint(4, 1), genesisHash, eraHash);
   return payload.length > 256 ? blake256(payload) : payload;
 }
 
 export function isSignedFor(signed: Signed, genesisHash: Hex, eraHash: Buffer | Hex): boolean {
   const message = messageFor(signed, genesisHash, eraHash);
-  const { verify } = SCHEMES[signed.scheme];
-  return !hasSmallOrder(signed.sender) && verify(signed.sender, message, signed.signature);
+  const { size, verify } = SCHEMES[signed.scheme];
+  const signature = signed.bytes.subarray(signed.extensionsAt - size, signed.extensionsAt);
+  return !hasSmallOrder(signed.sender) && verify(signed.sender, message, signature);
 }
 
 export function readCouncil(cursor: Cursor): { threshold: number; members: Hex[] } {

@@ -4,8 +4,9 @@ import { descends, label, lineage } from "../chain.js";
 import { distinctBy, groupBy } from "../collections.js";
 import type { Check, Findings } from "../findings.js";
 import type { History } from "../history.js";
+import { describeQuery, type Query } from "../queries.js";
 import { DENIALS, type LineTypes } from "../record.js";
-import { describeQuery, describeVerdict, type Query } from "../replay.js";
+import { describeVerdict } from "../replay.js";
 import { headChanges } from "./heads.js";
 
 const DEEP_REORG_BLOCKS = 50;

@@ -66,10 +66,7 @@ export const honestReceipts: Check = {
       if (outcome === "finalized") {
         findings.expect(finalIn.get(hash)?.hash === block, () => `${claim()}, where it is not`);
       } else if (outcome === "inBlock" && body) {
-        findings.expect(
-          body.some((one) => one.hash === hash),
-          () => `${claim()}, where it is not`,
-        );
+        findings.expect(history.holds(block, hash)!, () => `${claim()}, where it is not`);
       } else if (outcome === "accepted" && expect === "never") {
         findings.violation(`${node} accepted ${hash}, which was made invalid on purpose`);
       }

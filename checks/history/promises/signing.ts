@@ -25,16 +25,28 @@ export function isHonestKey({ holders, calmTwins }: History, key: Hex | undefine
 export const seenVotes = remembering((history: History): Map<Hex, SeenVote[]> => {
   const alone = history.lines.vote.flatMap(({ t, vote }) => {
     const decoded = Cursor.decode(unhex(vote), readVote);
-    return decoded ? [{ ...decoded, t }] : [];
+    return decoded ? [seenAt(t, decoded)] : [];
   });
   const justifying = history.proofs.flatMap(({ precommits, lines }) =>
-    precommits.map((vote) => ({ ...vote, t: lines[0].t })),
+    precommits.map((vote) => seenAt(lines[0].t, vote)),
   );
-  const votes = byTime([...alone, ...justifying]).filter(({ key }) => isHonestKey(history, key));
-  const identity = (vote: Vote) =>
-    [duty(vote), vote.kind, target(vote), vote.signature.toString("base64")].join();
-  return groupBy(distinctBy(votes, identity), ({ key }) => key);
+  const byKey = groupBy(byTime([...alone, ...justifying]), ({ key }) => key);
+  const honest = [...byKey].filter(([key]) => isHonestKey(history, key));
+  return new Map(honest.map(([key, votes]) => [key, withoutRepeats(votes)]));
 });
+
+function seenAt(t: number, { kind, hash, number, round, set, key, signature }: Vote): SeenVote {
+  return { kind, hash, number, round, set, key, signature, t };
+}
+
+/** Of one key's votes. */
+function withoutRepeats(votes: SeenVote[]): SeenVote[] {
+  return distinctBy(
+    votes,
+    ({ set, round, kind, number, hash, signature }) =>
+      `${set} ${round} ${kind} ${number} ${hash} ${signature.toString("latin1")}`,
+  );
+}
 
 export function sealedBlocks(history: History): Map<Hex | undefined, Block[]> {
   const blocks = [...history.chain.blocks.values()];
@@ -80,8 +92,11 @@ export const noDoubleVote: Check = {
     const all = [...seen, ...logged.filter(({ key }) => isHonestKey(history, key))];
     for (const [key, votes] of groupBy(all, ({ key }) => key)) {
       for (const [when, cast] of groupBy(votes, duty)) {
-        const isContested = new Set(cast.map(target)).size > 1;
-        const real = cast.filter((vote) => !isContested || !vote.signature || isGenuine(vote));
+        const [{ hash, number }] = cast;
+        const rivals = cast.some((vote) => vote.hash !== hash || vote.number !== number)
+          ? cast
+          : [];
+        const real = rivals.filter((vote) => !vote.signature || isGenuine(vote));
         const binding = real.filter((vote) => !isPass(vote) || !wasRestored(history, key, vote.t));
         const targets = new Set(binding.map(target));
         findings.expect(targets.size <= 1, () => `${key} voted for ${[...targets]} in ${when}`);

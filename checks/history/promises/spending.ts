@@ -1,5 +1,5 @@
 import type { Block, Chain } from "../chain.js";
-import { groupBy, remembering } from "../collections.js";
+import { entryOf, remembering } from "../collections.js";
 import type { History } from "../history.js";
 import { isSignedFor, readSigned, type Signed } from "../ledger/transactions.js";
 import type { LineTypes } from "../record.js";
@@ -14,16 +14,17 @@ export function canReplace(rival: Signed, first: Signed): boolean {
 }
 
 type Place = { sender: Hex; nonce: number };
-type Use = Place & { hash: Hex; block: Block };
+type Use = { nonce: number; hash: Hex; block: Block };
 type Watch = LineTypes["watch"];
+/** What is known of one nonce of one sender. */
+type Story = { use?: Use; watches: Watch[] };
 
 /** Who signed each transaction, and which finalized block used each nonce. */
 class Spending {
   private readonly chain: Chain;
   private readonly signed = new Map<Hex, Signed>();
-  private readonly used: Map<Hex, Use[]>;
-  private readonly uses: Map<string, Use>;
-  private readonly watches: Map<string, Watch[]>;
+  private readonly used = new Map<Hex, Use[]>();
+  private readonly stories = new Map<Hex, Map<number, Story>>();
   private readonly isFinal: (hash: Hex) => boolean;
   private readonly births = new Map<Signed, Block | undefined>();
 
@@ -31,19 +32,22 @@ class Spending {
     const { chain, finalChain, lines } = history;
     this.isFinal = (hash) => history.isFinal(hash);
     this.chain = chain;
-    const finalized = finalChain.flatMap((block) =>
-      (block.body ?? []).flatMap(({ hash, bytes }) => {
+    for (const block of finalChain) {
+      for (const { hash, bytes } of block.body ?? []) {
         const signed = this.note(hash, bytes);
-        return signed ? [{ sender: signed.sender, nonce: signed.nonce, hash, block }] : [];
-      }),
-    );
-    this.used = groupBy(finalized, ({ sender }) => sender);
-    this.uses = new Map(finalized.map((use) => [placeOf(use), use]));
-    lines.watch.forEach(
-      ({ hash, transaction }) => transaction && this.note(hash, unhex(transaction)),
-    );
-    const known = lines.watch.filter(({ hash }) => this.signed.has(hash));
-    this.watches = groupBy(known, ({ hash }) => placeOf(this.signed.get(hash)!));
+        if (!signed) continue;
+        const use = { nonce: signed.nonce, hash, block };
+        this.storyOf(signed).use = use;
+        entryOf(this.used, signed.sender, () => []).push(use);
+      }
+    }
+    for (const { hash, transaction } of lines.watch) {
+      if (transaction) this.note(hash, unhex(transaction));
+    }
+    for (const watch of lines.watch) {
+      const signed = this.signed.get(watch.hash);
+      if (signed) this.storyOf(signed).watches.push(watch);
+    }
   }
 
   of(hash: Hex): Signed | undefined {
@@ -62,12 +66,12 @@ class Spending {
 
   /** The finalized transaction that used its nonce. */
   useOf(signed: Signed): Use | undefined {
-    return this.uses.get(placeOf(signed));
+    return this.storyOf(signed).use;
   }
 
   /** Every watch, at any node, of a transaction with its sender and nonce. */
   watchesOfNonce(place: Place): Watch[] {
-    return this.watches.get(placeOf(place)) ?? [];
+    return this.storyOf(place).watches;
   }
 
   /**
@@ -102,16 +106,17 @@ class Spending {
     return birth && birth.number + signed.era.period - 1;
   }
 
+  private storyOf({ sender, nonce }: Place): Story {
+    const byNonce = entryOf(this.stories, sender, () => new Map<number, Story>());
+    return entryOf(byNonce, nonce, () => ({ use: undefined, watches: [] }));
+  }
+
   private note(hash: Hex, bytes: Buffer): Signed | undefined {
     // A node's report has no sender, and spends no nonce.
     const signed = Cursor.decode(bytes, readSigned);
     if (signed) this.signed.set(hash, signed);
     return signed;
   }
-}
-
-function placeOf({ sender, nonce }: Place): string {
-  return `${sender} ${nonce}`;
 }
 
 export const spendingIn = remembering((history: History) => new Spending(history));

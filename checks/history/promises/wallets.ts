@@ -125,8 +125,8 @@ function flawIn(history: History, watch: Watch): string | undefined {
   if (!IN_ORDER.test(story)) return "is out of order";
 
   for (const { inBlock, finalized, usurped } of updates.filter((one) => typeof one !== "string")) {
-    const body = inBlock && history.chain.get(inBlock)?.body;
-    if (body?.every((one) => one.hash !== hash)) return "names a block that does not hold it";
+    if (inBlock && history.holds(inBlock, hash) === false)
+      return "names a block that does not hold it";
     if (finalized && history.finalIn.get(hash)?.hash !== finalized) return "names no final block";
     if (usurped && spend && (usurped === hash || spending.useOf(spend)?.hash !== usurped))
       return "was usurped by no rival that is final";
@@ -161,11 +161,11 @@ function hasEqualRival(history: History, watch: Watch, spend: Signed): boolean {
   const { timeline, finalChain } = history;
   const spending = spendingIn(history);
   const wasPooled = ({ updates }: Watch) => updates[0] === "ready" || updates[0] === "future";
-  const closed = spending.useOf(spend)?.block.number ?? finalChain.length + UNSEEN_BLOCKS;
   return spending.watchesOfNonce(spend).some((other) => {
+    if (other.hash === watch.hash) return false;
     const rival = spending.of(other.hash)!;
+    const closed = spending.useOf(spend)?.block.number ?? finalChain.length + UNSEEN_BLOCKS;
     return (
-      other.hash !== watch.hash &&
       timeline.at(other.node, other.sent) === timeline.at(watch.node, watch.sent) &&
       [watch, other].every(wasPooled) &&
       [spend, rival].every((signed) => spending.deadFrom(signed) >= closed) &&

@@ -13,6 +13,7 @@ import kestrel.conformance.Json;
 import kestrel.protocol.OperatorError;
 import lab.judge.Judge;
 import lab.network.Build;
+import lab.record.FailedRuns;
 import lab.record.Lines;
 import lab.record.RunInfo;
 import lab.run.Action;
@@ -110,13 +111,20 @@ final class RunCommand implements Callable<Integer> {
         Files.createDirectories(
                 folder != null ? folder : Repository.path("runs", scenario.name() + "-" + seed))
             .toAbsolutePath();
-    Path record = Files.createDirectories(out != null ? out : data.resolve("out")).toAbsolutePath();
+    if (hosts.isEmpty()) {
+      FailedRuns.setAside(data)
+          .ifPresent(
+              kept -> System.out.println("The last run here did not pass. It is kept in " + kept));
+    }
+    Path record =
+        Files.createDirectories(out != null ? out : data.resolve(FailedRuns.RECORD))
+            .toAbsolutePath();
     if (!hosts.isEmpty()) {
       runShare(tree, plan, actions, data, record);
       return 0;
     }
     runAll(tree, plan, actions, data, record);
-    return new Judge(List.of(record), data.resolve("judged")).judge(report) ? 0 : 1;
+    return new Judge(List.of(record), data.resolve(FailedRuns.JUDGED)).judge(report) ? 0 : 1;
   }
 
   private static void buildCommits(Scenario scenario, Map<String, Action> actions)

@@ -1,12 +1,9 @@
 package lab.judge;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import java.util.zip.GZIPOutputStream;
 import kestrel.conformance.Json;
 import kestrel.protocol.OperatorError;
 import lab.Folders;
@@ -78,6 +74,9 @@ public final class Judge {
       Json.write(copy, report);
     }
     summarize(report, page);
+    if (!report.get("passed").asBoolean()) {
+      System.out.println("Its record is kept in " + record);
+    }
     return report.get("passed").asBoolean();
   }
 
@@ -99,29 +98,14 @@ public final class Judge {
       }
     }
     Activities.onAll(
-        files.values(), file -> copyWhole(file, record.resolve(file.getFileName()), history));
+        files.values(),
+        file -> {
+          Path copy = Files.copy(file, record.resolve(file.getFileName()));
+          Lines.read(copy, line -> history.add(Json.parse(line)));
+        });
     history.sort();
     LostHosts.of(history).addFaults(record);
     return history;
-  }
-
-  /** Leaves out the line, and mends the compression, that a power cut left unfinished. */
-  private static void copyWhole(Path file, Path copy, History history) throws IOException {
-    try (PrintStream whole =
-        new PrintStream(
-            new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(copy), 1 << 16)),
-            false,
-            UTF_8)) {
-      Lines.read(
-          file,
-          line -> {
-            whole.println(line);
-            history.add(Json.parse(line));
-          });
-      if (whole.checkError()) {
-        throw new IOException("cannot write " + copy);
-      }
-    }
   }
 
   private ObjectNode measure(History history, Availability availability, Latency latency) {

@@ -31,19 +31,23 @@ class ShortFormsTest {
     }
   }
 
-  /** The folder of a run that failed stays, with its record and its nodes' logs. */
+  /**
+   * The folder of a run that failed stays, with its record and its nodes' logs, though a later one
+   * passes.
+   */
   @ParameterizedTest(name = "{0}", quoteTextArguments = false)
   @MethodSource("scenarios")
   void passes(String name) throws IOException, InterruptedException {
     Path folder = Repository.path("lab/target/short-forms", name);
-    Folders.delete(folder);
     Outcome outcome = run(SCENARIOS.resolve(name), folder);
 
     assertThat(outcome.exitCode()).as("%s", outcome.output()).isZero();
     assertThat(folder.resolve("judged/report.json"))
         .content()
         .contains("\"passed\"", "\"violations\"", "\"processes\"", "\"finality_p99_s\"");
-    Folders.delete(folder);
+    if (!Files.exists(folder.resolve("failed-1"))) {
+      Folders.delete(folder);
+    }
   }
 
   private static Outcome run(Path scenario, Path folder) throws IOException, InterruptedException {
