@@ -104,7 +104,6 @@ const TYPICAL: Record<string, Buffer> = {
   Wants: join(22, 1, 1, 1, filled(8, 255), bytes(255)),
   WantVotes: wantVotes(1, 0),
   WantEntries: join(24, hash),
-  Keep: join(25, vec([transaction, bytes()])),
   Kept: join(26, vec([hash])),
   KeepFor: join(27, filled(16), vec([transaction, bytes()])),
   GetKept: join(28, filled(16), hash),
@@ -161,7 +160,6 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
   "WantVotes' round": [wantVotes(1, 0, 0), wantVotes(0, 0, 0)],
   "WantVotes' kind": [wantVotes(1, 4), wantVotes(1, 5)],
   "WantVotes' members": [wantVotes(1, 0, 125), wantVotes(1, 0, 126)],
-  "Keep's count": [join(25, many(4096, 0)), join(25, many(4097, 0))],
   "Route's distance": [join(36, 8, 0), join(36, 9, 0)],
   "Route's asks": [join(36, 0, 1), join(36, 0, 2)],
   "Claims' hops": [claimsOf(1, 4), claimsOf(1, 5)],
@@ -178,6 +176,7 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
     join(29, filled(16), hash, 0, 2, hash),
   ],
   "the tag": [join(26, 0), join(30, 0)],
+  "an unused tag": [join(26, 0), join(25, 0)],
 };
 
 function vector(name: string, bytes: Buffer, valid: boolean): Vector {
