@@ -66,7 +66,7 @@ async function censorAt(host: string, honest: Endpoint): Promise<void> {
     caller.on("error", () => {});
     const way = { ...honest, localAddress: host, rejectUnauthorized: false };
     const callee = connect({ ...way, ...(await newIdentity()) }).on("error", () => {});
-    pass(caller, callee, [Tag.HaveTransactions, Tag.Transactions, Tag.Keep, Tag.KeepFor]);
+    pass(caller, callee, [Tag.HaveTransactions, Tag.Transactions, Tag.KeepFor]);
     pass(callee, caller, [Tag.Peers]);
   }).listen(Port.Peers, host);
 }

@@ -121,7 +121,6 @@ const MESSAGES: (() => Buffer)[] = [
   () => message(Tag.Wants, byteBelow(2), byteBelow(2), optional(field.anyU64), field.memberMask()),
   () => message(Tag.WantVotes, setId(), round(), byteBelow(3), field.memberMask()),
   () => message(Tag.WantEntries, hash()),
-  () => message(Tag.Keep, listOf(field.transaction, 0, 1, 8)),
   () => message(Tag.Kept, listOf(hash, 0, 1, 20)),
   () => message(Tag.KeepFor, field.nonce16(), listOf(field.transaction, 0, 1, 8)),
   () => message(Tag.GetKept, field.nonce16(), hash()),

@@ -60,7 +60,7 @@ final class Lies {
 
   /** No simulated node waits for a copy (N15), so none sends a message about one. */
   static final Set<Tag> SIMULATED_TAGS =
-      Collections.unmodifiableSet(EnumSet.complementOf(EnumSet.range(Tag.KEEP, Tag.KEPT_PAGE)));
+      Collections.unmodifiableSet(EnumSet.complementOf(EnumSet.range(Tag.KEPT, Tag.KEPT_PAGE)));
 
   private final World world;
   private final Dice dice;

@@ -383,7 +383,7 @@ final class SimulatedNode {
       case Effect.Execute(Header header) -> executor.execute(header);
       case Effect.Build build -> executor.build(build);
       case Effect.Admit(List<Transaction> transactions) -> executor.admit(transactions, false);
-      case Effect.ForCopies _ -> throw new IllegalStateException("no simulated node sends Keep");
+      case Effect.ForCopies _ -> throw new IllegalStateException("no simulated node keeps copies");
       case Effect.Persist persist -> {
         world.promises.persisting(machine, persist, engine.consensus());
         after(workMillis(), () -> save(persist));
@@ -543,7 +543,7 @@ final class SimulatedNode {
     Scenario scenario = world.scenario;
     return new NetworkSettings(
         machine.identity,
-        Feature.append("kestrel", Set.of(Feature.CLAIMS, Feature.ROUTES)),
+        Feature.append("kestrel", Set.of()),
         null,
         signer.peerProofs(machine.identity),
         List.copyOf(machine.bootNodes),

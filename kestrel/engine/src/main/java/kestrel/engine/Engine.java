@@ -137,10 +137,6 @@ public final class Engine {
       case Event.PoolUsed _ -> protocol.clientCame();
       case Event.OfCopies news -> protocol.ofCopies(news);
       case Event.Executed verdict -> complete(() -> executed(verdict));
-      case Event.ValidOnceBacked(Hash block) -> {
-        protocol.importedWithoutVerdict(block);
-        complete(() -> consensus.validOnceBacked(block));
-      }
       case Event.Suspected suspicion -> {
         protocol.importedWithoutVerdict(suspicion.block());
         complete(() -> arrived(arrivals));

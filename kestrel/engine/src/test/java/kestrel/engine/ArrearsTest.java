@@ -27,7 +27,7 @@ class ArrearsTest {
 
   ArrearsTest() {
     story.sleep(100 * PeerStory.SLOT_MILLIS);
-    peer = story.peer("test +4", PeerStory.identity(1), null);
+    peer = story.peer("test", PeerStory.identity(1), null);
   }
 
   @Test

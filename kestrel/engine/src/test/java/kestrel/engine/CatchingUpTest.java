@@ -599,7 +599,7 @@ class CatchingUpTest {
     CopyName name = new CopyName(7, 7);
     List<ListedKeeper> listed = List.of(new ListedKeeper(identity, null, true, name));
     story.handle(new Event.CopiesBegun(name, List.of(), listed, listed, Long.MAX_VALUE));
-    PeerId keeper = story.peer("test +2", identity, null);
+    PeerId keeper = story.peer("test", identity, null);
     BlockId tip = server.tip().id();
     story.hear(keeper, new Status(tip, tip, story.atGenesis.position()));
     story.hear(keeper, new KeptPage(name, Hash.ZERO, List.of(), null));

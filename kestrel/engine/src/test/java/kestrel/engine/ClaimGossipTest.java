@@ -22,21 +22,17 @@ class ClaimGossipTest {
   }
 
   @Test
-  void aClaimIsPassedOnWholeButOnlyToPeersThatKnowOfClaims() {
-    PeerId older = story.member(0);
-    story.client = "test +1";
+  void aClaimIsPassedOnWhole() {
     PeerId member = story.member(1);
 
     story.hear(story.greetedPeer(), new Claims(List.of(new AskEcho(CLAIM, 4))));
 
     assertThat(story.sentTo(member, Claims.class))
         .containsExactly(new Claims(List.of(new AskEcho(CLAIM, 3))));
-    assertThat(story.sentTo(older, Claims.class)).isEmpty();
   }
 
   @Test
   void oneWithNoHopsLeftGoesNoFurther() {
-    story.client = "test +1";
     PeerId member = story.member(1);
 
     story.hear(story.greetedPeer(), new Claims(List.of(new AskEcho(CLAIM, 0))));
@@ -47,7 +43,6 @@ class ClaimGossipTest {
 
   @Test
   void aFloodNeitherCrowdsOutAClaimNorMakesTheNodeSendMore() {
-    story.client = "test +1";
     PeerId member = story.member(1);
     PeerId flooder = story.greetedPeer();
     Claims junk =

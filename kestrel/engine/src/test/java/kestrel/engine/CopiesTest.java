@@ -3,23 +3,33 @@ package kestrel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import kestrel.crypto.Hash;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.protocol.block.Transaction;
-import kestrel.protocol.wire.Keep;
+import kestrel.protocol.wire.KeepFor;
+import kestrel.protocol.wire.CopyName;
 import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.PeerId;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** N15, among peers that take no names: whom a node asks for a copy, and whose word it takes. */
+/** N15: whom a node asks for a copy, and whose word it takes. */
 class CopiesTest {
   private static final long TIMEOUT_MILLIS = 500;
   private static final Transaction PAYMENT = Transaction.ofContent(new byte[] {1});
+  private static final CopyName NAME = new CopyName(7, 7);
   private static final Kept KEPT = new Kept(List.of(PAYMENT.hash()));
 
   private final PeerStory story = new PeerStory(40);
   private final PeerId stranger = story.greetedPeer();
   private final List<PeerId> members = List.of(story.member(0), story.member(1), story.member(2));
+
+  @BeforeEach
+  void begin() {
+    story.handle(new Event.CopiesBegun(NAME, List.of(), List.of(), List.of(), Long.MAX_VALUE));
+    story.handle(new Event.CopiesRestored());
+  }
 
   @Test
   void eachVettedPeerGetsATurnBeforeAnyGetsASecond() {
@@ -29,7 +39,7 @@ class CopiesTest {
     assertThat(asked()).containsExactlyInAnyOrderElementsOf(members);
     story.pass(TIMEOUT_MILLIS);
     assertThat(asked()).hasSize(4);
-    assertThat(story.sentTo(stranger, Keep.class)).isEmpty();
+    assertThat(story.sentTo(stranger, KeepFor.class)).isEmpty();
   }
 
   @Test
@@ -44,11 +54,10 @@ class CopiesTest {
     await("wallet", List.of(PAYMENT));
     PeerId first = asked().getFirst();
     story.hear(stranger, KEPT);
-    assertThat(story.take(Effect.Copied.class)).isEmpty();
+    assertThat(copied()).isEmpty();
     story.pass(TIMEOUT_MILLIS);
     story.hear(first, KEPT);
-    assertThat(story.take(Effect.Copied.class))
-        .containsExactly(new Effect.Copied(KEPT.transactions()));
+    assertThat(copied()).containsExactly(PAYMENT.hash());
 
     story.take(Effect.Send.class);
     await("wallet", story.transactions(1));
@@ -59,7 +68,7 @@ class CopiesTest {
   void aWordThatComesBeforeTheClientCountsForNothing() {
     story.hear(members.getFirst(), KEPT);
     await("wallet", List.of(PAYMENT));
-    assertThat(story.take(Effect.Copied.class)).isEmpty();
+    assertThat(copied()).isEmpty();
   }
 
   @Test
@@ -75,7 +84,7 @@ class CopiesTest {
     await("wallet", List.of(PAYMENT));
     assertThat(
             members.stream()
-                .flatMap(peer -> story.sentTo(peer, Keep.class).stream())
+                .flatMap(peer -> story.sentTo(peer, KeepFor.class).stream())
                 .flatMap(keep -> keep.transactions().stream()))
         .hasSizeLessThan(2_048)
         .contains(PAYMENT);
@@ -83,7 +92,7 @@ class CopiesTest {
 
   @Test
   void aNodeThatIsNotCaughtUpKeepsNothing() {
-    story.hear(members.getFirst(), new Keep(List.of(PAYMENT)));
+    story.hear(members.getFirst(), new KeepFor(NAME, List.of(PAYMENT)));
     assertThat(story.take(Effect.KeepCopies.class)).isEmpty();
   }
 
@@ -91,10 +100,14 @@ class CopiesTest {
     story.handle(KeepersTest.submitted(address, transactions));
   }
 
-  /** A peer is named once for each Keep that it was sent. */
+  private List<Hash> copied() {
+    return story.take(Effect.NoteKeepers.class).stream().flatMap(note -> note.copied().stream()).toList();
+  }
+
+  /** A peer is named once for each KeepFor that it was sent. */
   private List<PeerId> asked() {
     return members.stream()
-        .flatMap(peer -> story.sentTo(peer, Keep.class).stream().map(_ -> peer))
+        .flatMap(peer -> story.sentTo(peer, KeepFor.class).stream().map(_ -> peer))
         .toList();
   }
 }

@@ -22,8 +22,6 @@ import org.junit.jupiter.api.Test;
 
 /** R5.4, R5.5 and N15: which keepers a node chooses and lists, and how it gets its copies back. */
 class KeepersTest {
-  private static final String NEW = "test +2";
-  private static final String OLD = "test";
   private static final long TIMEOUT_MILLIS = 500;
   private static final CopyName NAME = new CopyName(7, 7);
   private static final Transaction PAYMENT = Transaction.ofContent(new byte[] {1});
@@ -44,10 +42,10 @@ class KeepersTest {
     begin(List.of(), List.of());
     List<PeerId> order =
         List.of(
-            dialled(NEW, 1),
-            dialled(NEW, 9),
-            dialled(NEW, 2, story.members.get(0)),
-            story.peer(NEW, PeerStory.identity(3), null, story.members.get(1)));
+            dialled(1),
+            dialled(9),
+            dialled(2, story.members.get(0)),
+            story.peer("test", PeerStory.identity(3), null, story.members.get(1)));
     submit();
     for (PeerId next : order) {
       assertThat(story.sentTo(next, KeepFor.class))
@@ -60,8 +58,8 @@ class KeepersTest {
   @Test
   void aFullNodeThatKeepsNothingDelaysOnlyTheFirstPayment() {
     begin(List.of(), List.of());
-    dialled(NEW, 1);
-    PeerId member = dialled(NEW, 2, story.members.get(0));
+    dialled(1);
+    PeerId member = dialled(2, story.members.get(0));
     submit();
     story.pass(TIMEOUT_MILLIS);
     story.hear(member, KEPT);
@@ -69,29 +67,11 @@ class KeepersTest {
     assertThat(story.sentTo(member, KeepFor.class)).hasSize(2);
   }
 
-  @Test
-  void anOlderPeerIsNeitherAskedNorBelievedWhileAKeeperIsConnected() {
-    begin(List.of(), List.of());
-    PeerId older = dialled(OLD, 1);
-    PeerId keeper = dialled(NEW, 2);
-    submit();
-    story.pass(3 * TIMEOUT_MILLIS);
-    story.hear(older, KEPT);
-    assertThat(story.sentTo(older, Keep.class)).isEmpty();
-    assertThat(story.take(Effect.ForCopies.class)).isEmpty();
-
-    story.handle(new Event.Disconnected(keeper, "it left", false));
-    assertThat(story.sentTo(older, KeepFor.class)).isEmpty();
-    assertThat(story.sentTo(older, Keep.class)).hasSize(1);
-    story.hear(older, KEPT);
-    assertThat(story.take(Effect.ForCopies.class))
-        .containsExactly(new Effect.Copied(KEPT.transactions()));
-  }
 
   @Test
   void aKeeperIsListedBeforeTheAnswerAndStruckOnceNothingReliesOnIt() {
     begin(List.of(), List.of());
-    PeerId keeper = dialled(NEW, 1);
+    PeerId keeper = dialled(1);
     submit();
     story.hear(keeper, KEPT);
     assertThat(story.take(Effect.ForCopies.class))
@@ -111,7 +91,7 @@ class KeepersTest {
     story.handle(new Event.CopiesBegun(NAME, List.of(), List.of(listed(1)), List.of(), 0));
     story.handle(new Event.CopiesNeeded(List.of(), List.of(PAYMENT), List.of(), List.of()));
     story.handle(new Event.CopiesRestored());
-    PeerId keeper = dialled(NEW, 2);
+    PeerId keeper = dialled(2);
     List<Transaction> later = story.transactions(1);
     story.handle(submitted("wallet", later));
     story.hear(keeper, new Kept(List.of(later.getFirst().hash())));
@@ -125,12 +105,12 @@ class KeepersTest {
   void withNamedKeepersNoOtherIsAskedAndTheyHaveAPlaceThoughTheNodeIsFull() {
     begin(List.of(address(5)), List.of());
     for (int number = 1; number <= 4; number++) {
-      dialled(NEW, number);
+      dialled(number);
     }
     assertThat(story.engine.hasCandidate()).isFalse();
     assertThat(story.take(Effect.Dial.class)).contains(new Effect.Dial(address(5), true));
     submit();
-    PeerId named = dialled(NEW, 5);
+    PeerId named = dialled(5);
     assertThat(story.sentTo(named, KeepFor.class)).hasSize(1);
     assertThat(story.take(Effect.Send.class))
         .filteredOn(send -> send.message() instanceof KeepFor)
@@ -142,17 +122,17 @@ class KeepersTest {
     begin(List.of(), List.of(listed(1)));
     story.pass(100);
     assertThat(story.take(Effect.Dial.class)).contains(new Effect.Dial(address(1), true));
-    PeerId first = dialled(NEW, 1);
+    PeerId first = dialled(1);
     assertThat(story.sentTo(first, GetKept.class)).containsExactly(FIRST_REQUEST);
     Hash next = PAYMENT.hash();
     story.hear(first, new KeptPage(NAME, Hash.ZERO, List.of(), next));
     story.handle(new Event.Disconnected(first, "it has no room", false));
     story.take(Effect.ForCopies.class);
 
-    PeerId second = dialled(NEW, 1);
+    PeerId second = dialled(1);
     assertThat(story.sentTo(second, GetKept.class)).containsExactly(new GetKept(NAME, next));
     story.hear(second, ONLY_PAGE);
-    story.hear(dialled(NEW, 2), new KeptPage(NAME, next, List.of(), null));
+    story.hear(dialled(2), new KeptPage(NAME, next, List.of(), null));
     assertThat(story.take(Effect.ForCopies.class)).isEmpty();
     story.hear(second, new KeptPage(NAME, next, List.of(PAYMENT), null));
     assertThat(story.take(Effect.ForCopies.class))
@@ -163,7 +143,7 @@ class KeepersTest {
   @Test
   void aRequestThatGetsNoAnswerIsRepeated() {
     begin(List.of(), List.of(listed(1)));
-    PeerId keeper = dialled(NEW, 1);
+    PeerId keeper = dialled(1);
     for (int slot = 0; slot < 3; slot++) {
       story.hear(keeper, story.atGenesis);
       story.pass(PeerStory.SLOT_MILLIS);
@@ -174,16 +154,16 @@ class KeepersTest {
   @Test
   void anotherNodeAtAKeepersAddressDoesNotAnswerForItAndTheAddressIsDialledAgain() {
     begin(List.of(), List.of(listed(1), listed(2)));
-    PeerId other = story.peer(NEW, PeerStory.identity(11), address(1));
-    story.peer(OLD, PeerStory.identity(12), address(2));
+    PeerId other = story.peer("test", PeerStory.identity(11), address(1));
+    story.peer("test", PeerStory.identity(12), address(2));
     story.hear(other, KeptPage.of(List.of(), story.sentTo(other, GetKept.class).getFirst()));
     story.take(Effect.Dial.class);
     story.pass(5 * TIMEOUT_MILLIS);
     assertThat(story.take(Effect.Recalled.class)).isEmpty();
     assertThat(story.take(Effect.Dial.class)).contains(new Effect.Dial(address(1), true));
 
-    story.hear(dialled(NEW, 1), ONLY_PAGE);
-    dialled(OLD, 2);
+    story.hear(dialled(1), ONLY_PAGE);
+    story.hear(dialled(2), ONLY_PAGE);
     assertThat(story.take(Effect.Recalled.class))
         .extracting(Effect.Recalled::keeper)
         .containsExactly(listed(1), listed(2));
@@ -199,7 +179,7 @@ class KeepersTest {
     story.pass(2 * PeerStory.SLOT_MILLIS + 2000 + TIMEOUT_MILLIS);
     assertThat(story.engine.holdsClients()).isFalse();
 
-    story.hear(dialled(NEW, 1), ONLY_PAGE);
+    story.hear(dialled(1), ONLY_PAGE);
     assertThat(story.take(Effect.ForCopies.class))
         .containsExactly(new Effect.RestoreCopies(List.of(PAYMENT), false));
   }
@@ -208,7 +188,7 @@ class KeepersTest {
   void whatAPeerThatIsInNoListGivesBackIsHearsay() {
     begin(List.of(), List.of());
     story.handle(new Event.KeepersKnown(List.of(), Long.MAX_VALUE));
-    story.hear(dialled(NEW, 1), ONLY_PAGE);
+    story.hear(dialled(1), ONLY_PAGE);
     assertThat(story.take(Effect.ForCopies.class))
         .containsExactly(new Effect.RestoreCopies(List.of(PAYMENT), true));
   }
@@ -217,8 +197,8 @@ class KeepersTest {
   void theNodeItselfAnswersOnlyForANamedKeeperThatWasNeverReached() {
     ListedKeeper named = new ListedKeeper(null, address(2), true, NAME);
     begin(List.of(), List.of(listed(1), named));
-    story.peer(NEW, PeerStory.identity(100), address(1));
-    story.peer(NEW, PeerStory.identity(100), address(2));
+    story.peer("test", PeerStory.identity(100), address(1));
+    story.peer("test", PeerStory.identity(100), address(2));
     story.pass(TIMEOUT_MILLIS);
     assertThat(story.take(Effect.Recalled.class)).containsExactly(new Effect.Recalled(named));
   }
@@ -228,7 +208,7 @@ class KeepersTest {
     ListedKeeper renamed =
         new ListedKeeper(PeerStory.identity(1), address(1), true, new CopyName(8, 8));
     begin(List.of(), List.of(listed(1), renamed));
-    PeerId keeper = dialled(NEW, 1);
+    PeerId keeper = dialled(1);
     story.hear(keeper, ONLY_PAGE);
     story.hear(keeper, ONLY_PAGE);
     assertThat(story.take(Effect.Recalled.class)).containsExactly(new Effect.Recalled(listed(1)));
@@ -239,7 +219,7 @@ class KeepersTest {
     story.handle(
         new Event.CopiesBegun(NAME, List.of(), List.of(listed(1)), List.of(listed(1)), 1000));
     story.hear(
-        dialled(NEW, 1), new KeptPage(NAME, Hash.ZERO, story.transactions(20), PAYMENT.hash()));
+        dialled(1), new KeptPage(NAME, Hash.ZERO, story.transactions(20), PAYMENT.hash()));
     assertThat(story.take(Effect.Recalled.class)).hasSize(1);
   }
 
@@ -268,8 +248,8 @@ class KeepersTest {
     story.handle(submitted("wallet", List.of(PAYMENT)));
   }
 
-  private PeerId dialled(String client, int number, SigningKey... keys) {
-    return story.peer(client, PeerStory.identity(number), address(number), keys);
+  private PeerId dialled(int number, SigningKey... keys) {
+    return story.peer("test", PeerStory.identity(number), address(number), keys);
   }
 
   private static Address address(int number) {

@@ -58,11 +58,6 @@ class LoadTest {
     assertIdleAfter(block -> new Event.Suspected(block, "state root"));
   }
 
-  @Test
-  void norIsOneThatWaitsForBackers() {
-    assertIdleAfter(Event.ValidOnceBacked::new);
-  }
-
   private void assertIdleAfter(Function<Hash, Event> firstRun) {
     Header block = story.block(head, 1, Body.EMPTY).header();
     story.hear(peer, new Announce(block, List.of()));

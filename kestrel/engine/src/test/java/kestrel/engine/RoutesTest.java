@@ -78,7 +78,7 @@ class RoutesTest {
   void aValidatorBehindItGetsTheVotesOfTheOthersAndTheyGetItsOwnAtOnce() {
     PeerId central = dialled(0);
     passSlotsWithNoVotes(6);
-    PeerId hidden = peer("test +4", null, story.members.get(3));
+    PeerId hidden = peer("test", null, story.members.get(3));
     tell(hidden, new Route(2, true));
     assertThat(routeTo(central).asks()).isTrue();
     assertThat(routeTo(hidden).asks()).isFalse();
@@ -113,7 +113,7 @@ class RoutesTest {
   void forAWalletItAsksTheThreeNearestVettedPeersAndAllOnceItIsIgnored() {
     dialled(4);
     List<PeerId> nearest = List.of(dialled(3), dialled(0), dialled(1));
-    tell(peer("test +4", null), new Route(0, false));
+    tell(peer("test", null), new Route(0, false));
 
     story.handle(new Event.PoolUsed());
     story.pass(100);
@@ -131,7 +131,7 @@ class RoutesTest {
   @Test
   void aKeeperRelaysOnlyOnceTheOwnerOfItsCopiesHasGone() {
     PeerId central = dialled(0);
-    PeerId owner = peer("test +6", null);
+    PeerId owner = peer("test", null);
     story.handle(new Event.CopiesSaved(owner, story.transactions(1)));
     passSlots(6);
     assertThat(relays()).isFalse();
@@ -175,7 +175,7 @@ class RoutesTest {
 
   @Test
   void aStrangersWordOfAWayDoesNotLetItRest() {
-    PeerId stranger = peer("test +4", null);
+    PeerId stranger = peer("test", null);
     tell(stranger, new Route(0, false));
     passSlots(6);
 
@@ -221,7 +221,7 @@ class RoutesTest {
   }
 
   private PeerId dialled(int distance) {
-    PeerId peer = peer("test +4", new Address("peer" + peers.size(), 1));
+    PeerId peer = peer("test", new Address("peer" + peers.size(), 1));
     tell(peer, new Route(distance, false));
     return peer;
   }

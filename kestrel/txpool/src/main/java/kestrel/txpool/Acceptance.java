@@ -64,7 +64,7 @@ final class Acceptance {
       return new SubmitResult.Known();
     }
     if (pool.queues.get(hash) instanceof PooledTransaction pooled) {
-      // Anyone can send again what is pooled, but gossip often brings a copy before its Keep does.
+      // Anyone can send again what is pooled, but gossip often brings a copy before KeepFor does.
       long depth =
           request.isCopy()
               ? pooled.nonce - pool.queues.accountNonceOf(pooled)

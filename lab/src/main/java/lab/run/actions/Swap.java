@@ -15,20 +15,16 @@ import lab.scenario.Step;
 /**
  * Gives the target's nodes and their signers another build, one process at a time and in an order
  * that the seed decides. Each keeps its folders and its configuration, and is given no command.
- * With {@code pairs_in_order}, a pair goes over as one of 25bae47e must: one node, the signer, and
- * the other node.
  */
 final class Swap implements Action {
   private final Build build;
   private final long withinMillis;
   private final long restMillis;
-  private final boolean arePairsInOrder;
 
   Swap(Step step) {
     build = Scenario.build(step.options());
     withinMillis = step.options().millis("within", "20 U + 20 s");
     restMillis = step.options().millis("rest", "4 U");
-    arePairsInOrder = step.options().flag("pairs_in_order", false);
   }
 
   @Override
@@ -43,31 +39,17 @@ final class Swap implements Action {
     List<Activities.Activity> swaps = new ArrayList<>();
     for (LiveNode node : turn.nodes()) {
       boolean isInPair = signers.stream().anyMatch(signer -> signer.nodes().contains(node));
-      if (!isInPair || !arePairsInOrder) {
         swaps.add(() -> swap(turn, node, isInPair || !node.member().secrets().isEmpty()));
-      }
     }
     for (LiveSigner signer : signers) {
       List<LiveNode> nodes = new ArrayList<>(signer.nodes());
       Collections.shuffle(nodes, random);
       swaps.add(
-          arePairsInOrder ? () -> swapPair(turn, signer, nodes) : () -> swap(turn, signer, nodes));
+          () -> swap(turn, signer, nodes));
     }
     Collections.shuffle(swaps, random);
     for (Activities.Activity swap : swaps) {
       swap.run();
-    }
-  }
-
-  /**
-   * A node may refuse a signer of another build, so the first need vote only once it has its own.
-   */
-  private void swapPair(Turn turn, LiveSigner signer, List<LiveNode> nodes)
-      throws IOException, InterruptedException {
-    swap(turn, nodes.getFirst(), false);
-    swap(turn, signer, List.of(nodes.getFirst()));
-    for (LiveNode node : nodes.subList(1, nodes.size())) {
-      swap(turn, node, true);
     }
   }
 

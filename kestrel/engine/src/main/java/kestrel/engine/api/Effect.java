@@ -173,9 +173,6 @@ public sealed interface Effect {
   /** On another thread, make the page that this asks for; answer with it. */
   record MakePage(PeerId peer, GetKept request) implements ForCopies {}
 
-  /** A peer that takes no names keeps these, so their clients may be answered. Needs no answer. */
-  record Copied(List<Hash> transactions) implements ForCopies {}
-
   /**
    * R5.4. Make this the list of keepers, and only then answer the clients of these transactions. A
    * later one may be written in its place. Needs no answer.

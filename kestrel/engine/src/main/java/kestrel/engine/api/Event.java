@@ -113,11 +113,6 @@ public sealed interface Event {
     }
   }
 
-  /**
-   * Also answers {@link Effect.Execute}: the block is valid, but upgrades without the mark (X2).
-   */
-  record ValidOnceBacked(Hash block) implements Event {}
-
   /** Answers {@link Effect.Build}. */
   record Built(UnsealedHeader header, Body body) implements Event {}
 

@@ -366,11 +366,6 @@ public final class Consensus implements SyncView, SyncInputs {
     }
   }
 
-  /** X2: earlier nodes reject this valid block, so its verdict waits until it is backed. */
-  public void validOnceBacked(Hash hash) {
-    executions.withhold(hash);
-  }
-
   public void built(UnsealedHeader header) {
     authoring.built(header);
   }
@@ -518,7 +513,6 @@ public final class Consensus implements SyncView, SyncInputs {
   /** Rule 1, which never waits for the disk. Says whether it has asked for a verdict. */
   private boolean place() {
     placement.place(clock.nowMillis());
-    executions.takeBacked().forEach(hash -> executed(hash, true));
     budget.trim();
     LiveBlock block = executions.take(finalizing::willStayLive);
     if (block != null) {

@@ -70,18 +70,10 @@ final class CopyCandidates {
     return context.peers().stream().anyMatch(this::includes);
   }
 
-  static boolean isKeeper(Peer candidate) {
-    return candidate.understands(Feature.KEEPERS);
-  }
-
-  /** Those that can be asked now: all keepers, or, if none is connected, all of an older kind. */
+  /** Those that can be asked now. */
   List<Peer> inTurn() {
     List<Peer> peers = new ArrayList<>(context.peers());
-    peers.removeIf(peer -> !includes(peer));
-    if (peers.stream().anyMatch(CopyCandidates::isKeeper)) {
-      peers.removeIf(peer -> !isKeeper(peer));
-    }
-    peers.removeIf(peer -> peer.isCongested);
+    peers.removeIf(peer -> !includes(peer) || peer.isCongested);
     Collections.shuffle(peers, context.random);
     peers.sort(
         Comparator.comparing(Peer::isQuiet)
@@ -95,7 +87,7 @@ final class CopyCandidates {
   }
 
   void ask(Peer peer, List<Transaction> transactions) {
-    context.send(peer, isKeeper(peer) ? new KeepFor(name, transactions) : new Keep(transactions));
+    context.send(peer, new KeepFor(name, transactions));
   }
 
   void answered(Peer peer) {

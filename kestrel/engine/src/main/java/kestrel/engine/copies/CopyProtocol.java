@@ -70,7 +70,6 @@ public final class CopyProtocol {
 
   public void receive(Peer peer, CopyMessage message) {
     switch (message) {
-      case Keep(List<Transaction> all) -> keeper.receive(peer, CopyName.NOBODY, all);
       case KeepFor(CopyName name, List<Transaction> all) ->
           keeper.receive(peer, foreign(name), all);
       case Kept kept -> seeker.receive(peer, kept);

@@ -53,7 +53,7 @@ final class CopySeeker {
   /** Those that were asked or have answered, so that another's going costs no search. */
   private final Set<PeerId> involved = new HashSet<>();
 
-  /** For the whole line, since a keeper that refuses too much stops reading this node's Keeps. */
+  /** For the whole line, since a keeper that refuses too much stops reading this node's requests. */
   private int unawaitedDoublings;
 
   private boolean isRestored;
@@ -95,38 +95,28 @@ final class CopySeeker {
   }
 
   void receive(Peer peer, Kept kept) {
-    if (!peer.isActive() || !candidates.includes(peer)) {
+    if (!isRestored || !peer.isActive() || !candidates.includes(peer)) {
       return;
     }
-    boolean isKeeper = CopyCandidates.isKeeper(peer);
     List<ListedKeeper> listing = List.of(candidates.listing(peer));
     List<Hash> copied = new ArrayList<>();
     for (Hash hash : kept.transactions()) {
       if (!(owned.get(hash) instanceof OwnTransaction own) || own.line == null) {
         continue;
       }
-      if (isKeeper && isRestored) {
         own.stopSeeking();
         own.holder = peer.id;
         reliance.add(listing);
         reliance.remove(own.reliesOn);
         own.reliesOn = listing;
         copied.add(hash);
-      } else if (!isKeeper && own.wasAskedOfOlderPeer && isAwaited(own)) {
-        own.askAgain(unawaited);
-        copied.add(hash);
-      }
     }
     if (copied.isEmpty()) {
       return;
     }
     involved.add(peer.id);
     candidates.answered(peer);
-    if (isKeeper) {
-      reliance.note(copied);
-    } else {
-      context.emit(new Effect.Copied(copied));
-    }
+    reliance.note(copied);
     lookAgain();
   }
 
@@ -169,7 +159,7 @@ final class CopySeeker {
     boolean isReady = isRestored && context.consensus.isCaughtUp();
     fill(
         unawaited,
-        peers.stream().filter(each -> isReady && CopyCandidates.isKeeper(each)).toList(),
+        isReady ? peers : List.of(),
         asks);
     asks.forEach(this::ask);
   }
@@ -220,7 +210,6 @@ final class CopySeeker {
     while (!peers.isEmpty() && line.nextToAsk() instanceof OwnTransaction own) {
       Peer peer = takeTurn(own, peers);
       own.askedMillis = context.now();
-      own.wasAskedOfOlderPeer |= !CopyCandidates.isKeeper(peer);
       own.seek(line, peer.id, context.now() + nextWaitMillis(own));
       asks.computeIfAbsent(peer, _ -> new ArrayList<>()).add(own);
     }

@@ -115,8 +115,7 @@ final class KeeperInquiries {
     timer.after(context.timeoutMillis());
     for (Peer peer : context.peers()) {
       if (!met.contains(peer.identity())
-          && candidates.includes(peer)
-          && CopyCandidates.isKeeper(peer)) {
+          && candidates.includes(peer)) {
         add(new PageReading(candidates.listing(peer), UNLISTED_BYTES_OF_EACH), false);
       }
     }
@@ -150,11 +149,8 @@ final class KeeperInquiries {
     Key identity = Objects.requireNonNull(reading.keeper.identity());
     for (Peer peer : context.peers()) {
       if (peer.identity().equals(identity)) {
-        boolean isKeeper = CopyCandidates.isKeeper(peer);
-        if (isKeeper) {
-          requests.send(peer, reading.nextRequestTo(peer));
-        }
-        return isKeeper;
+requests.send(peer, reading.nextRequestTo(peer));
+return true;
       }
     }
     if (!inquiry.isListed) {

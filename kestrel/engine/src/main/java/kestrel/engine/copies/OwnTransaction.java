@@ -27,7 +27,6 @@ final class OwnTransaction {
   /** The peer whose answer is awaited, if there is one. */
   @Nullable PeerId asked;
 
-  boolean wasAskedOfOlderPeer;
   long askedMillis;
   long dueMillis;
   int doublings;

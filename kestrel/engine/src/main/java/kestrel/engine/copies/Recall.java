@@ -108,8 +108,7 @@ final class Recall {
             .filter(each -> is(awaited, each.identity()))
             .findFirst()
             .orElse(null);
-    if (is(awaited, context.settings.identity())
-        || (peer != null && !CopyCandidates.isKeeper(peer))) {
+    if (is(awaited, context.settings.identity())) {
       finish(awaited);
     } else if (peer != null) {
       requests.send(peer, awaited.reading.nextRequestTo(peer));
@@ -132,7 +131,7 @@ final class Recall {
 
   /** The keeper's address has led to another peer, which is its heir, or shares that address. */
   private void lookPast(Peer other, Awaited awaited, Key listed, Address address) {
-    if (CopyCandidates.isKeeper(other) && !Objects.equals(other.id, awaited.stranger)) {
+    if (!Objects.equals(other.id, awaited.stranger)) {
       requests.send(other, GetKept.probe(listed));
     }
     if (context.now() >= awaited.nextDialMillis) {

@@ -26,9 +26,6 @@ public final class ExecutionOrder {
   /** Not the block itself, which through its children would keep every later one in memory. */
   private @Nullable BlockId lastDoubtful;
 
-  /** X2: valid blocks whose verdicts wait until they are backed. */
-  private final Set<Hash> withheld = new LinkedHashSet<>();
-
   public ExecutionOrder(
       BlockTree tree, SlotClock clock, EngineLimits limits, Predicate<LiveBlock> isBacked) {
     this.isLimited = !limits.equals(EngineLimits.NONE);
@@ -60,29 +57,12 @@ public final class ExecutionOrder {
     return doubtful;
   }
 
-  public void withhold(Hash valid) {
-    withheld.add(valid);
-  }
-
-  /** The withheld blocks whose verdicts are now due. */
-  public List<Hash> takeBacked() {
-    if (withheld.isEmpty()) {
-      return List.of();
-    }
-    withheld.removeIf(hash -> tree.find(hash) == null);
-    List<Hash> backed =
-        withheld.stream().filter(hash -> isBacked.test(requireNonNull(tree.find(hash)))).toList();
-    backed.forEach(withheld::remove);
-    return backed;
-  }
-
   private boolean isUrgent(LiveBlock block) {
     return (!block.isRival && clock.isRecent(block.header)) || isBacked.test(block);
   }
 
   private boolean isExecutingDoubtful() {
     return lastDoubtful != null
-        && !withheld.contains(lastDoubtful.hash())
         && tree.live(lastDoubtful) instanceof LiveBlock block
         && block.status == BlockStatus.WHOLE;
   }

@@ -79,9 +79,7 @@ public final class ClaimGossip {
     }
     if (!asks.isEmpty()) {
       Claims claims = new Claims(List.copyOf(asks));
-      List<Peer> able =
-          context.peers().stream().filter(peer -> peer.understands(Feature.CLAIMS)).toList();
-      ChallengeFolding.carriersAmong(able, context).forEach(peer -> context.send(peer, claims));
+      ChallengeFolding.carriersAmong(context.peers(), context).forEach(peer -> context.send(peer, claims));
     }
   }
 

@@ -108,7 +108,7 @@ public final class Peer {
 
   /** N13.1: whether it takes transactions, and so has some to pass on. */
   public boolean relays() {
-    return status().followsVotes() || !understands(Feature.ROUTES);
+    return status().followsVotes();
   }
 
   public boolean hasStatus() {

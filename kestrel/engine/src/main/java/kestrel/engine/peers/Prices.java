@@ -107,7 +107,6 @@ public final class Prices {
       case HaveTransactions offer -> offer.shortIds().size();
       case WantTransactions want -> want.shortIds().size();
       case Transactions batch -> batch.transactions().size();
-      case Keep keep -> keep.transactions().size();
       case KeepFor keep -> keep.transactions().size();
       case Kept kept -> kept.transactions().size();
       case KeptPage page -> page.transactions().size();

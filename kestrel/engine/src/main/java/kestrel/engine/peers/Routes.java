@@ -79,7 +79,7 @@ public final class Routes {
     timer.after(context.units(1));
     boolean isAsked =
         context.peers().stream()
-            .anyMatch(peer -> peer.route.asks() || !peer.understands(Feature.ROUTES));
+            .anyMatch(peer -> peer.route.asks());
     boolean isOut =
         isInArrears || context.consensus.isDiverged() || context.consensus.expiry().hasExpired();
     boolean isStuck = isStuck(isAsked || context.hasNeed());
@@ -95,7 +95,7 @@ public final class Routes {
     List<Peer> asked = whomToAsk(distance, isAsked);
     for (Peer peer : context.peers()) {
       Route route = new Route(distance, !isOut && (isStuck || asked.contains(peer)));
-      if (peer.understands(Feature.ROUTES) && !route.equals(sent.put(peer, route))) {
+      if (!route.equals(sent.put(peer, route))) {
         context.send(peer, route);
       }
     }

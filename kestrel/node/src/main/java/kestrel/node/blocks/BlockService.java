@@ -170,24 +170,8 @@ public final class BlockService {
   }
 
   private void accept(Header header, long fuel) {
-    try {
-      events.accept(
-          upgradesUnmarked(header)
-              ? new Event.ValidOnceBacked(header.hash())
-              : new Event.Executed(header.hash(), true, fuel));
-    } catch (StateGone _) {
-      reasons.dropped(Drop.BLOCK_ORPHANED, header);
-    }
-  }
-
-  /** X2: only a block with no inherent can. */
-  private boolean upgradesUnmarked(Header valid) {
-    return valid.inherent() == null
-        && !valid.upgrades()
-        && !Arrays.equals(
-            store.state(valid.hash()).get(ProgramCache.CODE),
-            store.state(valid.parentHash()).get(ProgramCache.CODE));
-  }
+ events.accept(new Event.Executed(header.hash(), true, fuel));
+}
 
   private void judge(Block block, List<Block> waiting) {
     Header header = block.header();

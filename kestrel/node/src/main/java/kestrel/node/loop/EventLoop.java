@@ -85,7 +85,7 @@ public final class EventLoop {
 
   private static boolean isOwnWork(Event event) {
     return switch (event) {
-      case Event.Executed _, Event.ValidOnceBacked _, Event.Suspected _, Event.Finalized _ -> true;
+      case Event.Executed _, Event.Suspected _, Event.Finalized _ -> true;
       case Event.Built _, Event.BuildFailed _, Event.Served _ -> true;
       case Event.Persisted _, Event.Signed _, Event.SigningFailed _ -> true;
       case Event.Checked checked -> checked.justification() != null;

@@ -103,7 +103,6 @@ public final class CopyService implements Copies {
     switch (effect) {
       case Effect.KeepCopies keep -> transactions.keep(keep);
       case Effect.MakePage make -> threads.executor(NodeThread.ADMIT).execute(() -> page(make));
-      case Effect.Copied copied -> needs.copied(copied.transactions());
       case Effect.NoteKeepers note ->
           note(note.keepers())
               .thenAccept(isNoted -> needs.copied(isNoted ? note.copied() : List.of()));

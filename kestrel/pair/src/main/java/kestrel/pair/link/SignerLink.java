@@ -126,8 +126,6 @@ public final class SignerLink implements StatementSigner, AutoCloseable {
       switch (message) {
         case SignerMessage.Keys keys when !keys.genesisHash().equals(genesis.hash()) ->
             throw new IOException("it signs for another chain, " + keys.genesisHash());
-        case SignerMessage.Keys keys when !keys.offersClaims() ->
-            throw new IOException("it is too old for this node. Upgrade the signer");
         case SignerMessage.Pair pair -> {
           note(new Reach(null, pair), changes);
           rest.add(pair);

@@ -212,7 +212,7 @@ public final class RemoteKeys implements KeyHolder {
     }
     parts.keys().replace(keys.values());
     notedPosition = Position.ZERO;
-    boolean isNewConnection = session.open(connection, told);
+    boolean isNewConnection = session.open(connection);
     if (isNewConnection) {
       keys.values().forEach(SharedValidator::noteNewConnection);
       drafting.draftAgain();
@@ -224,7 +224,7 @@ public final class RemoteKeys implements KeyHolder {
     }
     if (isNewConnection || isNewRun) {
       claims.start(run);
-      session.showBackers(List.of());
+      session.showBackers(List.of()); // A signer of 0.2.0 passes on none until then.
     } else if (isAnyUnchecked) {
       claims.readBacklogAgain();
     }

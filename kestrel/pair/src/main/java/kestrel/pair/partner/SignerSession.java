@@ -26,7 +26,6 @@ final class SignerSession {
   private @Nullable Progress told;
   private long toldMillis;
   private boolean hasDiverged;
-  private boolean takesBackers;
 
   /** Whether F has been old ever since this node started, or was last told that it is absent. */
   private boolean isAway = true;
@@ -40,8 +39,7 @@ final class SignerSession {
   }
 
   /** Says whether the connection is a new one. */
-  boolean open(long id, Keys greeting) {
-    takesBackers = greeting.offersBackers();
+  boolean open(long id) {
     boolean isNew = id != connection;
     connection = id;
     told = isNew ? null : told;
@@ -87,11 +85,9 @@ final class SignerSession {
     }
   }
 
-  /** G13.1. An older signer would close the connection. */
+  /** G13.1. */
   void showBackers(List<Heartbeat> held) {
-    if (takesBackers) {
       send(new Backers(held.stream().limit(Backers.MAX_HEARTBEATS).toList()));
-    }
   }
 
   /** Has the driver answer from its store. */

@@ -139,8 +139,6 @@ final class Scheduler {
       seat.noteProgress(progress);
       frontierOf(partner).partnerTells(progress, partner.progress);
       attendance.admit();
-    } else if (message instanceof ClaimMessage.Backers backers && backers.heartbeats().isEmpty()) {
-      seat.knowsBackers = true;
     } else if (seat.isRunning() && !attendance.isSetAside(seat)) {
       switch (message) {
         case Wish wish -> {
@@ -153,7 +151,7 @@ final class Scheduler {
         case Show show -> shown(seat, show);
         case Trial trial -> passOnTrial(seat, trial);
         case Tried tried -> tried(seat, tried);
-        case ClaimMessage.Backers _ when partner.knowsBackers && seat.backers.take(nowMillis) ->
+        case ClaimMessage.Backers backers when !backers.heartbeats().isEmpty() && seat.backers.take(nowMillis) ->
             send(partner, message);
         default -> {}
       }

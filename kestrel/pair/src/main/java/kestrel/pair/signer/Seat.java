@@ -110,9 +110,6 @@ final class Seat {
 
   boolean isConnected;
 
-  /** Whether it has sent Backers on this connection. An older node would close it on one. */
-  boolean knowsBackers;
-
   /** Whether its last message was over its share. */
   boolean isFlooding;
 
@@ -203,7 +200,6 @@ final class Seat {
 
   void disconnect() {
     isConnected = false;
-    knowsBackers = false;
     progress = null;
     head = null;
     height = NO_HEIGHT;

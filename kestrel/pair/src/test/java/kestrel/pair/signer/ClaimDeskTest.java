@@ -351,16 +351,12 @@ class ClaimDeskTest {
   }
 
   @Test
-  void backersGoOnlyToAPartnerThatKnowsThemAndOnlySoOften() throws SignerException {
+  void backersGoToThePartnerOnlySoOften() throws SignerException {
     Beat beat =
         new Beat(
             Position.first(GENESIS.hash()), 1, Hash.ZERO, Challenge.NONE, Beat.Standing.VOTING);
     var signature = SigningKey.fromSeed(SEED).sign(beat.message(GENESIS.hash()));
     var backers = new ClaimMessage.Backers(List.of(new Heartbeat(beat, KEY, signature)));
-    say(A, backers);
-    assertThat(heard.get(B)).doesNotContain(backers);
-
-    say(B, new ClaimMessage.Backers(List.of()));
     for (int copy = 0; copy < 20; copy++) {
       say(A, backers);
     }

@@ -1586,16 +1586,6 @@ class PairSignerTest {
   }
 
   @Test
-  @KnownBug(value = "old-pair-upgrades-in-one-order", failsWith = "its first message")
-  void aNodeFromBeforeClaimsIsUnderstood() {
-    byte[] steady = new ScaleWriter().u8(16).u64(7).u64(5).u64(10).compact(0).toBytes();
-
-    assertThatCode(() -> SignerMessage.decode(steady))
-        .as("its first message")
-        .doesNotThrowAnyException();
-  }
-
-  @Test
   @KnownBug(value = "liar-still-locks-the-key", failsWith = "far votes")
   void aLoneNodeHasNoFarRoundSignedInASetThatHasEnded() throws SignerException {
     signer.disconnected(B);

@@ -81,7 +81,6 @@ final class SignerCodec {
               in.list(_ -> new Trial.Rooted(Body.read(in), in.hash())));
       case 14 -> new Tried(in.u32(), in.list(ScaleReader::bool));
       case 15 -> new Heard(Beat.read(in));
-      case 16 -> throw new DecodeException("the node is too old for this signer. Upgrade it");
       default -> ClaimCodec.read(tag, in);
     };
   }

@@ -39,24 +39,11 @@ public sealed interface SignerMessage extends Encodable
   record Keys(Hash genesisHash, Challenge run, List<Trust> keys) implements SignerMessage {
     public record Trust(Key key, boolean trusted) {}
 
-    /** "signer", and a byte of features. Any node takes a run as it comes, so this is safe. */
-    private static final long OFFER = 0x7369676e6572_01_00L;
+    /** "signer" and the byte 3, which a node of 0.2.0 looks for (G1). */
+    private static final long RUN_PREFIX = 0x7369676e6572_03_00L;
 
-    private static final long OFFER_MASK = 0xffffffffffff_01_00L;
-
-    private static final long BACKERS = 0x02_00L;
-
-    /** A run that offers claims and Backers (G13). */
     public static Challenge drawRun(RandomGenerator random) {
-      return new Challenge(OFFER | BACKERS | random.nextInt(256), random.nextLong());
-    }
-
-    public boolean offersClaims() {
-      return (run.high() & OFFER_MASK) == OFFER;
-    }
-
-    public boolean offersBackers() {
-      return offersClaims() && (run.high() & BACKERS) != 0;
+      return new Challenge(RUN_PREFIX | random.nextInt(256), random.nextLong());
     }
   }
 

@@ -2,4 +2,4 @@ package kestrel.protocol.wire;
 
 /** A message about the copies of clients' transactions (N15). */
 public sealed interface CopyMessage extends Message
-    permits Keep, Kept, KeepFor, GetKept, KeptPage {}
+    permits Kept, KeepFor, GetKept, KeptPage {}

@@ -34,7 +34,6 @@ public enum Tag {
   WANTS(22, Lane.URGENT, Wants::read),
   WANT_VOTES(23, Lane.URGENT, WantVotes::read),
   WANT_ENTRIES(24, Lane.URGENT, WantEntries::read),
-  KEEP(25, Lane.BULK, Keep::read),
   KEPT(26, Lane.BULK, Kept::read),
   KEEP_FOR(27, Lane.BULK, KeepFor::read),
   GET_KEPT(28, Lane.URGENT, GetKept::read),
