@@ -5,7 +5,7 @@ import { unreportedBody, unreportedDisagreement } from "./disagreement-goes-unre
 import { failover, overheardFailover } from "./failover.js";
 import { importTrustsOldKeys } from "./import-trusts-old-keys.js";
 import { loadJump } from "./load-jump-never-recovers.js";
-import { lostCopy, lostDisk } from "./lost-disk-gives-out-nonce.js";
+import { lostCopy, lostDisk, lostMachine } from "./lost-disk-gives-out-nonce.js";
 import { oneCopy } from "./one-copy.js";
 import { joinedNode, refusedForFunds } from "./pays-twice.js";
 import { prunedPeers } from "./pruned-peers.js";
@@ -31,6 +31,7 @@ export const CASES: Case[] = [
   unreportedBody,
   lostCopy,
   lostDisk,
+  lostMachine,
   oneCopy,
   spreadNonces,
   joinedNode,

@@ -124,6 +124,9 @@ const MESSAGES: (() => Buffer)[] = [
   () => message(Tag.Kept, listOf(hash, 0, 1, 20)),
   () => message(Tag.KeepFor, field.nonce16(), listOf(field.transaction, 0, 1, 8)),
   () => message(Tag.GetKept, field.nonce16(), hash()),
+  () => message(Tag.GetKeptOf, hash(), field.anyU64()),
+  () =>
+    message(Tag.KeptOf, hash(), field.anyU64(), listOf(field.transaction, 0, 1, 8), noise(1024)()),
   () =>
     message(
       Tag.KeptPage,

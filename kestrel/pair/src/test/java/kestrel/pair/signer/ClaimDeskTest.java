@@ -86,7 +86,7 @@ class ClaimDeskTest {
   }
 
   @Test
-  void itOffersClaimsInItsRunAndSendsNothingNewToANodeThatDoesNotStart() throws SignerException {
+  void itsRunHasThePrefixAndItSendsNoClaimsToANodeThatDoesNotStart() throws SignerException {
     heard.get(B).clear();
     signer.connected(B);
     admit(A, 20);
