@@ -7,8 +7,8 @@ import kestrel.crypto.Hash;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.protocol.block.Transaction;
-import kestrel.protocol.wire.KeepFor;
 import kestrel.protocol.wire.CopyName;
+import kestrel.protocol.wire.KeepFor;
 import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.PeerId;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,7 +101,9 @@ class CopiesTest {
   }
 
   private List<Hash> copied() {
-    return story.take(Effect.NoteKeepers.class).stream().flatMap(note -> note.copied().stream()).toList();
+    return story.take(Effect.NoteKeepers.class).stream()
+        .flatMap(note -> note.copied().stream())
+        .toList();
   }
 
   /** A peer is named once for each KeepFor that it was sent. */

@@ -13,7 +13,6 @@ import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.CopyName;
 import kestrel.protocol.wire.GetKept;
-import kestrel.protocol.wire.Keep;
 import kestrel.protocol.wire.KeepFor;
 import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.KeptPage;
@@ -66,7 +65,6 @@ class KeepersTest {
     story.handle(submitted("wallet", story.transactions(1)));
     assertThat(story.sentTo(member, KeepFor.class)).hasSize(2);
   }
-
 
   @Test
   void aKeeperIsListedBeforeTheAnswerAndStruckOnceNothingReliesOnIt() {
@@ -218,8 +216,7 @@ class KeepersTest {
   void aKeeperThatNeverEndsIsReadOnlyAsFarAsTheNodeCouldHaveFilledIt() {
     story.handle(
         new Event.CopiesBegun(NAME, List.of(), List.of(listed(1)), List.of(listed(1)), 1000));
-    story.hear(
-        dialled(1), new KeptPage(NAME, Hash.ZERO, story.transactions(20), PAYMENT.hash()));
+    story.hear(dialled(1), new KeptPage(NAME, Hash.ZERO, story.transactions(20), PAYMENT.hash()));
     assertThat(story.take(Effect.Recalled.class)).hasSize(1);
   }
 

@@ -184,17 +184,6 @@ class RoutesTest {
   }
 
   @Test
-  void aPeerThatKnowsNothingOfRoutesCountsAsAskingAndIsSentNone() {
-    PeerId central = dialled(0);
-    PeerId older = peer("test", null);
-    passSlots(6);
-
-    assertThat(relays()).isTrue();
-    assertThat(routeTo(central).asks()).isTrue();
-    assertThat(story.sentTo(older, Route.class)).isEmpty();
-  }
-
-  @Test
   void onceAskedInVainItGivesNoWayAndAsksEveryPeerUntilItsRoundMoves() {
     PeerId near = dialled(0);
     dialled(4);

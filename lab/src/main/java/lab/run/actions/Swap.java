@@ -39,13 +39,12 @@ final class Swap implements Action {
     List<Activities.Activity> swaps = new ArrayList<>();
     for (LiveNode node : turn.nodes()) {
       boolean isInPair = signers.stream().anyMatch(signer -> signer.nodes().contains(node));
-        swaps.add(() -> swap(turn, node, isInPair || !node.member().secrets().isEmpty()));
+      swaps.add(() -> swap(turn, node, isInPair || !node.member().secrets().isEmpty()));
     }
     for (LiveSigner signer : signers) {
       List<LiveNode> nodes = new ArrayList<>(signer.nodes());
       Collections.shuffle(nodes, random);
-      swaps.add(
-          () -> swap(turn, signer, nodes));
+      swaps.add(() -> swap(turn, signer, nodes));
     }
     Collections.shuffle(swaps, random);
     for (Activities.Activity swap : swaps) {

@@ -19,8 +19,6 @@ import kestrel.engine.peers.PeerContext;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.CopyName;
-import kestrel.protocol.wire.Feature;
-import kestrel.protocol.wire.Keep;
 import kestrel.protocol.wire.KeepFor;
 import kestrel.protocol.wire.PeerId;
 import org.jspecify.annotations.Nullable;

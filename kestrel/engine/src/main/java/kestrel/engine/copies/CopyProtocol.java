@@ -12,7 +12,6 @@ import kestrel.protocol.wire.CopyMessage;
 import kestrel.protocol.wire.CopyName;
 import kestrel.protocol.wire.GetKept;
 import kestrel.protocol.wire.GetKeptOf;
-import kestrel.protocol.wire.Keep;
 import kestrel.protocol.wire.KeepFor;
 import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.KeptOf;

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import kestrel.crypto.Hash;
-import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.ListedKeeper;
 import kestrel.engine.peers.Peer;
@@ -53,7 +52,9 @@ final class CopySeeker {
   /** Those that were asked or have answered, so that another's going costs no search. */
   private final Set<PeerId> involved = new HashSet<>();
 
-  /** For the whole line, since a keeper that refuses too much stops reading this node's requests. */
+  /**
+   * For the whole line, since a keeper that refuses too much stops reading this node's requests.
+   */
   private int unawaitedDoublings;
 
   private boolean isRestored;
@@ -104,12 +105,12 @@ final class CopySeeker {
       if (!(owned.get(hash) instanceof OwnTransaction own) || own.line == null) {
         continue;
       }
-        own.stopSeeking();
-        own.holder = peer.id;
-        reliance.add(listing);
-        reliance.remove(own.reliesOn);
-        own.reliesOn = listing;
-        copied.add(hash);
+      own.stopSeeking();
+      own.holder = peer.id;
+      reliance.add(listing);
+      reliance.remove(own.reliesOn);
+      own.reliesOn = listing;
+      copied.add(hash);
     }
     if (copied.isEmpty()) {
       return;
@@ -157,10 +158,7 @@ final class CopySeeker {
     asks.clear();
     // Until the node has caught up, much of what it has restored may be final by now.
     boolean isReady = isRestored && context.consensus.isCaughtUp();
-    fill(
-        unawaited,
-        isReady ? peers : List.of(),
-        asks);
+    fill(unawaited, isReady ? peers : List.of(), asks);
     asks.forEach(this::ask);
   }
 

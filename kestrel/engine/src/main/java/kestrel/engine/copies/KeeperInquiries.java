@@ -114,8 +114,7 @@ final class KeeperInquiries {
     }
     timer.after(context.timeoutMillis());
     for (Peer peer : context.peers()) {
-      if (!met.contains(peer.identity())
-          && candidates.includes(peer)) {
+      if (!met.contains(peer.identity()) && candidates.includes(peer)) {
         add(new PageReading(candidates.listing(peer), UNLISTED_BYTES_OF_EACH), false);
       }
     }
@@ -149,8 +148,8 @@ final class KeeperInquiries {
     Key identity = Objects.requireNonNull(reading.keeper.identity());
     for (Peer peer : context.peers()) {
       if (peer.identity().equals(identity)) {
-requests.send(peer, reading.nextRequestTo(peer));
-return true;
+        requests.send(peer, reading.nextRequestTo(peer));
+        return true;
       }
     }
     if (!inquiry.isListed) {

@@ -1,12 +1,7 @@
 package kestrel.engine.forkchoice;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import kestrel.crypto.Hash;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.EngineLimits;
 import kestrel.protocol.block.BlockId;

@@ -14,7 +14,6 @@ import kestrel.engine.peers.Timer;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.wire.AskEcho;
 import kestrel.protocol.wire.Claims;
-import kestrel.protocol.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +78,8 @@ public final class ClaimGossip {
     }
     if (!asks.isEmpty()) {
       Claims claims = new Claims(List.copyOf(asks));
-      ChallengeFolding.carriersAmong(context.peers(), context).forEach(peer -> context.send(peer, claims));
+      ChallengeFolding.carriersAmong(context.peers(), context)
+          .forEach(peer -> context.send(peer, claims));
     }
   }
 

@@ -19,7 +19,6 @@ import kestrel.protocol.wire.HaveTransactions;
 import kestrel.protocol.wire.Heartbeats;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Justifications;
-import kestrel.protocol.wire.Keep;
 import kestrel.protocol.wire.KeepFor;
 import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.KeptOf;

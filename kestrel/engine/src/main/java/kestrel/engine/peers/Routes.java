@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Position;
-import kestrel.protocol.wire.Feature;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Route;
 
@@ -77,9 +76,7 @@ public final class Routes {
       return;
     }
     timer.after(context.units(1));
-    boolean isAsked =
-        context.peers().stream()
-            .anyMatch(peer -> peer.route.asks());
+    boolean isAsked = context.peers().stream().anyMatch(peer -> peer.route.asks());
     boolean isOut =
         isInArrears || context.consensus.isDiverged() || context.consensus.expiry().hasExpired();
     boolean isStuck = isStuck(isAsked || context.hasNeed());

@@ -1,6 +1,5 @@
 package kestrel.node.blocks;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -24,7 +23,6 @@ import kestrel.execution.BlockBuilder;
 import kestrel.execution.BuildResult;
 import kestrel.execution.Rule;
 import kestrel.execution.Verdict;
-import kestrel.execution.host.ProgramCache;
 import kestrel.execution.speculation.Candidates;
 import kestrel.node.activity.BlockLog;
 import kestrel.node.loop.Clock;
@@ -170,8 +168,8 @@ public final class BlockService {
   }
 
   private void accept(Header header, long fuel) {
- events.accept(new Event.Executed(header.hash(), true, fuel));
-}
+    events.accept(new Event.Executed(header.hash(), true, fuel));
+  }
 
   private void judge(Block block, List<Block> waiting) {
     Header header = block.header();

@@ -7,7 +7,6 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.pair.ClaimMessage.Backers;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Ask;
-import kestrel.protocol.pair.SignerMessage.Keys;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Partner;
 import kestrel.protocol.pair.SignerMessage.Progress;
@@ -87,7 +86,7 @@ final class SignerSession {
 
   /** G13.1. */
   void showBackers(List<Heartbeat> held) {
-      send(new Backers(held.stream().limit(Backers.MAX_HEARTBEATS).toList()));
+    send(new Backers(held.stream().limit(Backers.MAX_HEARTBEATS).toList()));
   }
 
   /** Has the driver answer from its store. */

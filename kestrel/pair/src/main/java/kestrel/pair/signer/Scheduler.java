@@ -151,7 +151,8 @@ final class Scheduler {
         case Show show -> shown(seat, show);
         case Trial trial -> passOnTrial(seat, trial);
         case Tried tried -> tried(seat, tried);
-        case ClaimMessage.Backers backers when !backers.heartbeats().isEmpty() && seat.backers.take(nowMillis) ->
+        case ClaimMessage.Backers backers
+            when !backers.heartbeats().isEmpty() && seat.backers.take(nowMillis) ->
             send(partner, message);
         default -> {}
       }

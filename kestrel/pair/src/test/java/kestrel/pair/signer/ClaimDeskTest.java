@@ -2,7 +2,6 @@ package kestrel.pair.signer;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -196,11 +195,6 @@ class ClaimDeskTest {
 
     assertThat(last(A, Keys.class).keys().getFirst().trusted())
         .isEqualTo(besides == Besides.NOTHING);
-  }
-
-  @Test
-  void aNodeThatMakesNoClaimsIsToldToUpgrade() {
-    assertThatThrownBy(() -> SignerMessage.decode(new byte[] {16})).hasMessageContaining("Upgrade");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package kestrel.pair.signer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -46,7 +45,6 @@ import kestrel.protocol.pair.SignerMessage.Signed;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Voted;
 import kestrel.protocol.pair.Wish;
-import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.stake.Statement;
 import kestrel.protocol.vote.Ballot;

@@ -31,7 +31,9 @@ public enum Feature {
 
   /** The {@code client} of a greeting. */
   public static String append(String name, Set<Feature> features) {
-    return name + " +" + Long.toHexString(ALWAYS_SET | features.stream().mapToLong(each -> each.mask).sum());
+    return name
+        + " +"
+        + Long.toHexString(ALWAYS_SET | features.stream().mapToLong(each -> each.mask).sum());
   }
 
   /** Those that a greeting's {@code client} lists, less any that this version has never met. */

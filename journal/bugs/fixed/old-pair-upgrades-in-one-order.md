@@ -8,3 +8,7 @@
 Another order is safe, but leaves the keys silent until all three are done.
 
 **Test.** `PairSignerTest.aNodeFromBeforeClaimsIsUnderstood` is expected to fail.
+
+## Closed
+
+Nodes before 0.2.0 no longer share a network or a signer with today's ([the decision](../../decisions/node/only-the-last-release.md)), so this cannot happen.

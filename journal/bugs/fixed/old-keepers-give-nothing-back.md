@@ -9,3 +9,7 @@
 **Why it is left.** No new code can make an old peer answer. Refusing payments until a newer peer is there would make the first node of a rolling upgrade useless to its clients. The node copies everything again as soon as it has a newer peer (N15.1).
 
 **Test.** `ordo/test/copies.test.ts`, "a payment is accepted only once its node could get it back", is expected to fail.
+
+## Closed
+
+Nodes before 0.2.0 no longer share a network or a signer with today's ([the decision](../../decisions/node/only-the-last-release.md)), so this cannot happen.
