@@ -9,8 +9,8 @@ import {
   Signature,
   Transaction,
   Witness,
-} from "../codec/block.js";
-import { LooseBody, LooseHeader } from "../codec/malformed.js";
+} from "../core/codec/block.js";
+import { LooseBody, LooseHeader } from "../core/codec/malformed.js";
 import {
   byTag,
   ascending,
@@ -18,17 +18,29 @@ import {
   bytes,
   decode,
   ensure,
+  fixed,
   fixedHex,
   hexList,
   nonEmpty,
   option,
   ranged,
   Reader,
-} from "../codec/scale.js";
-import { struct, tagged, u16, u32, u64, u8, vec, type Codec, type Tagged } from "../codec/scale.js";
-import { Heartbeat, justificationWith, Kind, Round, SetId } from "../codec/votes.js";
+} from "../core/codec/scale.js";
+import {
+  struct,
+  tagged,
+  u16,
+  u32,
+  u64,
+  u8,
+  vec,
+  type Codec,
+  type Tagged,
+} from "../core/codec/scale.js";
+import { Heartbeat, justificationWith, Kind, Round, SetId } from "../core/codec/votes.js";
 import { NodeName } from "../pool/kept.js";
-import { Priority } from "../pool/priority.js";
+import { SUMMARY_BYTES } from "../pool/nonce-marks.js";
+import { Priority } from "../core/execution/priority.js";
 
 export const VERSION = 1;
 export const MAX_MESSAGE_BYTES = [262_144, 33_554_432];
@@ -69,6 +81,8 @@ const isHex = (value: unknown) => typeof value === "string";
 const ShortIds = hexList(8, MAX_TRANSACTIONS);
 /** A short id, and then its check. */
 const Entry = either(fixedHex(10), Transaction, isHex);
+/** A `u64` that an answer must repeat, and that a double might round. */
+const ExactNonce = fixedHex(8);
 const Members = bytes(125);
 const Address = bytes(128);
 const Carried = struct({ challenge: Challenge, hops: ranged(u8, 0, MAX_HOPS) });
@@ -165,6 +179,13 @@ const FIELDS = {
     transactions: vec(Transaction, MAX_TRANSACTIONS),
     next: option(Hash),
   }),
+  getKeptOf: struct({ account: Key, nonce: ExactNonce }),
+  keptOf: struct({
+    account: Key,
+    nonce: ExactNonce,
+    transactions: vec(Transaction, MAX_TRANSACTIONS),
+    summary: fixed(SUMMARY_BYTES),
+  }),
   claims: struct({ values: nonEmpty(vec(Carried, MAX_CLAIMS)) }),
   route: struct({ distance: ranged(u8, 0, NO_WAY), asks: bool }),
 };
@@ -176,7 +197,7 @@ export type Message<T extends MessageType = MessageType> = Tagged<typeof FIELDS,
 const TYPES = byTag(FIELDS, { claims: 32, route: 36 });
 
 const ANSWER_TAGS = new Set([11, 13, 15, 17, 19]);
-const LANE_1_TAGS = new Set([5, 6, 7, 9, ...ANSWER_TAGS, 25, 26, 27, 29]);
+const LANE_1_TAGS = new Set([5, 6, 7, 9, ...ANSWER_TAGS, 25, 26, 27, 29, 31]);
 
 /** Nothing for Announce, which may go in either. */
 export function laneOf(tag: number): number | undefined {

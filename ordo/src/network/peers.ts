@@ -4,12 +4,12 @@ import { EventEmitter, once } from "node:events";
 import { createServer as createTcpServer, isIP, type Socket } from "node:net";
 import { connect, createSecureContext, TLSSocket } from "node:tls";
 import { largestCrowd, overBudget } from "../budget.js";
-import type { Header, Key } from "../codec/block.js";
-import { ensure } from "../codec/scale.js";
-import { peerMessage } from "../codec/votes.js";
-import { comparePositions } from "../consensus/set.js";
-import { STALE_UNITS } from "../consensus/slots.js";
-import { verify } from "../crypto.js";
+import type { Header, Key } from "../core/codec/block.js";
+import { ensure } from "../core/codec/scale.js";
+import { peerMessage } from "../core/codec/votes.js";
+import { comparePositions } from "../core/consensus/set.js";
+import { STALE_UNITS } from "../core/consensus/slots.js";
+import { verify } from "../core/crypto.js";
 import { inTurns } from "../intake.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { report } from "../report.js";
@@ -48,7 +48,13 @@ const PLACES_PER_SUBNET = 8;
 const BARRED_MILLIS = 60_000;
 const REFUSAL_MILLIS = 1000;
 /** N5: strangers may hold every place, so a node with no room still takes these from a newcomer. */
-const TAKEN_WITHOUT_ROOM: MessageType[] = ["transactions", "challenge", "getKept", ...REQUESTS];
+const TAKEN_WITHOUT_ROOM: MessageType[] = [
+  "transactions",
+  "challenge",
+  "getKept",
+  "getKeptOf",
+  ...REQUESTS,
+];
 const DUPLICATE_MILLIS = 5000;
 /** For how long a boot name that led to this node is left alone. It may be a pool's, or be moving. */
 const SELF_MILLIS = 10_000;

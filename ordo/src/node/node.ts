@@ -3,15 +3,15 @@
  * RPC server sit outside it. They give inputs, call `wake`, and listen to its events.
  */
 
-import type { Draft, Verdict } from "../chain/execution.js";
+import type { Draft, Verdict } from "../core/execution/execution.js";
 import { Pruning } from "../chain/pruning.js";
 import type { ChainStore } from "../chain/store.js";
-import type { Body, Hash, Header, Key, UnsealedHeader } from "../codec/block.js";
-import { encode, toHex } from "../codec/scale.js";
-import { heartbeatMessage, Justification, type Ballot, type Beat } from "../codec/votes.js";
-import { isValidJustification } from "../consensus/justification.js";
-import type { Effect } from "../consensus/effects.js";
-import { fire } from "../consensus/rules.js";
+import type { Body, Hash, Header, Key, UnsealedHeader } from "../core/codec/block.js";
+import { encode, toHex } from "../core/codec/scale.js";
+import { heartbeatMessage, Justification, type Ballot, type Beat } from "../core/codec/votes.js";
+import { isValidJustification } from "../core/consensus/justification.js";
+import type { Effect } from "../core/consensus/effects.js";
+import { fire } from "../core/consensus/rules.js";
 import { Accepted } from "../pool/accepted.js";
 import type { Journal } from "../pool/journal.js";
 import type { KeeperList } from "../pool/keepers.js";
@@ -71,12 +71,13 @@ export class Node extends Core {
   divergence?: Divergence;
   /** Set if a signer holds the keys. */
   pairing?: Pairing;
-  /** The network sets these four. A node that does not relay rests (N13.1). */
+  /** The network sets these five. A node that does not relay rests (N13.1). */
   relays = true;
   /** When it last did not. */
   restedMillis = -Infinity;
   seeking!: Seeking;
   recall!: { readonly obstacle?: string; readonly hold?: Promise<void> };
+  nonceQuestions!: { ask(account: Key, nonce: number): Promise<boolean> | undefined };
 
   private readonly warnedAtTimer = new Map<Key, number>();
   private state: "new" | "running" | "stopped" = "new";

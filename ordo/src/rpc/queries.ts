@@ -1,8 +1,8 @@
 /** `state_call`: the program's queries, and those that the node answers for it (R1). */
 
-import { contextAfter } from "../chain/execution.js";
-import type { Header } from "../codec/block.js";
-import { bytes, encode, option, toHex, tryDecode, u32, vec } from "../codec/scale.js";
+import { contextAfter } from "../core/execution/execution.js";
+import type { Header } from "../core/codec/block.js";
+import { bytes, encode, option, toHex, tryDecode, u32, vec } from "../core/codec/scale.js";
 import type { Node } from "../node/node.js";
 import type { Work } from "./clients.js";
 import { RpcError } from "./params.js";
@@ -64,5 +64,5 @@ export function* query(
   const output = typeof name === "string" && answer(node, name, data, at);
   if (!output) throw new RpcError("params", "there is no such query, or it has aborted");
   if (!isAtHead || name !== "AccountNonceApi_account_nonce") return toHex(output);
-  return toHex(encode(u32, yield* nextNonce(node, toHex(data))));
+  return yield* nextNonce(node, toHex(data), (nonce) => toHex(encode(u32, nonce)));
 }
