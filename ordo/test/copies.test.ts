@@ -19,6 +19,7 @@ import { dialler } from "./stranger.js";
 import { member, Testnet, until } from "./testnet.js";
 import { newPool, transaction } from "./toy-pool.js";
 
+const THIRD_NAME = `0x${"ad".repeat(16)}`;
 const NAME = `0x${"ab".repeat(16)}`;
 const HALF_T = 500;
 const DEADLINE_MILLIS = 3 * 6000 + 5000;
@@ -56,11 +57,11 @@ function newNode(ownKeys = "", places?: number) {
     seeking,
     keepers,
     lap: () => peers.emit("lap"),
-    join(kind: "member" | "dialled" | "stranger", isKeeper = true) {
+    join(kind: "member" | "dialled" | "stranger") {
       const heard: Message[] = [];
       const peer = {
         ...{ isMember: kind === "member", isVetted: kind !== "stranger", keepingBytes: 0 },
-        ...{ dialled: kind === "dialled" ? "127.0.0.1:1" : undefined, knows: () => isKeeper },
+        ...{ dialled: kind === "dialled" ? "127.0.0.1:1" : undefined },
         ...{ greeting: { address: "" }, allowance: { wantedBytes: 2 ** 26 } },
         ...{ remote: { host: "127.0.0.1" }, send: (message: Message) => heard.push(message) },
       } as unknown as Peer;
@@ -70,7 +71,7 @@ function newNode(ownKeys = "", places?: number) {
         heard,
         says: (...texts: string[]) => peers.emit("kept", peer, { hashes: hashesOf(...texts) }),
         asks: (...texts: string[]) =>
-          peers.emit("keep", peer, { transactions: texts.map(transaction) }),
+          peers.emit("keepFor", peer, { name: THIRD_NAME, transactions: texts.map(transaction) }),
         asksFor: (name: string, ...texts: string[]) =>
           peers.emit("keepFor", peer, { name, transactions: texts.map(transaction) }),
         recalls(name: string, from = ZERO_HASH) {
@@ -102,19 +103,6 @@ function holdTime(context: TestContext, seeking: Seeking) {
     await breathe();
   };
 }
-
-const todo = "known bug old-keepers-give-nothing-back: nobody can give it back";
-test("a payment is accepted only once its node could get it back", { todo }, async (context) => {
-  const { seeking, join, send } = newNode();
-  const pass = holdTime(context, seeking);
-  const old = join("dialled", false);
-  const answer = send("a 0");
-  await pass(0);
-  old.says("a 0");
-  await pass(0);
-  const hasName = old.heard.some(({ type }) => type === "keepFor");
-  assert.ok(hasName || !answer.isSafe, "nobody can give it back");
-});
 
 test("vetted peers are asked in turns, and first one that has not failed", async (context) => {
   const { seeking, join, send } = newNode();
@@ -355,13 +343,12 @@ test("a keeper's Status goes before a page that leaves out what is final for it"
   );
 });
 
-test("a keeper takes a replaced one too, under any name, but not without one", async () => {
+test("a keeper takes a replaced one too, under any name", async () => {
   const { join, move, finalize, ready } = newNode();
-  const { peer, asks, asksFor, recalls } = join("stranger");
+  const { peer, asksFor, recalls } = join("stranger");
   const other = `0x${"ac".repeat(16)}`;
   asksFor(NAME, "a 0 9 5", "a 0 1");
   asksFor(other, "a 0 2");
-  asks("a 0 3");
   await until("it has been read", () => peer.keepingBytes === 0);
   const given = (name: string) => recalls(name).transactions.map(String).sort();
   assert.deepEqual(
@@ -396,24 +383,13 @@ test("a copy is made again once its keeper has gone, though no client waits", as
   send("a 1");
   first.says("a 1");
   await breathe();
-  const [old, second] = [join("dialled", false), join("member")];
+  const second = join("member");
   lap();
   assert.deepEqual(second.heard, []);
   first.peer.closedBy = "closed by the peer";
   lap();
   const asked = { type: "keepFor", name: NAME, transactions: [transaction("a 1")] };
-  assert.deepEqual([old.heard, second.heard], [[], [asked]]);
-});
-
-test("with no keeper an older peer is asked, in words that it knows", async (context) => {
-  const { seeking, join, send } = newNode();
-  holdTime(context, seeking);
-  const { heard, says } = join("dialled", false);
-  const answer = send("a 0");
-  await breathe();
-  says("a 0");
-  await breathe();
-  assert.deepEqual([heard.map(({ type }) => type), answer], [["keep"], { isSafe: true }]);
+  assert.deepEqual(second.heard, [asked]);
 });
 
 test("a Kept that cannot be noted answers no client, also none that sends again", async (context) => {

@@ -114,7 +114,11 @@ test("so does Kept", async (context) => {
   const { peer, all, hears } = await dialler(net.genesis)(node);
   const [alice, bob] = net.users;
   stick("accepted/journal");
-  peer.send({ type: "keep", transactions: [fromHex(net.transfer(alice, bob, 0))] });
+  peer.send({
+    type: "keepFor",
+    name: `0x${"ab".repeat(16)}`,
+    transactions: [fromHex(net.transfer(alice, bob, 0))],
+  });
   await stalls();
   assert.deepEqual(all("kept"), []);
   stick("");

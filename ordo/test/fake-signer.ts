@@ -31,7 +31,7 @@ export const waitFor = (what: "work" | "time" | "block" | "votes" | "better"): A
   what,
 });
 
-export const newRun = () => toHex(Buffer.concat([Buffer.from("signer\x01"), randomBytes(9)]));
+export const newRun = () => toHex(Buffer.concat([Buffer.from("signer\x03"), randomBytes(9)]));
 
 /** The signer's side of G13, for a node with no partner. */
 class FakeTerms {

@@ -6,10 +6,15 @@ import { featuresIn, withFeatures } from "../src/network/features.js";
 
 test("a greeting has the features that its ending names, and unknown bits are ignored", () => {
   const of = (client: string) => featuresIn(Buffer.from(client));
-  assert.deepEqual(of("kestrel/0.2.0 +2"), ["keepers"]);
-  assert.deepEqual(of("other +fffffffffffffff9"), ["claims", "accounts"]);
-  assert.deepEqual(featuresIn(withFeatures("ordo", ["claims", "keepers"])), ["claims", "keepers"]);
-  for (const ending of ["", "+3", " +", " +F", " +3 ", " +3\n", " +00000000000000003"]) {
+  assert.deepEqual(of("kestrel/0.2.0 +7"), []);
+  assert.deepEqual(of("other +fffffffffffffff0"), ["accounts"]);
+  assert.equal(
+    parseInt(String(withFeatures("ordo")).split("+")[1], 16) & 7,
+    7,
+    "0.2.0 looks for these",
+  );
+  assert.deepEqual(of("other +10"), ["accounts"]);
+  for (const ending of ["", "+10", " +", " +1F", " +10 ", " +10\n", " +00000000000000010"]) {
     assert.deepEqual(of(`ordo/0.2.0${ending}`), [], JSON.stringify(ending));
   }
 });

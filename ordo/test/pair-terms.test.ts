@@ -6,7 +6,6 @@ import { test, type TestContext } from "node:test";
 import type { Challenge } from "../src/core/codec/block.js";
 import { toHex } from "../src/core/codec/scale.js";
 import { PREVOTE } from "../src/core/codec/votes.js";
-import { withFeatures } from "../src/network/features.js";
 import type { SignerMessage } from "../src/pairing/messages.js";
 import { baseOf, runOf } from "../src/core/signing/claim.js";
 import { hasKeys, newRun, own, start, waitFor } from "./fake-signer.js";
@@ -24,8 +23,7 @@ async function offered(context: TestContext, trusted = true) {
   async function claimElsewhere(): Promise<Challenge> {
     const { head } = await others.reaches("it answers", () => true);
     const claim = terms.secret.claim(head.number, toHex(randomBytes(6)));
-    const hello = { client: withFeatures("test", ["claims"]) };
-    const { peer } = await dialler(net.genesis)(others, hello);
+    const { peer } = await dialler(net.genesis)(others);
     await until("it is read", () => {
       peer.send({ type: "claims", values: [{ challenge: claim, hops: 0 }] });
       return signer.heard.some((it) => it.type === "read" && it.values.includes(claim));
@@ -37,14 +35,6 @@ async function offered(context: TestContext, trusted = true) {
 
 const isSigning = (it: SignerMessage) =>
   it.type === "wishSeal" || (it.type === "wishVote" && hasKeys(it));
-
-test("a signer that makes no claims is told nothing, and the operator is told to upgrade it", async (context) => {
-  const { signer, node } = await start(context, 300);
-  signer.run = toHex(randomBytes(16));
-  node.start();
-  await until("it says why", () => node.output.includes("upgrade the signer"));
-  assert.deepEqual(signer.heard, []);
-});
 
 test("an untrusted key wishes and rejoins only once its claim is final", async (context) => {
   const { signer, terms } = await offered(context, false);

@@ -159,10 +159,9 @@ test("a key is not called voting while it only passes", async (context) => {
   await node.votes();
 });
 
-test("a draft past the lease follows its backers, if the signer knows that message", async (context) => {
+test("a draft past the lease follows its backers", async (context) => {
   const { signer, node } = await start(context, 300);
-  const run = toHex(Buffer.concat([Buffer.from("signer\x03"), randomBytes(9)]));
-  Object.assign(signer, { isGranting: true, grantsVotes: false, run });
+  Object.assign(signer, { isGranting: true, grantsVotes: false });
   node.start();
   const backers = await signer.hears("backers", ({ heartbeats }) => heartbeats.length > 0);
   const after = (message: SignerMessage) => signer.heard[signer.heard.indexOf(message) + 1];

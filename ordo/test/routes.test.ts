@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import type { Params } from "../src/core/codec/block.js";
 import { fromHex } from "../src/core/codec/scale.js";
-import { withFeatures } from "../src/network/features.js";
 import { NO_WAY, type Message } from "../src/network/messages.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until } from "./testnet.js";
@@ -15,7 +14,7 @@ async function start(context: TestContext, timings?: Params["timings"]) {
   context.after(() => net.close());
   const [member, full] = [net.addTrusted([0]).start(), net.add([]).start()];
   await full.reaches("it is caught up", ({ caughtUp }) => caughtUp);
-  const caller = await dialler(net.genesis)(full, { client: withFeatures("test", ["routes"]) });
+  const caller = await dialler(net.genesis, undefined, { asks: false })(full);
   const speaking = setInterval(() => caller.peer.send(caller.status), 1000);
   context.after(() => clearInterval(speaking));
   const shows = (relays: boolean) => [
@@ -78,7 +77,11 @@ test("it relays once it knows no way to the members", async (context) => {
 test("it relays for a kept payment that could run, though its owner asks nothing", async (context) => {
   const { net, full, caller, comesTo } = await start(context);
   const [alice, bob] = net.users;
-  caller.peer.send({ type: "keep", transactions: [fromHex(net.transfer(alice, bob, 0))] });
+  caller.peer.send({
+    type: "keepFor",
+    name: `0x${"ab".repeat(16)}`,
+    transactions: [fromHex(net.transfer(alice, bob, 0))],
+  });
   await comesTo(true);
   const fate = () => full.call("tessera_nonceFate", alice.key, 0);
   await until("it is final", async () => (await fate()).status === "used");
@@ -89,9 +92,8 @@ test("one that is asked, and gets no votes from its nearest peer, asks them all"
   context.after(() => net.close());
   const full = net.add([]).start();
   await full.reaches("it answers", () => true);
-  const hello = { client: withFeatures("test", ["routes"]) };
   const [behind, asker] = await Promise.all(
-    [member(0), undefined].map((key) => dialler(net.genesis, key)(full, hello)),
+    [member(0), undefined].map((key) => dialler(net.genesis, key, { asks: false })(full)),
   );
   behind.peer.send({ type: "route", distance: 1, asks: false });
   await until("it has a way", () => asker.all("route").some(({ distance }) => distance === 2));

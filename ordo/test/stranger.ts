@@ -11,12 +11,12 @@ import { hashOf, type KeyPair } from "../src/core/crypto.js";
 import { parseAddress } from "../src/network/addresses.js";
 import { identityOf, newIdentityKey } from "../src/network/identity.js";
 import { EVERYONE } from "../src/network/members.js";
-import type { Message, MessageType } from "../src/network/messages.js";
+import { NO_WAY, type Message, type MessageType } from "../src/network/messages.js";
 import { Peer } from "../src/network/peer.js";
 import { until, type TestNode } from "./testnet.js";
 
-/** The peer is a stranger, unless it is given a member's key to prove. */
-export function dialler(genesis: Header, member?: KeyPair) {
+/** The peer is a stranger, unless it is given a member's key to prove. Unless told, it asks the node to relay. */
+export function dialler(genesis: Header, member?: KeyPair, { asks = true } = {}) {
   return async (target: TestNode, hello: Partial<Message<"hello">> = {}, localAddress?: string) => {
     const identity = identityOf(newIdentityKey());
     const options = { ...identity.tls, localAddress };
@@ -27,9 +27,7 @@ export function dialler(genesis: Header, member?: KeyPair) {
     const peer: Peer = new Peer(socket, "", target.address, (_, message) => {
       heard.push(message);
       const hashes =
-        message.type === "keep" || message.type === "keepFor"
-          ? message.transactions.map(hashOf).filter(confirms)
-          : [];
+        message.type === "keepFor" ? message.transactions.map(hashOf).filter(confirms) : [];
       if (hashes.length > 0) peer.send({ type: "kept", hashes });
     });
     /** It keeps none of them, so the node's own disk has the only copy. */
@@ -53,6 +51,7 @@ export function dialler(genesis: Header, member?: KeyPair) {
     };
     peer.send(status);
     peer.send({ type: "wants", entries: true, offers: true, leastPriority: 0n, members: EVERYONE });
+    if (asks) peer.send({ type: "route", distance: NO_WAY, asks });
     const all = <T extends MessageType>(type: T) =>
       heard.filter((it) => it.type === type) as unknown as Message<T>[];
     const hears = <T extends MessageType>(type: T, index = 0) =>

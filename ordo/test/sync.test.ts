@@ -14,7 +14,6 @@ import type { Message } from "../src/network/messages.js";
 import { Pace } from "../src/network/pace.js";
 import type { Peer } from "../src/network/peer.js";
 import { Sync } from "../src/network/sync.js";
-import { Wants } from "../src/network/wants.js";
 import type { Node } from "../src/node/node.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { Random } from "./random.js";
@@ -162,16 +161,6 @@ test("votes for blocks that do not exist take only their voters' share of the re
   for (const key of many.slice(400)) vote(key, 2, PREVOTE, real.hash);
   await passUntil("it has the real block", () => tree.live.has(real.hash));
   assert.ok(asked.indexOf(real.hash) < 40, `${asked.indexOf(real.hash)} requests came first`);
-});
-
-test("a block that waits for backers is no sign that imports are behind (X2)", () => {
-  const chain = chainOf(8);
-  const { consensus, tree } = syncing(chain, genesis, () => {});
-  const wants = new Wants({ consensus } as Node, { on() {} } as never);
-  tree.add(chain[0], "whole");
-  assert.equal(wants["isBehind"], true);
-  tree.live.get(chain[0].hash)!.isUnmarkedUpgrade = true;
-  assert.equal(wants["isBehind"], false);
 });
 
 test("a node in arrears asks for the next justification before it has imported up to the last", async () => {

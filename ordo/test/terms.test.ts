@@ -8,12 +8,9 @@ import { test, type TestContext } from "node:test";
 import { parse, stringify } from "smol-toml";
 import { ZERO_CHALLENGE } from "../src/core/codec/block.js";
 import { toHex } from "../src/core/codec/scale.js";
-import { withFeatures } from "../src/network/features.js";
 import { baseOf, termAbove } from "../src/core/signing/claim.js";
 import { dialler } from "./stranger.js";
 import { Testnet, until, type TestNode } from "./testnet.js";
-
-const CARRIER = { client: withFeatures("test", ["claims"]) };
 
 function testnet(context: TestContext, ...args: ConstructorParameters<typeof Testnet>): Testnet {
   const net = new Testnet(...args);
@@ -42,7 +39,7 @@ test("a key that is no member is admitted through a full node", async (context) 
   assert.notEqual((await logOf(candidate)).term, ZERO_CHALLENGE);
 });
 
-test("a claim is sent only once it is logged, and only to a peer that has the feature", async (context) => {
+test("a claim is sent only once it is logged", async (context) => {
   const net = testnet(context, 1);
   const node = net.addTrusted([1]);
   const stuck = join(node.folder, "stuck");
@@ -54,10 +51,7 @@ test("a claim is sent only once it is logged, and only to a peer that has the fe
     .setClock(-3_600_000)
     .start()
     .reaches("it answers", () => true);
-  const [carrier, older] = [
-    await dialler(net.genesis)(node, CARRIER),
-    await dialler(net.genesis)(node),
-  ];
+  const carrier = await dialler(net.genesis)(node);
   writeFileSync(stuck, "mirror/");
   node.setClock(0);
   await until("a sync hangs", () => /^stuck /m.test(node.output));
@@ -66,15 +60,13 @@ test("a claim is sent only once it is logged, and only to a peer that has the fe
   writeFileSync(stuck, "");
   const { values } = await carrier.hears("claims", 2);
   assert.deepEqual(values, [{ challenge: (await logOf(node)).claims[0], hops: 4 }]);
-  await older.isRead();
-  assert.deepEqual(older.all("claims"), []);
 });
 
 test("a full node passes values on with a hop fewer, taking its peers in turn", async (context) => {
   const net = testnet(context, 1);
   const node = net.add([]).start();
   await node.reaches("it answers", () => true);
-  const dial = () => dialler(net.genesis)(node, CARRIER);
+  const dial = () => dialler(net.genesis)(node);
   const [greedy, modest] = [await dial(), await dial()];
   const value = (hops: number) => ({ challenge: toHex(randomBytes(16)), hops });
   const [spent, wanted] = [value(0), value(2)];
@@ -107,7 +99,7 @@ test("a member carries no value for a peer that would pass for its commitment (S
   const net = testnet(context, 1);
   const node = net.addTrusted([0]).start();
   await newTerm(node);
-  const { peer, all } = await dialler(net.genesis)(node, CARRIER);
+  const { peer, all } = await dialler(net.genesis)(node);
   const [forged, plain] = [255, 1].map((byte) => toHex(Buffer.alloc(16, byte)));
   const carried = () =>
     all("heartbeats").flatMap(({ heartbeats }) => heartbeats.map((it) => it.challenge));

@@ -232,7 +232,7 @@ for (const isFinal of [true, false]) {
   });
 }
 
-test("an upgrade with no mark is not the head until it is backed, even after a restart", async (context) => {
+test("an upgrade with no mark becomes the head at once (X2)", async (context) => {
   const stall = await stalled(context, puppetOf({ letters: "bev" }));
   const { genesis, node } = stall;
   const [folder, file] = ["author", "../genesis.bin"].map((it) => join(node.folder, it));
@@ -246,18 +246,11 @@ test("an upgrade with no mark is not the head until it is backed, even after a r
   assert.ok(draft.verdict === "valid" && draft.header.upgrades);
   const block = sealHeader({ ...draft.header, upgrades: undefined }, members[keys.indexOf(author)]);
 
-  for (const isProved of [false, false, true]) {
-    await node.stop();
-    node.output = "";
-    await node.start().reaches("it answers", () => true);
-    const caller = await dialler(genesis)(node);
-    const answer = finalChain({ ...stall, caller }, [block], [block], body, isProved);
-    const { head } = await node.reaches("it has judged the block", ({ head }) => {
-      answer();
-      return head.number > 0 || (!isProved && node.output.includes("upgrades with no mark"));
-    });
-    assert.equal(head.hash, isProved ? block.hash : genesis.hash);
-  }
+  const answer = finalChain(stall, [block], [block], body, false);
+  await node.reaches("it is the head", ({ head }) => {
+    answer();
+    return head.hash === block.hash;
+  });
 });
 
 test("a finalized block that comes no nearer for 30 s is reported", async (context) => {

@@ -45,7 +45,7 @@ export class ClaimGossip {
     const { claimants, clock } = this.node.consensus;
     const own = claimants.flatMap(({ value }) => value ?? []);
     if (own.length === 0 && !(passesOn && this.kept.size > 0)) return;
-    const peers = chooseCarriers([...this.peers.connected].filter((it) => it.knows("claims")));
+    const peers = chooseCarriers([...this.peers.connected]);
     const shuffled = sample(own, MAX_CLAIMS);
     const values: Value[] = [];
     for (let turn = 0; turn < MAX_CLAIMS && values.length < MAX_CLAIMS; turn++) {

@@ -73,9 +73,7 @@ export class Errand {
   advance(): void {
     if (this.hasNothing || this.finalizedNumber !== undefined) return;
     const { peer, asked } = this;
-    this.hasNothing = peer
-      ? !peer.knows("keepers")
-      : this.isNamed && this.peers.isSelf(this.contact);
+    this.hasNothing = !peer && this.isNamed && this.peers.isSelf(this.contact);
     if (this.hasNothing) return;
     if (!peer) return this.search();
     if (asked?.peer.identity !== peer.identity) this.from = ZERO_HASH;
@@ -96,7 +94,7 @@ export class Errand {
     const [other, now] = [this.connected(this.reached), performance.now()];
     if (!other) return;
     const { identity } = this.keeper;
-    if (other.knows("keepers") && this.isOverdue(this.probedMillis.get(other))) {
+    if (this.isOverdue(this.probedMillis.get(other))) {
       this.probedMillis.set(other, now);
       other.send({ type: "getKept", name: probeName(identity), from: identity });
     }

@@ -1,13 +1,13 @@
 /** What a node understands beyond the first protocol, as its Hello says (N3.1). */
 
-const BITS = { claims: 0n, keepers: 1n, routes: 2n, accounts: 4n };
+const BITS = { accounts: 4n };
 export type Feature = keyof typeof BITS;
 
-/** Those of this node. */
-const OWN: Feature[] = ["claims", "keepers", "routes", "accounts"];
+/** These name no feature, but nodes of version 0.2.0 look for them. */
+const ALWAYS_SET = 0b111n;
 
-export function withFeatures(client: string, features = OWN): Buffer {
-  const bits = features.reduce((sum, feature) => sum | (1n << BITS[feature]), 0n);
+export function withFeatures(client: string): Buffer {
+  const bits = Object.values(BITS).reduce((sum, bit) => sum | (1n << bit), ALWAYS_SET);
   return Buffer.from(`${client} +${bits.toString(16)}`);
 }
 

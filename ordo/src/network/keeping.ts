@@ -12,7 +12,7 @@ import { MAX_TRANSACTIONS, type Message } from "./messages.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
-/** While one peer has this much waiting, its next Keep is ignored. */
+/** While one peer has this much waiting, its next KeepFor is ignored. */
 const MAX_WAITING_BYTES = 2 ** 24;
 
 const PAGE_BYTES = 2 ** 18;
@@ -22,7 +22,7 @@ export const MAX_RUN = 256;
 /** With this name, and the identity as its `from`, a GetKept asks for that identity's heir. */
 export const probeName = (identity: Key) => toHex(fromHex(identity).subarray(0, 16));
 
-type Ask = { transactions: Transaction[]; name?: string };
+type Ask = { transactions: Transaction[]; name: string };
 
 export const weightOfAll = (all: Transaction[]) => all.reduce((sum, one) => sum + weightOf(one), 0);
 
@@ -34,7 +34,6 @@ export class Keeping {
     private readonly node: Pick<Node, "accepted" | "consensus" | "pool">,
     private readonly peers: Pick<Peers, "on" | "status">,
   ) {
-    peers.on("keep", this.takeKeep.bind(this));
     peers.on("keepFor", this.takeKeep.bind(this));
     peers.on("getKept", this.giveBack.bind(this));
     peers.on("getKeptOf", this.answerByAccount.bind(this));

@@ -169,7 +169,6 @@ const FIELDS = {
   wants: struct({ entries: bool, offers: bool, leastPriority: option(Priority), members: Members }),
   wantVotes: struct({ setId: SetId, round: Round, kind: Kind, members: Members }),
   wantEntries: struct({ block: Hash }),
-  keep: struct({ transactions: vec(Transaction, MAX_TRANSACTIONS) }),
   kept: struct({ hashes: vec(Hash, MAX_TRANSACTIONS) }),
   keepFor: struct({ name: NodeName, transactions: vec(Transaction, MAX_TRANSACTIONS) }),
   getKept: struct({ name: NodeName, from: Hash }),
@@ -193,11 +192,11 @@ const FIELDS = {
 export type MessageType = keyof typeof FIELDS;
 export type Message<T extends MessageType = MessageType> = Tagged<typeof FIELDS, T>;
 
-/** Each tag follows the one before, except where a feature's begin (N3.1). */
-const TYPES = byTag(FIELDS, { claims: 32, route: 36 });
+/** Each tag follows the one before, except after those that are not used. */
+const TYPES = byTag(FIELDS, { kept: 26, claims: 32, route: 36 });
 
 const ANSWER_TAGS = new Set([11, 13, 15, 17, 19]);
-const LANE_1_TAGS = new Set([5, 6, 7, 9, ...ANSWER_TAGS, 25, 26, 27, 29, 31]);
+const LANE_1_TAGS = new Set([5, 6, 7, 9, ...ANSWER_TAGS, 26, 27, 29, 31]);
 
 /** Nothing for Announce, which may go in either. */
 export function laneOf(tag: number): number | undefined {

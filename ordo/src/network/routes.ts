@@ -43,8 +43,7 @@ export class Routes {
     });
     peers.on("unit", () => (this.mayHoldOnlyCopy() || hasOverdue()) && this.noteNeed());
     peers.on("joined", () => this.review());
-    for (const type of ["keep", "keepFor"] as const)
-      peers.on(type, (peer: Peer) => this.owners.add(peer));
+    peers.on("keepFor", (peer) => this.owners.add(peer));
     if (node.accepted.table.byHash.size > 0) this.noteNeed();
   }
 
@@ -73,7 +72,7 @@ export class Routes {
       .slice(0, ASKED_PEERS);
     const hasKey = signers.length > 0 || !!node.pairing;
     const hasNeed = hasKey || clock.timerUnit <= this.neededAtUnit + NEED_UNITS;
-    const isAsked = all.some((peer) => peer.route.asks || !peer.knows("routes"));
+    const isAsked = all.some((peer) => peer.route.asks);
     this.noteProgress(hasNeed || isAsked);
     const isOut = diverged || expiry.hasExpired || isInArrears;
     const byPeers = Math.min((nearest.at(0)?.route.distance ?? NO_WAY) + 1, NO_WAY);
@@ -82,7 +81,7 @@ export class Routes {
     const chosen = hasKey || isLost ? all : nearest;
     if (!node.relays) node.restedMillis = performance.now();
     node.relays = !isInArrears && (hasNeed || isAsked || distance === NO_WAY);
-    for (const peer of all.filter((it) => it.knows("routes"))) {
+    for (const peer of all) {
       const isOnTheWay = hasNeed || (isAsked && peer.route.distance < distance);
       const isChosen = distance > 0 && isOnTheWay && chosen.includes(peer);
       const asks = !isOut && (this.isStuck || isChosen);

@@ -185,8 +185,7 @@ export class Seeking {
     if (found.length === 0) return;
     this.lastKeeper = peer;
     standing.hasFailed = false;
-    if (peer.knows("keepers")) void this.note(peer, found);
-    else for (const search of found) this.answer(search, true);
+    void this.note(peer, found);
   }
 
   /** If the list cannot be written, they go on lacking a copy. */
@@ -239,7 +238,7 @@ export class Seeking {
   /** Makes again the copies that may have been lost. */
   private onLap(): void {
     this.noteLosses();
-    const keepers = this.choices().filter((peer) => peer.knows("keepers"));
+    const keepers = this.choices();
     if (keepers.length === 0 || this.node.keepers.isRecalling) return;
     const some: Search[] = [];
     for (const search of this.searches.values()) if (some.push(search) === LOOKS_PER_LAP) break;
@@ -273,8 +272,7 @@ export class Seeking {
     }
     for (const transactions of batches(admitted.map(({ kept }) => accepted.table.read(kept)))) {
       if (peer.isClogged) return;
-      if (peer.knows("keepers")) peer.send({ type: "keepFor", name: keepers.name, transactions });
-      else peer.send({ type: "keep", transactions });
+      peer.send({ type: "keepFor", name: keepers.name, transactions });
     }
   }
 
@@ -288,10 +286,8 @@ export class Seeking {
     return now - askedMillis >= waitMillis || !!asked.at(-1)?.closedBy;
   }
 
-  /** The keepers, or else the other candidates, best first. Chance spreads the load. */
+  /** The candidates, best first. Chance spreads the load. */
   private choices(): Peer[] {
-    const { candidates } = this;
-    const keepers = candidates.filter((peer) => peer.knows("keepers"));
     const inLists = [...this.node.keepers.awaited, ...this.node.keepers.others];
     const rank = (peer: Peer) =>
       [
@@ -302,8 +298,6 @@ export class Seeking {
         inLists.some(({ identity }) => identity === peer.identity),
         peer === this.lastKeeper,
       ].reduce((sum, isBetter) => 2 * sum + Number(isBetter), 0);
-    return sample(keepers.length > 0 ? keepers : candidates, Infinity).sort(
-      (a, b) => rank(b) - rank(a),
-    );
+    return sample(this.candidates, Infinity).sort((a, b) => rank(b) - rank(a));
   }
 }

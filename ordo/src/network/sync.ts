@@ -321,9 +321,9 @@ export class Sync {
       claims: ({ status }: Peer) => status.headNumber > number + MAX_BLOCKS,
       ask: (peer: Peer) => this.getBlocks(peer, number + 1, MAX_BLOCKS, false),
     });
-    // Past a rejected or withheld block nothing is executed, but a justification may lie ahead (D3).
+    // Past a rejected block nothing is executed, but a justification may lie ahead (D3).
     const isFarAhead = this.tip.header.number > tree.head.header.number + HEADERS_AHEAD;
-    if (!isFarAhead || this.tip.firstNotValid?.haltsExecution) yield after(this.tip, "tip");
+    if (!isFarAhead || this.tip.firstNotValid?.status === "rejected") yield after(this.tip, "tip");
     if (this.tip !== tree.head) yield { ...after(tree.head, "head"), graceMillis: slots.U };
   }
 

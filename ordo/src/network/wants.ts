@@ -19,7 +19,7 @@ const OLD_HEAD_UNITS = 2;
 
 const NOTHING = { entries: false, offers: false, leastPriority: null, members: EMPTY };
 
-const isSource = (peer: Peer) => !peer.closedBy && (peer.status.round > 0 || !peer.knows("routes"));
+const isSource = (peer: Peer) => !peer.closedBy && peer.status.round > 0;
 
 export class Wants {
   /** The first few send entries, and the votes of all members: a split would cost more packets. */
@@ -96,7 +96,7 @@ export class Wants {
       const isFar =
         block.header.number > tree.head.header.number + slots.perUnit && !tree.isEarly(block);
       const next = isFar ? block.firstNotValid : undefined;
-      return next?.status === "whole" && !next.isWithheld;
+      return next?.status === "whole";
     });
     const lagsInVotes = [...rounds.polls].some(([round, polls]) => {
       return round > rounds.current + 1 && polls.some(({ byMember }) => byMember.size > set.f);

@@ -63,7 +63,7 @@ export class Executor {
   /** The blocks that could be executed now. */
   get ready(): TreeBlock[] {
     return [...this.node.tree.unexecuted].filter((block) => {
-      return block.status === "whole" && !block.isWithheld && block.parent!.status === "valid";
+      return block.status === "whole" && block.parent!.status === "valid";
     });
   }
 
@@ -173,7 +173,7 @@ export class Executor {
     });
   }
 
-  /** Returns the node's own result if it rejects the block. Only a `live` one may be withheld. */
+  /** Returns the node's own result if it rejects the block. */
   async execute(header: Header, live?: TreeBlock): Promise<Divergence | undefined> {
     const { chain, pairing, store } = this.node;
     const block = { header, body: store.body(header.hash)! };
@@ -184,8 +184,7 @@ export class Executor {
     const judging = chain.judging(block, chain.authorOf(header));
     const verdict = asDraft ?? (await inGrowingSlices(judging, () => this.weightOf(live)));
     if (verdict.verdict === "valid") {
-      if (live) live.isUnmarkedUpgrade = !!verdict.isUnmarkedUpgrade;
-      if (!live?.isWithheld) chain.keep(block, verdict);
+      chain.keep(block, verdict);
       return undefined;
     }
     report(`rejected ${describe(header)} by the rule ${verdict.rule}: ${verdict.reason}`);
@@ -208,9 +207,6 @@ export class Executor {
     const saved = this.node.store.flushBody(block.header.hash);
     const [rejection] = await Promise.all([this.execute(block.header, block), saved]);
     if (this.node.consensus.diverged) return;
-    if (block.isUnmarkedUpgrade && !this.node.store.isValid(block.header.hash)) {
-      return report(`${describe(block.header)} upgrades with no mark, and waits for others' votes`);
-    }
     if (rejection) this.rejections.set(block, rejection);
     else this.imported("imported", block.header, Math.round(performance.now() - startMillis));
     this.node.tree.add(block.header, rejection ? "rejected" : "valid");

@@ -14,7 +14,7 @@ import { Judge } from "./judge.js";
 import { SignerLine } from "./line.js";
 import type { SignerMessage } from "./messages.js";
 import { Showing } from "./showing.js";
-import { offers, Terms } from "./terms.js";
+import { Terms } from "./terms.js";
 import { tried } from "./trials.js";
 import { Twins } from "./twins.js";
 
@@ -94,7 +94,6 @@ export class Pairing {
 
   /** G13.1 */
   private showBackers(): void {
-    if (!offers(this.run, "backers")) return;
     this.line.send({ type: "backers", heartbeats: this.node.consensus.heartbeats.all });
   }
 
@@ -153,7 +152,6 @@ export class Pairing {
   private takeKeys({ genesisHash, run, keys }: SignerMessage<"keys">, isFirst: boolean): void {
     const { consensus } = this.node;
     ensure(genesisHash === consensus.genesis.hash, "it serves another genesis");
-    ensure(offers(run, "claims"), "it is too old to make claims: upgrade the signer");
     const isStart = isFirst || run !== this.run;
     if (run !== this.run) {
       report(`the signer has begun a run with ${keys.length} keys, which are silent for now`);

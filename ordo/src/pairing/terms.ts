@@ -1,7 +1,7 @@
 /** A node's side of claims in a pair: starting, and having the signer read the chain (G13.1). */
 
 import type { Challenge, Hash, Header, Key } from "../core/codec/block.js";
-import { fromHex, type Hex } from "../core/codec/scale.js";
+import { type Hex } from "../core/codec/scale.js";
 import type { Vote } from "../core/codec/votes.js";
 import type { Consensus } from "../core/consensus/consensus.js";
 import { Counting, type Counted } from "../core/consensus/counting.js";
@@ -10,17 +10,6 @@ import { Backlog } from "./backlog.js";
 import { PairClaimant } from "./claimant.js";
 import type { SignerLine } from "./line.js";
 import type { SignerMessage } from "./messages.js";
-
-const OFFER = "signer";
-const OFFER_BITS = { claims: 1, backers: 2 };
-
-/** G1 */
-export function offers(run: Hex, feature: keyof typeof OFFER_BITS): boolean {
-  const bytes = fromHex(run);
-  return (
-    bytes.toString("latin1").startsWith(OFFER) && (bytes[OFFER.length] & OFFER_BITS[feature]) > 0
-  );
-}
 
 export class Terms {
   /** By key, since they outlast a signer's run. */
@@ -52,7 +41,8 @@ export class Terms {
     this.asked.clear();
     node.counting = new Counting(node.slots, this.answerFor.bind(this), node.tree.finalized);
     line.send({ type: "start", run });
-    if (offers(run, "backers")) line.send({ type: "backers", heartbeats: [] });
+    // Without this, a signer of version 0.2.0 would pass it none.
+    line.send({ type: "backers", heartbeats: [] });
     for (const signer of node.signers) {
       const claimant =
         this.claimants.get(signer.key) ??

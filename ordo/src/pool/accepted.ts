@@ -145,7 +145,7 @@ export class Accepted extends EventEmitter<KeptEvents> {
         ? pool.submit(transaction, isOwn, validation, hash)
         : pool.refusalAsRival(transaction, hash, name);
       // N15.2: what that node has replaced may yet run, so it needs its copy too.
-      const isReplaced = refusal?.why === "pooled" && !!owner;
+      const isReplaced = refusal?.why === "pooled" && !isOwn;
       if (refusal && !isReplaced) return refusal;
     }
 

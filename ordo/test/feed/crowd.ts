@@ -5,7 +5,6 @@ import { EMPTY } from "../../src/core/codec/scale.js";
 import type { Justification } from "../../src/core/codec/votes.js";
 import { Slots } from "../../src/core/consensus/slots.js";
 import { entryOf } from "../../src/network/announces.js";
-import { withFeatures } from "../../src/network/features.js";
 import { frame } from "../../src/network/link.js";
 import { EVERYONE, toBitmap } from "../../src/network/members.js";
 import type { Message } from "../../src/network/messages.js";
@@ -54,9 +53,8 @@ export class Crowd {
   async connect(node: TestNode): Promise<void> {
     const { genesis } = this.traffic;
     for (const [place, member] of MEMBERS.slice(0, PEERS).entries()) {
-      const hello = { client: withFeatures("crowd", ["routes"]) };
       const { peer, status, heard } = await until("it listens", () =>
-        dialler(genesis, member)(node, hello),
+        dialler(genesis, member, { asks: false })(node),
       );
       const player = { peer, status };
       heard.push = (message) => (this.take(player, message), 0);

@@ -29,7 +29,7 @@ export function wantsBody({ clock, slots, tree }: Consensus, block: TreeBlock): 
   if (fillsDisk(tree, block)) return false;
   const soonMillis = clock.now + Math.max(slots.U, CLOCK_SPREAD_MILLIS);
   const isSoon = slots.start(block.header.slot) <= soonMillis;
-  return isSoon && !needsTurn(block) && !block.firstNotValid!.haltsExecution;
+  return isSoon && !needsTurn(block) && block.firstNotValid!.status !== "rejected";
 }
 
 /** In a long stall a faulty author can fill a valid block in each of its slots, and pays no fee. */

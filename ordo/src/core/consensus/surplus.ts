@@ -46,12 +46,12 @@ export function surplus(node: Consensus): TreeBlock[] {
     .flatMap(({ block }) => ((left -= bytesOf(block)) < 0 ? [block] : []));
 }
 
-/** Those that are not whole, or are rejected or withheld, and all above those. Parents come first. */
+/** Those that are not whole, or are rejected, and all above those. Parents come first. */
 function doubtfulBlocks({ tree }: Consensus): TreeBlock[] {
   const doubtful = new Set(tree.rejected);
   for (const block of tree.unexecuted) {
     const { status, parent } = block;
-    if (status === "header" || block.haltsExecution || doubtful.has(parent!)) doubtful.add(block);
+    if (status === "header" || status === "rejected" || doubtful.has(parent!)) doubtful.add(block);
   }
   return [...doubtful];
 }

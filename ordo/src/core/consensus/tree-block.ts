@@ -40,8 +40,6 @@ export class TreeBlock {
   isLeading = false;
   /** It is in the saved rounds, and so is never dropped (S3.2). */
   isSaved = false;
-  /** X2: it is valid, but upgrades with no mark. */
-  isUnmarkedUpgrade = false;
 
   constructor(readonly header: Header) {}
 
@@ -89,18 +87,9 @@ export class TreeBlock {
     return this.lowest(({ status }) => status !== "valid");
   }
 
-  /** X2: earlier releases reject it, so it gets no verdict until an honest member has voted for it. */
-  get isWithheld(): boolean {
-    return this.isUnmarkedUpgrade && !this.isBacked;
-  }
-
-  get haltsExecution(): boolean {
-    return this.status === "rejected" || this.isWithheld;
-  }
-
   get isReady(): boolean {
     for (const block of this.chain()) {
-      if (block.status !== "whole" || block.isWithheld) return block.status === "valid";
+      if (block.status !== "whole") return block.status === "valid";
     }
     return false;
   }

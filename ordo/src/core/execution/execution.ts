@@ -54,8 +54,6 @@ export interface Rejected {
 
 export interface Valid extends Update {
   verdict: "valid";
-  /** X2 */
-  isUnmarkedUpgrade?: boolean;
   announcement: Key[] | null;
   seed: Hash | undefined;
   beginUsed: number;
@@ -165,7 +163,6 @@ export class Execution {
       return rejected("set_change", "the header does not have the inherent that begin returned");
     }
     const valid = yield* this.concluding(ending);
-    if (this.upgrades && !header.upgrades) valid.isUnmarkedUpgrade = true;
     if (valid.root === header.stateRoot) return valid;
     return { ...rejected("state_root", "the header has another root"), root: valid.root };
   }
