@@ -1,17 +1,18 @@
 package kestrel.node;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.files.DurableFiles;
+import kestrel.files.LosableFiles;
+import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
@@ -48,6 +49,15 @@ public final class Launch {
   /** Says that nothing has been signed on this chain. What has used the word stays used. */
   public void declare() throws IOException {
     Files.createDirectories(folder);
+  }
+
+  /** The same on an operator's word, which comes too late once no start could use it. */
+  public void declareInTime(ChainParams params) throws IOException {
+    if (!isInTime(params, System.currentTimeMillis())) {
+      throw new OperatorError(
+          "slot 0 began over ten minutes ago, so it is too late for a launch. If no key has signed on this chain, use history trust");
+    }
+    declare();
   }
 
   /** Whether a network with these parameters can still be new. */
@@ -114,13 +124,8 @@ public final class Launch {
     if (!Files.isDirectory(folder)) {
       return false;
     }
-    try (FileChannel entries = FileChannel.open(folder, StandardOpenOption.READ)) {
-      boolean isFirst = true;
-      for (Path claim : claimsOf(keys, data)) {
-        isFirst &= claim.toFile().createNewFile();
-      }
-      entries.force(true);
-      return isFirst;
+    try {
+      return DurableFiles.createEmpty(folder, claimsOf(keys, data));
     } catch (IOException e) {
       log.warn("{} cannot be written: {}", folder, e.toString());
       return false;
@@ -155,7 +160,7 @@ public final class Launch {
   private void remove() {
     Path spent = folder.resolveSibling(folder.getFileName() + "-" + ProcessHandle.current().pid());
     try {
-      Files.move(folder, spent);
+      LosableFiles.rename(folder, spent);
       try (Stream<Path> files = Files.list(spent)) {
         for (Path file : files.toList()) {
           Files.delete(file);
