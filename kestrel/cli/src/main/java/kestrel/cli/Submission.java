@@ -101,7 +101,7 @@ final class Submission {
     Path file = saveCopy();
     System.out.println("Signed. If this is cut short, finish it with: " + commandFor(file));
     Outcome outcome = await();
-    if (!(outcome instanceof Unknown)) {
+    if (!(outcome instanceof Unknown || outcome instanceof Unread)) {
       file.toFile().deleteOnExit();
     }
     report(outcome, file);
@@ -248,7 +248,7 @@ final class Submission {
     try {
       return new Included(found.block, found.index, found.block.events());
     } catch (DecodeException _) {
-      return new Unread(number, "this version cannot read that block's events. See what it did");
+      return new Unread(number, "this version cannot read that block's events");
     }
   }
 
@@ -257,9 +257,10 @@ final class Submission {
       case Included included -> report(included);
       case Unread(long number, String why) ->
           throw new OperatorError(
-              ("it was finalized in block %d, and may well have succeeded, so do not sign it again"
-                      + " yet: %s")
-                  .formatted(number, why));
+              ("it was finalized in block %d, but whether it succeeded or failed is unknown: %s"
+                      + "\nSigning it again could pay twice. This is safe to repeat, through any"
+                      + " node: %s")
+                  .formatted(number, why, commandFor(file)));
       case NotTaken(String why) -> throw new OperatorError("nothing was sent, since " + why);
       case Beaten(String rival, long number) ->
           throw new OperatorError(

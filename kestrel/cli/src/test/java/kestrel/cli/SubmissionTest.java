@@ -57,6 +57,7 @@ class SubmissionTest {
   private final List<String> savedFirst = new CopyOnWriteArrayList<>();
 
   private volatile boolean isFull;
+  private volatile boolean isPruned;
 
   /** The node knows of no block until it has accepted a transaction, which then comes too late. */
   private volatile boolean isCutOff;
@@ -171,7 +172,19 @@ class SubmissionTest {
   @Test
   void anEventOfAnUnknownKindDoesNotHideThatThePaymentIsFinal() {
     store(StorageItem.EVENTS.key(), new ScaleWriter().compact(1).u8(0).u32(0).u8(99).u8(0).u8(0));
-    assertThatThrownBy(this::bond).hasMessageContaining("it was finalized in block 1");
+    assertThatThrownBy(this::bond)
+        .hasMessageContainingAll(
+            "it was finalized in block 1", "succeeded or failed is unknown", "validator submit");
+  }
+
+  @Test
+  void onceItsEventsArePrunedNothingIsGuessedOfItsOutcome() throws IOException {
+    bond();
+    Files.writeString(folder.resolve("signed"), blocks.getFirst());
+    blocks.addAll(Collections.nCopies(70, TRANSACTION));
+    isPruned = true;
+    assertThatThrownBy(() -> run("submit", folder.resolve("signed").toString()))
+        .hasMessageContainingAll("in block 1,", "succeeded or failed is unknown", "an archive");
   }
 
   @Test
@@ -282,7 +295,7 @@ class SubmissionTest {
         yield result(
             Map.of("block", Map.of("header", header, "extrinsics", List.of(blocks.get(parent)))));
       }
-      case "state_getStorage" -> result(storage.get(first.asString()));
+      case "state_getStorage" -> isPruned ? error(4002) : result(storage.get(first.asString()));
       default -> error(-32601);
     };
   }
