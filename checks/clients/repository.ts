@@ -17,8 +17,12 @@ export function launcher(command: Client | "lab" | "check-history"): string {
   return `${ROOT}bin/${command}`;
 }
 
-export function program(version: 1 | 2 | 3 | 4 | 5, checkout = ROOT): Hex {
-  return u8aToHex(readFileSync(`${checkout}runtime/build/tessera-v${version}.wasm`));
+/** The version that runtime/ builds. The next is the same under that number, and the earlier are stored. */
+export const CURRENT_VERSION = 6;
+
+export function program(version: number, checkout = ROOT): Hex {
+  const name = ["tessera", "tessera-next"][version - CURRENT_VERSION] ?? `tessera-v${version}`;
+  return u8aToHex(readFileSync(`${checkout}runtime/build/${name}.wasm`));
 }
 
 /** A file of a library, which that need not export. */

@@ -44,6 +44,7 @@ const TEMPERS: Temper[] = [
   { version: 4, period: 4, seated: 7, seats: 7, calm: 6, peace: 1 },
   { version: 5, period: 1, epoch: 5, seated: 10, seats: 10, calm: 12, peace: 3 },
   { version: 4, period: 2, epoch: 9, seated: 17, seats: 20, calm: 20, peace: 1 },
+  { version: 6, period: 1, epoch: 5, seated: 10, seats: 10, calm: 12, peace: 3 },
 ];
 const ROUNDS = Number(process.env.MODEL_ROUNDS ?? 1);
 

@@ -3,7 +3,7 @@
 
 import { TRANSFER_FUEL } from "./calls";
 import { Context } from "./context";
-import { baseFee, feeVersionFor } from "./fees";
+import { baseFee, signedBaseFee } from "./fees";
 import { pace } from "./params";
 import { BASE_MULTIPLIER, multiplierOf, Price, stepOf } from "./price";
 import { Transaction } from "./transaction";
@@ -20,11 +20,10 @@ const MOST_RANKED_TIP: u64 = 1 << 60;
 @unmanaged
 export class Bid {
   private transaction: Transaction;
-  private length: u32;
   private weight: u64;
   private today: Price;
   private born: Price = new Price();
-  private feeVersion: u32 = PROGRAM_VERSION;
+  private base: u64;
   /** The changes that the price had seen when it was signed, plus 1 if that was lately. */
   private date: u32;
   private isOld: bool = false;
@@ -32,7 +31,6 @@ export class Bid {
   constructor(transaction: Transaction, length: u32, weight: u64, context: Context) {
     const today = Price.after(context.number - 1);
     this.transaction = transaction;
-    this.length = length;
     this.weight = weight;
     this.today = today;
     if (transaction.hasBirth(context)) {
@@ -41,22 +39,22 @@ export class Bid {
       this.isOld = age > YOUNG && age > YOUNG * pace();
       const birth = context.number - age;
       if (today.changes > 0) this.born = Price.after(birth);
-      this.feeVersion = feeVersionFor(birth);
+      this.base = signedBaseFee(birth, length, weight);
       this.date = min(this.born.changes + LATE_CHANGES, today.changes) + u32(!this.isOld);
     } else {
+      this.base = baseFee(length, weight);
       this.date = today.changes - today.step;
     }
   }
 
   /** What it pays, without the tip. */
   price(): u64 {
-    const base = baseFee(this.feeVersion, this.length, this.weight);
-    return atStep(min(this.born.step, this.today.step), base);
+    return atStep(min(this.born.step, this.today.step), this.base);
   }
 
   /** For so many of its bytes and so much of its weight. It allows for being signed again at the head. */
   quote(length: u32, weight: u64): u64 {
-    return atStep(max(this.born.step, this.today.step), baseFee(PROGRAM_VERSION, length, weight));
+    return atStep(max(this.born.step, this.today.step), baseFee(length, weight));
   }
 
   /**

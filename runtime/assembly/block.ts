@@ -14,7 +14,7 @@ import { currentSeed, renewSeed, takeDraw } from "./seed";
 import { Rules, VotingKey } from "./stakers";
 import { ABSENT, Keys, setU32 } from "./storage";
 import { MAX_PERIOD } from "./transaction";
-import { enactIfDue } from "./upgrade";
+import { enactIfDue, noteOwnVersion } from "./upgrade";
 import { Writer } from "./writer";
 
 /** Spec X4. */
@@ -65,6 +65,7 @@ export function endBlock(input: Reader): Span {
   if (!receipts.fees.isZero()) settleFees(receipts.fees, receipts.tips, payee, events);
   movePrice(context.number, receipts.demand.fills(params), slotsLostBefore(slot));
   const output = closeEpochIfDue(context, slot, events);
+  noteOwnVersion();
   enactIfDue(context.number, failedProbation, events);
   receipts.records.addAll(FINALIZATION, events.finish());
   receipts.records.finish();
@@ -86,15 +87,10 @@ function payeeOf(author: AccountId): AccountId {
 function closeEpochIfDue(context: Context, slot: u64, events: Events): Span {
   const rules = new Rules();
   let validators = ABSENT;
-  if (PROGRAM_VERSION >= 5 && rules.period > 0) pauseLocks(slot);
+  if (rules.period > 0) pauseLocks(slot);
   if (rules.period > 0 && context.number % rules.epoch() == 0) {
     renewSeed(context.number);
-    validators = closeEpoch(
-      context.number,
-      PROGRAM_VERSION < 5 ? slot : lockTimeAt(slot),
-      rules,
-      events,
-    );
+    validators = closeEpoch(context.number, lockTimeAt(slot), rules, events);
   }
   const output = new Writer(1 + lengthOf(validators) + HASH_SIZE);
   output.u8(u32(validators != ABSENT)).raw(validators);

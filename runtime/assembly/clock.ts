@@ -20,9 +20,7 @@ export function lockTimeAt(slot: u64): u64 {
 
 /** By the parent's slot, which is all that a pool can know. */
 export function lockTime(): u64 {
-  return PROGRAM_VERSION < 5
-    ? load<u64>(getOrZeros(Keys.lastBlock(), sizeof<u64>()))
-    : lockTimeAt(load<u64>(getOrZeros(Keys.lastBlock(), sizeof<u64>())));
+  return lockTimeAt(load<u64>(getOrZeros(Keys.lastBlock(), sizeof<u64>())));
 }
 
 /** Takes off the clock whatever does not count of the slots since the parent's. */

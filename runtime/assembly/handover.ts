@@ -9,7 +9,7 @@ import { clear, set, Span } from "./host";
 import { Queue } from "./queue";
 import { RollCall } from "./roll";
 import { capacity, Seats } from "./seats";
-import { prolongIncident, recountSeated } from "./slashing";
+import { recountSeated } from "./slashing";
 import { Rules } from "./stakers";
 import { ABSENT, get, Keys } from "./storage";
 
@@ -22,12 +22,7 @@ export function closeEpoch(number: u32, now: u64, rules: Rules, events: Events):
   const serving = Seats.read(stored, new Seats());
   const next = get(Keys.elected());
   const elected = Seats.read(next == ABSENT ? stored : next, serving);
-  if (PROGRAM_VERSION < 5) {
-    prolongIncident(serving, now);
-    prolongIncident(elected, now);
-  } else {
-    recountSeated(serving, elected, now, rules.lock, events);
-  }
+  recountSeated(serving, elected, now, rules.lock, events);
   keepReturned(serving, elected, roll);
   const handsOver = roll.hasQuorum(elected);
   if (!handsOver && !roll.hasQuorum(serving)) {

@@ -18,7 +18,7 @@ const MOST_CREDIT: i32 = 200;
 const MOST_PRESSURE: i32 = 90;
 const RELIEF: i32 = 8;
 /** The queue that lost slots leave grows old, so the blocks that drain it need not be busy. */
-const CREDIT_SPENT: i32 = PROGRAM_VERSION < 5 ? RELIEF : 1;
+const CREDIT_SPENT: i32 = 1;
 
 /** What a block left, laid out as it is stored. */
 @unmanaged

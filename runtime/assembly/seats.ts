@@ -102,13 +102,6 @@ export class Seats {
     return false;
   }
 
-  hasOffenderOf(incident: u32): bool {
-    for (let index: u32 = 0; index < this.count; index++) {
-      if (this.at(index).owner.incident == incident) return true;
-    }
-    return false;
-  }
-
   encode(): Span {
     const list = new Writer(MAX_COUNT_SIZE + this.count * ACCOUNT_ID_SIZE).compact(this.count);
     for (let index: u32 = 0; index < this.count; index++) {

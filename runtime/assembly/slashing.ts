@@ -11,7 +11,7 @@ import { Reader } from "./reader";
 import { Richest } from "./richest";
 import { Seats } from "./seats";
 import { Rules, Staker, VotingKey } from "./stakers";
-import { get, getOrZeros, getU32, Keys, setU32 } from "./storage";
+import { get, getOrZeros, getU32, Keys } from "./storage";
 import { Writer } from "./writer";
 
 /** As a staker's incident: the penalty is paid in full. */
@@ -53,8 +53,7 @@ export function punish(key: VotingKey, events: Events): void {
   const lock = new Rules().lock;
   const staker = new Staker(key.owner);
   staker.dropKey();
-  if (PROGRAM_VERSION < 5) staker.incident = joinLastIncident(now, lock, staker.stake);
-  else joinOpenIncidents(staker, olderOpenIncident(now, lock), now);
+  joinOpenIncidents(staker, olderOpenIncident(now, lock), now);
   staker.freeAt = max(staker.freeAt, now + lock);
   events.emit(Event.Offended).accountId(staker.id).accountId(key.id);
 
@@ -69,12 +68,10 @@ export function settlePenalty(account: Account, staker: Staker, events: Events):
   const stake = staker.stake.clone();
   stake.add(staker.slashed);
   let owed = penalty(staker.incident, stake);
-  if (PROGRAM_VERSION >= 5) {
-    const last = getU32(Keys.lastIncident());
-    if (staker.incident > last) {
-      owed = greater(owed, penalty(staker.incident + 1, stake));
-      if (overlapsLastIncident(staker.incident)) owed = greater(owed, penalty(last, stake));
-    }
+  const last = getU32(Keys.lastIncident());
+  if (staker.incident > last) {
+    owed = greater(owed, penalty(staker.incident + 1, stake));
+    if (overlapsLastIncident(staker.incident)) owed = greater(owed, penalty(last, stake));
   }
   if (!owed.exceeds(staker.slashed)) return;
 
@@ -182,27 +179,4 @@ function addOffender(incident: Incident, id: u32, now: u64, stake: Amount): void
   incident.staked.add(stake);
   incident.save(id);
   new Richest(id).saveWith(stake, incident.seats / 3 + 1);
-}
-
-/** Before version 5, one incident stays open while any of its offenders has a seat. */
-export function prolongIncident(seats: Seats, slot: u64): void {
-  const id = getU32(Keys.lastIncident());
-  if (id == 0 || !seats.hasOffenderOf(id)) return;
-  const incident = Incident.read(id);
-  incident.lastSlot = slot;
-  incident.save(id);
-}
-
-/** Before version 5. Returns the incident that the offender belongs to. */
-function joinLastIncident(slot: u64, lock: u64, stake: Amount): u32 {
-  let id = getU32(Keys.lastIncident());
-  let incident = Incident.read(id);
-  if (id == 0 || slot >= incident.lastSlot + lock / 2) {
-    setU32(Keys.lastIncident(), ++id);
-    const validators = get(Keys.validators());
-    incident = Incident.read(id);
-    incident.seats = max(1, u32(new Reader(validators).compact(lengthOf(validators))));
-  }
-  addOffender(incident, id, slot, stake);
-  return id;
 }

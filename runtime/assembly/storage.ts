@@ -215,6 +215,10 @@ export namespace Keys {
     return named(upgrade(), 0x8fd67ef5ae5bdb5b, 0xa4cc9d6b38da65dc).written();
   }
 
+  export function highestVersion(): Span {
+    return named(upgrade(), 0xf5be5b558964e25d, 0xf14f2ff7f7d66857).written();
+  }
+
   export function code(): Span {
     return wellKnown(":code");
   }

@@ -2,7 +2,6 @@
 
 import { ACCOUNT_ID_SIZE, AccountId, HASH_SIZE, sameAccount, sameBytes, span } from "./bytes";
 import { Event, Events, Result } from "./events";
-import { honourQuotes } from "./fees";
 import { blake2_256, clear, set, Span } from "./host";
 import { Reader } from "./reader";
 import { hasMetadata, hasUnknownMetadata, specVersionOf } from "./sections";
@@ -83,10 +82,8 @@ export function schedule(
   if (!Council.sitting().carries(code, sender)) return Result.NotAuthorized;
   if (at <= number || at - number < getU32(Keys.notice())) return Result.TooEarly;
   set(Keys.nextCode(), code);
-  // Clients keep metadata by this number, and would misread all later blocks.
-  if (specVersionOf(code) <= u32(PROGRAM_VERSION)) return Result.NotNewer;
-  if (!hasMetadata(code)) return Result.NoMetadata;
-  if (PROGRAM_VERSION >= 5 && hasUnknownMetadata(code)) return Result.NoMetadata;
+  if (!isNewer(code)) return Result.NotNewer;
+  if (!hasMetadata(code) || hasUnknownMetadata(code)) return Result.NoMetadata;
   setU32(Keys.upgradeAt(), at);
   events.emit(Event.Scheduled).u32(at);
   return Result.Ok;
@@ -112,15 +109,31 @@ export function setCouncil(sender: AccountId, next: Council, events: Events): Re
 /** The host calls `end` again, and says so, if the new code could not run a block (spec X2.1). */
 export function enactIfDue(number: u32, failedProbation: bool, events: Events): void {
   if (getU32(Keys.upgradeAt()) != number) return;
-  if (failedProbation) {
+  const code = get(Keys.nextCode());
+  // A substitute may have taken its version since it was scheduled.
+  if (failedProbation || !isNewer(code)) {
     forgetUpgrade();
     events.emit(Event.Cancelled);
     return;
   }
-  set(Keys.code(), get(Keys.nextCode()));
+  set(Keys.code(), code);
+  setU32(Keys.highestVersion(), specVersionOf(code));
   forgetUpgrade();
-  honourQuotes(number);
   events.emit(Event.CodeUpdated);
+}
+
+/**
+ * A genesis, a substitute (spec X2.2) and an earlier program's upgrade all leave a version unstored.
+ * Under a substitute, clients have also seen that of the code which it replaces.
+ */
+export function noteOwnVersion(): void {
+  if (getU32(Keys.highestVersion()) >= u32(PROGRAM_VERSION)) return;
+  setU32(Keys.highestVersion(), max(u32(PROGRAM_VERSION), specVersionOf(get(Keys.code()))));
+}
+
+/** Clients keep metadata by this number, and would misread all later blocks if it came twice. */
+function isNewer(code: Span): bool {
+  return specVersionOf(code) > max(u32(PROGRAM_VERSION), getU32(Keys.highestVersion()));
 }
 
 function forgetUpgrade(): void {

@@ -30,7 +30,7 @@ function story() {
 }
 
 function feeOf(transaction: Uint8Array): bigint {
-  return 100_000_000n + 100_000n * BigInt(transaction.length) + 100n * 800_000n;
+  return 150_000_000n + 200_000n * BigInt(transaction.length) + 120n * 800_000n;
 }
 
 /** Replaces bytes after the length prefix, and mends the prefix. */
@@ -47,7 +47,7 @@ test("the tip and half of the fee go to the author, and the fuel figures to the 
   const fee = feeOf(transaction) + MIN;
   assert.equal(chain.free(alice), RICH - MIN - fee);
   assert.equal(chain.free(author), feeOf(transaction) / 2n + MIN);
-  assert.equal(chain.read("transactionPayment.total").toBigInt(), fee);
+  assert.equal(chain.read("transactionPayment.totals").collected.toBigInt(), fee);
   const events = chain.events().map(({ event }) => event);
   assert.deepEqual(
     events.map((event) => event.method),

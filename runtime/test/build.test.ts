@@ -9,10 +9,11 @@ const SHA_256 = [
   "924ef4ccdf8754939ad4ea0023dadfca5802bef2596a88606a5347149338cdb0",
   "136feb5ce6aed323fde3c0af4840567ad9d61e5a5811863f657db820e9c97e09",
   "b4ed7d26cf0b06d862ed9bc4a2b2b3f7b5b71aae7e92347945ea3ff90cb26a3d",
+  "e587ec71b426555e054fd158c170f9e25aec798dc75294e6e8823f0b7b7b3c02",
 ];
 
-test("the build gives the same bytes on every machine", () => {
-  const hashes = [1, 2, 3, 4].map((version) =>
+test("the released programs keep their bytes", () => {
+  const hashes = [1, 2, 3, 4, 5].map((version) =>
     createHash("sha256").update(program(version)).digest("hex"),
   );
   assert.deepEqual(hashes, SHA_256);

@@ -13,7 +13,7 @@ test("transfers carry amounts across the 64-bit boundary", () => {
   ]);
   assert.deepEqual(chain.send(alice, transferKeepAlive(bob.id, 2n ** 70n + 1n)), ["Transfer"]);
   assert.equal(chain.free(bob), 2n ** 70n + 2n ** 64n);
-  const fees = chain.read("transactionPayment.total").toBigInt();
+  const fees = chain.read("transactionPayment.totals").collected.toBigInt();
   assert.equal(chain.free(alice), RICH - chain.free(bob)! - fees);
   assert.equal(chain.read("system.account", bob.id).providers.toNumber(), 1);
 });
@@ -37,7 +37,10 @@ test("a transfer of nothing, or to oneself, changes nothing", () => {
   const chain = new Chain(alice);
   assert.deepEqual(chain.send(alice, chain.tx.balances.transferKeepAlive(bob.id, 0)), []);
   assert.deepEqual(chain.send(alice, chain.tx.balances.transferAll(alice.id, false)), []);
-  assert.equal(chain.free(alice), RICH - chain.read("transactionPayment.total").toBigInt());
+  assert.equal(
+    chain.free(alice),
+    RICH - chain.read("transactionPayment.totals").collected.toBigInt(),
+  );
 });
 
 test("transferAll can leave exactly the minimum balance", () => {
@@ -81,7 +84,10 @@ test("stored bytes hold a deposit, which follows their size and comes back", () 
   assert.deepEqual(chain.send(alice, remove("0xaa")), ["Unreserved"]);
   assert.deepEqual(chain.send(alice, remove("0xaa")), []);
   assert.equal(reserved(), 0);
-  assert.equal(chain.free(alice), RICH - chain.read("transactionPayment.total").toBigInt());
+  assert.equal(
+    chain.free(alice),
+    RICH - chain.read("transactionPayment.totals").collected.toBigInt(),
+  );
 
   chain.fund(bob, 2n * MIN);
   assert.deepEqual(chain.send(bob, put("0x", "0x" + "00".repeat(1000))), ["InsufficientBalance"]);

@@ -18,7 +18,15 @@ import {
   u8aToString,
 } from "@polkadot/util";
 import { blake2AsU8a } from "@polkadot/util-crypto";
-import { call, type CallOptions, compile, type Meter, program, type State } from "./host.js";
+import {
+  call,
+  type CallOptions,
+  compile,
+  type Meter,
+  LATEST,
+  program,
+  type State,
+} from "./host.js";
 
 export const MIN = 10n ** 9n;
 export const RICH = 10n ** 24n;
@@ -82,7 +90,7 @@ export class Chain {
   private api!: ReturnType<typeof expandMetadata>;
 
   constructor(...funded: Person[]) {
-    this.install(1);
+    this.install(LATEST);
     funded.forEach((person) => this.fund(person, RICH));
   }
 

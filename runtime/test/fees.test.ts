@@ -53,7 +53,7 @@ class Market extends Chain {
 }
 
 function baseFee(transfer: Uint8Array): bigint {
-  return 180_000_000n + 100_000n * BigInt(transfer.length);
+  return 246_000_000n + 200_000n * BigInt(transfer.length);
 }
 
 test("the price doubles every eight busy blocks after ten, has a top, and halves with any other", () => {

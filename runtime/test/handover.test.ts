@@ -276,7 +276,7 @@ test(
   "no more of a crowd's answers go before payments than the queue takes",
   { todo: "known bug crowd-delays-payments: too many free answers" },
   () => {
-    const network = Network.latest(4);
+    const network = new Network(4);
     const crowd = Array.from({ length: 40 }, (_, index) => network.candidate(`${index}`, STAKE));
     network.stop(...crowd);
     network.epochs();

@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import { compactAddLength, hexToU8a, u8aConcat, u8aToHex } from "@polkadot/util";
 import { blake2AsU8a, secp256k1Verify, sr25519Verify } from "@polkadot/util-crypto";
 import { withImports } from "../tools/stubs.js";
+import { VERSION } from "../tools/version.js";
 
 /** Hex keys sort as their bytes do. */
 export type State = Map<string, Uint8Array>;
@@ -30,13 +31,18 @@ const PAGE = 65_536;
 const MAX_PAGES = 256;
 const PUBLIC_KEY_DER = hexToU8a("0x302a300506032b6570032100");
 
-export const LATEST = 5;
+export const LATEST = VERSION;
+export const NEXT = VERSION + 1;
 
-/** Mutation testing names files to test in place of the first version and the latest. */
+const FILES: Record<number, string> = { [LATEST]: "tessera", [NEXT]: "tessera-next" };
+
+/** Mutation testing names a file to test in place of the latest. */
 export function program(version: number): Uint8Array<ArrayBuffer> {
-  const built = new URL(`../../build/tessera-v${version}.wasm`, import.meta.url);
-  const mutant = [1, LATEST].includes(version) && process.env.MUTANT;
-  return new Uint8Array(readFileSync(mutant ? `${mutant}.${version}` : built));
+  const name = FILES[version] ?? `tessera-v${version}`;
+  const mutant = version === LATEST && process.env.MUTANT;
+  return new Uint8Array(
+    readFileSync(mutant || new URL(`../../build/${name}.wasm`, import.meta.url)),
+  );
 }
 
 const compiled = new Map<string, WebAssembly.Module>();

@@ -2,10 +2,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { u8aConcat } from "@polkadot/util";
 import { alice, bob, Chain, MIN, u64 } from "./chain.js";
-import { call, compile, program } from "./host.js";
+import { call, compile, LATEST, program } from "./host.js";
 
 const identify = (transaction: Uint8Array) =>
-  call(compile(program(1)), new Map(), "identify", transaction);
+  call(compile(program(LATEST)), new Map(), "identify", transaction);
 
 test("a transaction is named with no state, though its sender has no account", () => {
   const chain = new Chain();

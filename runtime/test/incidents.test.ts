@@ -1,4 +1,4 @@
-// Which offences count as made together, from version 5 on.
+// Which offences count as made together.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -20,7 +20,7 @@ function withdraw(network: Network, offenders: Operator[]): bigint[] {
 }
 
 test("a cheap offender does not join two slips that are over half a lock apart", () => {
-  const network = Network.latest(10, 10, 1000);
+  const network = new Network(10, 10, 1000);
   const [first, cheap, second] = network.members;
   network.block();
   network.block([doubleSeal(first.voter)]);
@@ -34,7 +34,7 @@ test("a cheap offender does not join two slips that are over half a lock apart",
 
 test("a third who are reported within a quarter of a lock lose everything, whenever they begin", () => {
   for (let start = 1; start <= QUARTER; start++) {
-    const network = Network.latest(10);
+    const network = new Network(10);
     const offenders = network.members.slice(0, 4);
     network.live(start);
     network.block(offenders.slice(0, 2).map(({ voter }) => doubleSeal(voter)));
@@ -47,7 +47,7 @@ test("a third who are reported within a quarter of a lock lose everything, whene
 
 test("an offender that keeps its seat counts with later ones, and never twice", () => {
   for (const count of [1, 4]) {
-    const network = Network.latest(10);
+    const network = new Network(10);
     const offenders = network.members.slice(0, count);
     // The rest are a bare quorum, so none of them can retire.
     network.stop(...network.members.slice(7));
@@ -94,7 +94,7 @@ test("it stays open for a while after its offenders have left, and nobody can pr
 });
 
 test("an election counts at most 32 offenders again, and the next counts the rest", () => {
-  const network = Network.latest(120, 120, 4);
+  const network = new Network(120, 120, 4);
   const offenders = network.members.slice(0, 40);
   const incidentOf = ({ id }: Operator) => network.read("staking.stakers", id).incident.toNumber();
   // A stall stops the clock after the first election.

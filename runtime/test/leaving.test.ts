@@ -188,7 +188,7 @@ test("anyone can release a stuck key, whose owner has its stake a whole lock lat
 
   assert.deepEqual(network.locksOf(ann), [end, end]);
   assert.deepEqual(network.unbond(ann), ["Locked"]);
-  network.runTo(network.number + LOCK);
+  network.live(LOCK);
   assert.deepEqual(network.unbond(ann), ["Unbonded"]);
 });
 

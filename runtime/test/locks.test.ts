@@ -1,4 +1,4 @@
-// What counts toward a lock, from version 5 on.
+// What counts toward a lock.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -6,7 +6,7 @@ import { doubleSeal } from "./evidence.js";
 import { EPOCH, LOCK, Network } from "./network.js";
 
 /** Its first member's lock has just begun. */
-function withLeaver(network = Network.latest(5)): Network {
+function withLeaver(network = new Network(5)): Network {
   network.stepDown(network.members[0]);
   network.epochs(2);
   return network;
@@ -38,7 +38,9 @@ test(
   "nor does it under version 1",
   { todo: "known bug old-programs-keep-their-bugs: the stake is free" },
   () => {
-    const network = withLeaver(new Network(5));
+    const network = new Network(5);
+    network.install(1);
+    withLeaver(network);
     network.lostSlots += 1000 * LOCK;
     network.block();
     assert.deepEqual(network.unbond(network.members[0]), ["Locked"], "the stake is free");

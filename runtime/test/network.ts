@@ -10,7 +10,6 @@ import {
   u8aToHex,
 } from "@polkadot/util";
 import { Chain, hashOf, Person, RICH, u32, u64 } from "./chain.js";
-import { LATEST } from "./host.js";
 
 export const EPOCH = 8;
 /** With a period of 1. */
@@ -57,13 +56,6 @@ export class Network extends Chain {
       this.write("staking.keys", { owner: id, freeAt: SERVING }, voter.id);
       this.running.add(voter);
     });
-  }
-
-  /** Any other begins with version 1. */
-  static latest(...args: ConstructorParameters<typeof Network>): Network {
-    const network = new Network(...args);
-    network.install(LATEST);
-    return network;
   }
 
   override block(...args: Parameters<Chain["block"]>): Uint8Array {

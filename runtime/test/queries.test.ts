@@ -92,9 +92,9 @@ test("a fee's parts are for the transaction, its bytes and its weight, and a rep
   const length = u32(transaction.length);
   const details = chain.query("TransactionPaymentApi_query_fee_details", transaction, length);
   assert.deepEqual([...details.inclusionFee.unwrap().values()].map(Number), [
-    100_000_000,
-    100_000 * transaction.length,
-    100 * 800_000,
+    150_000_000,
+    200_000 * transaction.length,
+    120 * 800_000,
   ]);
 
   const report = doubleSeal(bob);

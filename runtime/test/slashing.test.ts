@@ -40,7 +40,7 @@ test("when over a third offend, even the first to be reported loses everything",
   network.epochs(3 + Math.ceil(LOCK / EPOCH));
   assert.equal(network.announced.length, 6);
   const before = network.free(offenders[0])!;
-  assert.deepEqual(network.unbond(offenders[0]), ["Slashed", "Unbonded"]);
+  assert.equal(network.unbond(offenders[0]).at(-1), "Unbonded");
   assert.ok(network.free(offenders[0])! < before);
   assert.equal(network.refusal(doubleSeal(offenders[0].voter)), "stale");
 });
@@ -50,7 +50,7 @@ test("a retired key is liable for the lock, and no longer", () => {
   const [operator] = network.members;
   network.send(operator, network.tx.staking.stepDown());
   network.epochs(2);
-  for (let block = 1; block < LOCK; block++) network.block();
+  network.live(LOCK - 1);
   assert.equal(network.refusal(doubleSeal(operator.voter)), undefined);
   network.block();
   assert.equal(network.refusal(doubleSeal(operator.voter)), "stale");
@@ -120,10 +120,11 @@ test("a penalty is settled once, however many offend later", () => {
   const network = new Network(10);
   const [first] = network.members;
   network.block([doubleSeal(first.voter)]);
+  const incident = network.read("staking.stakers", first.id).incident.toNumber();
   network.epochs(2);
-  network.runTo(network.number + LOCK + 1);
+  network.live(LOCK + 1);
   assert.deepEqual(network.unbond(first, 1n), ["Unbonded"]);
-  network.write("staking.incidents", { offenders: 4, seats: 10, staked: 4n * STAKE }, 1);
+  network.write("staking.incidents", { offenders: 4, seats: 10, staked: 4n * STAKE }, incident);
   assert.deepEqual(network.unbond(first, 1n), ["Unbonded"]);
 });
 
@@ -176,25 +177,6 @@ test("an offender that waits for a seat is passed over, and its lock starts anew
   assert.equal(network.events()[0].event.method, "Offended");
   network.epochs();
   assert.equal(network.elected.length, 3);
-});
-
-test("offences are one incident until half a lock passes without any", () => {
-  for (const [gap, incident] of [
-    [LOCK / 2 - 1, 1],
-    [LOCK / 2, 2],
-  ]) {
-    const network = new Network(4, 4, 1000);
-    const [first, second] = network.members;
-    network.block();
-    network.block([doubleSeal(first.voter)]);
-    network.runTo(network.number + gap - 1);
-    network.block([doubleSeal(second.voter)]);
-
-    assert.equal(network.read("staking.stakers", second.id).incident.toNumber(), incident);
-    assert.equal(network.read("staking.lastIncident").toNumber(), incident);
-    assert.equal(network.read("staking.incidents", incident).offenders.toNumber(), 3 - incident);
-    assert.equal(network.stake(second), incident === 1 ? 0n : STAKE - 1n - (STAKE - 1n) / 16n);
-  }
 });
 
 test("an only validator that offends loses everything", () => {
@@ -292,7 +274,8 @@ test("a penalty is the least that any group would pay by its heads, plus what th
       offendWith(network, member, stake);
       assert.equal(stake - network.stake(member), leastOver(stake, order.slice(0, index), 1n));
     });
-    assert.equal(network.read("staking.richest", 1).length, 5);
+    const { incident } = network.read("staking.stakers", network.members[0].id);
+    assert.equal(network.read("staking.richest", incident).length, 5);
   }
 });
 
@@ -306,21 +289,7 @@ test("members that offend one by one, and keep their seats by a stall, are one i
   }
 
   assert.ok(offenders.every(({ voter }) => network.serves(voter)));
-  assert.equal(network.read("staking.lastIncident").toNumber(), 1);
   assert.equal(network.stake(offenders[3]), 0n);
-});
-
-test("an offender that is elected, and has yet to serve, keeps its incident open too", () => {
-  const network = new Network(4, 5);
-  const { voter } = network.candidate("newcomer");
-  network.epochs();
-  network.stop(...network.members);
-  network.block([doubleSeal(voter)]);
-  network.epochs(Math.ceil(LOCK / EPOCH));
-  network.block([doubleSeal(network.members[0].voter)]);
-
-  assert.ok(!network.serves(voter));
-  assert.equal(network.read("staking.lastIncident").toNumber(), 1);
 });
 
 test(

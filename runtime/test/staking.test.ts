@@ -44,7 +44,8 @@ test("stake stays locked for the whole lock after the last term", () => {
   assert.deepEqual(network.send(operator, network.tx.staking.stepDown()), ["SteppedDown"]);
   network.epochs(2);
   assert.ok(!network.serves(operator.voter));
-  for (let block = 0; block < LOCK; block++) assert.deepEqual(network.unbond(operator), ["Locked"]);
+  network.live(LOCK - 1);
+  assert.deepEqual(network.unbond(operator), ["Locked"]);
   assert.deepEqual(network.unbond(operator), ["Unbonded"]);
   assert.equal(network.read("system.account", operator.id).data.reserved.toNumber(), 0);
 });
@@ -87,9 +88,8 @@ test("one who has stepped down stands again only when the lock has passed", () =
   assert.deepEqual(network.send(operator, network.tx.staking.stepDown()), ["NoKey"]);
   network.epochs(2);
   const next = new Person("next key");
-  for (let block = 0; block < LOCK; block++) {
-    assert.deepEqual(network.register(operator, next), ["Locked"]);
-  }
+  network.live(LOCK - 1);
+  assert.deepEqual(network.register(operator, next), ["Locked"]);
   assert.deepEqual(network.register(operator, next), ["Registered"]);
 });
 

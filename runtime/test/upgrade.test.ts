@@ -6,11 +6,12 @@ import { blake2AsU8a, secp256k1PairFromSeed, secp256k1Sign } from "@polkadot/uti
 import { runtimeVersion } from "../tools/metadata.js";
 import { alice, author, bob, carol, Chain, CODE, MIN, RICH, u32 } from "./chain.js";
 import { Dice } from "./fuzz/dice.js";
-import { program } from "./host.js";
+import { LATEST, NEXT, program } from "./host.js";
 
 /** Alice alone is the council, which only a genesis can arrange. */
-function story() {
+function story(first = LATEST) {
   const chain = new Chain(alice, bob, carol, author);
+  chain.install(first);
   chain.write("upgrade.council", { threshold: 1, members: [alice.id] });
   const schedule = (version: number, at: number) =>
     chain.tx.upgrade.schedule(u8aToHex(program(version)), at);
@@ -28,15 +29,15 @@ function council() {
 
 test("an upgrade needs enough members for that very code, and the notice", () => {
   const { chain, schedule, approve } = council();
-  assert.deepEqual(chain.send(author, approve(program(2))), ["NotAuthorized"]);
-  chain.send(alice, approve(program(2)));
-  assert.deepEqual(chain.send(alice, schedule(2, 99)), ["NotAuthorized"]);
-  assert.deepEqual(chain.send(bob, schedule(1, 99)), ["NotAuthorized"]);
-  chain.send(carol, approve(program(2)));
-  assert.deepEqual(chain.send(author, schedule(2, 99)), ["NotAuthorized"]);
-  assert.deepEqual(chain.send(bob, schedule(2, chain.number + 10)), ["TooEarly"]);
-  assert.deepEqual(chain.send(bob, schedule(2, chain.number + 11)), ["Scheduled"]);
-  assert.deepEqual(chain.send(bob, schedule(2, 99)), ["NotAuthorized"]);
+  assert.deepEqual(chain.send(author, approve(program(NEXT))), ["NotAuthorized"]);
+  chain.send(alice, approve(program(NEXT)));
+  assert.deepEqual(chain.send(alice, schedule(NEXT, 99)), ["NotAuthorized"]);
+  assert.deepEqual(chain.send(bob, schedule(LATEST, 99)), ["NotAuthorized"]);
+  chain.send(carol, approve(program(NEXT)));
+  assert.deepEqual(chain.send(author, schedule(NEXT, 99)), ["NotAuthorized"]);
+  assert.deepEqual(chain.send(bob, schedule(NEXT, chain.number + 10)), ["TooEarly"]);
+  assert.deepEqual(chain.send(bob, schedule(NEXT, chain.number + 11)), ["Scheduled"]);
+  assert.deepEqual(chain.send(bob, schedule(NEXT, 99)), ["NotAuthorized"]);
 
   assert.deepEqual(chain.send(author, chain.tx.upgrade.cancel()), ["NotAuthorized"]);
   assert.deepEqual(chain.send(carol, chain.tx.upgrade.cancel()), ["Cancelled"]);
@@ -45,13 +46,13 @@ test("an upgrade needs enough members for that very code, and the notice", () =>
 
 test("an upgrade that fails its probation is cancelled", () => {
   const { chain, schedule } = story();
-  chain.send(alice, schedule(2, 2));
+  chain.send(alice, schedule(NEXT, 2));
   chain.failsProbation = true;
   chain.block();
   assert.equal(chain.events().at(-1)!.event.method, "Cancelled");
-  assert.deepEqual(chain.state.get(CODE), program(1));
+  assert.deepEqual(chain.state.get(CODE), program(LATEST));
   assert.ok(!chain.state.has(stringToHex(":code:next")) && !chain.read("upgrade.at"));
-  assert.equal(chain.read("transactionPayment.oldFeesUntil"), undefined);
+  assert.equal(chain.read("upgrade.highestVersion").toNumber(), LATEST);
 });
 
 test("the council can replace itself, but not by one key", () => {
@@ -69,9 +70,9 @@ test("the council can replace itself, but not by one key", () => {
 });
 
 test("a transaction signed before an upgrade pays the new fee after it", () => {
-  const { chain, schedule, lastVersion } = story();
+  const { chain, schedule, lastVersion } = story(1);
   const pooled = chain.sign(bob, chain.tx.balances.transferKeepAlive(alice.id, MIN));
-  chain.send(alice, schedule(2, 3));
+  chain.send(alice, schedule(LATEST, 3));
   const total = chain.read("transactionPayment.total").toBigInt();
   const totalKey = chain.key("transactionPayment.total");
   chain.block();
@@ -83,7 +84,7 @@ test("a transaction signed before an upgrade pays the new fee after it", () => {
   assert.ok(!chain.state.has(stringToHex(":code:next")) && !chain.read("upgrade.at"));
 
   chain.block([pooled]);
-  assert.equal(lastVersion(), 2);
+  assert.equal(lastVersion(), LATEST);
   const { inherited, collected } = chain.read("transactionPayment.totals");
   assert.equal(inherited.toBigInt(), total);
   assert.equal(collected.toNumber(), 150_000_000 + 200_000 * pooled.length + 120 * 800_000);
@@ -93,19 +94,19 @@ test("a transaction signed before an upgrade pays the new fee after it", () => {
 test("an upgrade needs a higher version, and metadata", () => {
   const { chain, schedule } = story();
   const renamed = (name: string) => {
-    const code = Buffer.from(program(2));
+    const code = Buffer.from(program(NEXT));
     // Each section's name follows its length, and the first such is the one that counts.
     code[code.indexOf(String.fromCharCode(name.length) + name) + 1] ^= 1;
     return chain.send(alice, chain.tx.upgrade.schedule(u8aToHex(code), 99));
   };
-  assert.deepEqual(chain.send(alice, schedule(1, 99)), ["NotNewer"]);
+  assert.deepEqual(chain.send(alice, schedule(LATEST, 99)), ["NotNewer"]);
   assert.deepEqual(renamed("runtime_version"), ["NotNewer"]);
   assert.deepEqual(renamed("tessera_metadata"), ["NoMetadata"]);
   assert.ok(!chain.state.has(stringToHex(":code:next")) && !chain.read("upgrade.at"));
 
-  assert.deepEqual(chain.send(alice, schedule(3, chain.number + 2)), ["Scheduled"]);
+  assert.deepEqual(chain.send(alice, schedule(NEXT, chain.number + 2)), ["Scheduled"]);
   chain.block();
-  for (const version of [2, 3]) {
+  for (const version of [LATEST, NEXT]) {
     assert.deepEqual(chain.send(alice, schedule(version, 99)), ["NotNewer"]);
   }
 });
@@ -131,9 +132,9 @@ test("an ECDSA account can spend, and nobody else can for it", () => {
 });
 
 test("two upgrades lose no fees from the totals", () => {
-  const { chain, schedule } = story();
+  const { chain, schedule } = story(1);
   let paid = 0n;
-  for (const version of [2, 3]) {
+  for (const version of [LATEST, NEXT]) {
     chain.send(alice, schedule(version, chain.number + 2));
     paid += BigInt(chain.events()[1].event.data[1].toString());
     chain.block();
@@ -146,10 +147,10 @@ test("two upgrades lose no fees from the totals", () => {
 test("an approval and a schedule are stored and told, and no upgrade is for its own block", () => {
   const { chain, schedule, approve } = council();
   chain.write("upgrade.notice", 0);
-  assert.deepEqual(chain.send(alice, approve(program(2))), ["Approved"]);
-  assert.ok(chain.read("upgrade.approvals", alice.id).eq(blake2AsU8a(program(2))));
-  assert.deepEqual(chain.send(bob, schedule(2, chain.number + 1)), ["TooEarly"]);
-  chain.send(bob, schedule(2, 99));
+  assert.deepEqual(chain.send(alice, approve(program(NEXT))), ["Approved"]);
+  assert.ok(chain.read("upgrade.approvals", alice.id).eq(blake2AsU8a(program(NEXT))));
+  assert.deepEqual(chain.send(bob, schedule(NEXT, chain.number + 1)), ["TooEarly"]);
+  chain.send(bob, schedule(NEXT, 99));
   assert.equal(chain.read("upgrade.at").toNumber(), 99);
 });
 
@@ -172,16 +173,16 @@ test("neither a stranger nor one member alone can replace the council", () => {
 test("carrying a proposal clears the members' approvals, and nothing else", () => {
   const { chain, schedule, approve } = council();
   const cleared: string[] = [];
-  chain.send(alice, approve(program(2)));
+  chain.send(alice, approve(program(NEXT)));
   chain.dispatchMeter = { charge: (action, key) => action === "clear" && cleared.push(key) };
-  chain.send(bob, schedule(2, 99));
+  chain.send(bob, schedule(NEXT, 99));
   const approvals = [alice, bob, carol].map(({ id }) => chain.key("upgrade.approvals", id));
   assert.deepEqual(cleared, approvals);
 });
 
 test("an upgrade does not raise what a signature has agreed to pay", () => {
-  const { chain, schedule } = story();
-  chain.send(alice, schedule(2, 3));
+  const { chain, schedule } = story(1);
+  chain.send(alice, schedule(LATEST, 3));
   const era = { current: chain.number, period: 64 };
   const payment = chain.sign(bob, chain.tx.balances.transferKeepAlive(alice.id, MIN), { era });
   const quote = chain.query("TransactionPaymentApi_query_info", payment, u32(payment.length));
@@ -193,9 +194,9 @@ test("an upgrade does not raise what a signature has agreed to pay", () => {
 });
 
 test("no payment that is born within eight blocks of a quote pays more, and later ones pay the new fee", () => {
-  const { chain, schedule } = story();
+  const { chain, schedule } = story(1);
   const at = 3;
-  chain.send(alice, schedule(2, at));
+  chain.send(alice, schedule(LATEST, at));
   const [quotes, fees]: number[][] = [[], []];
   for (let birth = 1; birth <= at + 9; birth++) {
     const era = { current: birth, period: 64 };
@@ -214,8 +215,8 @@ test("no payment that is born within eight blocks of a quote pays more, and late
 });
 
 test("a pool knows of the old fee before the new program has run a block", () => {
-  const { chain, schedule } = story();
-  chain.send(alice, schedule(2, 2));
+  const { chain, schedule } = story(1);
+  chain.send(alice, schedule(LATEST, 2));
   const era = { current: chain.number, period: 64 };
   const payment = chain.sign(bob, chain.tx.balances.transferKeepAlive(alice.id, MIN), { era });
   const quote = chain.query("TransactionPaymentApi_query_info", payment, u32(payment.length));
@@ -226,11 +227,11 @@ test("a pool knows of the old fee before the new program has run a block", () =>
   assert.equal(chain.refusal(payment), undefined);
 });
 
-test("an upgrade from version 2 does not bring the old fee back", () => {
-  const { chain, schedule } = story();
-  chain.send(alice, schedule(2, 2));
+test("a second upgrade does not bring the old fee back", () => {
+  const { chain, schedule } = story(1);
+  chain.send(alice, schedule(LATEST, 2));
   chain.block();
-  chain.send(alice, schedule(3, 4));
+  chain.send(alice, schedule(NEXT, 4));
   chain.block();
 
   assert.equal(chain.read("transactionPayment.oldFeesUntil").toNumber(), 2 + 8);
@@ -239,20 +240,20 @@ test("an upgrade from version 2 does not bring the old fee back", () => {
 test("a cancel fails before an upgrade is scheduled, and once it is in force", () => {
   const { chain, schedule } = story();
   assert.deepEqual(chain.send(alice, chain.tx.upgrade.cancel()), ["NotScheduled"]);
-  chain.send(alice, schedule(2, 3));
+  chain.send(alice, schedule(NEXT, 3));
   assert.deepEqual(chain.send(alice, chain.tx.upgrade.cancel()), ["Cancelled"]);
-  assert.deepEqual(chain.state.get(CODE), program(1));
+  assert.deepEqual(chain.state.get(CODE), program(LATEST));
 
-  chain.send(alice, schedule(4, 5));
+  chain.send(alice, schedule(NEXT, 5));
   chain.block();
   assert.deepEqual(chain.send(alice, chain.tx.upgrade.cancel()), ["NotScheduled"]);
-  assert.deepEqual(chain.state.get(CODE), program(4));
+  assert.deepEqual(chain.state.get(CODE), program(NEXT));
 });
 
 test("an upgrade is scheduled only if clients can decode its metadata", () => {
   const { chain } = story();
   const dice = new Dice(1);
-  const sound = Buffer.from(program(2));
+  const sound = Buffer.from(program(NEXT));
   const outcomes = new Set<string>();
   for (const name of ["tessera_metadata", "tessera_metadata_v15"]) {
     const section = Buffer.from(
@@ -283,20 +284,58 @@ test("an upgrade is scheduled only if clients can decode its metadata", () => {
   assert.deepEqual([...outcomes].sort(), ["NoMetadata", "Scheduled"]);
 });
 
-test("version 5 follows versions 3 and 4, and takes no metadata that it cannot check", () => {
-  const next = Buffer.from(program(5));
-  next.set(runtimeVersion(6), next.indexOf(runtimeVersion(5)));
-  for (const version of [3, 4]) {
-    const { chain, schedule, lastVersion } = story();
-    chain.install(version);
-    chain.send(alice, schedule(5, 2));
+test("an upgrade takes no metadata that the program cannot check", () => {
+  const { chain } = story();
+  const answers = ["_v14", "_v16", "_v150", "_", "s"].map((ending) => {
+    const name = `tessera_metadata${ending}`;
+    const code = u8aConcat(program(NEXT), [0, name.length + 1, name.length], name);
+    return chain.send(alice, chain.tx.upgrade.schedule(u8aToHex(code), 99))[0];
+  });
+  assert.deepEqual(answers, [...Array(4).fill("NoMetadata"), "Scheduled"]);
+});
+
+test("every released program can upgrade to the latest, which goes on paying", () => {
+  for (let version = 1; version < LATEST; version++) {
+    const { chain, schedule, lastVersion } = story(version);
+    assert.deepEqual(chain.send(alice, schedule(LATEST, 2)), ["Scheduled"]);
     chain.block();
-    const answers = ["_v14", "_v16", "_v150", "_", "s"].map((ending) => {
-      const name = `tessera_metadata${ending}`;
-      const code = u8aConcat(next, [0, name.length + 1, name.length], name);
-      return chain.send(alice, chain.tx.upgrade.schedule(u8aToHex(code), 99))[0];
-    });
-    assert.deepEqual(answers, [...Array(4).fill("NoMetadata"), "Scheduled"]);
-    assert.equal(lastVersion(), 5);
+    assert.deepEqual(chain.send(bob, chain.tx.balances.transferKeepAlive(alice.id, MIN)), [
+      "Transfer",
+    ]);
+    assert.equal(lastVersion(), LATEST);
   }
+});
+
+test("under a lower substitute the chain takes no version that it has enacted", () => {
+  const { chain, schedule } = story();
+  chain.send(alice, schedule(NEXT, 2));
+  chain.block();
+  chain.install(LATEST);
+  assert.deepEqual(chain.send(alice, schedule(NEXT, 99)), ["NotNewer"]);
+
+  const later = Buffer.from(program(NEXT));
+  later.set(runtimeVersion(NEXT + 1), later.indexOf(runtimeVersion(NEXT)));
+  assert.deepEqual(chain.send(alice, chain.tx.upgrade.schedule(u8aToHex(later), 99)), [
+    "Scheduled",
+  ]);
+});
+
+test("nor that of stored code which an earlier program enacted, and which never ran", () => {
+  const { chain, schedule } = story();
+  // The chain goes on with the module that it has loaded, as a node does with a substitute.
+  chain.state.set(CODE, program(NEXT));
+  chain.block();
+  assert.equal(chain.read("upgrade.highestVersion").toNumber(), NEXT);
+  assert.deepEqual(chain.send(alice, schedule(NEXT, 99)), ["NotNewer"]);
+});
+
+test("an upgrade is cancelled if a substitute has had its version since it was scheduled", () => {
+  const { chain, schedule } = story();
+  chain.send(alice, schedule(NEXT, 3));
+  chain.install(NEXT);
+  chain.block();
+  chain.install(LATEST);
+  chain.block();
+  assert.equal(chain.events().at(-1)!.event.method, "Cancelled");
+  assert.deepEqual(chain.state.get(CODE), program(LATEST));
 });

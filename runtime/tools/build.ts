@@ -1,13 +1,19 @@
-// Writes the versions of the program to build/. Those that have been released keep their bytes.
+// Fills build/ with the program, a successor on which to try an upgrade, and the earlier releases.
 
-import { mkdirSync, renameSync, writeFileSync } from "node:fs";
+import { mkdirSync, readdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { buildProgram, PACKAGE } from "./program.js";
+import { VERSION } from "./version.js";
 
-mkdirSync(`${PACKAGE}/build`, { recursive: true });
-for (const version of [1, 2, 3, 4, 5]) {
-  const program = await buildProgram(version);
+function write(name: string, program: Uint8Array): void {
   // A running test network may be reading the old file.
-  const path = `${PACKAGE}/build/tessera-v${version}.wasm`;
+  const path = `${PACKAGE}/build/${name}`;
   writeFileSync(`${path}.partial`, program);
   renameSync(`${path}.partial`, path);
+}
+
+mkdirSync(`${PACKAGE}/build`, { recursive: true });
+write("tessera.wasm", await buildProgram(VERSION));
+write("tessera-next.wasm", await buildProgram(VERSION + 1));
+for (const name of readdirSync(`${PACKAGE}/released`)) {
+  write(name, readFileSync(`${PACKAGE}/released/${name}`));
 }

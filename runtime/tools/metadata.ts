@@ -41,11 +41,11 @@ export function metadata(version: number, format: 14 | 15): Uint8Array {
   const pallets = [
     system(table, types, version),
     balances(table, types),
-    transactionPayment(table, types, version),
+    transactionPayment(table, types),
     store(table, types),
     compute(types),
     utility(table, types),
-    staking(table, types, version),
+    staking(table, types),
     upgrade(table, types),
     reports(table, types),
     timestamp(table, types),
@@ -309,11 +309,7 @@ function balances(table: TypeTable, { u8, u128, bool, account, address, amount }
   };
 }
 
-function transactionPayment(
-  table: TypeTable,
-  { u32, u128, account }: Common,
-  version: number,
-): Pallet {
+function transactionPayment(table: TypeTable, { u32, u128, account }: Common): Pallet {
   const totals = table.struct("pallet_transaction_payment::Totals", {
     inherited: u128,
     collected: u128,
@@ -323,9 +319,7 @@ function transactionPayment(
     name: "TransactionPayment",
     index: 2,
     storage: [
-      version === 1
-        ? zerosIfAbsent(plain("Total", u128), 16)
-        : zerosIfAbsent(plain("Totals", totals), 32),
+      zerosIfAbsent(plain("Totals", totals), 32),
       plain("Multiplier", u32),
       zerosIfAbsent(plain("Pressure", table.primitive("I32")), 4),
       zerosIfAbsent(map("Prices", "Identity", u32, price), 8),
@@ -371,7 +365,7 @@ function utility(table: TypeTable, { call }: Common): Pallet {
   };
 }
 
-function staking(table: TypeTable, types: Common, version: number): Pallet {
+function staking(table: TypeTable, types: Common): Pallet {
   const { u32, u64, u128, bool, unit, account, hash, amount, signature } = types;
   const staker = table.struct("pallet_staking::Staker", {
     stake: u128,
@@ -412,7 +406,7 @@ function staking(table: TypeTable, types: Common, version: number): Pallet {
       map("Incidents", "Identity", u32, incident),
       zerosIfAbsent(map("Richest", "Identity", u32, table.vec(u128)), 1),
       zerosIfAbsent(plain("LastIncident", u32), 4),
-      ...(version < 5 ? [] : [zerosIfAbsent(plain("Paused", u64), 8)]),
+      zerosIfAbsent(plain("Paused", u64), 8),
     ],
     calls: {
       bond: [0, { value: amount }],
@@ -454,6 +448,7 @@ function upgrade(table: TypeTable, { u32, bytes, account, hash }: Common): Palle
       zerosIfAbsent(plain("Notice", u32), 4),
       map("Approvals", "Blake2_128Concat", account, hash),
       plain("At", u32),
+      zerosIfAbsent(plain("HighestVersion", u32), 4),
     ],
     calls: {
       schedule: [0, { code: bytes, at: u32 }],

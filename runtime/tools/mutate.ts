@@ -10,6 +10,7 @@ import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "n
 import { availableParallelism, tmpdir } from "node:os";
 import { declarationAt, type Mutation, mutationsOf } from "./mutations.js";
 import { buildProgram, PACKAGE } from "./program.js";
+import { VERSION } from "./version.js";
 
 type Fate = "killed" | "survived" | "same bytes" | "did not compile";
 
@@ -25,18 +26,10 @@ const LEFT_OUT = ["build.test.js", "fuzz.test.js"];
 const tests = readdirSync(`${PACKAGE}/dist/test`).filter(
   (name) => name.endsWith(".test.js") && !LEFT_OUT.includes(name),
 );
-/** Those that the tests run. */
-const VERSIONS = [1, 5];
-const original = Buffer.concat(await buildAll());
+const original = Buffer.from(await buildProgram(VERSION));
 const folder = mkdtempSync(`${tmpdir()}/mutants-`);
 
 const sourceOf = (file: string) => readFileSync(`${PACKAGE}/assembly/${file}`, "utf8");
-
-async function buildAll(edited?: Map<string, string>): Promise<Uint8Array[]> {
-  const programs = [];
-  for (const version of VERSIONS) programs.push(await buildProgram(version, edited));
-  return programs;
-}
 
 /** Stops at the first test of the file that fails. */
 async function passes(test: string, mutant: string): Promise<boolean> {
@@ -56,10 +49,10 @@ async function fateOf(file: string, { line, text }: Mutation, mutant: string): P
     .with(line - 1, text)
     .join("\n");
   const edited = new Map([[`assembly/${file}`, source]]);
-  const programs = await buildAll(edited).catch(() => undefined);
-  if (!programs) return "did not compile";
-  if (original.equals(Buffer.concat(programs))) return "same bytes";
-  programs.forEach((program, index) => writeFileSync(`${mutant}.${VERSIONS[index]}`, program));
+  const program = await buildProgram(VERSION, edited).catch(() => undefined);
+  if (!program) return "did not compile";
+  if (original.equals(program)) return "same bytes";
+  writeFileSync(mutant, program);
   for (const test of [...tests]) {
     if (await passes(test, mutant)) continue;
     // The next mistake is nearby, so the same test is likely to notice it.

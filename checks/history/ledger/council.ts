@@ -39,9 +39,21 @@ export function dispatch(state: State, sender: Hex, call: CouncilCall): Failure 
   }
 }
 
+/** From version 6 on, a program stores the highest version that the chain has had. */
+export function isNewer(state: State, code: Buffer): boolean {
+  const highest = state.version >= 6 ? Number(state.uint(Key.HighestVersion)) : 0;
+  return versionOf(code) > Math.max(state.version, highest);
+}
+
+export function noteVersion(state: State, version: number): void {
+  if (state.version >= 6 && state.uint(Key.HighestVersion) < version) {
+    state.set(Key.HighestVersion, uint(4, version));
+  }
+}
+
 function schedule(state: State, { code, at }: Named<"schedule">): Failure | void {
   if (at - state.number < Math.max(1, Number(state.uint(Key.Notice)))) return Failure.TooEarly;
-  if (versionOf(code) <= state.version) return Failure.NotNewer;
+  if (!isNewer(state, code)) return Failure.NotNewer;
   if (!hasMetadata(code)) return Failure.NoMetadata;
   if (state.version >= 5 && hasUnknownMetadata(code)) return Failure.NoMetadata;
   state.set(Key.NextCode, code);

@@ -12,6 +12,8 @@ const FEES: Record<number, [number, number, number]> = {
   3: [15e7, 2e5, 120],
   4: [15e7, 2e5, 120],
   5: [15e7, 2e5, 120],
+  6: [15e7, 2e5, 120],
+  7: [15e7, 2e5, 120],
 };
 const BASE_MULTIPLIER = 8;
 const PRICES_KEPT = 4096;

@@ -13,6 +13,7 @@ import { endEpoch } from "./stake/elections.js";
 import { Stake } from "./stake/records.js";
 import { applyReport, readReport, type Report } from "./stake/reports.js";
 import { type Drawn, statedSeed, takeDraw } from "./stake/seed.js";
+import { isNewer, noteVersion } from "./council.js";
 import { versionOf } from "./sections.js";
 import { blockHashKey, Key, keyOf, MIN_BALANCE, State } from "./state.js";
 import { FLAT_WEIGHT, isSignedFor, limitOf, readSigned, type Signed } from "./transactions.js";
@@ -140,6 +141,7 @@ class BlockRun {
     const seed = statedSeed(stake) ?? block.parent!.seed?.value;
     const time = stake.advanceClock(block.slot);
     const elected = stake.isEpochEnd ? endEpoch(stake, time) : undefined;
+    noteVersion(state, this.version);
     const upgrades = this.enact();
 
     const beginFuel = block.lastBlock?.subarray(-FUEL_SIZE) ?? Buffer.alloc(FUEL_SIZE);
@@ -236,11 +238,13 @@ class BlockRun {
     const [code, next] = [state.trie.get(Key.Code)!, state.trie.get(Key.NextCode)!];
     state.set(Key.NextCode, undefined);
     state.set(Key.At, undefined);
-    if (!isPriced(versionOf(next)) && !this.block.upgrades) {
+    const isOutdated = this.version >= 6 && !isNewer(state, next);
+    if (isOutdated || (!isPriced(versionOf(next)) && !this.block.upgrades)) {
       state.events.emit("Cancelled");
       return false;
     }
     state.set(Key.Code, next);
+    noteVersion(state, versionOf(next));
     if (this.version === 1)
       state.set(Key.OldFeesUntil, uint(4, state.number + QUOTE_PACES * state.pace));
     state.events.emit("CodeUpdated");

@@ -48,6 +48,7 @@ export const Key = {
   Seed: prefix("Staking", "Seed"),
   Council: prefix("Upgrade", "Council"),
   Notice: prefix("Upgrade", "Notice"),
+  HighestVersion: prefix("Upgrade", "HighestVersion"),
   Approvals: prefix("Upgrade", "Approvals"),
   At: prefix("Upgrade", "At"),
   Stake: hex(Buffer.from(":stake")),

@@ -41,7 +41,7 @@ const pauper = person("pauper");
 
 export interface Temper {
   /** Of the genesis program. */
-  version?: 4 | 5;
+  version?: 4 | 5 | 6;
   period: number;
   epoch?: number;
   /** The seats that are taken at genesis, and that there are. */
@@ -238,7 +238,8 @@ export class Politics {
   private councilCall(number: number): Call {
     const { random } = this;
     const codes = [program(1), program(2), program(3), WITHOUT_METADATA];
-    const code = this.temper.version === 4 && number > 30 ? program(5) : random.pick(codes);
+    const { version = 1 } = this.temper;
+    const code = version >= 4 && number > 30 ? program(version + 1) : random.pick(codes);
     const threshold = random.pick([2, 2, 4]);
     const members = council.map(({ id }) => id);
     const proposal = blake2AsHex(concat(uint(4, threshold), vec(members.map(unhex))));

@@ -2,7 +2,7 @@
 
 import { readFileSync } from "node:fs";
 import { accountKey, Signer } from "../../attacks/protocol/transactions.js";
-import { launcher, program } from "../../clients/repository.js";
+import { launcher, program, ROOT } from "../../clients/repository.js";
 import { blake256 } from "../../history/crypto.js";
 import { Key } from "../../history/ledger/state.js";
 import { Cursor, hex, type Hex, unhex } from "../../history/scale.js";
@@ -39,6 +39,8 @@ await command(
   launcher("lab"),
   "genesis",
   `--seed=${options.seed}`,
+  // Its upgrades then change the fees.
+  `--program=${ROOT}runtime/build/tessera-v1.wasm`,
   "--validators=7",
   "--seats=8",
   `--epoch-blocks=${EPOCH_BLOCKS}`,

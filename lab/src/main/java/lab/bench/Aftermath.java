@@ -108,7 +108,7 @@ final class Aftermath {
   }
 
   private void upgrade() throws IOException {
-    Call.Upgrade upgrade = new Call.Upgrade(workload.code(Program.V2), tip.number() + 2);
+    Call.Upgrade upgrade = new Call.Upgrade(workload.code(Program.NEXT), tip.number() + 2);
     List<Transaction> body = new ArrayList<>(take(blockSize - 2));
     Accounts council = Accounts.council(workload.seed());
     body.addFirst(new Draft(committee.genesis().hash(), 0, upgrade).sign(council.signer(0)));
@@ -117,7 +117,7 @@ final class Aftermath {
     add(new Part(Role.TIMED, "upgrade_scheduled"), nextSlot(), body);
     add(new Part(Role.TIMED, "upgrade_enacted"), nextSlot(), take(blockSize));
     add(new Part(Role.TIMED, "first_block_after_upgrade"), nextSlot(), take(blockSize));
-    if (!maker.runs(tip, workload.code(Program.V2))) {
+    if (!maker.runs(tip, workload.code(Program.NEXT))) {
       throw new IllegalStateException("the upgrade did not take place");
     }
   }

@@ -62,7 +62,7 @@ record Workload(
             ChainParams.preset(0, 6000),
             VALIDATORS,
             Accounts.usersOfBothSchemes(seed, users()))
-        .put(StorageItem.CODE.key(), code(Program.V1))
+        .put(StorageItem.CODE.key(), code(Program.CURRENT))
         .fillers(fillers())
         .userStorage(accounts / accountsPerOwner, ITEMS_EACH, MEAN_ITEM_BYTES);
   }

@@ -70,7 +70,7 @@ record PrimitiveChecks(Stage stage) {
         new KeyValue(StorageItem.EVENT_PAGES.key(), new ScaleWriter().u32(3).toBytes());
     ObjectNode request =
         Json.request("call")
-            .put("code", Hex.encode(Program.V1.code()))
+            .put("code", Hex.encode(Program.CURRENT.code()))
             .put("entry", "Tessera_end")
             .put("input", Hex.encode(input.toBytes()))
             .put("fuel", stage.chain.genesis().params().endFuel() * 2)

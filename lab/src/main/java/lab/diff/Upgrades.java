@@ -14,12 +14,15 @@ import lab.wasm.Assembly;
 import lab.wasm.Boundaries;
 import lab.wasm.RandomProgram;
 
-/** Episodes that change the program (X2). The two versions charge different fees, so it shows. */
+/**
+ * Episodes that change the program (X2). The first and the current charge different fees, so it
+ * shows.
+ */
 record Upgrades(Stage stage) {
   private static final int PUPPET_BLOCKS = 12;
   private static final int MAX_PUPPETS = 100;
 
-  /** A program compares an upgrade's version with its own as built, which is below this. */
+  /** Above every program's own version. A block's number is added, since none may come twice. */
   private static final int NEWER = 1_000;
 
   private static final List<Boundaries.Case> INVALID =
@@ -32,7 +35,7 @@ record Upgrades(Stage stage) {
   Branch plain(Branch branch) {
     Program next = otherThanRunning(branch);
     long soonest = branch.head().number() + 1 + Cast.NOTICE_BLOCKS;
-    Call.Upgrade sound = new Call.Upgrade(Assembly.stamped(next.code(), NEWER), soonest);
+    Call.Upgrade sound = new Call.Upgrade(stamped(next.code(), branch), soonest);
     Offer offer =
         stage
             .lightOffer(branch)
@@ -43,7 +46,7 @@ record Upgrades(Stage stage) {
         "upgrade to invalid code",
         new Call.Upgrade(stage.dice.oneOf(INVALID).code(), soonest));
     propose(offer, "upgrade too early", new Call.Upgrade(next.code(), soonest - 1));
-    propose(offer, "upgrade to no higher version", new Call.Upgrade(Program.V1.code(), soonest));
+    propose(offer, "upgrade to no higher version", new Call.Upgrade(Program.FIRST.code(), soonest));
     propose(offer, "upgrade to be cancelled", sound);
     stage.extend(offer.add("cancelling", member(2), new Call.CancelUpgrade()));
     stage.grow(branch, schedule(branch, codeOf(next)) + 2);
@@ -75,13 +78,14 @@ record Upgrades(Stage stage) {
   /** Two branches enact different programs, and grow by turns. */
   Branch rivals(Branch start) {
     Branch rival = start.fork();
-    int wait = Math.max(schedule(start, codeOf(Program.V1)), schedule(rival, codeOf(Program.V2)));
+    int wait =
+        Math.max(schedule(start, codeOf(Program.FIRST)), schedule(rival, codeOf(Program.CURRENT)));
     for (int i = 0; i < wait + 3; i++) {
       stage.grow(start, 1);
       stage.grow(rival, 1);
     }
-    countIfRunning(start, Program.V1, "enacted beside a rival");
-    countIfRunning(rival, Program.V2, "enacted beside a rival");
+    countIfRunning(start, Program.FIRST, "enacted beside a rival");
+    countIfRunning(rival, Program.CURRENT, "enacted beside a rival");
     return stage.dice.nextBoolean() ? start : rival;
   }
 
@@ -145,7 +149,7 @@ record Upgrades(Stage stage) {
   private int schedule(Branch branch, byte[] code) {
     int wait = Cast.NOTICE_BLOCKS + stage.dice.nextInt(3);
     Call.Upgrade upgrade =
-        new Call.Upgrade(Assembly.stamped(code, NEWER), branch.head().number() + 1 + wait);
+        new Call.Upgrade(stamped(code, branch), branch.head().number() + 1 + wait);
     stage.extend(propose(stage.lightOffer(branch), "upgrade", upgrade));
     return wait;
   }
@@ -158,6 +162,10 @@ record Upgrades(Stage stage) {
 
   private Offer propose(Offer offer, String label, Call.Upgrade upgrade) {
     return offer.add("approving", member(1), upgrade.approval()).add(label, member(0), upgrade);
+  }
+
+  private static byte[] stamped(byte[] code, Branch branch) {
+    return Assembly.stamped(code, NEWER + branch.head().number());
   }
 
   private Sender member(int index) {
@@ -176,12 +184,12 @@ record Upgrades(Stage stage) {
   /** A block comes first, since the head may be the last to run its program. */
   private Program otherThanRunning(Branch branch) {
     stage.grow(branch, 1);
-    return running(branch) == Program.V1 ? Program.V2 : Program.V1;
+    return running(branch) == Program.FIRST ? Program.CURRENT : Program.FIRST;
   }
 
   private Program running(Branch branch) {
     byte[] last = stage.chain.read(branch, StorageItem.LAST_BLOCK.key()).orElseThrow();
-    return LastBlock.decode(last).programVersion() == 1 ? Program.V1 : Program.V2;
+    return LastBlock.decode(last).programVersion() == 1 ? Program.FIRST : Program.CURRENT;
   }
 
   private void countIfRunning(Branch branch, Program program, String what) {

@@ -71,7 +71,7 @@ public final class Genesis {
     this.validators = Accounts.validators(seed, validatorCount);
     this.users = users;
     List<Key> council = Accounts.council(seed).keys();
-    put(StorageItem.CODE.key(), Program.V1.code());
+    put(StorageItem.CODE.key(), Program.CURRENT.code());
     put(StorageItem.PARAMS.key(), params.with(null).encode());
     if (params.slotsIn(1) > 1) {
       put(StorageItem.PACE.key(), new ScaleWriter().u32(params.slotsIn(1)).toBytes());

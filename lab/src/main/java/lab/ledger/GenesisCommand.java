@@ -11,6 +11,7 @@ import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
+import kestrel.wallet.StorageItem;
 import lab.AnySeed;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -82,6 +83,12 @@ public final class GenesisCommand implements Callable<Integer> {
   private int noticeBlocks = 2;
 
   @Option(
+      names = "--program",
+      paramLabel = "FILE",
+      description = "The program to begin on. Default: runtime/build/tessera.wasm.")
+  private @Nullable Path program;
+
+  @Option(
       names = "--report",
       description =
           "Writes the header, and the seeds of the validators, first accounts and council, as JSON.")
@@ -98,6 +105,9 @@ public final class GenesisCommand implements Callable<Integer> {
             .elections(
                 Terms.of(epochBlocks, lockSlots, params), requireNonNullElse(seats, validators))
             .notice(noticeBlocks);
+    if (program != null) {
+      genesis.put(StorageItem.CODE.key(), Files.readAllBytes(program));
+    }
     System.out.printf("Writing %,d accounts to %s...%n", (long) users + fillers, file);
     Header header = genesis.launch(file);
     System.out.printf(

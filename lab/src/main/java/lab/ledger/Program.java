@@ -6,39 +6,58 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import lab.Repository;
 
-/** The two versions of the on-chain program. */
+/** The on-chain programs that the lab runs. */
 public enum Program {
-  V1("tessera-v1.wasm", 100_000_000, 100_000, 100),
-  V2("tessera-v2.wasm", 150_000_000, 200_000, 120);
+  /** Every chain of the lab begins on this. */
+  CURRENT("tessera.wasm", "tessera-v1.wasm", 150_000_000, 200_000, 120),
+
+  /** The same under the next version, on which to try an upgrade. */
+  NEXT("tessera-next.wasm", "tessera-v2.wasm", 150_000_000, 200_000, 120),
+
+  /** The first release, which has other fees. */
+  FIRST("tessera-v1.wasm", "tessera-v1.wasm", 100_000_000, 100_000, 100);
 
   private final String file;
+
+  /** What had its role in the commits up to 0.2.0, which benchmarks and samples build. */
+  private final String earlierFile;
+
   private final long baseFee;
   private final long byteFee;
   private final long fuelFee;
 
-  Program(String file, long baseFee, long byteFee, long fuelFee) {
+  Program(String file, String earlierFile, long baseFee, long byteFee, long fuelFee) {
     this.file = file;
+    this.earlierFile = earlierFile;
     this.baseFee = baseFee;
     this.byteFee = byteFee;
     this.fuelFee = fuelFee;
   }
 
+  public Path path() {
+    return Repository.path("runtime", "build", file);
+  }
+
   public byte[] code() {
-    return codeIn(Repository.path(""));
+    return read(path());
   }
 
   /** As another checkout has built it. */
   public byte[] codeIn(Path checkout) {
-    Path path = checkout.resolve("runtime", "build", file);
-    try {
-      return Files.readAllBytes(path);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read " + path + "; any bin/lab command builds it", e);
-    }
+    boolean hasOneSource = Files.isDirectory(checkout.resolve("runtime", "released"));
+    return read(checkout.resolve("runtime", "build", hasOneSource ? file : earlierFile));
   }
 
   /** What admission takes from the sender of a transaction of this length, at the base price. */
   public long fee(int length, long weight, long tip) {
     return baseFee + byteFee * length + fuelFee * weight + tip;
+  }
+
+  private static byte[] read(Path path) {
+    try {
+      return Files.readAllBytes(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + path + "; any bin/lab command builds it", e);
+    }
   }
 }

@@ -17,12 +17,14 @@ import kestrel.wallet.Call;
 import kestrel.wallet.Draft;
 import lab.Folders;
 import lab.ledger.Accounts;
+import lab.ledger.Program;
 import lab.load.Ticket;
 import lab.load.Wallet;
 import lab.network.Build;
 import lab.run.LiveNode;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(
@@ -43,7 +45,7 @@ public final class SampleCommand implements Callable<Integer> {
     build.ensure();
     Path folder = Files.createTempDirectory("sample");
     try (SampleNetwork network = new SampleNetwork(folder, overrides())) {
-      makeHistory(network, Files.readAllBytes(build.path("runtime/build/tessera-v2.wasm")));
+      makeHistory(network, Program.NEXT.codeIn(build.path("")));
       ObjectNode expected = Json.object().set("pending", stopWithPendingPayments(network));
       pack(folder);
       network.signer().start();
@@ -75,15 +77,16 @@ public final class SampleCommand implements Callable<Integer> {
       SampleNetwork.awaitVoting(node);
     }
     System.out.println("Paying, and upgrading the program...");
+    LiveNode first = network.sampled().getFirst();
+    JsonNode before = SampleNetwork.call(first, "state_getRuntimeVersion");
     Accounts council = Accounts.council(SampleNetwork.SEED);
     finalize(network, USERS.signer(0), payment());
     long at =
         NOTICE_BLOCKS + finalize(network, council.signer(1), new Call.Approve(Hash.of(program)));
     finalize(network, council.signer(0), new Call.Upgrade(program, at));
-    LiveNode first = network.sampled().getFirst();
     SampleNetwork.await(first, "upgrade", status -> SampleNetwork.finalizedIn(status) > at);
     finalize(network, USERS.signer(1), payment());
-    if (SampleNetwork.call(first, "state_getRuntimeVersion").get("specVersion").asInt() != 2) {
+    if (SampleNetwork.call(first, "state_getRuntimeVersion").equals(before)) {
       throw new OperatorError("the program was not upgraded");
     }
   }

@@ -12,9 +12,9 @@ import java.util.stream.IntStream;
 import kestrel.crypto.Hex;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
-import lab.Repository;
 import lab.ledger.Accounts;
 import lab.ledger.Genesis;
+import lab.ledger.Program;
 import lab.ledger.Terms;
 import lab.network.Client;
 import lab.wasm.Assembly;
@@ -52,7 +52,7 @@ class StakingTest {
         Site node = fullNode("node", network)) {
       List.of(network, node).forEach(Site::start);
       node.awaitFinality();
-      Path code = Repository.path("runtime", "build", "tessera-v2.wasm");
+      Path code = Program.NEXT.path();
       assertThat(node.refusalOf("rehearse", "--against", ORDO, "--code", code.toString()))
           .contains("no payment went through");
       String schedule = "council schedule " + code + " --at 100000" + member(0);
@@ -74,12 +74,12 @@ class StakingTest {
       assertThat(node.refusalOf("rehearse", "--against", ORDO, "--code", useless.toString()))
           .contains("allows no first block");
 
-      Path same = Repository.path("runtime", "build", "tessera-v1.wasm");
+      Path same = Program.CURRENT.path();
       Path bare = Files.write(root.resolve("bare.wasm"), Boundaries.smallest().encode());
       assertThat(node.refusalOf("rehearse", "--against", ORDO, "--code", same.toString()))
-          .contains("spec_version is 1");
+          .contains("spec_version is 6");
       assertThat(node.refusalOf(words("council approve " + same + member(1))))
-          .contains("spec_version is 1");
+          .contains("spec_version is 6");
       assertThat(node.refusalOf(words("council schedule " + bare + " --at 100000" + member(0))))
           .contains("no section tessera_metadata");
 

@@ -13,6 +13,7 @@ import kestrel.protocol.scale.ScaleReader;
 import kestrel.sandbox.InvalidProgramException;
 import kestrel.sandbox.WasmModule;
 import kestrel.wallet.Metadata;
+import kestrel.wallet.StorageItem;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ record ProposedProgram(byte[] code, long specVersion) {
   void requireNewerThanRunning(RunningNode node) throws InterruptedException {
     long highest =
         Math.max(runningVersion(node), stored(node).map(ProposedProgram::specVersion).orElse(0L));
+    highest = Math.max(highest, highestStored(node));
     if (specVersion <= highest) {
       throw new OperatorError(
           "the program's spec_version is %d, and the chain's is already %d. Build it with a higher one"
@@ -101,6 +103,13 @@ record ProposedProgram(byte[] code, long specVersion) {
       }
     }
     return null;
+  }
+
+  /** The program stores it from version 6 on. */
+  private static long highestStored(RunningNode node) throws InterruptedException {
+    String key = Hex.encode(StorageItem.HIGHEST_VERSION.key());
+    byte[] value = Hex.decode(node.ask("state_getStorage", key).asString("0x"));
+    return value.length == Integer.BYTES ? new ScaleReader(value).u32() : 0;
   }
 
   private static long runningVersion(RunningNode node) throws InterruptedException {

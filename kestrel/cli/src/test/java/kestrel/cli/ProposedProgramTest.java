@@ -39,7 +39,8 @@ class ProposedProgramTest {
     ProposedProgram program = ProposedProgram.of(shipped());
     byte[] metadata = ProposedProgram.section(WasmModule.parse(shipped()), "tessera_metadata");
     Object version = Map.of("specVersion", program.specVersion());
-    var answers = List.of(version, "0x", version, Hex.encode(metadata), version, "0x00").iterator();
+    var answers =
+        List.of(version, "0x", "0x", version, Hex.encode(metadata), version, "0x00").iterator();
     try (CannedNode running = new CannedNode(_ -> answers.next())) {
       assertThatThrownBy(() -> program.requireNewerThanRunning(running.node()))
           .hasMessageContaining("already 4");
@@ -58,6 +59,16 @@ class ProposedProgramTest {
       assertThatThrownBy(
               () -> ProposedProgram.of(shipped()).requireNewerThanRunning(running.node()))
           .hasMessageContaining("already 4");
+    }
+  }
+
+  @Test
+  void andTheHighestThatTheChainHasHad() throws Exception {
+    var answers = List.of(Map.of("specVersion", 3), "0x", "0x09000000").iterator();
+    try (CannedNode running = new CannedNode(_ -> answers.next())) {
+      assertThatThrownBy(
+              () -> ProposedProgram.of(shipped()).requireNewerThanRunning(running.node()))
+          .hasMessageContaining("already 9");
     }
   }
 

@@ -37,6 +37,7 @@ public enum StorageItem {
   NOTICE("82ee77b80d303881dd76a679995fd15ddcee47eef65f1bc00ab7a84865da4026"),
   APPROVALS("82ee77b80d303881dd76a679995fd15d3c9c1284130706f5aea0c8b3d4c54d89"),
   UPGRADE_AT("82ee77b80d303881dd76a679995fd15d8fd67ef5ae5bdb5ba4cc9d6b38da65dc"),
+  HIGHEST_VERSION("82ee77b80d303881dd76a679995fd15df5be5b558964e25df14f2ff7f7d66857"),
   CODE(HexFormat.of().formatHex(":code".getBytes(US_ASCII))),
   NEXT_CODE(HexFormat.of().formatHex(":code:next".getBytes(US_ASCII)));
 

@@ -1,6 +1,5 @@
 package lab.run.actions;
 
-import java.util.Locale;
 import kestrel.crypto.Hash;
 import kestrel.wallet.Call;
 import lab.ledger.Accounts;
@@ -22,7 +21,7 @@ final class Upgrade implements Action {
 
   Upgrade(Step step) {
     Section in = step.options();
-    program = Program.valueOf(in.choice("program", "v2", "v1").toUpperCase(Locale.ROOT));
+    program = in.choice("program", "v2", "v1").equals("v2") ? Program.NEXT : Program.CURRENT;
     block = in.count("block", 0);
     ahead = in.count("ahead", 5);
   }

@@ -11,6 +11,16 @@
 **A tester of that fix** had it pass a second substitute of version 2. After the first, versions ran 1, 2, 1, and the search stepped over the 2. So a substitute with the stored program's version is now compared with that program.
 
 **Limits.** It cannot compare with a state that is pruned. Once a lower substitute has run, it may also miss a version that is neither the running nor the stored one. It compares format 14 alone.
-A program knows only its own version, so a council that signs offline is not stopped.
 
-**Tests.** The last three in `ProposedProgramTest`.
+**The chain's own check, from version 6.** A program knew only its own version, so a council that signed offline was not stopped. It now stores `Upgrade.HighestVersion`, and an upgrade must pass that.
+
+| Option | Verdict |
+|---|---|
+| Compare with the version of `:code`, in `schedule` | Needs no new item. But reading `:code` costs 10 fuel a byte, and the call's weight follows the *new* code's size. A large program could then never be replaced by a small one. It also forgets a higher substitute |
+| Store the version when an upgrade is enacted | Misses a genesis, a higher substitute, and whatever an earlier program enacted |
+| That, and let `end` store its own version and `:code`'s in its first block | Chosen. It costs one read in each block, and reads `:code` once |
+
+A substitute can also take a version while an upgrade to it waits. So enacting asks again, and cancels.
+A substitute that is one of versions 1 to 5 does not know the item, and only the commands stop the council then.
+
+**Tests.** Four in `ProposedProgramTest`, and the last three in `runtime/test/upgrade.test.ts`.
