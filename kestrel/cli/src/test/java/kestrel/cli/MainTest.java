@@ -24,7 +24,14 @@ class MainTest {
   @ParameterizedTest
   @CsvSource({
     "-XX:+UseCompactObjectHeaders, JDK-8380060",
-    "-XX:+SplitIfBlocks, -XX:-SplitIfBlocks"
+    "-XX:+SplitIfBlocks, -XX:-SplitIfBlocks",
+    "'-XX:CompileCommand=MaxNodeLimit,*::*,80000', 80000",
+    "'-XX:CompileCommand=inline,program.Gate::run', =inline",
+    "'-XX:CompileCommand=dontinline,program.Gate::run,false', false",
+    "'-XX:CompileCommand=ControlIntrinsic,*::*,+_compareUnsigned_i', ControlIntrinsic",
+    "-XX:CompileCommandFile=/dev/null, CompileCommandFile",
+    "-XX:-TieredCompilation, TieredCompilation=false",
+    "-XX:CompilationMode=high-only, high-only"
   })
   void refusesAFlagThatUndoesItsOwn(String flag, String words) throws Exception {
     assertThat(refusalOf(Main.class, "@" + OPTIONS, flag)).contains(words);
@@ -35,6 +42,16 @@ class MainTest {
   void refusesAJvmThatWouldOptimizePrograms(Class<?> main) throws Exception {
     assertThat(refusalOf(main, "-XX:-SplitIfBlocks"))
         .contains("MaxNodeLimit", "program.Gate::run", "DisableIntrinsic", "@jvm.options");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-XX:ActiveProcessorCount=1, Using G1", "-XX:+UseSerialGC, Using Serial"})
+  void theCollectorIsG1UnlessAnotherIsNamed(String flag, String words) throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    Process process =
+        new ProcessBuilder(java, "@" + OPTIONS, flag, "-Xlog:gc", "--version").start();
+
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains(words);
   }
 
   private static String refusalOf(Class<?> main, String... flags)

@@ -23,6 +23,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import kestrel.chain.Blockchain;
 import kestrel.crypto.Key;
+import kestrel.files.DurableFiles;
 import kestrel.node.config.Config;
 import kestrel.node.keys.Keystore;
 import kestrel.node.signer.SignerProcess;
@@ -33,7 +34,6 @@ import kestrel.protocol.pair.SignerMessage.Sign;
 import kestrel.protocol.pair.SignerMessage.Signed;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.Address;
-import kestrel.store.disk.DurableFiles;
 import kestrel.transport.Identity;
 import kestrel.transport.SignerChannel;
 import org.junit.jupiter.api.Test;
@@ -61,7 +61,11 @@ class KestrelNodeTest {
       assertThat(get(config, "/status.json").body()).contains(TestNetwork.key(0).toString());
       assertThat(get(config, "/metrics").body())
           .containsPattern("kestrel_finalized_number [1-9]")
-          .contains("kestrel_dropped_total", "kestrel_setbacks_total", "kestrel_log_lines_total");
+          .contains(
+              "kestrel_dropped_total",
+              "kestrel_setbacks_total",
+              "kestrel_log_lines_total",
+              "kestrel_log_lines_dropped_total");
       assertThat(get(config, "/").body()).contains("status.js");
       assertThat(get(config, "/nothing").statusCode()).isEqualTo(404);
     } finally {

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import kestrel.crypto.Hash;
+import kestrel.files.MemoryDisk;
+import kestrel.files.RecordFile;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.SigningLog;
@@ -36,7 +38,7 @@ class MigrationsTest {
     UnsealedHeader header = new UnsealedHeader(GENESIS, 1, Hash.ZERO, Hash.ZERO, 100, 0, null);
     signer.carryOut(List.of(new SigningRequest.Seal(KEY, header, 0)));
     before = signer.logs().getFirst();
-    ownName = machine.mirrorDisk.names().getFirst();
+    ownName = Machine.commonMirrorName();
     machine.mirrorDisk = new MemoryDisk();
   }
 
@@ -88,7 +90,7 @@ class MigrationsTest {
 
   @Test
   void aPowerCutAtAnyMomentOfTheMigrationCostsNoTrust() throws Exception {
-    for (int operations = 0; operations < 10; operations++) {
+    for (int operations = 0; operations < 20; operations++) {
       machine.mirrorDisk = new MemoryDisk();
       writeMark(ownName, 5, PREVOTE, 100);
       machine.cutPower(0);

@@ -23,6 +23,7 @@ import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
 import kestrel.execution.TransactionName;
 import kestrel.execution.Validity;
+import kestrel.files.MemoryDisk;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.SteppedThreads;
@@ -37,7 +38,6 @@ import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.wire.CopyName;
-import kestrel.signer.MemoryDisk;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.Resubmitter;
 import kestrel.txpool.SavedTransaction;
@@ -208,7 +208,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
       disk.write("journal", flipped(file, bit));
       disk.write("journal.copy", file);
       start();
-      new Resubmitter(pool, (_, _) -> new NonceIndex.Forgotten()).run();
+      new Resubmitter(pool, (_, _) -> new NonceIndex.Forgotten(), 500).run();
       assertThat(pooled).containsExactly(small(1, 2));
     }
   }
@@ -219,7 +219,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     save(small(1, 1));
     restartAfterAPowerCut();
     pool.finalized(enact(large(1)));
-    new Resubmitter(pool, (_, _) -> new NonceIndex.Forgotten()).run();
+    new Resubmitter(pool, (_, _) -> new NonceIndex.Forgotten(), 500).run();
     assertThat(pool.toSave()).isEmpty();
   }
 
@@ -425,7 +425,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   private void restartAfterAPowerCut() {
     disk.cutPower(100);
     start();
-    new Resubmitter(pool, (_, _) -> new NonceIndex.Forgotten()).run();
+    new Resubmitter(pool, (_, _) -> new NonceIndex.Forgotten(), 500).run();
   }
 
   private boolean isPooled(Transaction transaction) {

@@ -1,4 +1,4 @@
-package kestrel.signer;
+package kestrel.files;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -15,6 +15,9 @@ public interface Disk extends Closeable {
   boolean lock() throws IOException;
 
   List<String> names() throws IOException;
+
+  /** For a file's name. No other call gives the same, in any process that shares the folder. */
+  String uniqueWord();
 
   /** Null if there is no such file. */
   byte @Nullable [] read(String name) throws IOException;

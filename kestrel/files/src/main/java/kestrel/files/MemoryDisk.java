@@ -1,8 +1,9 @@
-package kestrel.signer;
+package kestrel.files;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
-import kestrel.protocol.scale.ScaleWriter;
 import org.jspecify.annotations.Nullable;
 
 /** A folder in memory that knows what has been synced, so that its power can be cut. */
@@ -23,9 +23,18 @@ public final class MemoryDisk implements Disk {
   private Map<String, File> files = new TreeMap<>();
   private Map<String, File> syncedFiles = new TreeMap<>();
   private boolean locked;
+  private long words;
   private long operationsLeft = Long.MAX_VALUE;
 
   private final Queue<Runnable> duringSyncs = new ArrayDeque<>();
+  private long operationsToPause = -1;
+  private Runnable duringPause = () -> {};
+
+  /** After this many more changes and syncs, the caller is frozen for as long as this takes. */
+  public void pauseAfter(long operations, Runnable meanwhile) {
+    operationsToPause = operations;
+    duringPause = meanwhile;
+  }
 
   /** The next sync of a file hangs for as long as this takes. */
   public void duringNextSync(Runnable meanwhile) {
@@ -57,6 +66,7 @@ public final class MemoryDisk implements Disk {
   /** A backup of the files as they are now. */
   public MemoryDisk copy() {
     MemoryDisk copy = new MemoryDisk();
+    copy.words = words;
     files.forEach((name, file) -> {
       File twin = new File();
       twin.bytes = file.bytes;
@@ -80,6 +90,11 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
+  public String uniqueWord() {
+    return Long.toString(words++);
+  }
+
+  @Override
   public byte @Nullable [] read(String name) {
     File file = files.get(name);
     return file == null ? null : file.bytes.clone();
@@ -100,7 +115,7 @@ public final class MemoryDisk implements Disk {
   public void append(String name, byte[] bytes) throws IOException {
     File file = operateOn(name);
     file.bytes =
-        new ScaleWriter(file.bytes.length + bytes.length).raw(file.bytes).raw(bytes).toBytes();
+        ByteBuffer.allocate(file.bytes.length + bytes.length).put(file.bytes).put(bytes).array();
   }
 
   @Override
@@ -156,6 +171,9 @@ public final class MemoryDisk implements Disk {
   }
 
   private void operate() throws IOException {
+    if (operationsToPause-- == 0) {
+      duringPause.run();
+    }
     if (operationsLeft == 0) {
       throw new IOException("the disk has failed");
     }
