@@ -1,6 +1,5 @@
 package kestrel.node.blocks;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -24,7 +23,6 @@ import kestrel.execution.BlockBuilder;
 import kestrel.execution.BuildResult;
 import kestrel.execution.Rule;
 import kestrel.execution.Verdict;
-import kestrel.execution.host.ProgramCache;
 import kestrel.execution.speculation.Candidates;
 import kestrel.node.activity.BlockLog;
 import kestrel.node.loop.Clock;
@@ -170,23 +168,7 @@ public final class BlockService {
   }
 
   private void accept(Header header, long fuel) {
-    try {
-      events.accept(
-          upgradesUnmarked(header)
-              ? new Event.ValidOnceBacked(header.hash())
-              : new Event.Executed(header.hash(), true, fuel));
-    } catch (StateGone _) {
-      reasons.dropped(Drop.BLOCK_ORPHANED, header);
-    }
-  }
-
-  /** X2: only a block with no inherent can. */
-  private boolean upgradesUnmarked(Header valid) {
-    return valid.inherent() == null
-        && !valid.upgrades()
-        && !Arrays.equals(
-            store.state(valid.hash()).get(ProgramCache.CODE),
-            store.state(valid.parentHash()).get(ProgramCache.CODE));
+    events.accept(new Event.Executed(header.hash(), true, fuel));
   }
 
   private void judge(Block block, List<Block> waiting) {

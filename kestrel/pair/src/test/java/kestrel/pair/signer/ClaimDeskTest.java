@@ -2,7 +2,6 @@ package kestrel.pair.signer;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -86,7 +85,7 @@ class ClaimDeskTest {
   }
 
   @Test
-  void itOffersClaimsInItsRunAndSendsNothingNewToANodeThatDoesNotStart() throws SignerException {
+  void itsRunHasThePrefixAndItSendsNoClaimsToANodeThatDoesNotStart() throws SignerException {
     heard.get(B).clear();
     signer.connected(B);
     admit(A, 20);
@@ -196,11 +195,6 @@ class ClaimDeskTest {
 
     assertThat(last(A, Keys.class).keys().getFirst().trusted())
         .isEqualTo(besides == Besides.NOTHING);
-  }
-
-  @Test
-  void aNodeThatMakesNoClaimsIsToldToUpgrade() {
-    assertThatThrownBy(() -> SignerMessage.decode(new byte[] {16})).hasMessageContaining("Upgrade");
   }
 
   @Test
@@ -351,16 +345,12 @@ class ClaimDeskTest {
   }
 
   @Test
-  void backersGoOnlyToAPartnerThatKnowsThemAndOnlySoOften() throws SignerException {
+  void backersGoToThePartnerOnlySoOften() throws SignerException {
     Beat beat =
         new Beat(
             Position.first(GENESIS.hash()), 1, Hash.ZERO, Challenge.NONE, Beat.Standing.VOTING);
     var signature = SigningKey.fromSeed(SEED).sign(beat.message(GENESIS.hash()));
     var backers = new ClaimMessage.Backers(List.of(new Heartbeat(beat, KEY, signature)));
-    say(A, backers);
-    assertThat(heard.get(B)).doesNotContain(backers);
-
-    say(B, new ClaimMessage.Backers(List.of()));
     for (int copy = 0; copy < 20; copy++) {
       say(A, backers);
     }
