@@ -12,7 +12,6 @@ import kestrel.protocol.wire.CopyMessage;
 import kestrel.protocol.wire.CopyName;
 import kestrel.protocol.wire.GetKept;
 import kestrel.protocol.wire.GetKeptOf;
-import kestrel.protocol.wire.Keep;
 import kestrel.protocol.wire.KeepFor;
 import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.KeptOf;
@@ -84,7 +83,6 @@ public final class CopyProtocol {
 
   public void receive(Peer peer, CopyMessage message) {
     switch (message) {
-      case Keep(List<Transaction> all) -> keeper.receive(peer, CopyName.NOBODY, all);
       case KeepFor(CopyName name, List<Transaction> all) ->
           keeper.receive(peer, foreign(name), all);
       case Kept kept -> seeker.receive(peer, kept);

@@ -19,7 +19,6 @@ import kestrel.protocol.wire.HaveTransactions;
 import kestrel.protocol.wire.Heartbeats;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Justifications;
-import kestrel.protocol.wire.Keep;
 import kestrel.protocol.wire.KeepFor;
 import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.KeptOf;
@@ -109,7 +108,6 @@ public final class Prices {
       case HaveTransactions offer -> offer.shortIds().size();
       case WantTransactions want -> want.shortIds().size();
       case Transactions batch -> batch.transactions().size();
-      case Keep keep -> keep.transactions().size();
       case KeepFor keep -> keep.transactions().size();
       case Kept kept -> kept.transactions().size();
       case KeptPage page -> page.transactions().size();

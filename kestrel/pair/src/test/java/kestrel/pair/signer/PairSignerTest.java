@@ -1,7 +1,6 @@
 package kestrel.pair.signer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -47,7 +46,6 @@ import kestrel.protocol.pair.SignerMessage.Signed;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Voted;
 import kestrel.protocol.pair.Wish;
-import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.stake.Statement;
 import kestrel.protocol.vote.Ballot;
@@ -1583,16 +1581,6 @@ class PairSignerTest {
     for (int block = 0; block < blocks; block++) {
       signer.receive(A, new ClaimMessage.Read(block, echo));
     }
-  }
-
-  @Test
-  @KnownBug(value = "old-pair-upgrades-in-one-order", failsWith = "its first message")
-  void aNodeFromBeforeClaimsIsUnderstood() {
-    byte[] steady = new ScaleWriter().u8(16).u64(7).u64(5).u64(10).compact(0).toBytes();
-
-    assertThatCode(() -> SignerMessage.decode(steady))
-        .as("its first message")
-        .doesNotThrowAnyException();
   }
 
   @Test

@@ -13,13 +13,13 @@ import java.util.regex.Pattern;
  * (N3.1).
  */
 public enum Feature {
-  CLAIMS(0),
-  KEEPERS(1),
-  ROUTES(2),
   ACCOUNTS(4);
 
   /** Those that this version understands. */
-  public static final Set<Feature> OURS = Set.of(CLAIMS, KEEPERS, ROUTES, ACCOUNTS);
+  public static final Set<Feature> OURS = Set.of(ACCOUNTS);
+
+  /** A node of 0.2.0 sends claims, copies and routes only to a peer that sets these. */
+  private static final long ALWAYS_SET = 0b111;
 
   private static final Pattern ENDING = Pattern.compile(" \\+([0-9a-f]{1,16})\\z");
 
@@ -31,7 +31,9 @@ public enum Feature {
 
   /** The {@code client} of a greeting. */
   public static String append(String name, Set<Feature> features) {
-    return name + " +" + Long.toHexString(features.stream().mapToLong(each -> each.mask).sum());
+    return name
+        + " +"
+        + Long.toHexString(ALWAYS_SET | features.stream().mapToLong(each -> each.mask).sum());
   }
 
   /** Those that a greeting's {@code client} lists, less any that this version has never met. */
