@@ -74,9 +74,10 @@ export class Chain {
     this.validating = thread(VALIDATING_PAGES, true);
   }
 
-  /** So that no first block or payment waits for one. */
-  startThreads(): void {
-    for (const thread of [this.executing, this.validating]) thread.start();
+  /** So that no first block waits for one. A full node may never be sent a transaction. */
+  startThreads(isValidator: boolean): void {
+    this.executing.start();
+    if (isValidator) this.validating.start();
   }
 
   /** X2.2, for a valid block. */

@@ -125,7 +125,7 @@ export async function run(config: Config): Promise<void> {
   await copyIdentity(config, identity);
   const keepers = await KeeperList.open(config, store.genesis.hash, accepted, identity.secret);
   const node = new Node(config, store, signing, rounds, accepted, keepers);
-  node.chain.startThreads();
+  node.chain.startThreads(!!signing || !!config.signer);
   if (isAtGenesis) node.once("finalized", () => endLaunch(config.genesis));
   else endLaunch(config.genesis);
   if (config.signer) node.pairing = new Pairing(node, identity);
