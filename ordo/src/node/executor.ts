@@ -122,7 +122,7 @@ export class Executor {
     this.warmth.atMillis = startMillis + 3 * (performance.now() - startMillis);
   }
 
-  /** While the rules wait for the disk. Building and dropping wait for them. */
+  /** Ahead of the rules, or while they wait for the disk. Building and dropping wait for them. */
   startImport(): void {
     const { consensus } = this.node;
     const isBuildDue = consensus.duty && consensus.duty.built === undefined;
@@ -177,7 +177,7 @@ export class Executor {
   async execute(header: Header, live?: TreeBlock): Promise<Divergence | undefined> {
     const { chain, pairing, store } = this.node;
     const block = { header, body: store.body(header.hash)! };
-    let asDraft = await pairing?.drafts.verdictFor(header);
+    let asDraft = pairing && (await pairing.drafts.verdictFor(header));
     // Its parent may have been dropped since, and stored anew in other pages (F10).
     const { address } = store.state(store.header(header.parentHash)!);
     if (asDraft?.verdict === "valid" && asDraft.baseAddress !== address) asDraft = undefined;

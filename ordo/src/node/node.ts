@@ -106,6 +106,11 @@ export class Node extends Core {
       this.reports.noteSeal(block);
       return true;
     };
+    // The executing thread then works while the block is announced onward.
+    this.on("whole", ({ parentHash }) => {
+      if (this.state === "running" && parentHash === this.tree.head.header.hash)
+        this.executor.startImport();
+    });
     this.accepted = new Accepted(this, journal);
   }
 
