@@ -68,6 +68,11 @@ export class Check {
     return this.verdict === undefined;
   }
 
+  /** Whether asking for the verdict would cost nothing. */
+  get isReady(): boolean {
+    return !this.isOpen || (!this.question && ring!.isAccepted(this.place));
+  }
+
   get isValid(): boolean {
     if (this.question) this.verdict ??= SCHEMES.ed25519(...this.question);
     // While another thread is at this one, there may be a later one to do.

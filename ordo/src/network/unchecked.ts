@@ -6,7 +6,8 @@ import { voteMessage, type Vote } from "../core/codec/votes.js";
 
 /** A bad signature wastes no more checks than this. */
 const MOST = 256;
-const WAIT_MILLIS = 2;
+/** It looks this often for verdicts, and after so long checks what is left itself. */
+const [WAIT_MILLIS, PATIENCE_MILLIS] = [2, 12];
 
 export const checkOf = (vote: Vote) =>
   new Check(fromHex(vote.key), voteMessage(vote), vote.signature);
@@ -16,8 +17,10 @@ const areSame = (a: Vote, b: Vote) =>
   a.targetNumber === b.targetNumber &&
   a.signature.equals(b.signature);
 
+type Waiting<Sender> = { vote: Vote; check: Check; senders: Set<Sender>; dueMillis: number };
+
 export class UncheckedVotes<Sender> {
-  private readonly waiting = new Map<string, { vote: Vote; check: Check; senders: Set<Sender> }>();
+  private readonly waiting = new Map<string, Waiting<Sender>>();
 
   constructor(
     private readonly take: (sender: Sender, vote: Vote) => void,
@@ -30,14 +33,24 @@ export class UncheckedVotes<Sender> {
     const earlier = this.waiting.get(place);
     if (earlier ? !areSame(earlier.vote, vote) : this.waiting.size >= MOST) return false;
     if (this.waiting.size === 0) setTimeout(() => this.settle(), WAIT_MILLIS);
+    const dueMillis = performance.now() + PATIENCE_MILLIS;
     if (earlier) earlier.senders.add(sender);
-    else this.waiting.set(place, { vote, check: checkOf(vote), senders: new Set([sender]) });
+    else
+      this.waiting.set(place, {
+        vote,
+        check: checkOf(vote),
+        senders: new Set([sender]),
+        dueMillis,
+      });
     return true;
   }
 
   private settle(): void {
     const forgers = new Set<Sender>();
-    for (const { vote, check, senders } of this.waiting.values()) {
+    const now = performance.now();
+    for (const [place, { vote, check, senders, dueMillis }] of this.waiting) {
+      if (!check.isReady && now < dueMillis) continue;
+      this.waiting.delete(place);
       for (const sender of senders) {
         if (forgers.has(sender)) continue;
         if (check.isValid) {
@@ -48,6 +61,6 @@ export class UncheckedVotes<Sender> {
         this.blame(sender);
       }
     }
-    this.waiting.clear();
+    if (this.waiting.size > 0) setTimeout(() => this.settle(), WAIT_MILLIS);
   }
 }
