@@ -5,7 +5,7 @@ import { readdirSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { Pruning } from "../src/chain/pruning.js";
-import { pageKey, PAGES, PrunedState } from "../src/chain/states.js";
+import { pageKey, PAGES, PrunedState, type Stored } from "../src/chain/states.js";
 import { ChainStore } from "../src/chain/store.js";
 import { sealHeader, ZERO_HASH, type Header } from "../src/core/codec/block.js";
 import { EMPTY } from "../src/core/codec/scale.js";
@@ -13,6 +13,7 @@ import { readConfig } from "../src/node/config.js";
 import { finish, type Share } from "../src/steps.js";
 import { Edit, type Writes } from "../src/core/trie/edit.js";
 import { Trie } from "../src/core/trie/trie.js";
+import { Thread } from "../src/threads/thread.js";
 import { Random } from "./random.js";
 import { member, Testnet } from "./testnet.js";
 
@@ -171,13 +172,16 @@ test("blocks may be added, finalized, dropped and stored again during a pass", a
 
 test("a pass walks no state that came after it began, since the list may lack its parent", async (context) => {
   const scene = await start(context, 5);
-  const { database, states } = scene.store;
+  const { database } = scene.store;
   const { address } = scene.store.state(scene.grow(30));
-  const walks = context.mock.method(states, "forWalk");
+  const walks = context.mock.method(Thread.prototype, "run");
   const pass = new Pruning(scene.store, undefined, KEPT_BLOCKS).prune();
   scene.grow(KEPT_BLOCKS);
   await Promise.all([database.flush(), pass]);
-  assert.equal(Math.max(...walks.mock.calls.map((it) => it.arguments[0].address)), address);
+  assert.equal(
+    Math.max(...walks.mock.calls.map((it) => (it.arguments[0] as Stored).address)),
+    address,
+  );
   await scene.assertWhole();
 });
 

@@ -69,8 +69,8 @@ export async function openForReading(folder: string) {
 }
 
 export class Database {
-  /** Each stops a thread that reads it. */
-  readonly readers: (() => Promise<void>)[] = [];
+  /** The threads that have it open. */
+  readonly readers = new Set<{ stop(): Promise<void> }>();
   /** Null deletes. */
   private waiting = new Map<Binary, Buffer | null>();
   private writing = new Map<Binary, Buffer | null>();
@@ -251,7 +251,7 @@ export class Database {
 
   async close(): Promise<void> {
     this.closing.abort();
-    await Promise.all(this.readers.map((stop) => stop()));
+    await Promise.all([...this.readers].map((reader) => reader.stop()));
     await this.flush().finally(() => this.level.close());
   }
 

@@ -37,10 +37,7 @@ export class PageCache {
     for (const [number, page] of pages) this.obtain(number, () => page);
   }
 
-  entries(
-    lacking: (what: string) => never,
-    cached = (number: number, load: Load) => this.obtain(number, load),
-  ): Entries {
+  entries(lacking: (what: string) => never): Entries {
     const readEntry = (hash: Binary): Buffer => {
       const entry = this.get(hash);
       if (entry && digest(entry) === hash) return entry;
@@ -51,7 +48,7 @@ export class PageCache {
       return page && isIntact(page, number) ? page : lacking(pageKey(number));
     };
     return {
-      page: (number) => cached(number, readPage),
+      page: (number) => this.obtain(number, readPage),
       newPage: () => Number(Atomics.add(this.lastPage, 0, 1n)) + 1,
       byHash: (hash) => this.others.obtain(hash, () => readEntry(hash)),
     };

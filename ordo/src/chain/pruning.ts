@@ -9,7 +9,8 @@ import { report } from "../report.js";
 import { inSlices, type Share, type Steps } from "../steps.js";
 import { Marks } from "../core/trie/marks.js";
 import { pageNumberOf } from "../core/trie/pages.js";
-import { pageKey, PAGES, STATES, unlessDropped, type Stored } from "./states.js";
+import { Thread } from "../threads/thread.js";
+import { orDropped, pageKey, PAGES, STATES, type Stored } from "./states.js";
 import type { ChainStore } from "./store.js";
 
 /** N11 asks for 256. But a nonce's fate is found by the states, and clients are promised this many. */
@@ -17,6 +18,11 @@ const KEPT_UNITS = 4800;
 const KEYS_AT_ONCE = 1000;
 /** A stop must wait for so many pages. */
 const COMPACTED_AT_ONCE = 2 ** 15;
+
+/** The marking thread reads each page about once. */
+const MARKING = { substitutes: [], givesReceipts: false, cachedPages: 2 ** 12, isHumble: true };
+/** A stop must wait for so many slices of it. */
+const SLICES_AT_ONCE = 8;
 
 type Held = Stored & { parentHash: Hash };
 
@@ -53,8 +59,9 @@ export class Pruning {
 
     // A state that is not in the list adds only later pages to those of one that is.
     const lastPage = pageNumberOf(oldest.address);
-    const marks = new Marks(lastPage);
-    await this.run(this.marking(marks, oldest, held));
+    const thread = new Thread(this.store, MARKING);
+    const marks = await this.mark(thread, lastPage, oldest, held).finally(() => thread.stop());
+    if (this.isStopped) return;
     await this.sweep(marks, pageKey(lastPage));
     if (!this.isStopped) report(`let go of the states before block ${states.oldest}`);
   }
@@ -80,18 +87,25 @@ export class Pruning {
       .sort((a, b) => a.number - b.number);
   }
 
-  private *marking(marks: Marks, oldest: Held, held: Held[]): Steps<void> {
-    const { states } = this.store;
+  /** On another thread, since it costs half as much as importing those blocks did. */
+  private async mark(thread: Thread, lastPage: number, oldest: Held, held: Held[]): Promise<Marks> {
+    const { share } = this;
     const marked = new Map<Hash, Held>();
-    function* markingOne(state: Held, earlier?: Held): Steps<void> {
-      yield* marks.marking(states.forWalk(state), earlier && states.forWalk(earlier));
+    const markOne = async (state: Held, earlier?: Held) => {
+      await thread.run(state, "beginMarking", lastPage, state, earlier);
+      for (let isDone = false; !isDone && !this.isStopped;) {
+        if (share) await new Promise<void>((resolve) => share.run(resolve));
+        isDone = await thread.run(state, "mark", SLICES_AT_ONCE * (share?.sliceMillis ?? 1));
+      }
       marked.set(state.hash, state);
-    }
-    yield* markingOne(oldest);
+    };
+    await markOne(oldest);
     // If a parent is dropped meanwhile, so is its child (F10).
     for (const state of held) {
-      yield* unlessDropped(markingOne(state, marked.get(state.parentHash) ?? oldest));
+      if (!this.isStopped)
+        await markOne(state, marked.get(state.parentHash) ?? oldest).catch(orDropped);
     }
+    return new Marks(lastPage, await thread.run(oldest, "marked"));
   }
 
   /** Left to itself, LevelDB seldom comes back to old pages, and so would not free their space. */

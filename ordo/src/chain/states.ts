@@ -16,7 +16,6 @@ import { PageCache, pageKey, PAGES } from "./page-cache.js";
 export { pageKey, PAGES };
 
 const CACHED_PAGES = 2 ** 14;
-const WALKED_BYTES = 2 ** 20;
 const LAST_PAGE = "last-page";
 const OLDEST = "oldest-state";
 /** A folder that lacks it is an archive, as all were in earlier releases. */
@@ -103,15 +102,6 @@ export class States {
     });
   }
 
-  /** For reading it once, whole, which would wash out the cache. */
-  forWalk(stored: Stored): Trie {
-    const pages = new Recent<Buffer, number>(WALKED_BYTES, ({ length }) => length);
-    const entries = this.entries(stored, (number, load) =>
-      pages.obtain(number, () => load(number)),
-    );
-    return new Trie(stored.stateRoot, stored.address, entries);
-  }
-
   find({ hash, number, stateRoot }: Omit<Stored, "address">): Stored {
     return {
       hash,
@@ -138,8 +128,8 @@ export class States {
     throw this.database.damage(`${what} is missing or altered`);
   }
 
-  entries(stored?: Stored, cached?: Parameters<PageCache["entries"]>[1]): Entries {
-    return this.cache.entries((what) => this.lack(what, stored), cached);
+  entries(stored?: Stored): Entries {
+    return this.cache.entries((what) => this.lack(what, stored));
   }
 
   putPages(pages: Update["pages"]): void {

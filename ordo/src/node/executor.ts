@@ -174,7 +174,7 @@ export class Executor {
   }
 
   /** Returns the node's own result if it rejects the block. */
-  async execute(header: Header, live?: TreeBlock): Promise<Divergence | undefined> {
+  async execute(header: Header): Promise<Divergence | undefined> {
     const { chain, pairing, store } = this.node;
     const block = { header, body: store.body(header.hash)! };
     let asDraft = pairing && (await pairing.drafts.verdictFor(header));
@@ -196,7 +196,7 @@ export class Executor {
     const startMillis = performance.now();
     // F11: this may be a final block's last copy, so it counts as valid only once it is on disk.
     const saved = this.node.store.flushBody(block.header.hash);
-    const [rejection] = await Promise.all([this.execute(block.header, block), saved]);
+    const [rejection] = await Promise.all([this.execute(block.header), saved]);
     if (this.node.consensus.diverged) return;
     if (rejection) this.rejections.set(block, rejection);
     else this.imported("imported", block.header, Math.round(performance.now() - startMillis));

@@ -1,5 +1,6 @@
 /** What a thread can be asked to do. Each job is a function of a stored state, and writes nothing. */
 
+import type { Stored } from "../chain/states.js";
 import { Body, Header, type Key } from "../core/codec/block.js";
 import { decode, fromHex } from "../core/codec/scale.js";
 import { contextAfter, Execution, MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
@@ -10,8 +11,9 @@ import { askToValidate, validationIn } from "../core/execution/validation.js";
 import { Recent } from "../core/recent.js";
 import type { Assumption } from "../core/sandbox/machine.js";
 import { Overlay } from "../core/sandbox/overlay.js";
-import { finish } from "../core/steps.js";
+import { finish, type Steps } from "../core/steps.js";
 import type { Update } from "../core/trie/edit.js";
+import { Marks } from "../core/trie/marks.js";
 import { Trie, type Entries } from "../core/trie/trie.js";
 import { asBuffer, pack, sharedMillis } from "./messages.js";
 import type { Authorship, Base, Setup } from "./messages.js";
@@ -25,6 +27,8 @@ export class Jobs {
   private readonly tries = new Recent<Trie>(4);
   /** The block that this node is authoring. */
   private open?: Execution;
+  private marks?: Marks;
+  private walk?: Steps<void>;
 
   constructor(
     private readonly setup: Setup,
@@ -104,6 +108,24 @@ export class Jobs {
           : validationIn(askToValidate(asked, transaction));
       return { answer, millis: -lastMillis + (lastMillis = performance.now()) };
     });
+  }
+
+  /** For pruning, which gives a thread one pass. It skips what the state shares with one `marked`. */
+  beginMarking(lastPage: number, state: Stored, marked?: Stored): void {
+    const trieOf = ({ stateRoot, address }: Stored) => new Trie(stateRoot, address, this.entries);
+    this.marks ??= new Marks(lastPage);
+    this.walk = this.marks.marking(trieOf(state), marked && trieOf(marked));
+  }
+
+  /** Goes on for about so long, and says whether that state is done. */
+  mark(millis: number): boolean {
+    const endMillis = performance.now() + millis;
+    while (!this.walk!.next().done) if (performance.now() > endMillis) return false;
+    return true;
+  }
+
+  marked() {
+    return this.marks!.words;
   }
 
   /** The program is the parent's for the whole block, whatever the block writes (X2). */

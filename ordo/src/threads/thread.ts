@@ -2,6 +2,7 @@
 
 import { once } from "node:events";
 import { Worker } from "node:worker_threads";
+import type { Stored } from "../chain/states.js";
 import type { ChainStore } from "../chain/store.js";
 import type { Header } from "../core/codec/block.js";
 import type { Update } from "../core/trie/edit.js";
@@ -46,7 +47,7 @@ export class Thread {
     worker.on("error", (error) => this.fail(error.stack ?? `${error}`));
     worker.on("exit", (code) => this.fail(`it ended with code ${code}`));
     worker.unref();
-    database.readers.push(() => this.stop());
+    database.readers.add(this);
     return (this.worker = worker);
   }
 
@@ -55,10 +56,9 @@ export class Thread {
   }
 
   /** For a job that reads the state of `at`. If it fails, that judges nothing (X6). */
-  async run<K extends keyof Jobs>(at: Header, job: K, ...input: Parameters<Jobs[K]>) {
+  async run<K extends keyof Jobs>(at: Header | Stored, job: K, ...input: Parameters<Jobs[K]>) {
     const { database, states } = this.store;
-    const { hash, number, stateRoot } = at;
-    const stored = { hash, number, stateRoot, address: this.store.state(at).address };
+    const stored = "address" in at ? at : { ...at, address: this.store.state(at).address };
     const reply = this.end ?? (await this.ask({ job, input, unwritten: this.unwritten() }));
     if ("lacking" in reply) return states.lack(reply.lacking, stored);
     if ("unread" in reply) throw database.fault(reply.unread);
@@ -89,11 +89,12 @@ export class Thread {
   }
 
   /** It first does the jobs that it has. */
-  private async stop(): Promise<void> {
-    if (this.end) return;
-    this.end = { failure: new LocalFault("the database is closed") };
-    this.worker!.ref();
-    this.worker!.postMessage("close");
-    await once(this.worker!, "exit");
+  async stop(): Promise<void> {
+    this.store.database.readers.delete(this);
+    if (this.end || !this.worker) return;
+    this.end = { failure: new LocalFault("the thread was stopped") };
+    this.worker.ref();
+    this.worker.postMessage("close");
+    await once(this.worker, "exit");
   }
 }

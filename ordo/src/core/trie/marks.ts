@@ -31,10 +31,11 @@ function towards(key: Nibbles, place?: Place): Place | undefined {
 }
 
 export class Marks {
-  private readonly words = new Map<number, number>();
-
-  /** All later pages count as used. */
-  constructor(private readonly lastPage: number) {}
+  /** All pages after the last count as used. */
+  constructor(
+    private readonly lastPage: number,
+    readonly words = new Map<number, number>(),
+  ) {}
 
   isUsed(page: number): boolean {
     const word = this.words.get(Math.floor(page / WORD_BITS)) ?? 0;
