@@ -22,6 +22,10 @@ const CHECKSUM_BYTES = 8;
 /** A local fault (X6) that ends a running node. Its message is for the operator. */
 export class DiskFault extends Error {}
 
+function writeFault(path: string, cause: unknown): DiskFault {
+  return new DiskFault(`cannot write ${path}: ${(cause as Error).message}`, { cause });
+}
+
 function checksum(name: string, contents: Buffer): Buffer {
   return blake2b(Buffer.concat([Buffer.from(name), contents])).subarray(0, CHECKSUM_BYTES);
 }
@@ -66,7 +70,7 @@ async function sync(path: string, flags: string, contents?: Contents) {
       closeSync(file);
     }
   } catch (error) {
-    throw new DiskFault(`cannot write ${path}: ${(error as Error).message}`);
+    throw writeFault(path, error);
   }
 }
 
@@ -88,13 +92,17 @@ export async function makeFolder(path: string): Promise<void> {
 
 /** A crash leaves either the old contents or the new. */
 export async function replaceFile(path: string, contents: Contents) {
-  await writeDraft(`${path}.new`, contents);
+  await sync(`${path}.new`, "w", contents);
   await renameFile(`${path}.new`, path);
 }
 
-/** For a file that is to be renamed. Its contents are durable, and its name is not. */
-export function writeDraft(path: string, contents: Contents): Promise<void> {
-  return sync(path, "w", contents);
+/** Makes an empty file that is to be written and renamed, unless another process deletes it first. */
+export function beginDraft(path: string): void {
+  try {
+    closeSync(openSync(path, "wx", 0o600));
+  } catch (error) {
+    throw writeFault(path, error);
+  }
 }
 
 /** Writes over the start of a file. That takes one sync, and not two, but a crash may tear it. */
@@ -126,7 +134,7 @@ export async function renameFile(from: string, path: string): Promise<void> {
   try {
     renameSync(from, path);
   } catch (error) {
-    throw new DiskFault(`cannot write ${path}: ${(error as Error).message}`);
+    throw writeFault(path, error);
   }
   await syncFolder(dirname(path));
 }

@@ -14,7 +14,7 @@ import {
 } from "./node/commands.js";
 import { readConfig } from "./node/config.js";
 import { CLIENT } from "./node/node.js";
-import { outliveTerminal } from "./terminal.js";
+import { neverWaitForTerminal, outliveTerminal } from "./terminal.js";
 
 const USAGE = `Usage: ordo COMMAND
 
@@ -66,6 +66,7 @@ async function main(): Promise<void> {
   const config = () => readConfig(required("config"));
   switch (positionals.join(" ")) {
     case "run":
+      neverWaitForTerminal();
       const running = config();
       const plant = values.plant || running.plant;
       if (plant.startsWith("mutant-")) {

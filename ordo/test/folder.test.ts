@@ -391,6 +391,41 @@ test("a mirror keeps what another process writes while it is being replaced", as
   assert.equal((await run()).allowsSlot(9), false);
 });
 
+/** Its first write stops just before the rename, and goes on once `meanwhile` has ended. */
+function frozen(options: FolderOptions, meanwhile: () => Promise<unknown>): Mirrors {
+  const mirrors = new Mirrors(options);
+  const rename = mirrors["rename"];
+  mirrors["rename"] = async (...args) => {
+    mirrors["rename"] = rename;
+    await meanwhile();
+    return rename.apply(mirrors, args);
+  };
+  return mirrors;
+}
+
+test("and what another writes while it is frozen just before the rename", async (context) => {
+  const { run, change, restore } = await machine(context);
+  let options!: FolderOptions;
+  const log = await run(async (logs) => void (options = logs["options"]));
+  log.recordSlots([8]);
+  await frozen(options, () => change((it) => it.recordSlots([9]))).write([log.toJSON()]);
+  restore();
+  assert.deepEqual((await run()).slots, [8, 9]);
+});
+
+test("a copy that freezes as it starts loses no vote of the running original", async (context) => {
+  const { run, restore } = await machine(context);
+  await run(async (logs) => {
+    logs.close = () => logs["lock"].close();
+    await logs.save();
+    const copied = logs.log(key).toJSON();
+    const vote = () => (logs.log(key).record(ballot(PREVOTE, 8)), logs.save());
+    await frozen(logs["options"], vote).write([copied], { isOpening: true });
+  });
+  restore();
+  assert.equal((await run()).holds(ballot(PREVOTE, 8)), true);
+});
+
 test("a term that does not reach the log does not reach the mirror", async (context) => {
   const { run, folder } = await machine(context);
   await run(async (logs) => {

@@ -6,6 +6,8 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { report } from "../src/report.js";
 import { MAIN } from "./process.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until } from "./testnet.js";
@@ -52,6 +54,36 @@ test("a node also outlasts the reader of its log", async (context) => {
   await node.finalizesMore();
   node["child"]!.stdout!.destroy();
   await node.finalizesMore(5);
+});
+
+test("it goes on while its terminal is paused", async (context) => {
+  const node = testnet(context).addTrusted([0]);
+  const line = `echo $$ >pid; exec "${process.execPath}" "${MAIN}" run --config node.toml`;
+  const env = { ...process.env, SHELL: "/bin/sh" };
+  const terminal = spawn("script", ["-qc", line, "/dev/null"], { cwd: node.folder, env });
+  await node.reaches("it answers", () => true);
+  const pid = Number(readFileSync(join(node.folder, "pid"), "utf8"));
+  try {
+    terminal.stdin.write("\x13");
+    const finalized = node.finalizesMore(5).then(() => true);
+    assert.ok(
+      await Promise.race([finalized, sleep(60_000, false, { ref: false })]),
+      "it waits for its terminal",
+    );
+  } finally {
+    process.kill(pid, "SIGKILL");
+    terminal.kill("SIGKILL");
+  }
+});
+
+test("what nobody reads of its log is dropped, and counted", (context) => {
+  const log = context.mock.method(console, "log", () => {});
+  Object.defineProperty(process.stdout, "writableLength", { value: 2 ** 21, configurable: true });
+  for (const text of ["a", "b"]) report(text);
+  Reflect.deleteProperty(process.stdout, "writableLength");
+  report("c");
+  const lines = log.mock.calls.map((call) => String(call.arguments[0]).replace(/^\S+ /, ""));
+  assert.deepEqual(lines, ["dropped 2 lines that nobody read", "c"]);
 });
 
 test("one late Status, from a peer that then says nothing, is no sign of a wrong clock", async (context) => {

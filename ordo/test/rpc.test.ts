@@ -61,19 +61,35 @@ test("no two connections are given the same subscription id", async () => {
 });
 
 /** Gives the answer as it came. */
-async function postText(body: string, headers = {}): Promise<string> {
+async function postText(body: string | Buffer, headers = {}): Promise<string> {
   const sent = request(`http://${node.rpcAddress}`, { method: "POST", headers }).end(body);
   const [response] = await once(sent, "response");
   return Buffer.concat(await response.toArray()).toString();
 }
 
-test("an id of 64 bits comes back as it was sent", async () => {
-  const ids = ["9007199254740993", "-9223372036854775807", "18446744073709551615"];
+test("an id comes back as it was sent, whatever number it is", async () => {
+  const ids = [
+    "9007199254740993",
+    "-9223372036854775807",
+    "18446744073709551615",
+    "1e400",
+    "-0",
+    "1.50",
+    "0.12345678901234567891",
+  ];
   const calls = ids.map((id, index) => {
     return `{"jsonrpc":"2.0", "id": ${id}, "method":"${index ? "system_name" : "none"}"}`;
   });
   const answers = await postText(`[${calls}]`);
-  assert.deepEqual(answers.match(/(?<="id":)[-\d]+/g), ids);
+  assert.deepEqual(answers.match(/(?<="id":)[^,]+/g), ids);
+});
+
+test("a request that is not UTF-8 does not parse", async () => {
+  const call = '{"jsonrpc":"2.0","id":"é","method":"system_name"}';
+  for (const encoding of ["utf16le", "latin1"] as const) {
+    assert.equal(JSON.parse(await postText(Buffer.from(call, encoding))).error?.code, -32700);
+  }
+  assert.equal(JSON.parse(await postText(call)).id, "é");
 });
 
 test("a request that has a field twice does not parse", async () => {

@@ -1,6 +1,13 @@
 /** R1: `JSON.parse` keeps the last of two fields of one name, and a proxy might read the first. */
 
+import { isUtf8 } from "node:buffer";
+
 const [QUOTE, BACKSLASH, COLON] = Buffer.from('"\\:');
+
+/** What is not UTF-8 becomes a text that does not parse, and not one with other letters. */
+export function textOf(bytes: Buffer): string {
+  return isUtf8(bytes) ? bytes.toString() : "";
+}
 
 export function parseStrictly(text: string): unknown {
   const value = JSON.parse(text);

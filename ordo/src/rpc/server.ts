@@ -17,6 +17,7 @@ import { report } from "../report.js";
 import { admit, isAllowed } from "./access.js";
 import { Clients, type Client, type Work } from "./clients.js";
 import { answerTo, isId, parseKeepingIds } from "./ids.js";
+import { textOf } from "./json.js";
 import { MAX_ANSWER_BYTES, methods, operatorMethods, type Methods } from "./methods.js";
 import { RpcError } from "./params.js";
 import { foresee, submit, type Attempt } from "./payments.js";
@@ -267,7 +268,7 @@ class Listener {
 
   private *answering(chunks: Buffer[], send: (answer?: string) => void, caller: Caller) {
     const reply = new Reply(caller.client);
-    const answer = yield* this.handling(Buffer.concat(chunks.splice(0)).toString(), caller, reply);
+    const answer = yield* this.handling(textOf(Buffer.concat(chunks.splice(0))), caller, reply);
     const deliver = (text: Text) => {
       send(text);
       reply.noteSent();

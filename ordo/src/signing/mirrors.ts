@@ -1,12 +1,13 @@
 /** A whole copy of each key's log, kept outside the data folder (S10). */
 
-import { randomBytes } from "node:crypto";
-import { readFileSync, statSync } from "node:fs";
+import { randomBytes, randomInt } from "node:crypto";
+import { readdirSync, readFileSync, rmSync, statSync } from "node:fs";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Hash, Key } from "../core/codec/block.js";
 import { EMPTY } from "../core/codec/scale.js";
 import { hashOf } from "../core/crypto.js";
-import { ifIntact, renameFile, withChecksum, writeDraft } from "../disk.js";
+import { beginDraft, ifIntact, overwriteFile, renameFile, withChecksum } from "../disk.js";
 import { Bundle } from "./bundle.js";
 import { SigningLog, type LogJson } from "../core/signing/log.js";
 
@@ -34,6 +35,16 @@ interface Writing {
   isBundling?: boolean;
   /** Only now are other bundles of this path and these keys an earlier process's, and no standby's. */
   isOpening?: boolean;
+}
+
+const DRAFT = ".draft";
+/** In the name of a first try's draft. Only that leaves out bundles that seem to be torn or abandoned. */
+const TIDYING = "tidying";
+
+/** It changes if another process replaces the file, and not when the file is renamed. */
+function markOf(path: string): string {
+  const file = statSync(path, { throwIfNoEntry: false });
+  return [file?.ino, file?.mtimeMs].join();
 }
 
 export class Mirrors {
@@ -110,6 +121,9 @@ export class Mirrors {
       if (this.bundle.exists) throw error;
       return false;
     }
+    // One that has read the bundle before this change must not go on to leave it out.
+    const files = [...this.marks.keys()].map((key) => `${this.file(key)}.${TIDYING}`);
+    this.deleteDrafts((path) => files.some((file) => path.startsWith(file)));
     return [...this.marks.keys()].every((key) => this.isBundled(key));
   }
 
@@ -128,13 +142,7 @@ export class Mirrors {
   }
 
   private isBundled(key: Key): boolean {
-    return this.marks.get(key) === this.markOf(key);
-  }
-
-  /** It changes if another process replaces the key's file. */
-  private markOf(key: Key): string {
-    const file = statSync(this.file(key), { throwIfNoEntry: false });
-    return [file?.ino, file?.ctimeMs].join();
+    return this.marks.get(key) === markOf(this.file(key));
   }
 
   /** S10's writing. An earlier process's bundle goes once no key's file names it. */
@@ -151,30 +159,57 @@ export class Mirrors {
     }
   }
 
-  private async writeFile(log: LogJson, { isBundling, isOpening }: Writing): Promise<void> {
+  /**
+   * A lock would let a frozen process stop this one. So a writer first makes its draft, then deletes
+   * all others, and only then reads. Of two that overlap, one finds its draft gone, and begins again.
+   */
+  private async writeFile(log: LogJson, writing: Writing): Promise<void> {
     const { key } = log;
-    isBundling &&= log.trusted;
-    const draft = `${this.file(key)}.new-${this.processId}`;
-    // Another process may replace the file during the sync. A lock would let a frozen one stop this one.
-    for (let seen: Buffer | undefined; !seen?.equals(this.bytes(key));) {
-      seen = this.bytes(key);
-      const text = JSON.stringify(this.withAdded(log, { isBundling, isOpening }));
-      await writeDraft(draft, withChecksum(this.genesis + key, Buffer.from(text)));
+    const isBundling = writing.isBundling && log.trusted;
+    for (let tries = 0; ; tries++) {
+      const isTidying = tries === 0;
+      const draft = `${this.file(key)}.${isTidying ? TIDYING : "keeping"}-${randomBytes(6).toString("hex")}${DRAFT}`;
+      beginDraft(draft);
+      this.deleteDrafts((path) => path !== draft && path.startsWith(this.file(key)));
+      // Those of all keys exist by now, so one reading of each bundle serves them all.
+      await Promise.resolve();
+      const seen = this.bytes(key);
+      const text = JSON.stringify(this.withAdded(log, { ...writing, isBundling }, isTidying));
+      try {
+        await overwriteFile(draft, withChecksum(this.genesis + key, Buffer.from(text)));
+        // A process of version 0.2.0 deletes no drafts.
+        if (seen.equals(this.bytes(key))) return await this.rename(draft, key, isBundling);
+      } catch (error) {
+        if (((error as Error).cause as NodeJS.ErrnoException)?.code !== "ENOENT") throw error;
+      }
+      await sleep(randomInt(2 ** Math.min(tries, 10)));
+      this.readBundles.clear();
     }
-    const synced = renameFile(draft, this.file(key));
-    if (isBundling) this.marks.set(key, this.markOf(key));
+  }
+
+  private deleteDrafts(isRival: (path: string) => boolean): void {
+    const { mirror } = this.options;
+    const drafts = readdirSync(mirror).filter((name) => name.endsWith(DRAFT));
+    for (const path of drafts.map((name) => join(mirror, name))) {
+      if (isRival(path)) rmSync(path, { force: true });
+    }
+  }
+
+  private rename(draft: string, key: Key, isBundling?: boolean): Promise<void> {
+    if (isBundling) this.marks.set(key, markOf(draft));
     else this.marks.delete(key);
-    await synced;
+    return renameFile(draft, this.file(key));
   }
 
   /** A running process whose bundle is left out here names it again at its next change. */
-  private withAdded(log: LogJson, { isBundling, isOpening }: Writing): Stored {
+  private withAdded(log: LogJson, { isBundling, isOpening }: Writing, isTidying: boolean): Stored {
     const copy = SigningLog.fromJSON(log);
     const earlier = this.read(log.key);
     const { trusted, retired } = earlier?.log.isFurtherThan(copy) ? earlier.log : log;
     if (earlier) copy.absorb(earlier.log);
-    const own = isOpening ? this.bundlePrefix : this.bundleName;
-    const bundles = earlier?.bundles.filter((name) => !name.startsWith(own)) ?? [];
+    const own = isOpening && isTidying ? this.bundlePrefix : this.bundleName;
+    const named = isTidying ? earlier?.bundles : this.stored(log.key)?.bundles;
+    const bundles = named?.filter((name) => !name.startsWith(own)) ?? [];
     if (isBundling) bundles.push(this.bundleName);
     return { ...copy.toJSON(), trusted, retired, bundles };
   }
