@@ -18,6 +18,7 @@ import {
   bytes,
   decode,
   ensure,
+  fixed,
   fixedHex,
   hexList,
   nonEmpty,
@@ -38,6 +39,7 @@ import {
 } from "../core/codec/scale.js";
 import { Heartbeat, justificationWith, Kind, Round, SetId } from "../core/codec/votes.js";
 import { NodeName } from "../pool/kept.js";
+import { SUMMARY_BYTES } from "../pool/nonce-marks.js";
 import { Priority } from "../core/execution/priority.js";
 
 export const VERSION = 1;
@@ -79,6 +81,8 @@ const isHex = (value: unknown) => typeof value === "string";
 const ShortIds = hexList(8, MAX_TRANSACTIONS);
 /** A short id, and then its check. */
 const Entry = either(fixedHex(10), Transaction, isHex);
+/** A `u64` that an answer must repeat, and that a double might round. */
+const ExactNonce = fixedHex(8);
 const Members = bytes(125);
 const Address = bytes(128);
 const Carried = struct({ challenge: Challenge, hops: ranged(u8, 0, MAX_HOPS) });
@@ -165,7 +169,6 @@ const FIELDS = {
   wants: struct({ entries: bool, offers: bool, leastPriority: option(Priority), members: Members }),
   wantVotes: struct({ setId: SetId, round: Round, kind: Kind, members: Members }),
   wantEntries: struct({ block: Hash }),
-  keep: struct({ transactions: vec(Transaction, MAX_TRANSACTIONS) }),
   kept: struct({ hashes: vec(Hash, MAX_TRANSACTIONS) }),
   keepFor: struct({ name: NodeName, transactions: vec(Transaction, MAX_TRANSACTIONS) }),
   getKept: struct({ name: NodeName, from: Hash }),
@@ -175,6 +178,13 @@ const FIELDS = {
     transactions: vec(Transaction, MAX_TRANSACTIONS),
     next: option(Hash),
   }),
+  getKeptOf: struct({ account: Key, nonce: ExactNonce }),
+  keptOf: struct({
+    account: Key,
+    nonce: ExactNonce,
+    transactions: vec(Transaction, MAX_TRANSACTIONS),
+    summary: fixed(SUMMARY_BYTES),
+  }),
   claims: struct({ values: nonEmpty(vec(Carried, MAX_CLAIMS)) }),
   route: struct({ distance: ranged(u8, 0, NO_WAY), asks: bool }),
 };
@@ -182,11 +192,11 @@ const FIELDS = {
 export type MessageType = keyof typeof FIELDS;
 export type Message<T extends MessageType = MessageType> = Tagged<typeof FIELDS, T>;
 
-/** Each tag follows the one before, except where a feature's begin (N3.1). */
-const TYPES = byTag(FIELDS, { claims: 32, route: 36 });
+/** Each tag follows the one before, except after those that are not used. */
+const TYPES = byTag(FIELDS, { kept: 26, claims: 32, route: 36 });
 
 const ANSWER_TAGS = new Set([11, 13, 15, 17, 19]);
-const LANE_1_TAGS = new Set([5, 6, 7, 9, ...ANSWER_TAGS, 25, 26, 27, 29]);
+const LANE_1_TAGS = new Set([5, 6, 7, 9, ...ANSWER_TAGS, 26, 27, 29, 31]);
 
 /** Nothing for Announce, which may go in either. */
 export function laneOf(tag: number): number | undefined {

@@ -104,12 +104,14 @@ const TYPICAL: Record<string, Buffer> = {
   Wants: join(22, 1, 1, 1, filled(8, 255), bytes(255)),
   WantVotes: wantVotes(1, 0),
   WantEntries: join(24, hash),
-  Keep: join(25, vec([transaction, bytes()])),
   Kept: join(26, vec([hash])),
   KeepFor: join(27, filled(16), vec([transaction, bytes()])),
   GetKept: join(28, filled(16), hash),
   KeptPage: join(29, filled(16), hash, vec([transaction]), 1, hash),
   "the last KeptPage": join(29, filled(16), hash, vec([]), 0),
+  GetKeptOf: join(30, key, filled(8)),
+  "GetKeptOf with the highest nonce": join(30, key, ...Array(8).fill(255)),
+  KeptOf: join(31, key, filled(8), vec([transaction]), filled(1024)),
   Claims: join(32, vec([join(challenge, 0), join(filled(16), 4)])),
   Route: join(36, 3, 1),
 };
@@ -161,7 +163,6 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
   "WantVotes' round": [wantVotes(1, 0, 0), wantVotes(0, 0, 0)],
   "WantVotes' kind": [wantVotes(1, 4), wantVotes(1, 5)],
   "WantVotes' members": [wantVotes(1, 0, 125), wantVotes(1, 0, 126)],
-  "Keep's count": [join(25, many(4096, 0)), join(25, many(4097, 0))],
   "Route's distance": [join(36, 8, 0), join(36, 9, 0)],
   "Route's asks": [join(36, 0, 1), join(36, 0, 2)],
   "Claims' hops": [claimsOf(1, 4), claimsOf(1, 5)],
@@ -177,7 +178,12 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
     join(29, filled(16), hash, 0, 1, hash),
     join(29, filled(16), hash, 0, 2, hash),
   ],
-  "the tag": [join(26, 0), join(30, 0)],
+  "KeptOf's count": [
+    join(31, key, filled(8), many(4096, 0), filled(1024)),
+    join(31, key, filled(8), many(4097, 0), filled(1024)),
+  ],
+  "the tag": [join(26, 0), join(255, 0)],
+  "an unused tag": [join(26, 0), join(25, 0)],
 };
 
 function vector(name: string, bytes: Buffer, valid: boolean): Vector {

@@ -30,6 +30,7 @@ import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.CopyName;
 import kestrel.protocol.wire.GetKept;
+import kestrel.protocol.wire.GetKeptOf;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import org.jspecify.annotations.Nullable;
@@ -173,9 +174,6 @@ public sealed interface Effect {
   /** On another thread, make the page that this asks for; answer with it. */
   record MakePage(PeerId peer, GetKept request) implements ForCopies {}
 
-  /** A peer that takes no names keeps these, so their clients may be answered. Needs no answer. */
-  record Copied(List<Hash> transactions) implements ForCopies {}
-
   /**
    * R5.4. Make this the list of keepers, and only then answer the clients of these transactions. A
    * later one may be written in its place. Needs no answer.
@@ -191,6 +189,14 @@ public sealed interface Effect {
 
   /** R5.5. It has given all back. After the last one's, answer that the copies are restored. */
   record Recalled(ListedKeeper keeper) implements ForCopies {}
+
+  /** N15.4. On another thread, find what this asks for; answer with it. */
+  record FindKeptOf(PeerId peer, GetKeptOf request) implements ForCopies {}
+
+  /** R5.8. Peers have been asked about a nonce that was wanted. Keep what they gave, by name. */
+  record NonceAsked(GetKeptOf question, CopyName name, List<Given> given) implements ForCopies {
+    public record Given(String address, List<Transaction> transactions) {}
+  }
 
   /** What only a node behind a signer asks for. */
   sealed interface ForPair extends Effect {}
