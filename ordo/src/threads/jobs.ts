@@ -1,8 +1,8 @@
 /** What a thread can be asked to do. Each job is a function of a stored state, and writes nothing. */
 
 import type { Stored } from "../chain/states.js";
-import { Body, Header, type Key } from "../core/codec/block.js";
-import { decode, fromHex } from "../core/codec/scale.js";
+import { Header, Transaction, type Key } from "../core/codec/block.js";
+import { decode, fromHex, vec } from "../core/codec/scale.js";
 import { contextAfter, Execution, MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
 import type { Candidates, Draft, Rejected, Rule, Setting } from "../core/execution/execution.js";
 import type { TracedCall, Valid } from "../core/execution/execution.js";
@@ -19,7 +19,7 @@ import { asBuffer, pack, sharedMillis } from "./messages.js";
 import type { Authorship, Base, Setup } from "./messages.js";
 
 const headerIn = (bytes: Uint8Array) => decode(Header, asBuffer(bytes));
-const bodyIn = (bytes: Uint8Array) => decode(Body, asBuffer(bytes));
+const bodyIn = (bytes: Uint8Array) => decode(vec(Transaction), asBuffer(bytes));
 
 export class Jobs {
   private readonly genesis: Header;
