@@ -142,7 +142,7 @@ test("what ranks high enough for a block's last places is offered too (N13)", ()
   const peers = Object.assign(new EventEmitter(), { connected: [peer] });
   let sent: string[] = [];
   const sendIds = (_: Peer, __: string, ids: string[]) => (sent = ids);
-  const gossip = { arrive() {}, isHeldBy() {}, sendTransactions() {}, sendIds };
+  const gossip = { arrive() {}, holdersOf: () => [], sendTransactions() {}, sendIds };
   const offers = new Offers(node as Node, peers as never, gossip as never);
   offers.joined(peer);
   const priority = (high: number, low: number) => BigInt(high * 2 ** 32 + low);
@@ -208,9 +208,9 @@ test("what a block that lost held is new again, to fetch and to offer (N9)", () 
   const offer = () => gossip.takeOffer(peer, { type: "haveTransactions", ids: [id] });
   node.emit("head", { retracted: [], enacted: [{ slot: 1 }] });
   offer();
-  assert.deepEqual([sent.length, gossip.isHeldBy(peer, id)], [0, true]);
+  assert.deepEqual([sent.length, gossip.holdersOf(id).includes(peer)], [0, true]);
   node.emit("head", { retracted: [{ slot: 1 }], enacted: [] });
-  assert.equal(gossip.isHeldBy(peer, id), false);
+  assert.equal(gossip.holdersOf(id).includes(peer), false);
   offer();
   assert.deepEqual(sent, [{ type: "wantTransactions", ids: [id] }]);
 });

@@ -12,6 +12,7 @@ import {
   lower,
   type Priority,
 } from "../core/execution/priority.js";
+import type { Entry } from "../pool/pool.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 import type { TransactionGossip } from "./transactions.js";
@@ -21,6 +22,9 @@ const MAX_HANDED_ON = 256;
 
 interface Offer {
   readonly id: string;
+  /** These two spare a search of the pool, and of the sightings, for each peer. */
+  readonly entry: Entry;
+  readonly holders: Peer[];
   /** The lowest on the way to it, in a block's first places and in its last (X11). */
   readonly rank: Priority;
   readonly lastRank: Priority;
@@ -193,7 +197,8 @@ export class Offers {
   }
 
   private add(hash: Hash, isLocal: boolean): void {
-    const { rank, priority, nonce, account } = this.node.pool.entry(hash)!;
+    const entry = this.node.pool.entry(hash)!;
+    const { rank, priority, nonce, account } = entry;
     const order = rank < 0 ? nonce : this.count++;
     // Never below that of the one before it, which may still wait, so that they stay in order.
     const before = account.run[nonce - account.nonce - 1];
@@ -201,9 +206,11 @@ export class Offers {
     const least = earlier?.depth ?? 0;
     const depth = rank < 0 ? undefined : Math.max(nonce - account.nonce, least);
     const lastRank = rank < 0 ? 0n : lower(inLastPlaces(priority), earlier?.lastRank ?? ABOVE_ALL);
-    const offer = { id: shortId(hash), rank, lastRank, order, depth, isLocal, waited: 0 };
-    this.pooled.set(offer.id, offer);
-    if (isLocal) this.gossip.arrive(offer.id);
+    const id = shortId(hash);
+    if (isLocal) this.gossip.arrive(id);
+    const holders = this.gossip.holdersOf(id);
+    const offer = { id, entry, holders, rank, lastRank, order, depth, isLocal, waited: 0 };
+    this.pooled.set(id, offer);
     this.enqueue(offer);
   }
 
@@ -234,9 +241,8 @@ export class Offers {
     const hasRoom = !chain.isFull(tree.head.header);
     this.unitsWithRoom = hasRoom ? this.unitsWithRoom + 1 : 0;
     for (const offer of this.pooled.values()) {
-      const entry = pool.entries.get(offer.id);
-      if (!entry) this.pooled.delete(offer.id);
-      else if (pool.mayBeStale(entry)) continue;
+      if (!offer.entry.isPooled) this.pooled.delete(offer.id);
+      else if (pool.mayBeStale(offer.entry)) continue;
       // After 5U, 10 more, 20 more and so on.
       else if (hasRoom && Math.log2(++offer.waited / STALE_UNITS + 1) % 1 === 0)
         this.enqueue(offer);
@@ -261,9 +267,11 @@ export class Offers {
     if (queue.hasNothingFor(peer.wants)) return;
     const passed = Math.min((performance.now() - this.slotMillis) / consensus.slots.millis, 1);
     const most = Math.floor(store.params.maxTransactions * (1 + passed));
-    const isOfUse = ({ id, waited }: Offer) => {
-      const entry = pool.entries.get(id);
-      if (!entry || this.gossip.isHeldBy(peer, id)) return false;
+    const isOfUse = ({ id, entry, holders, waited }: Offer) => {
+      if (!entry.isPooled) return false;
+      if (waited === 0) return !holders.includes(peer);
+      // Its sighting may have lapsed by now.
+      if (this.gossip.holdersOf(id).includes(peer)) return false;
       return waited < STALE_UNITS || !pool.mayBeStale(entry);
     };
     const [ids, own]: string[][] = [[], []];

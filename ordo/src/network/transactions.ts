@@ -78,8 +78,9 @@ export class TransactionGossip {
     return performance.now() - arrivedMillis < this.node.consensus.slots.T / 2;
   }
 
-  isHeldBy(peer: Peer, id: string): boolean {
-    return !!this.sightings.get(id)?.holders.includes(peer);
+  /** Peers are added to it until the sighting lapses. */
+  holdersOf(id: string): Peer[] {
+    return this.sightings.get(id)?.holders ?? [];
   }
 
   takeOffer(peer: Peer, { ids }: Message<"haveTransactions">): void {

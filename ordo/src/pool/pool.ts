@@ -39,7 +39,7 @@ const NOT_READY = -1n;
 /** Up to this, a sender is trusted to pay its tips even if it holds more than the mean. */
 const MODEST_WEIGHT = 2 ** 17;
 
-interface Entry {
+export interface Entry {
   readonly hash: Hash;
   readonly transaction: Transaction;
   readonly account: Account;
@@ -54,6 +54,7 @@ interface Entry {
   rank: Priority;
   /** How many heads the pool had seen when this was last validated. */
   checkedAt: number;
+  isPooled: boolean;
 }
 
 interface Account {
@@ -266,6 +267,7 @@ export class Pool extends EventEmitter<{
       pooledMillis: performance.now(),
       rank: NOT_READY,
       checkedAt: this.heads,
+      isPooled: false,
     };
     const entry = { hash, transaction, account, nonce, priority, lastBlock, ...standing };
     if (rival) this.remove(rival);
@@ -343,6 +345,7 @@ export class Pool extends EventEmitter<{
     account.run.splice(account.run.findLastIndex((other) => other.nonce < nonce) + 1, 0, entry);
     this.accounts.set(account.key, account);
     this.entries.set(shortId(hash), entry);
+    entry.isPooled = true;
     account.weight += weightOf(transaction);
     this.weight += weightOf(transaction);
     account.bytes += transaction.length;
@@ -358,6 +361,7 @@ export class Pool extends EventEmitter<{
     account.run.splice(account.run.indexOf(entry), 1);
     if (account.run.length === 0) this.accounts.delete(account.key);
     this.entries.delete(shortId(hash));
+    entry.isPooled = false;
     account.weight -= weightOf(transaction);
     this.weight -= weightOf(transaction);
     account.bytes -= transaction.length;
