@@ -25,3 +25,4 @@ Only a damaged one is taken over, or it would cost trust at every start. Two pro
 **Not tried.** A network file system. The argument needs a listing to show every rename that has ended, which NFS's revalidation at `opendir` should give.
 
 **Test.** `SharedMirrorTest` freezes a writer before each step of an append and of a snapshot, while another does either, and races three writers on real files.
+The code of `7cca5b06` loses a seal in both. By hand, signers of both releases also wrote one folder in turn and at once, and each then read all five seals.

@@ -2,6 +2,7 @@ package kestrel.node;
 
 import static java.util.Objects.requireNonNull;
 import static kestrel.node.loop.NodeThread.DISK;
+import static kestrel.node.loop.NodeThread.SIGN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -22,6 +23,7 @@ import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Votes;
@@ -36,7 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** The promises about disks, checked between every two tasks of the thread that writes. */
+/** The promises about disks, checked between every two tasks of the threads that write. */
 class DurabilityTest {
   private TestNetwork network;
   private TestNode validator;
@@ -99,13 +101,26 @@ class DurabilityTest {
   @Test
   void aStuckDiskStopsSigningButNotAnswers() {
     int votes = votesSent().size();
-    validator.threads().stick(DISK);
+    validator.threads().stick(DISK, SIGN);
     network.runSlots(5);
     assertThat(votesSent()).hasSize(votes);
     assertThat(validator.rpc().call("tessera_status").at("/finalized/number").asLong())
         .isEqualTo(2);
     validator.threads().stick();
     network.runUntil(() -> peer.durable().number() > 2);
+  }
+
+  @Test
+  void votesDoNotWaitBehindABlockThatIsBeingStored() {
+    validator.threads().stick(DISK);
+
+    network.runSlots(2);
+
+    assertThat(votesSent())
+        .filteredOn(vote -> vote.ballot().target().number() == 3)
+        .extracting(vote -> vote.ballot().kind())
+        .contains(VoteKind.PREVOTE, VoteKind.PRECOMMIT);
+    assertThat(validator.durable().number()).isEqualTo(2);
   }
 
   @Test
@@ -122,11 +137,11 @@ class DurabilityTest {
 
   @Test
   void theThreadThatSignsTakesNoLockOfAPoolThatHasFallenBehind() {
-    validator.threads().stick(DISK, NodeThread.POOL_FOLLOW);
+    validator.threads().stick(DISK, SIGN, NodeThread.POOL_FOLLOW);
     while (validator.durable().number() < 4) {
-      network.runUntil(() -> validator.threads().isDue(DISK));
+      network.runUntil(this::isAWriteDue);
       synchronized (validator.pool()) {
-        assertThat(CompletableFuture.supplyAsync(() -> validator.threads().step(DISK)))
+        assertThat(CompletableFuture.supplyAsync(this::stepAWrite))
             .succeedsWithin(Duration.ofMinutes(1))
             .isEqualTo(true);
       }
@@ -146,9 +161,9 @@ class DurabilityTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
   void aValidatorKilledAfterAnyWriteLosesNoFinalityAndSignsNothingTwice(int writes) {
-    validator.threads().stick(DISK);
+    validator.threads().stick(DISK, SIGN);
     for (int i = 0; i < writes; i++) {
-      network.runUntil(() -> validator.threads().step(DISK));
+      network.runUntil(this::stepAWrite);
     }
     network.settle();
     Header told = validator.durable();
@@ -210,14 +225,23 @@ class DurabilityTest {
 
   /** Every other thread has done all that it can before each check. */
   private void stepTheDiskUntilFinalized(long number, Runnable check) {
-    validator.threads().stick(DISK);
+    validator.threads().stick(DISK, SIGN);
     while (validator.durable().number() < number) {
-      network.runUntil(() -> validator.threads().isDue(DISK));
+      network.runUntil(this::isAWriteDue);
       check.run();
-      validator.threads().step(DISK);
+      stepAWrite();
     }
     network.settle();
     check.run();
+  }
+
+  private boolean isAWriteDue() {
+    return validator.threads().isDue(SIGN) || validator.threads().isDue(DISK);
+  }
+
+  /** Signing goes first, which is the order that one thread could not give. */
+  private boolean stepAWrite() {
+    return validator.threads().step(SIGN) || validator.threads().step(DISK);
   }
 
   private List<Vote> votesSent() {

@@ -29,6 +29,8 @@ import kestrel.signer.SignerException;
 import kestrel.signer.SlashingProtection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each condition is caused, and the node must name it. */
 class HealthTest {
@@ -198,13 +200,14 @@ class HealthTest {
     }
   }
 
-  @Test
-  void aNeededValidatorWhoseDiskHangsDoesNotBlameTheNetwork() throws IOException {
+  @ParameterizedTest
+  @EnumSource(names = {"DISK", "SIGN"})
+  void aNeededValidatorWhoseDiskHangsDoesNotBlameTheNetwork(NodeThread writer) throws IOException {
     try (TestNetwork network = new TestNetwork(folder, 4)) {
       TestNode node = network.start(0);
       TestNode others = network.start(1, 2);
       network.runSlots(10);
-      node.threads().stick(NodeThread.DISK);
+      node.threads().stick(writer);
       network.runSlots(2 * Condition.STALL_UNITS);
       assertThat(node.overview().conditions()).containsExactly(Condition.NOT_SIGNING);
       assertThat(others.overview().condition()).isEqualTo(Condition.STALLED);

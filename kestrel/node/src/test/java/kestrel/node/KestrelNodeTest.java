@@ -64,6 +64,7 @@ class KestrelNodeTest {
           .contains(
               "kestrel_dropped_total",
               "kestrel_setbacks_total",
+              "kestrel_database_stall_seconds_total",
               "kestrel_log_lines_total",
               "kestrel_log_lines_dropped_total");
       assertThat(get(config, "/").body()).contains("status.js");

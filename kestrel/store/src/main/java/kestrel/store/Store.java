@@ -414,7 +414,7 @@ public final class Store implements AutoCloseable {
   }
 
   public StoreStats stats() {
-    return rows.stats();
+    return rows.stats(chain.stallMicros() + stateDatabase.stallMicros());
   }
 
   /** Waits until nothing is being written or pruned behind. */

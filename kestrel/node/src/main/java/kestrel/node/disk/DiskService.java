@@ -24,8 +24,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Everything that goes to disk for consensus, on one thread and in the order asked. So a {@link
- * Effect.Persist} finds the body of every block that was stored before it (S3.2).
+ * Everything that goes to disk for consensus, on two threads, each in the order asked.
+ *
+ * <p>RocksDB may put a writer to sleep, so the thread that signs never writes to it. S3's order of
+ * syncs lies wholly on that thread, and the engine asks for none of them while F is being made
+ * durable. A {@link Effect.Persist} still finds the body of every block that was stored before it
+ * (S3.2), since a block is held in memory until it is written.
  *
  * @param finalized hears of each new F on the disk thread, before the engine does
  */
@@ -41,40 +45,44 @@ public record DiskService(
     Consumer<Event> events) {
   private static final Logger log = LoggerFactory.getLogger(DiskService.class);
 
-  private void inTurn(Runnable write) {
-    waiting.asked();
+  private void inTurn(NodeThread thread, Runnable write) {
+    waiting.asked(thread);
     threads
-        .executor(NodeThread.DISK)
+        .executor(thread)
         .execute(() -> {
           write.run();
-          waiting.finished();
+          waiting.finished(thread);
         });
   }
 
   public void store(Block block) {
     chain.times().note(block.hash(), Moment.RECEIVED, clock.wallMillis());
-    inTurn(chain.blocks().put(block));
+    inTurn(NodeThread.DISK, chain.blocks().put(block));
   }
 
   public void persist(Effect.Persist persist) {
-    inTurn(() -> {
-      try {
-        rounds.save(persist.rounds(), persist.headers(), persist.spare(), this::bodyOf);
-        events.accept(new Event.Persisted());
-      } catch (IOException e) {
-        stopSigning("the votes cannot be saved beside the signing log: " + e);
-      }
-    });
+    inTurn(
+        NodeThread.SIGN,
+        () -> {
+          try {
+            rounds.save(persist.rounds(), persist.headers(), persist.spare(), this::bodyOf);
+            events.accept(new Event.Persisted());
+          } catch (IOException e) {
+            stopSigning("the votes cannot be saved beside the signing log: " + e);
+          }
+        });
   }
 
   public void keep(HighSlot high) {
-    inTurn(() -> {
-      try {
-        highSlot.save(high);
-      } catch (IOException e) {
-        log.warn("The head's slot cannot be saved beside the signing log: {}", e.toString());
-      }
-    });
+    inTurn(
+        NodeThread.SIGN,
+        () -> {
+          try {
+            highSlot.save(high);
+          } catch (IOException e) {
+            log.warn("The head's slot cannot be saved beside the signing log: {}", e.toString());
+          }
+        });
   }
 
   private @Nullable Body bodyOf(Header header) {
@@ -87,32 +95,36 @@ public record DiskService(
   }
 
   public void sign(Effect.Sign sign) {
-    inTurn(() -> {
-      try {
-        events.accept(new Event.Signed(signer.carryOut(sign.orders())));
-      } catch (SignerException e) {
-        stopSigning(e.getMessage());
-      }
-    });
+    inTurn(
+        NodeThread.SIGN,
+        () -> {
+          try {
+            events.accept(new Event.Signed(signer.carryOut(sign.orders())));
+          } catch (SignerException e) {
+            stopSigning(e.getMessage());
+          }
+        });
   }
 
-  /** Waits its turn, since only the disk thread may touch the signer. */
+  /** Waits its turn, since only one thread may touch the signer. */
   public SigningHistory history() {
-    return threads.call(NodeThread.DISK, signer::history);
+    return threads.call(NodeThread.SIGN, signer::history);
   }
 
   public void finalize(Effect.Finalize finalize) {
-    inTurn(() -> {
-      Header last = finalize.checkpoint().header();
+    inTurn(
+        NodeThread.DISK,
+        () -> {
+          Header last = finalize.checkpoint().header();
 
-      chain.store().finalize(last.hash(), finalize.justification());
-      finalized.accept(last);
-      for (Header header : finalize.chain()) {
-        chain.times().note(header.hash(), Moment.FINALIZED, clock.wallMillis());
-      }
-      events.accept(new Event.Finalized(chain.stakeRules(last).orElse(null)));
-      logFinality(finalize);
-    });
+          chain.store().finalize(last.hash(), finalize.justification());
+          finalized.accept(last);
+          for (Header header : finalize.chain()) {
+            chain.times().note(header.hash(), Moment.FINALIZED, clock.wallMillis());
+          }
+          events.accept(new Event.Finalized(chain.stakeRules(last).orElse(null)));
+          logFinality(finalize);
+        });
   }
 
   private static void logFinality(Effect.Finalize finalize) {

@@ -12,7 +12,9 @@ import java.util.Locale;
 public enum NodeThread {
   /** Feeds events to the engine, and hands out its effects. */
   CONSENSUS(Priority.DUTY, 1),
-  /** Stores blocks, saves rounds, signs and finalizes, in the order asked (S3). */
+  /** Saves rounds and signs, in the order asked (S3). It never writes to the database. */
+  SIGN(Priority.DUTY, 1, Wait.DISK),
+  /** Stores, forgets and finalizes blocks, in the order asked. */
   DISK(Priority.DUTY, 1, Wait.DISK),
   /** Checks the signatures of peers' votes and heartbeats. */
   VERIFY(Priority.DUTY, Size.perCore(2, 8)),

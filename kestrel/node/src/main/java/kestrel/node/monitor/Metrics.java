@@ -115,6 +115,10 @@ final class Metrics {
             now.pair() == null ? 0 : now.pair().disputes()),
         gauge(
             "disk_free_bytes", "Left on the fullest disk that the node uses.", now.freeDiskBytes()),
+        counter(
+            "database_stall_seconds",
+            "Time for which the database has put its writers to sleep.",
+            now.storage().stallMicros() / 1e6),
         gauge("round", "The voting round.", finality.round()),
         gauge("validators", "Members of the current set.", finality.members()),
         gauge("threshold_votes", "Votes that make a quorum.", finality.threshold()),
@@ -184,6 +188,11 @@ final class Metrics {
             .values()
             .stream()
             .reduce(BigDecimal.ZERO, BigDecimal::add));
+  }
+
+  private static MetricSnapshot counter(String name, String help, double value) {
+    var point = CounterSnapshot.CounterDataPointSnapshot.builder().value(value).build();
+    return CounterSnapshot.builder().name("kestrel_" + name).help(help).dataPoint(point).build();
   }
 
   private static MetricSnapshot gauge(String name, String help, Number value) {

@@ -271,7 +271,9 @@ public record StatusCollector(
     if (slotsOld >= stallSlots()) {
       Condition cause = causeOfStall(finalized, PeerSummary.mostCredible(peers));
       // If its own vote is needed, a node whose disk hangs looks like one more victim of the stall.
-      boolean isOwnFault = cause == Condition.STALLED && waitsForDisk(status);
+      // Or it looks behind, if its last votes made a block final that it cannot store.
+      boolean isOwnFault =
+          (cause == Condition.STALLED || cause == Condition.BEHIND) && waitsForDisk(status);
       holding.add(isOwnFault ? Condition.NOT_SIGNING : cause);
     }
     ValidatorSet set = status.finalized().set();

@@ -58,6 +58,8 @@ public final class RocksDatabase implements AutoCloseable {
    */
   private static final char SERIAL = '#';
 
+  private static final String STALL_MICROS = "db.user_write_stall_micros";
+
   private final Path path;
   private final boolean synced;
   private final ManifestNote manifest;
@@ -311,6 +313,20 @@ public final class RocksDatabase implements AutoCloseable {
                 SizeApproximationFlag.INCLUDE_FILES)[0];
       }
     });
+  }
+
+  /**
+   * For how long RocksDB has put writers to sleep since it was opened, in stalls that have ended.
+   */
+  public long stallMicros() {
+    lifetime.readLock().lock();
+    try {
+      return closed
+          ? 0
+          : call(() -> Long.parseLong(rocks.getMapProperty("rocksdb.dbstats").get(STALL_MICROS)));
+    } finally {
+      lifetime.readLock().unlock();
+    }
   }
 
   /** Frees at once the files that lie wholly in a range, which nobody may read again. */

@@ -230,8 +230,9 @@ public final class RowStore implements AutoCloseable {
     }
   }
 
-  public StoreStats stats() {
-    return new StoreStats(rowsRead.sum(), bytesRead.sum(), bytesWritten.sum(), cache.heldBytes());
+  public StoreStats stats(long stallMicros) {
+    return new StoreStats(
+        rowsRead.sum(), bytesRead.sum(), bytesWritten.sum(), cache.heldBytes(), stallMicros);
   }
 
   @Override

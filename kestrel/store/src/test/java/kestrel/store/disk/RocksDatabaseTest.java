@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.protocol.LocalFault;
@@ -197,6 +198,21 @@ class RocksDatabaseTest {
       assertThatThrownBy(write).hasMessageContaining("No space left");
     }
     assertIsWhole();
+  }
+
+  @Test
+  @Timeout(120)
+  void aWriterThatOutrunsTheFlushesIsCountedAsStalled() {
+    byte[] large = new byte[TestChain.SMALL.bufferBytes()];
+    new Random(1).nextBytes(large);
+    try (RocksDatabase database = open()) {
+      assertThat(database.stallMicros()).isZero();
+      for (int i = 0; i < 1000 && database.stallMicros() == 0; i++) {
+        database.write(batch -> batch.put(RECORDS, DatabaseKeys.of('l'), large));
+      }
+
+      assertThat(database.stallMicros()).isPositive();
+    }
   }
 
   private RocksDatabase open() {
