@@ -5,6 +5,7 @@ import type { Hash, Key, Transaction } from "../core/codec/block.js";
 import { hashOf } from "../core/crypto.js";
 import { weightOf } from "./arrivals.js";
 import { save, SAVED, Saved, type Disk, type Kept } from "./kept.js";
+import { MarkCounts, markOf } from "./nonce-marks.js";
 import { Rooms } from "./rooms.js";
 
 /** The rivals of one sender and nonce, oldest first. It is empty once it has closed. */
@@ -21,6 +22,7 @@ export class Table {
   readonly changed = new Set<Kept>();
   /** By an owner's name, and then the hash. */
   private readonly byOwner = new btree.default<string, Kept>();
+  readonly marks = new MarkCounts();
   readonly rooms: Rooms;
 
   constructor(
@@ -95,6 +97,7 @@ export class Table {
     record.splice(record.findLastIndex(({ order }) => order <= kept.order) + 1, 0, kept);
     this.bySender.set(sender, records.set(nonce, record));
     this.byHash.set(hash, kept);
+    this.marks.count(markOf(sender, nonce), 1);
     this.changed.add(kept);
     if (sender === hash) this.unnamed.add(kept);
     if (kept.hearsay) this.hearsay.add(kept);
@@ -109,6 +112,7 @@ export class Table {
     if (record.length === 0) records.delete(nonce);
     if (records.size === 0) this.bySender.delete(sender);
     this.byHash.delete(hash);
+    this.marks.count(markOf(sender, nonce), -1);
     this.changed.delete(kept);
     for (const rival of record) this.changed.add(rival);
     this.unnamed.delete(kept);

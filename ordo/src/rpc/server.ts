@@ -17,6 +17,7 @@ import { report } from "../report.js";
 import { admit, isAllowed } from "./access.js";
 import { Clients, type Client, type Work } from "./clients.js";
 import { answerTo, isId, parseKeepingIds } from "./ids.js";
+import { textOf } from "./json.js";
 import { MAX_ANSWER_BYTES, methods, operatorMethods, type Methods } from "./methods.js";
 import { RpcError } from "./params.js";
 import { foresee, submit, type Attempt } from "./payments.js";
@@ -25,7 +26,7 @@ import { Reply } from "./reply.js";
 import { resultOf, Session } from "./session.js";
 import { topics } from "./subscriptions.js";
 import { readPastOffers, Request } from "./upgrades.js";
-import { Lacking, Postponed, Waits } from "./waits.js";
+import { Lacking, Postponed, Suspended, Waits } from "./waits.js";
 
 const MAX_REQUEST_BYTES = 2 ** 24;
 const MAX_BATCH = 4096;
@@ -107,9 +108,12 @@ export class RpcServer {
 }
 
 function asHandler([name, method]: [string, Methods[string]]): [string, Handler] {
-  function* handler(params: unknown[], { cameMillis, client, waits }: Caller): Work<unknown> {
+  function* handler(params: unknown[], caller: Caller): Work<unknown> {
+    const { cameMillis, client, postponed, waits } = caller;
     try {
-      return yield* resultOf(method(...params));
+      return yield* resultOf(
+        postponed instanceof Suspended ? postponed.resume() : method(...params),
+      );
     } catch (error) {
       if (error instanceof PrunedState) throw new RpcError("pruned", error.message);
       if (!(error instanceof Lacking)) throw error;
@@ -267,7 +271,7 @@ class Listener {
 
   private *answering(chunks: Buffer[], send: (answer?: string) => void, caller: Caller) {
     const reply = new Reply(caller.client);
-    const answer = yield* this.handling(Buffer.concat(chunks.splice(0)).toString(), caller, reply);
+    const answer = yield* this.handling(textOf(Buffer.concat(chunks.splice(0))), caller, reply);
     const deliver = (text: Text) => {
       send(text);
       reply.noteSent();
