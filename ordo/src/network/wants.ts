@@ -1,9 +1,9 @@
 /** Telling each peer what to send unasked (N13). */
 
-import { EMPTY, toHex } from "../codec/scale.js";
-import { STALL_UNITS } from "../consensus/clock.js";
+import { EMPTY, toHex } from "../core/codec/scale.js";
+import { STALL_UNITS } from "../core/consensus/clock.js";
 import type { Node } from "../node/node.js";
-import { higher, lower, REPORT_PRIORITY } from "../pool/priority.js";
+import { higher, lower, REPORT_PRIORITY } from "../core/execution/priority.js";
 import { attentiveMillis } from "../steps.js";
 import { sample } from "./addresses.js";
 import { EVERYONE, toBitmap } from "./members.js";
@@ -47,10 +47,9 @@ export class Wants {
     const sources = new Set([...best.slice(0, KEPT_SOURCES), ...shuffled]);
     this.sources = [...sources].slice(0, OFFER_SOURCES);
     for (const peer of this.peers.connected) peer.firsts /= 2;
-    const { executor, pool, store } = this.node;
-    const most = executor.mostTransactions();
-    const isShedding = most < store.params.maxTransactions;
-    this.outbidding = isShedding ? pool.priorityWithin(BLOCKS_WANTED * most) : 0n;
+    const { executor, pool } = this.node;
+    const wanted = BLOCKS_WANTED * executor.mostTransactions();
+    this.outbidding = executor.isShedding ? pool.priorityWithin(wanted) : 0n;
   }
 
   private noteAttention(): void {

@@ -4,8 +4,8 @@
  */
 
 import { EventEmitter } from "node:events";
-import type { Hash, Header, Key, Transaction } from "../codec/block.js";
-import { hashOf } from "../crypto.js";
+import type { Hash, Header, Key, Transaction } from "../core/codec/block.js";
+import { hashOf } from "../core/crypto.js";
 import type { Steps } from "../steps.js";
 import { Fates } from "./fates.js";
 import { factsOf, heirOf, nextOrder, restored, type Disk, type Kept, type Saved } from "./kept.js";
@@ -115,6 +115,9 @@ export class Accepted extends EventEmitter<KeptEvents> {
     const { table } = this;
     const { origin, isOwn, isAlone, owner } = source;
     const mayHaveLost = pool.mayHaveLost(hash);
+    // A keeper that is behind gets mostly these.
+    const recent = pool.entry(hash) ? undefined : this.fates.recentBlockHolding(hash);
+    if (recent && recent.number <= told.finalized.number) return { hash, finalIn: recent.hash };
     let answer = pool.validationOf(hash) ?? pool.validate(transaction);
     let block: Header | undefined;
     if ("refused" in answer && (block = this.fates.blockHolding(transaction))) {

@@ -1,7 +1,7 @@
 /** Finds the sender that a full pool drops from, without a look at every sender for each newcomer. */
 
 import Heap from "tinyqueue";
-import { highestFirst, type Priority } from "./priority.js";
+import { highestFirst, type Priority } from "../core/execution/priority.js";
 
 interface Standing<T> {
   readonly sender: T;
@@ -24,6 +24,11 @@ export class Weakest<T extends { weight: number }> {
     private readonly priorityOf: (sender: T) => Priority,
   ) {
     this.changed = new Set(senders);
+  }
+
+  /** How much it holds. */
+  get size(): number {
+    return this.heap.length + this.changed.size;
   }
 
   /** Of the lowest priority, the one that holds most. */
