@@ -8,6 +8,7 @@ import { CLIENT, type Node } from "../node/node.js";
 import { history } from "../signing/folder.js";
 import { Recording } from "../core/trie/proof.js";
 import { keyAfter } from "../core/trie/trie.js";
+import { chainNameIn } from "./chain-name.js";
 import type { Work } from "./clients.js";
 import { asBytes, asHash, asKeys, asNumber, RpcError } from "./params.js";
 import { nextNonce, nonceFate, pending, presentSlot, requireCaughtUp } from "./payments.js";
@@ -62,6 +63,7 @@ export function* storageChanges({ store }: Node, header: Header, keys: Buffer[],
 export type Methods = Record<string, (...params: unknown[]) => unknown>;
 
 export function methods(node: Node): Methods {
+  const chainName = () => chainNameIn(node.store.state(node.told.finalized));
   const { blocks, consensus, store, tree } = node;
 
   /** A valid block, by default the head. S9: only a finalized one, until the node is caught up. */
@@ -162,10 +164,14 @@ export function methods(node: Node): Methods {
     author_pendingExtrinsics: () => pending(node),
     system_accountNextIndex: (account) => nextNonce(node, account),
     system_chainType: () => "Live",
-    system_chain: () => "Tessera",
+    system_chain: () => chainName().name,
     system_name: () => CLIENT.name,
     system_version: () => CLIENT.version,
-    system_properties: () => ({ ss58Format: 42, tokenDecimals: 12, tokenSymbol: "TSR" }),
+    system_properties: () => ({
+      ss58Format: 42,
+      tokenDecimals: 12,
+      tokenSymbol: chainName().token,
+    }),
     system_health: () => ({
       peers: node.peers.size,
       isSyncing: !consensus.answersClients,
