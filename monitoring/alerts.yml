@@ -93,10 +93,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is {{ $labels.condition }}. Its /health says what to do."
       - alert: KestrelLostSeat
-        expr: kestrel_condition{condition="lost_seat"} == 1
+        expr: kestrel_key_standing{state="lost_seat"} == 1
         labels: { severity: critical }
         annotations:
-          summary: "A key of {{ $labels.instance }} has lost its seat. `kestrel validator status` says why."
+          summary: "The key {{ $labels.key }} of {{ $labels.instance }} has lost its seat. `kestrel validator status` says why."
       - alert: KestrelNoMargin
         expr: kestrel_condition{condition="no_margin"} == 1
         for: 1m
@@ -110,11 +110,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has finalized nothing for {{ $value }} slots."
       - alert: KestrelKeySilent
-        expr: kestrel_keys{state="silent"} > 0
+        expr: kestrel_key_standing{state="silent"} == 1
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "An elected key on {{ $labels.instance }} is not voting."
+          summary: "The elected key {{ $labels.key }} on {{ $labels.instance }} is not voting."
       - alert: KestrelFewValidatorPeers
         expr: kestrel_member_peers < 3 and on(instance) kestrel_keys{state="voting"} > 0 and on(instance) kestrel_validators > 3 and on(instance) kestrel_pinned_peers == 0
         for: 5m

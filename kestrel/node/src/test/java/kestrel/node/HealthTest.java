@@ -16,6 +16,7 @@ import kestrel.node.divergence.DivergenceService;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.monitor.Condition;
 import kestrel.node.monitor.LaunchReport;
+import kestrel.node.monitor.Overview;
 import kestrel.node.monitor.StakeReport;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ValidatorSet;
@@ -166,6 +167,11 @@ class HealthTest {
               .count();
       assertThat(node.overview().missedBlocks()).isPositive().isEqualTo(byBackups);
       assertThat(other.overview().missedBlocks()).isZero();
+
+      Overview.Duty failing = node.overview().duties().getFirst();
+      assertThat(failing.missedBlocks()).isEqualTo(byBackups);
+      assertThat(failing.authoredBlocks() + other.overview().duties().getFirst().authoredBlocks())
+          .isEqualTo(node.durable().number());
     }
   }
 
@@ -194,7 +200,9 @@ class HealthTest {
       node.threads().stick(NodeThread.IMPORT);
       network.runSlots(2 * Condition.STALL_UNITS);
       assertThat(node.overview().condition()).isEqualTo(Condition.BEHIND);
-      assertThat(node.overview().participation().missedVotes()).isPositive();
+      assertThat(node.overview().participation().missedVotes())
+          .isPositive()
+          .isEqualTo(node.overview().duties().getFirst().missedVotes());
     }
   }
 

@@ -44,7 +44,7 @@ public enum Condition {
       "A quorum finalized a block that no peer gives in a form which this node can read. Check its peers and its bandwidth. If they are sound, the clients may disagree on what decodes: treat it as a divergence."),
   NOT_LAUNCHED(
       false,
-      "Slot 0 is still ahead, and a key of the first set has an untrusted log, so it will not vote. If this network is new, stop the node, run kestrel init --launch, and start it again."),
+      "Slot 0 is still ahead, and a key of the first set has an untrusted log, so it will not vote. If this network is new, stop the node, run kestrel genesis launch on its genesis file, and start it again."),
   CATCHING_UP(
       false,
       "No block made since this node started is final yet. If this lasts, check its peers and its clock. If finality has stopped, see When finality stops in docs/operating.md: untrusted logs need kestrel history trust, exported keys need kestrel history import, and a round that cannot end needs kestrel history skip."),

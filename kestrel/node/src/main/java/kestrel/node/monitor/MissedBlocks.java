@@ -1,5 +1,7 @@
 package kestrel.node.monitor;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
 import kestrel.crypto.Key;
@@ -11,17 +13,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the slots in which one of this node's keys had the first turn, and of which the finalized
- * chain has no block by any of them. It reads the chain when it is asked, and costs nothing
- * between.
+ * chain has no block by any of them; and the final blocks that each has made. It reads the chain
+ * when it is asked, and costs nothing between.
  */
 public final class MissedBlocks {
   /** So that one look stays short after a long catch-up or stall. Earlier slots are not counted. */
   private static final int MAX_SLOTS_PER_LOOK = 4096;
 
+  record Counts(Map<Key, Long> authored, Map<Key, Long> missed) {
+    long allMissed() {
+      return missed.values().stream().mapToLong(Long::longValue).sum();
+    }
+  }
+
   private final Header genesis;
   private final LongFunction<@Nullable Header> finalizedAt;
   private Checkpoint counted;
-  private long missed;
+  private final Map<Key, Long> missed = new HashMap<>();
+  private final Map<Key, Long> authored = new HashMap<>();
 
   public MissedBlocks(
       Header genesis, Checkpoint start, LongFunction<@Nullable Header> finalizedAt) {
@@ -30,7 +39,7 @@ public final class MissedBlocks {
     this.finalizedAt = finalizedAt;
   }
 
-  synchronized long upTo(Checkpoint finalized, Set<Key> own) {
+  synchronized Counts upTo(Checkpoint finalized, Set<Key> own) {
     long last = finalized.header().number();
     long fromSlot = finalized.header().slot() - MAX_SLOTS_PER_LOOK;
     while (counted.header().number() < last) {
@@ -44,16 +53,23 @@ public final class MissedBlocks {
         counted = finalized;
       }
     }
-    return missed;
+    return new Counts(Map.copyOf(authored), Map.copyOf(missed));
   }
 
   private void count(Header block, long fromSlot, Set<Key> own) {
     Header parent = counted.header();
     ValidatorSet set = counted.set();
-    boolean isOwn = own.contains(AuthorSchedule.authorOf(genesis, set, parent, block));
+    Key author = AuthorSchedule.authorOf(genesis, set, parent, block);
+    boolean isOwn = own.contains(author);
+    if (isOwn) {
+      authored.merge(author, 1L, Long::sum);
+    }
     long endSlot = block.slot() + (isOwn ? 0 : 1);
     for (long slot = Math.max(fromSlot, parent.slot() + 1); slot < endSlot; slot++) {
-      missed += own.contains(AuthorSchedule.authors(genesis, set, parent, slot).getFirst()) ? 1 : 0;
+      Key first = AuthorSchedule.authors(genesis, set, parent, slot).getFirst();
+      if (own.contains(first)) {
+        missed.merge(first, 1L, Long::sum);
+      }
     }
   }
 }

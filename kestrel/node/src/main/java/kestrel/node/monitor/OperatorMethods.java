@@ -110,6 +110,7 @@ public record OperatorMethods(
   /** R4: these are for the operator's own listener, at which no proxy is pointed. */
   public void addPrivateTo(Methods methods) {
     new PeerMethods(loop, collector.config().network().pinnedOnly()).addTo(methods);
+    LogLevel.addTo(methods);
     methods.add(
         "tessera_signingHistory", _ -> JsonMapper.shared().readTree(disk.history().toJson()));
     methods.add(

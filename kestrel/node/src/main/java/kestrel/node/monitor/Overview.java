@@ -52,5 +52,18 @@ public record Overview(
       boolean voting,
       boolean contested,
       @Nullable Long nextSlot,
-      @Nullable StakeReport stake) {}
+      long authoredBlocks,
+      long missedBlocks,
+      long missedVotes,
+      @Nullable StakeReport stake) {
+
+    static final List<String> STANDINGS = List.of("voting", "silent", "lost_seat", "unelected");
+
+    String standing() {
+      if (member) {
+        return voting ? "voting" : "silent";
+      }
+      return lostSeat ? "lost_seat" : "unelected";
+    }
+  }
 }

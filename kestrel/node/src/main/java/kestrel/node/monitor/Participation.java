@@ -2,6 +2,8 @@ package kestrel.node.monitor;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
@@ -35,6 +37,7 @@ public final class Participation {
   private final List<Key> lostKeys;
 
   private final BitSet voters = new BitSet();
+  private final Map<Key, Long> missedByKey = new ConcurrentHashMap<>();
   private Position position = Position.ZERO;
   private int voted;
   private int spare;
@@ -56,6 +59,10 @@ public final class Participation {
     return countedMillis >= timerMillis
         ? last
         : new Report(0, 0, 0, last.missedVotes, last.blocksWithoutOwnVote);
+  }
+
+  long missedVotesOf(Key key) {
+    return missedByKey.getOrDefault(key, 0L);
   }
 
   long millisSinceFinality(long timerMillis) {
@@ -82,7 +89,7 @@ public final class Participation {
     }
     if (!consensus.isCaughtUp() || consensus.keyStates().stream().noneMatch(KeyState::member)) {
       ownVotesAtNumber = finalized;
-    } else if (missingKeys(consensus) == 0) {
+    } else if (missingKeys(consensus).findAny().isEmpty()) {
       ownVotesAtNumber = Math.max(ownVotesAtNumber, enteredAtNumber);
     }
     report = new Report(voted, spare, own, missedVotes, finalized - ownVotesAtNumber);
@@ -111,14 +118,18 @@ public final class Participation {
               consensus.keyStates().stream()
                   .filter(key -> set.contains(key.key()) && voters.get(set.indexOf(key.key())))
                   .count();
-      missedVotes += consensus.isCaughtUp() ? missingKeys(consensus) : 0;
+      if (consensus.isCaughtUp()) {
+        for (Key key : missingKeys(consensus).toList()) {
+          missedVotes++;
+          missedByKey.merge(key, 1L, Long::sum);
+        }
+      }
     }
   }
 
-  private long missingKeys(Consensus consensus) {
+  private Stream<Key> missingKeys(Consensus consensus) {
     ValidatorSet set = consensus.checkpoint().set();
     return Stream.concat(consensus.keyStates().stream().map(KeyState::key), lostKeys.stream())
-        .filter(key -> set.contains(key) && !voters.get(set.indexOf(key)))
-        .count();
+        .filter(key -> set.contains(key) && !voters.get(set.indexOf(key)));
   }
 }

@@ -146,6 +146,10 @@ public record StatusCollector(
     List<PeerSummary> peers = now.peers();
     List<Condition> conditions = conditions(now.status(), peers);
     Condition condition = conditions.getFirst();
+    MissedBlocks.Counts blocks =
+        missedBlocks.upTo(
+            now.status().finalized(),
+            now.status().keys().stream().map(KeyState::key).collect(toSet()));
     return new Overview(
         config.name(),
         Version.NUMBER,
@@ -160,10 +164,8 @@ public record StatusCollector(
         params().slotMillis(),
         warnings.clockReport(),
         finality(now),
-        duties(now.status(), slot),
-        missedBlocks.upTo(
-            now.status().finalized(),
-            now.status().keys().stream().map(KeyState::key).collect(toSet())),
+        duties(now.status(), slot, blocks),
+        blocks.allMissed(),
         peers.stream().collect(groupingBy(StatusCollector::clientOf, TreeMap::new, counting())),
         peers.stream().filter(PeerSummary::member).count(),
         loop.ask(PeerReport::discreet),
@@ -329,7 +331,8 @@ public record StatusCollector(
     return status.keys().stream().anyMatch(key -> key.tenure() == tenure);
   }
 
-  private List<Overview.Duty> duties(ConsensusStatus status, long slot) {
+  private List<Overview.Duty> duties(
+      ConsensusStatus status, long slot, MissedBlocks.Counts blocks) {
     Map<Key, Long> nextSlots = new HashMap<>();
     for (long ahead = 1; ahead <= SLOTS_LOOKED_AHEAD && !status.keys().isEmpty(); ahead++) {
       List<Key> authors =
@@ -348,6 +351,9 @@ public record StatusCollector(
                 key.votesInEarnest() && status.signing() && !hasLostSigner(),
                 key.contested(),
                 key.contested() ? null : nextSlots.get(key.key()),
+                blocks.authored().getOrDefault(key.key(), 0L),
+                blocks.missed().getOrDefault(key.key(), 0L),
+                participation.missedVotesOf(key.key()),
                 stakeOf(key.key(), status.finalized().header())))
         .toList();
   }

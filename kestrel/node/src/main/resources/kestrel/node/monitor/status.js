@@ -225,10 +225,11 @@ function duties(now) {
     state(duty),
     duty.trusted ? "trusted" : "untrusted",
     duty.stake ? `${duty.stake.bonded.toLocaleString("en")} TSR` : "none",
+    `${duty.authoredBlocks} of ${duty.authoredBlocks + duty.missedBlocks}`,
     next(duty),
   ]);
   return [
-    table(["Key", "State", "Log", "Stake", "Next block"], rows),
+    table(["Key", "State", "Log", "Stake", "Blocks", "Next"], rows),
     faint(`Missed since the start: ${now.missedBlocks} blocks, ${now.participation.missedVotes} votes`),
   ];
 }
