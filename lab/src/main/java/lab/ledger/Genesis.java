@@ -9,25 +9,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import kestrel.cli.genesis.Council;
+import kestrel.cli.genesis.FirstState;
 import kestrel.crypto.Key;
 import kestrel.node.Launch;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleWriter;
-import kestrel.protocol.stake.StakeRules;
 import kestrel.store.GenesisFile;
 import kestrel.trie.KeyValue;
 import kestrel.wallet.AccountState;
 import kestrel.wallet.Amounts;
 import kestrel.wallet.Call;
-import kestrel.wallet.Registration;
 import kestrel.wallet.Staker;
 import kestrel.wallet.StorageItem;
 import lab.Folders;
@@ -55,7 +52,7 @@ public final class Genesis {
   private final ChainParams params;
   private final Accounts validators;
   private final Accounts users;
-  private final NavigableMap<byte[], KeyValue> chosen = new TreeMap<>(Arrays::compareUnsigned);
+  private final FirstState chosen;
   private int fillers;
   private int owners;
   private int itemsEach;
@@ -70,29 +67,18 @@ public final class Genesis {
     this.params = params;
     this.validators = Accounts.validators(seed, validatorCount);
     this.users = users;
+    List<FirstState.Seat> seats =
+        IntStream.range(0, validatorCount)
+            .mapToObj(i -> seat(validators.key(i), STAKE - i))
+            .toList();
     List<Key> council = Accounts.council(seed).keys();
-    put(StorageItem.CODE.key(), Program.CURRENT.code());
-    put(StorageItem.PARAMS.key(), params.with(null).encode());
-    if (params.slotsIn(1) > 1) {
-      put(StorageItem.PACE.key(), new ScaleWriter().u32(params.slotsIn(1)).toBytes());
-    }
-    put(StorageItem.COUNCIL.key(), new Call.SetCouncil(2, council).council());
-    put(
-        StorageItem.VALIDATORS.key(),
-        new ScaleWriter().list(validators.keys(), ScaleWriter::key).toBytes());
+    chosen = new FirstState(params, Program.CURRENT.code(), seats).council(new Council(2, council));
     council.forEach(this::fund);
-    for (int i = 0; i < validatorCount; i++) {
-      seat(validators.key(i), STAKE - i);
-    }
   }
 
-  private void seat(Key voter, long stake) {
+  private FirstState.Seat seat(Key voter, long stake) {
     Key owner = Accounts.owner(seed, voter).key();
-    Staker staker =
-        new Staker(BigInteger.valueOf(stake), BigInteger.ZERO, voter, Staker.SERVING, 0, true);
-    put(StorageItem.account(owner), AccountState.funded(FUNDS, stake).encode());
-    put(StorageItem.staker(owner), staker.encode());
-    put(StorageItem.votingKey(voter), new Registration(owner, 0, 0, Staker.SERVING).encode());
+    return new FirstState.Seat(voter, owner, BigInteger.valueOf(stake), BigInteger.valueOf(FUNDS));
   }
 
   /** The user's key of an account's nth stored item. Traffic goes back to the same keys. */
@@ -102,18 +88,17 @@ public final class Genesis {
 
   /** An election ends every epoch, if there are epochs. Half a validator's stake may stand. */
   public Genesis elections(Terms terms, int seats) {
-    if (terms.epochBlocks() == 0) {
-      return this;
+    if (terms.epochBlocks() != 0) {
+      chosen.elections(
+          terms.epochBlocks(), terms.lockSlots(), seats, BigInteger.valueOf(STAKE / 2));
     }
-    put(StakeRules.KEY, terms.rulesFor(seats).encode());
-    put(StorageItem.EPOCH_BLOCKS.key(), new ScaleWriter().u32(terms.epochBlocks()).toBytes());
-    put(StorageItem.MIN_STAKE.key(), new ScaleWriter().u64(STAKE / 2).u64(0).toBytes());
-    return put(StorageItem.VALIDATOR_COUNT.key(), new ScaleWriter().u32(seats).toBytes());
+    return this;
   }
 
   /** The least number of blocks from scheduling an upgrade to enacting it. */
   public Genesis notice(int blocks) {
-    return put(StorageItem.NOTICE.key(), new ScaleWriter().u32(blocks).toBytes());
+    chosen.notice(blocks);
+    return this;
   }
 
   /** Adds {@link Accounts#filler} 0 to count - 1. Each takes 160 bytes of keys and values. */
@@ -132,12 +117,13 @@ public final class Genesis {
 
   /** Adds an account that holds {@link #FUNDS}, or replaces one. */
   public Genesis fund(Key account) {
-    return put(StorageItem.account(account), AccountState.funded(FUNDS, 0).encode());
+    chosen.fund(account, BigInteger.valueOf(FUNDS));
+    return this;
   }
 
   /** Adds any pair, or replaces one. */
   public Genesis put(byte[] key, byte[] value) {
-    chosen.put(key, new KeyValue(key, value));
+    chosen.put(key, value);
     return this;
   }
 
@@ -175,7 +161,7 @@ public final class Genesis {
 
   /** Writes the genesis file, and returns its header. */
   public Header write(Path file) {
-    return GenesisFile.write(file, params, new ValidatorSet(validators.keys()), this::pairs);
+    return GenesisFile.write(file, params, chosen.validators(), this::pairs);
   }
 
   /** The state, in ascending key order. */
@@ -192,7 +178,7 @@ public final class Genesis {
             new KeyOrder(accounts, PREFIX_BYTES, i -> StorageItem.account(holder(i))),
             1,
             this::balance);
-    return new Overlaid(chosen.values().iterator(), new Overlaid(storage, balances));
+    return new Overlaid(chosen.pairs().iterator(), new Overlaid(storage, balances));
   }
 
   private Key holder(int index) {

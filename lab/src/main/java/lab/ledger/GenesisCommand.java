@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import kestrel.cli.genesis.Preset;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;

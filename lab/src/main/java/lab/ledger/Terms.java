@@ -1,9 +1,9 @@
 package lab.ledger;
 
 import java.time.Duration;
+import kestrel.cli.genesis.Preset;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.vote.Position;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param epochBlocks 0 for a chain whose first set stays for ever
  */
 public record Terms(int epochBlocks, long lockSlots) {
-  private static final int REPORTS_PER_BLOCK = 100;
-
-  /** That of a full network, which no run outlasts. */
-  private static final Duration FULL_LOCK = Duration.ofDays(28);
-
   private static final long LAST_SLOT = 999_999_999_999_999L;
 
   /** With the full lock, unless another is given. */
@@ -27,7 +22,7 @@ public record Terms(int epochBlocks, long lockSlots) {
   }
 
   public static int fullLockSlots(ChainParams params) {
-    return slotsIn(FULL_LOCK, params);
+    return slotsIn(Preset.LOCK, params);
   }
 
   /** A genesis without timings runs the full preset faster or slower, and its terms with it. */
@@ -50,12 +45,5 @@ public record Terms(int epochBlocks, long lockSlots) {
   public static String lastingCheckpoint(Header genesis) {
     long firstSet = Position.first(genesis.hash()).setId();
     return new OperatorCheckpoint(firstSet, genesis.hash(), LAST_SLOT).toString();
-  }
-
-  /**
-   * What is asked of nodes: the shortest period in which all these seats can answer a roll call.
-   */
-  public StakeRules rulesFor(int seats) {
-    return new StakeRules(Math.max(1, Math.ceilDiv(seats, REPORTS_PER_BLOCK)), lockSlots);
   }
 }

@@ -5,9 +5,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import kestrel.cli.genesis.Preset;
 import kestrel.protocol.block.ChainParams;
 import lab.Dice;
-import lab.ledger.Preset;
 import org.jspecify.annotations.Nullable;
 
 /**

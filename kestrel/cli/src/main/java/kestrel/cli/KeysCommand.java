@@ -3,6 +3,7 @@ package kestrel.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import kestrel.crypto.Key;
@@ -21,17 +22,28 @@ import picocli.CommandLine.Option;
 /** {@code kestrel keys}. */
 @Command(name = "keys", description = "Makes, imports and lists validator keys.")
 public final class KeysCommand {
-  @Command(name = "generate", description = "Makes a key with a trusted log. Stop the node first.")
+  @Command(
+      name = "generate",
+      description =
+          "Makes a key, with a trusted log if there is a genesis yet. Stop the node first.")
   void generate(@Mixin ConfigOptions options) throws IOException, SignerException {
     Config config = options.read();
     Keystore secrets = new Keystore(config);
     secrets.prepareToAdd();
     byte[] seed = KeyFile.newSeed();
     Key key = Signer.keyOf(seed);
-    // The log comes first: one without its key does no harm.
-    try (SlashingProtection logs = ValidatorKeys.openLogs(config, List.of(key))) {
-      logs.trust(List.of(key));
+    if (Files.notExists(config.genesis())) {
+      // A log belongs to one genesis, so it is the launch that makes a trusted one (S2).
       secrets.add(List.of(seed));
+      System.err.println(
+          "kestrel: there is no %s yet, so this key is for a network that is still to be launched."
+              .formatted(config.genesis()));
+    } else {
+      // The log comes first: one without its key does no harm.
+      try (SlashingProtection logs = ValidatorKeys.openLogs(config, List.of(key))) {
+        logs.trust(List.of(key));
+        secrets.add(List.of(seed));
+      }
     }
     System.out.println(key);
     warnIfUnencrypted(config);

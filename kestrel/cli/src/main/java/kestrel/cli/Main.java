@@ -2,6 +2,8 @@ package kestrel.cli;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.function.Function;
+import kestrel.cli.genesis.Fields;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.Version;
@@ -10,7 +12,9 @@ import picocli.AutoComplete.GenerateCompletion;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
 
 /** The command line of the node. */
 @Command(
@@ -26,12 +30,14 @@ public final class Main {
           RunCommand.class,
           SignerCommand.class,
           IdentityCommand.class,
+          GenesisCommand.class,
           InitCommand.class,
           JoinCommand.class,
           SnapshotCommand.class,
           CheckpointCommand.class,
           StatusCommand.class,
           PeersCommand.class,
+          LogLevelCommand.class,
           LightCommand.class,
           KeysCommand.class,
           ValidatorCommand.class,
@@ -48,7 +54,11 @@ public final class Main {
   static final class VersionLine implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {"kestrel " + Version.NUMBER};
+      // The launcher says, since a commit in a jar would make every commit a new build.
+      String commit = System.getProperty("kestrel.commit", "");
+      return new String[] {
+        "kestrel " + Version.NUMBER + (commit.isEmpty() ? "" : " (" + commit + ")")
+      };
     }
   }
 
@@ -59,10 +69,21 @@ public final class Main {
     commandsFor(args).forEach(kestrel::addSubcommand);
     execute(
         kestrel
-            .registerConverter(Hash.class, Hash::fromHex)
-            .registerConverter(Key.class, Key::fromHex)
-            .registerConverter(BigInteger.class, Amounts::parse),
+            .registerConverter(Hash.class, plainly(Hash::fromHex))
+            .registerConverter(Key.class, plainly(Fields::account))
+            .registerConverter(BigInteger.class, plainly(Amounts::parse)),
         args);
+  }
+
+  /** Picocli would name the exception. */
+  private static <T> ITypeConverter<T> plainly(Function<String, T> reader) {
+    return text -> {
+      try {
+        return reader.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
   }
 
   /** Reading every command's options delays a start, for which finality may be waiting. */

@@ -5,7 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.FileSystemException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.util.concurrent.CompletionException;
 import kestrel.node.NodeFailure;
 import kestrel.protocol.LocalFault;
@@ -50,8 +54,11 @@ public final class PlainErrors implements CommandLine.IExecutionExceptionHandler
               + IF_THE_CHAIN_IS_DAMAGED;
       case NodeFailure _, UncheckedIOException _, CompletionException _ ->
           adviceFor(requireNonNull(failure.getCause()));
-      case FileSystemException _ ->
-          failure.getMessage() + " (" + failure.getClass().getSimpleName() + ")";
+      case NoSuchFileException _ -> failure.getMessage() + ": no such file or folder";
+      case AccessDeniedException _ -> failure.getMessage() + ": permission denied";
+      case FileAlreadyExistsException _ -> failure.getMessage() + ": a file is in the way";
+      case NotDirectoryException _ -> failure.getMessage() + ": not a folder";
+      case DirectoryNotEmptyException _ -> failure.getMessage() + ": the folder is not empty";
       case CharacterCodingException _ ->
           "a file that should be text is not. Check the paths given.";
       case IOException _ -> failure.getMessage();

@@ -38,10 +38,9 @@ public final class RehearseCommand implements Callable<Integer> {
 
   @Option(
       names = "--against",
-      required = true,
       paramLabel = "COMMAND",
-      description = "A shell command that starts a conformance target, such as 'ordo conform'.")
-  private String against;
+      description = "A shell command that starts a conformance target (${DEFAULT-VALUE}).")
+  private String against = "ordo conform";
 
   @Option(names = "--code", paramLabel = "WASM", description = "Try this program instead.")
   private @Nullable Path file;

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.function.Function;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
@@ -68,16 +67,7 @@ public final class ValidatorCommand {
       @Mixin ConfigOptions options) {
     Config config = options.readAsAnyUser();
     Hash genesis = GenesisFile.header(config.genesis()).hash();
-    List<Call.Register> consents =
-        new Keystore(config)
-            .seeds().stream()
-                .map(seed -> AccountKey.consent(seed, genesis, account))
-                .filter(consent -> key == null || consent.key().equals(key))
-                .toList();
-    if (consents.size() != 1) {
-      throw new OperatorError("name one of the node's keys with --key. See kestrel keys.");
-    }
-    Call.Register consent = consents.getFirst();
+    Call.Register consent = AccountKey.consent(new Keystore(config).seedOf(key), genesis, account);
     System.out.println(
         Hex.encode(new ScaleWriter().key(consent.key()).signature(consent.proof()).toBytes()));
   }

@@ -60,13 +60,20 @@ public final class ChainApi {
     poolMethods.addTo(methods);
     new PendingTransactions(view, pool).addTo(methods);
 
-    methods.add("system_chain", _ -> "Tessera");
+    methods.add("system_chain", _ -> view.name().name());
     methods.add("system_chainType", _ -> "Live");
     methods.add("system_name", _ -> "kestrel");
     methods.add("system_version", _ -> version);
     methods.add(
         "system_properties",
-        _ -> Map.of("ss58Format", Ss58.PREFIX, "tokenDecimals", 12, "tokenSymbol", "TSR"));
+        _ ->
+            Map.of(
+                "ss58Format",
+                Ss58.PREFIX,
+                "tokenDecimals",
+                12,
+                "tokenSymbol",
+                view.name().token()));
     methods.add(
         "system_health",
         _ ->

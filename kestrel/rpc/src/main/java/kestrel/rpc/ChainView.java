@@ -4,6 +4,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import kestrel.chain.ChainHead;
 import kestrel.crypto.Hash;
+import kestrel.protocol.block.ChainName;
 import kestrel.protocol.block.Header;
 import kestrel.rpc.json.RpcError.Wait;
 import kestrel.store.Store;
@@ -26,6 +27,7 @@ public final class ChainView {
       new AtomicReferenceArray<>(REMEMBERED_BLOCKS);
 
   private volatile ChainHead standing;
+  private volatile @Nullable ChainName name;
 
   public ChainView(Store store, RecentBlocks recent, ChainHead first) {
     this.store = store;
@@ -40,6 +42,16 @@ public final class ChainView {
 
   public ChainHead standing() {
     return standing;
+  }
+
+  /** X9.1. It is read once, when first asked for. */
+  ChainName name() {
+    ChainName known = name;
+    if (known == null) {
+      known = ChainName.of(store.state(store.finalized().hash()).get(ChainName.KEY));
+      name = known;
+    }
+    return known;
   }
 
   Store store() {

@@ -7,7 +7,9 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReference;
@@ -141,7 +143,12 @@ public final class GenesisFile {
   }
 
   static StoreRefused refused(String what, Exception cause) {
-    String reason = cause instanceof DecodeException ? cause.getMessage() : cause.toString();
+    String reason =
+        switch (cause) {
+          case NoSuchFileException _ -> "there is no such file";
+          case AccessDeniedException _ -> "permission is denied";
+          default -> String.valueOf(cause.getMessage());
+        };
     return new StoreRefused("cannot use " + what + ": " + reason, cause);
   }
 }

@@ -61,7 +61,7 @@ public final class TrieCursor {
   }
 
   /** The least key above all that have this prefix, if there is one. */
-  static byte @Nullable [] endOfPrefix(byte[] prefix) {
+  public static byte @Nullable [] endOfPrefix(byte[] prefix) {
     for (int last = prefix.length - 1; last >= 0; last--) {
       if (prefix[last] != (byte) 0xff) {
         byte[] end = Arrays.copyOf(prefix, last + 1);

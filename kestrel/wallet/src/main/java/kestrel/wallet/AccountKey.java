@@ -2,8 +2,10 @@ package kestrel.wallet;
 
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.scale.ScaleWriter;
 
 /** A secret that signs only for the program, and so never a vote or a block. */
 public final class AccountKey {
@@ -16,6 +18,17 @@ public final class AccountKey {
   /** A voting key's consent to serve an account. */
   public static Call.Register consent(byte[] votingSeed, Hash genesis, Key account) {
     return Call.Register.of(genesis, account, SigningKey.fromSeed(votingSeed));
+  }
+
+  /**
+   * A voting key's consent to found a network on these terms, which no other message looks like.
+   */
+  public static Signature signEntry(byte[] votingSeed, byte[] terms) {
+    return SigningKey.fromSeed(votingSeed).sign(entryMessage(terms));
+  }
+
+  public static byte[] entryMessage(byte[] terms) {
+    return new ScaleWriter().ascii("tessera/entry").raw(terms).toBytes();
   }
 
   public Key key() {

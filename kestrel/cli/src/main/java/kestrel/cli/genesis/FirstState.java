@@ -111,7 +111,12 @@ public final class FirstState {
   /** What would keep a network from working on it. */
   public List<String> flaws() {
     State state = State.of(pairs());
-    return GenesisCheck.flawsOf(Header.genesis(params, validators(), state.root()), state);
+    return GenesisCheck.flawsOf(headerOf(state), state);
+  }
+
+  /** Given the state that {@link #pairs} make. */
+  public Header headerOf(State state) {
+    return Header.genesis(params, validators(), state.root());
   }
 
   public Header write(Path file) {

@@ -17,7 +17,7 @@ import kestrel.wallet.Amounts;
 public final class Founders {
   static final BigInteger STAKE = Amounts.parse("1000");
   static final Path PROGRAM =
-      Path.of(System.getProperty("repository.root"), "runtime/build/tessera-v5.wasm");
+      Path.of(System.getProperty("repository.root"), "runtime/build/tessera.wasm");
 
   private Founders() {}
 

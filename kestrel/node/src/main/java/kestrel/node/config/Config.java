@@ -406,14 +406,7 @@ public record Config(
   }
 
   private static ObjectNode parse(Path file) {
-    try {
-      return TOML.readValue(Files.readString(file), ObjectNode.class);
-    } catch (IOException e) {
-      throw new OperatorError("cannot read the configuration file " + file, e);
-    } catch (JacksonException e) {
-      int line = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
-      throw new OperatorError(file + ", line " + line + ": " + e.getOriginalMessage(), e);
-    }
+    return TomlTable.parse(file, "configuration file");
   }
 
   /** A value is TOML if it reads as TOML, and otherwise a string, so that it needs no quotes. */

@@ -1,21 +1,32 @@
 package kestrel.node.config;
 
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.PinnedPeer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.toml.TomlMapper;
 
 /** One table of the file. It remembers what was asked for, so that it can name what was not. */
-final class TomlTable {
+public final class TomlTable {
+  private static final TomlMapper TOML = new TomlMapper();
+
   private final Path file;
   private final String prefix;
   private final JsonNode values;
@@ -28,20 +39,41 @@ final class TomlTable {
     this.values = values;
   }
 
-  TomlTable table(String name) {
+  /** The top of a file. {@code what} names its kind, for when it cannot be read. */
+  public static TomlTable read(Path file, String what) {
+    return new TomlTable(file, "", parse(file, what));
+  }
+
+  static ObjectNode parse(Path file, String what) {
+    try {
+      return TOML.readValue(Files.readString(file), ObjectNode.class);
+    } catch (CharacterCodingException e) {
+      throw new OperatorError(
+          "the " + what + " " + file + " is not UTF-8 text. Save it as that", e);
+    } catch (IOException e) {
+      throw new OperatorError("cannot read the " + what + " " + file, e);
+    } catch (JacksonException e) {
+      int line = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
+      throw new OperatorError(file + ", line " + line + ": " + e.getOriginalMessage(), e);
+    }
+  }
+
+  public TomlTable table(String name) {
     TomlTable child = new TomlTable(file, name + ".", get(name, JsonNode::isObject, "a table"));
     children.add(child);
     return child;
   }
 
-  List<TomlTable> tables(String name) {
-    List<TomlTable> tables =
+  public List<TomlTable> tables(String name) {
+    JsonNode all =
         get(
-                name,
-                list -> list.isArray() && list.valueStream().allMatch(JsonNode::isObject),
-                "a list of tables")
-            .valueStream()
-            .map(each -> new TomlTable(file, name + ".", each))
+            name,
+            list -> list.isArray() && list.valueStream().allMatch(JsonNode::isObject),
+            "a list of tables");
+    List<TomlTable> tables =
+        IntStream.range(0, all.size())
+            .mapToObj(
+                i -> new TomlTable(file, "in number %d, %s.".formatted(i + 1, name), all.get(i)))
             .toList();
     children.addAll(tables);
     return tables;
@@ -64,11 +96,34 @@ final class TomlTable {
     return value;
   }
 
-  boolean has(String name) {
+  /** For a table whose names are data. */
+  public Collection<String> names() {
+    return values.propertyNames();
+  }
+
+  /** A value that must be there, and that the reader takes or refuses with a reason. */
+  public <T> T value(String name, Function<JsonNode, T> reader) {
+    try {
+      return reader.apply(required(name, get(name, _ -> true, "")));
+    } catch (IllegalArgumentException e) {
+      throw wrong(name, e.getMessage());
+    }
+  }
+
+  public String text(String name) {
+    return required(name, get(name, JsonNode::isString, "a string")).stringValue();
+  }
+
+  public Key key(String name) {
+    return Key.fromHex(
+        required(name, get(name, TomlTable::isKey, "a 0x public key")).stringValue());
+  }
+
+  public boolean has(String name) {
     return values.has(name);
   }
 
-  String text(String name, String fallback) {
+  public String text(String name, String fallback) {
     return get(name, JsonNode::isString, "a string").stringValue(fallback);
   }
 
@@ -76,13 +131,13 @@ final class TomlTable {
     return get(name, JsonNode::isBoolean, "true or false").booleanValue(fallback);
   }
 
-  int number(String name, int fallback, int least, int most) {
+  public int number(String name, int fallback, int least, int most) {
     Predicate<JsonNode> inRange =
         value -> value.isInt() && value.intValue() >= least && value.intValue() <= most;
     return get(name, inRange, "a whole number from " + least + " to " + most).intValue(fallback);
   }
 
-  Path path(String name) {
+  public Path path(String name) {
     Path path = optionalPath(name);
     if (path == null) {
       throw wrong(name, "is required");
@@ -90,7 +145,7 @@ final class TomlTable {
     return path;
   }
 
-  @Nullable Path optionalPath(String name) {
+  public @Nullable Path optionalPath(String name) {
     String text = text(name, "");
     if (text.isEmpty()) {
       return null;
@@ -104,7 +159,7 @@ final class TomlTable {
     return parse(name, text(name, fallback));
   }
 
-  @Nullable Address optionalAddress(String name) {
+  public @Nullable Address optionalAddress(String name) {
     String text = text(name, "");
     return text.isEmpty() ? null : parse(name, text);
   }
@@ -153,7 +208,7 @@ final class TomlTable {
         .toList();
   }
 
-  void refuseUnknown() {
+  public void refuseUnknown() {
     for (String name : values.propertyNames()) {
       if (!known.contains(name)) {
         throw wrong(name, "is not a setting. Those here are: " + String.join(", ", known));
@@ -162,7 +217,7 @@ final class TomlTable {
     children.forEach(TomlTable::refuseUnknown);
   }
 
-  OperatorError wrong(String name, String problem) {
+  public OperatorError wrong(String name, @Nullable String problem) {
     return new OperatorError(file + ": " + prefix + name + " " + problem);
   }
 

@@ -54,6 +54,22 @@ public final class Keystore {
     return seeds;
   }
 
+  /** That of the named key, or of the only one. No other is decrypted. */
+  public byte[] seedOf(@Nullable Key named) {
+    List<Key> chosen = keys().stream().filter(key -> named == null || key.equals(named)).toList();
+    if (chosen.size() != 1) {
+      throw new OperatorError(
+          keys().isEmpty()
+              ? "the node has no key. Make one with kestrel keys generate"
+              : "name one of the node's keys with --key. See kestrel keys list");
+    }
+    Key key = chosen.getFirst();
+    return plainSeeds().stream()
+        .filter(seed -> Signer.keyOf(seed).equals(key))
+        .findAny()
+        .orElseGet(() -> decrypt(key, password(false)));
+  }
+
   public boolean isEncrypted(Key key) {
     return encryptedKeys().contains(key);
   }

@@ -1,5 +1,6 @@
-package lab.ledger;
+package kestrel.cli.genesis;
 
+import java.time.Duration;
 import java.util.Locale;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.ChainParams.Timings;
@@ -12,6 +13,9 @@ public enum Preset {
 
   /** For payments at a till. Its timings suit regions that are up to 200 ms apart. */
   FAST(500);
+
+  /** How long stake stays locked in either. */
+  public static final Duration LOCK = Duration.ofDays(28);
 
   private static final Timings LEAST = new Timings(500, 300, 1_000);
 
