@@ -117,6 +117,15 @@ exec_java() {
     -cp "${FIRST_CLASSES:+$FIRST_CLASSES:}$builds/$(<"$builds/current")/*${MORE_CLASSES:+:$MORE_CLASSES}" "$@"
 }
 
+# The commit of this tree, or nothing. One that came from `git archive` has it in a file.
+source_commit() {
+  if [[ -e $ROOT/.git ]]; then
+    git -C "$ROOT" describe --always --dirty --abbrev=8 --exclude='*' 2>/dev/null || true
+  else
+    grep -x '[0-9a-f]*' "$ROOT/packaging/commit" || true
+  fi
+}
+
 # Where bin/rehearse leaves the cache for the current build of Kestrel.
 start_cache() {
   local builds=$ROOT/target/programs/kestrel

@@ -67,16 +67,21 @@ export class Checkout {
     const lab = `#!/bin/sh\nexec '${ROOT}bin/lab' "$@" --dir '${this.folder}/runs/up' ${flags}\n`;
     writeFileSync(`${this.folder}/bin/lab`, lab, { mode: 0o700 });
 
-    const isolate = ["--map-root-user", "--net", "sh", "-c", "ip link set lo up && echo && cat"];
-    if (spawnSync("unshare", isolate).status === 0) {
-      this.loopback = spawn("unshare", isolate);
-      await once(this.loopback.stdout, "data");
-    }
+    await this.isolate();
     const terminal = this.terminal();
     terminal.start(block);
     const isUp = () => existsSync(`${this.folder}/runs/up/network.json`);
     await eventually("lab up started or failed", () => isUp() || terminal.hasEnded());
     assert.ok(isUp(), terminal.screen);
+  }
+
+  /** Gives the terminals that are opened from now on a loopback of their own. */
+  async isolate(): Promise<void> {
+    const isolate = ["--map-root-user", "--net", "sh", "-c", "ip link set lo up && echo && cat"];
+    if (spawnSync("unshare", isolate).status === 0) {
+      this.loopback = spawn("unshare", isolate);
+      await once(this.loopback.stdout, "data");
+    }
   }
 
   /** Opens another terminal, at the root. */

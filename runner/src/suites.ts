@@ -49,7 +49,7 @@ export class Suites {
       case "scripts":
         return this.check(
           "shell",
-          "shellcheck --external-sources bin/* .ci/run packaging/kestrel packaging/debian/p*",
+          "shellcheck --external-sources bin/* .ci/run packaging/kestrel packaging/ordo packaging/debian/p*",
         );
       case "package":
         return this.checkPackage(choice);
