@@ -16,6 +16,7 @@ import kestrel.node.divergence.DivergenceService;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.monitor.Condition;
 import kestrel.node.monitor.LaunchReport;
+import kestrel.node.monitor.Overview;
 import kestrel.node.monitor.StakeReport;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ValidatorSet;
@@ -29,6 +30,8 @@ import kestrel.signer.SignerException;
 import kestrel.signer.SlashingProtection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each condition is caused, and the node must name it. */
 class HealthTest {
@@ -166,6 +169,11 @@ class HealthTest {
               .count();
       assertThat(node.overview().missedBlocks()).isPositive().isEqualTo(byBackups);
       assertThat(other.overview().missedBlocks()).isZero();
+
+      Overview.Duty failing = node.overview().duties().getFirst();
+      assertThat(failing.missedBlocks()).isEqualTo(byBackups);
+      assertThat(failing.authoredBlocks() + other.overview().duties().getFirst().authoredBlocks())
+          .isEqualTo(node.durable().number());
     }
   }
 
@@ -194,17 +202,20 @@ class HealthTest {
       node.threads().stick(NodeThread.IMPORT);
       network.runSlots(2 * Condition.STALL_UNITS);
       assertThat(node.overview().condition()).isEqualTo(Condition.BEHIND);
-      assertThat(node.overview().participation().missedVotes()).isPositive();
+      assertThat(node.overview().participation().missedVotes())
+          .isPositive()
+          .isEqualTo(node.overview().duties().getFirst().missedVotes());
     }
   }
 
-  @Test
-  void aNeededValidatorWhoseDiskHangsDoesNotBlameTheNetwork() throws IOException {
+  @ParameterizedTest
+  @EnumSource(names = {"DISK", "SIGN"})
+  void aNeededValidatorWhoseDiskHangsDoesNotBlameTheNetwork(NodeThread writer) throws IOException {
     try (TestNetwork network = new TestNetwork(folder, 4)) {
       TestNode node = network.start(0);
       TestNode others = network.start(1, 2);
       network.runSlots(10);
-      node.threads().stick(NodeThread.DISK);
+      node.threads().stick(writer);
       network.runSlots(2 * Condition.STALL_UNITS);
       assertThat(node.overview().conditions()).containsExactly(Condition.NOT_SIGNING);
       assertThat(others.overview().condition()).isEqualTo(Condition.STALLED);
