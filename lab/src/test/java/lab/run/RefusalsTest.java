@@ -22,8 +22,8 @@ import lab.load.Wallet.OnRefusal;
 import org.junit.jupiter.api.Test;
 
 class RefusalsTest {
-  private static final RpcError FULL = RpcError.noRoom("full");
-  private static final RpcError UNCONFIRMED = new RpcError(4006, "Not confirmed", null);
+  private static final int FULL = 1016;
+  private static final int UNCONFIRMED = 4006;
 
   @Test
   void aWalletThatGivesUpEndsAtItsFirstRefusal() throws IOException {
@@ -60,16 +60,16 @@ class RefusalsTest {
   }
 
   /** Sends one payment to a node that gives these errors, and then accepts. */
-  private static Ticket answered(OnRefusal onRefusal, RpcError... errors) throws IOException {
-    Queue<RpcError> left = new ArrayDeque<>(List.of(errors));
+  private static Ticket answered(OnRefusal onRefusal, Integer... errors) throws IOException {
+    Queue<Integer> left = new ArrayDeque<>(List.of(errors));
     Methods methods = new Methods();
     methods.addFeed(
         "author_submitAndWatchExtrinsic",
         "author_unwatchExtrinsic",
         "author_extrinsicUpdate",
         (_, subscription) -> {
-          if (left.poll() instanceof RpcError error) {
-            throw error;
+          if (left.poll() instanceof Integer code) {
+            throw new RpcError(code, "Not now", null);
           }
           subscription.send("ready");
           return () -> {};
