@@ -94,7 +94,8 @@ async function inArrears(context: TestContext) {
   const consensus = { answersClients: true, isInArrears: true, slots: { T: 1 } };
   const accepted = { on() {}, findingNonce: () => ({ next: () => ({ done: true, value: 7 }) }) };
   const emit = () => seen.tries++;
-  const fields = { consensus, accepted, emit, recall: {}, restedMillis: -Infinity };
+  const nonceQuestions = { ask: () => undefined };
+  const fields = { consensus, accepted, emit, nonceQuestions, recall: {}, restedMillis: -Infinity };
   const call = { method: "system_accountNextIndex", params: [ZERO_HASH] };
   return { seen, consensus, post: await serving(context, fields, call) };
 }
