@@ -74,12 +74,6 @@ export class Chain {
     this.validating = thread(VALIDATING_PAGES, true);
   }
 
-  /** So that no first block waits for one. A full node may never be sent a transaction. */
-  startThreads(isValidator: boolean): void {
-    this.executing.start();
-    if (isValidator) this.validating.start();
-  }
-
   /** X2.2, for a valid block. */
   program(at: Header): Program {
     return programOf(this.substitutes, at.number, this.store.state(at));

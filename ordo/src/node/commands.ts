@@ -125,7 +125,8 @@ export async function run(config: Config): Promise<void> {
   await copyIdentity(config, identity);
   const keepers = await KeeperList.open(config, store.genesis.hash, accepted, identity.secret);
   const node = new Node(config, store, signing, rounds, accepted, keepers);
-  node.chain.startThreads(!!signing || !!config.signer);
+  // So that no first block waits for it.
+  node.chain.executing.start();
   if (isAtGenesis) node.once("finalized", () => endLaunch(config.genesis));
   else endLaunch(config.genesis);
   if (config.signer) node.pairing = new Pairing(node, identity);
