@@ -53,7 +53,7 @@ export const surrounded: Case = {
     const payment = payer.transaction(site.genesis, 0, call.transfer(payee.id, TSR));
     const refusal = await victim.submit(payment);
     // No copy is confirmed, but the node keeps the payment all the same (spec R5.3).
-    if (refusal && refusal.code !== Code.Unconfirmed) throw new Error(refusal.message);
+    if (refusal && refusal.code !== Code.Unconfirmed) throw new Error(JSON.stringify(refusal));
     const isPaid = await within(SECONDS_TO_WAIT, () => boot.finalizedNonce(payer));
     assert.ok(isPaid, `the payment did not reach the validator in ${SECONDS_TO_WAIT} slots`);
   },

@@ -251,7 +251,7 @@ class TrustTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aValidUpgradeBecomesTheHeadOnItsAuthorsWordOnlyIfItIsMarked(boolean isMarked)
+  void aValidUpgradeBecomesTheHeadWithOrWithoutTheMark(boolean isMarked)
       throws IOException {
     try (TestNetwork network = new TestNetwork(folder, 1)) {
       TestNode node = network.start();
@@ -271,7 +271,7 @@ class TrustTest {
       network.runSlots(4);
 
       long head = node.rpc().call("tessera_status").at("/progress/head/number").asLong();
-      assertThat(head).isEqualTo(isMarked ? 1 : 0);
+      assertThat(head).isOne();
     }
   }
 
