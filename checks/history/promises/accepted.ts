@@ -169,11 +169,10 @@ class Fates {
     const wait = this.graceOf(signed);
     const key = `${node} after ${wait}`;
     if (!this.chances.has(key)) this.chances.set(key, this.chancesOf(node, wait));
+    const decidedAt = spending.decidedAt(signed) ?? 0;
     const missed = this.chances
       .get(key)!
-      .filter(
-        ({ number, seen }) => seen! > sent + wait && number < (spending.decidedAt(signed) ?? 0),
-      );
+      .filter(({ number, seen }) => seen! > sent + wait && number < decidedAt);
     if (missed.length < CHANCES) return undefined;
     const last = missed.at(-1)!;
     const earlier = finalChain.findLast(

@@ -1,9 +1,11 @@
 // When a node may answer 4005 in place of the next nonce (spec R1.1).
 
 import { type Block, descends } from "../chain.js";
+import { groupBy, remembering } from "../collections.js";
 import type { History } from "../history.js";
 import type { Signed } from "../ledger/transactions.js";
 import { Code, type LineTypes } from "../record.js";
+import type { Hex } from "../scale.js";
 import { spendingIn } from "./spending.js";
 
 type Refusal = LineTypes["error"];
@@ -35,20 +37,32 @@ export function mayHoldNonceBack(history: History, refusal: Refusal): boolean {
 
 /** The account's payments with an era that could still run, or nothing if the record cannot tell. */
 function openPayments(history: History, { t, params }: Refusal, finalized: Block) {
-  const { watch, transaction, exit } = history.lines;
   // A power cut can end the recorder too, before it has written what it sent.
-  if (!params?.[0] || exit.some((line) => line.cause === "power" && line.t < t)) return undefined;
-  const spending = spendingIn(history);
+  const wasCut = history.lines.exit.some((line) => line.cause === "power" && line.t < t);
+  if (!params?.[0] || wasCut) return undefined;
+  const { bySender, firstUnknown } = mortalPayments(history);
+  // One whose bytes the record lacks may be anyone's.
+  if (firstUnknown <= t) return undefined;
+  return (bySender.get(params[0] as Hex) ?? [])
+    .filter(({ sent }) => sent <= t)
+    .map(({ signed }) => signed)
+    .filter((signed) => (spendingIn(history).decidedAt(signed) ?? Infinity) > finalized.number);
+}
+
+/** Those with an era that a node may have taken, and when the first with unknown bytes was sent. */
+const mortalPayments = remembering((history: History) => {
+  const { watch, transaction } = history.lines;
   const unrefused = watch.filter(({ error }) => !error || error === Code.Unconfirmed);
   const sound = transaction.filter((one) => one.expect !== "never" && one.outcome !== "refused");
-  const hashes = [...unrefused, ...sound].filter(({ sent }) => sent <= t).map(({ hash }) => hash);
-  // One whose bytes the record lacks may be anyone's.
-  if (hashes.some((hash) => !spending.of(hash) && !history.finalIn.has(hash))) return undefined;
-  return hashes
-    .flatMap((hash) => spending.of(hash) ?? [])
-    .filter(({ sender, era }) => sender === params[0] && era)
-    .filter((signed) => (spending.decidedAt(signed) ?? Infinity) > finalized.number);
-}
+  const mortal = [];
+  let firstUnknown = Infinity;
+  for (const { hash, sent } of [...unrefused, ...sound]) {
+    const signed = spendingIn(history).of(hash);
+    if (signed?.era) mortal.push({ signed, sent });
+    if (!signed && !history.finalIn.has(hash)) firstUnknown = Math.min(firstUnknown, sent);
+  }
+  return { bySender: groupBy(mortal, ({ signed }) => signed.sender), firstUnknown };
+});
 
 /** A node may take it at any head above its birth, and F must reach that head's number (spec R5). */
 function headWhenTaken(history: History, signed: Signed): number {

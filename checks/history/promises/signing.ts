@@ -6,7 +6,7 @@ import { byTime, distinctBy, groupBy, remembering } from "../collections.js";
 import type { Check } from "../findings.js";
 import { isGenuine, readVote, type Vote } from "../formats.js";
 import type { History } from "../history.js";
-import { flawInPass, isPass, stageOf } from "../passes.js";
+import { isPass, passJudge, stageOf } from "../passes.js";
 import type { NodeEntry, SigningLog } from "../record.js";
 import { Cursor, type Hex, unhex } from "../scale.js";
 
@@ -102,8 +102,9 @@ export const noDoubleVote: Check = {
         findings.expect(targets.size <= 1, () => `${key} voted for ${[...targets]} in ${when}`);
       }
     }
+    const flawIn = passJudge(history, seen);
     for (const pass of seen.filter(isPass)) {
-      const flaw = flawInPass(history, pass, seen);
+      const flaw = flawIn(pass);
       findings.expect(
         !flaw || !isGenuine(pass),
         () => `${pass.key} passed for ${target(pass)} in ${duty(pass)}, though ${flaw}`,

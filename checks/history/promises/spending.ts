@@ -92,9 +92,13 @@ class Spending {
     if (!this.births.has(signed)) {
       const { period, phase } = signed.era!;
       const { blocks, root } = this.chain;
-      const birth = [...blocks.values()].find(
-        ({ number, hash }) => number % period === phase && isSignedFor(signed, root.hash, hash),
-      );
+      // A wrong guess costs milliseconds, so the blocks nearest to its sending come first.
+      const sent = this.watchesOfNonce(signed)[0]?.sent ?? 0;
+      const distance = ({ seen = 0 }: Block) => Math.abs(seen - sent);
+      const birth = [...blocks.values()]
+        .filter(({ number }) => number % period === phase)
+        .sort((a, b) => distance(a) - distance(b))
+        .find(({ hash }) => isSignedFor(signed, root.hash, hash));
       this.births.set(signed, birth);
     }
     return this.births.get(signed);
