@@ -6,5 +6,11 @@ import picocli.CommandLine.Command;
 @Command(
     name = "bench",
     description = "Measures one node.",
-    subcommands = {ImportBench.class, JoinBench.class, RpcBench.class})
+    subcommands = {
+      ImportBench.class,
+      JoinBench.class,
+      MemberBench.class,
+      RateBench.class,
+      RpcBench.class
+    })
 public final class BenchCommand {}

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encoded blocks, one after another, each after its length. Only the headers are kept in memory.
  */
-final class BlockFile implements AutoCloseable {
+final class BlockFile implements Shelf, AutoCloseable {
   /** No block here announces a set. */
   private static final int MAX_HEADER_BYTES = 1024;
 
@@ -54,7 +54,8 @@ final class BlockFile implements AutoCloseable {
     return headers;
   }
 
-  @Nullable Header header(Hash hash) {
+  @Override
+  public @Nullable Header header(Hash hash) {
     Place place = places.get(hash);
     return place == null ? null : place.header;
   }
@@ -64,7 +65,8 @@ final class BlockFile implements AutoCloseable {
     return read(place.offset, place.length);
   }
 
-  Block block(Hash hash) {
+  @Override
+  public Block block(Hash hash) {
     return Block.decode(bytes(hash));
   }
 

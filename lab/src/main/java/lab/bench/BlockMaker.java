@@ -16,18 +16,15 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import kestrel.chain.BlockImporter;
-import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.execution.BuildResult;
 import kestrel.execution.ExecutionOptions;
 import kestrel.execution.Receipt;
 import kestrel.protocol.block.Block;
-import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
-import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.Witness;
 import kestrel.store.Store;
 import kestrel.wallet.Call;
@@ -125,14 +122,7 @@ final class BlockMaker implements AutoCloseable {
 
   /** A block that fails only the last step of its execution. */
   void addWithWrongRoot(Header parent, long slot, List<Transaction> candidates) throws IOException {
-    BuildResult.Draft draft = draft(parent, slot, candidates);
-    Body body = draft.body();
-    UnsealedHeader header =
-        new UnsealedHeader(
-                parent.hash(), parent.number() + 1, Hash.ZERO, body.root(), slot, 0, null)
-            .with(null, parent.seed())
-            .over(body, draft.header().inherent());
-    BlockFile.append(out, new Block(committee.seal(header), body));
+    BlockFile.append(out, committee.sealWithWrongRoot(parent, draft(parent, slot, candidates)));
     bar.step();
   }
 

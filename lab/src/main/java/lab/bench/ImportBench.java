@@ -144,7 +144,8 @@ final class ImportBench implements Callable<Integer> {
             accounts,
             halfStorage ? Workload.MANY_OWNERS : Workload.FEW_OWNERS,
             programOf == null ? plan.build() : new Build(programOf),
-            transactions);
+            transactions,
+            null);
     plan.build().ensure();
     workload.build().ensure();
     StoreOptions making = StoreOptions.defaults().withRowBytes(rowBytes);

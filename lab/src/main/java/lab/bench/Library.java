@@ -20,19 +20,19 @@ import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Status;
 import org.jspecify.annotations.Nullable;
 
-/** Answers requests (N10) from prepared blocks, as a node with the default settings would. */
+/** Answers requests (N10) from the lab's blocks, as a node with the default settings would. */
 final class Library {
   private static final long MAX_ANSWER_BYTES = 6 << 20;
 
   private final Committee committee;
-  private final List<BlockFile> files;
+  private final List<Shelf> shelves;
 
   /** Kept decoded, so that the lab's disk is no part of a block's time. */
   private volatile @Nullable Block latest;
 
-  Library(Committee committee, List<BlockFile> files) {
+  Library(Committee committee, List<Shelf> shelves) {
     this.committee = committee;
-    this.files = files;
+    this.shelves = shelves;
   }
 
   /** Reads the block that is about to be announced. */
@@ -102,22 +102,22 @@ final class Library {
   }
 
   boolean has(Hash block) {
-    return fileOf(block) != null;
+    return shelfOf(block) != null;
   }
 
   private @Nullable Header header(Hash hash) {
-    BlockFile file = fileOf(hash);
-    return file == null ? null : file.header(hash);
+    Shelf shelf = shelfOf(hash);
+    return shelf == null ? null : shelf.header(hash);
   }
 
   Block block(Hash hash) {
     Block ready = latest;
     return ready != null && ready.hash().equals(hash)
         ? ready
-        : requireNonNull(fileOf(hash)).block(hash);
+        : requireNonNull(shelfOf(hash)).block(hash);
   }
 
-  private @Nullable BlockFile fileOf(Hash hash) {
-    return files.stream().filter(file -> file.header(hash) != null).findAny().orElse(null);
+  private @Nullable Shelf shelfOf(Hash hash) {
+    return shelves.stream().filter(shelf -> shelf.header(hash) != null).findAny().orElse(null);
   }
 }

@@ -65,7 +65,7 @@ final class MeasuredNode implements AutoCloseable {
             launch.firstFresh,
             "test.clock_skips",
             true);
-    plan = planOf(launch.seeds, List.of(launch.peer), settings);
+    plan = planOf(Client.KESTREL, launch.seeds, List.of(launch.peer), settings);
     plan.writeTo(home, home.resolve("genesis.bin"));
     rpc = new RpcClient(plan.rpcUri());
     startedNanos = System.nanoTime();
@@ -81,7 +81,8 @@ final class MeasuredNode implements AutoCloseable {
 
   /** Without a log it would count as a key whose log was lost, and make no block for long (S14). */
   static void trustNewKey(Build build, Path home, byte[] seed) throws IOException {
-    planOf(List.of(seed), List.of(), Map.of()).writeTo(home, home.resolve("genesis.bin"));
+    planOf(Client.KESTREL, List.of(seed), List.of(), Map.of())
+        .writeTo(home, home.resolve("genesis.bin"));
     NodeProcess command =
         NodeProcess.startUnder(
             List.of(), build, Client.KESTREL, home, Map.of(), "history", "trust");
@@ -162,7 +163,7 @@ final class MeasuredNode implements AutoCloseable {
         !done.getAsBoolean();
         LockSupport.parkNanos(MILLISECONDS.toNanos(pollMillis))) {
       if (!process.isAlive() || System.nanoTime() - start > PATIENCE_NANOS) {
-        throw new IllegalStateException("the node did not " + what + ":\n" + endOfLog());
+        throw new IllegalStateException("the node did not " + what + ":\n" + endOf(process.log()));
       }
     }
   }
@@ -178,13 +179,14 @@ final class MeasuredNode implements AutoCloseable {
     try (InputStream in = URI.create("http://" + plan.http() + path).toURL().openStream()) {
       return new String(in.readAllBytes(), UTF_8);
     } catch (IOException e) {
-      throw new IllegalStateException("the node did not serve " + path + ":\n" + endOfLog(), e);
+      throw new IllegalStateException(
+          "the node did not serve " + path + ":\n" + endOf(process.log()), e);
     }
   }
 
-  private String endOfLog() {
+  static String endOf(Path log) {
     try {
-      List<String> lines = Files.readAllLines(process.log());
+      List<String> lines = Files.readAllLines(log);
       return String.join(
           "\n", lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size()));
     } catch (IOException e) {
@@ -192,18 +194,12 @@ final class MeasuredNode implements AutoCloseable {
     }
   }
 
-  private static NodePlan planOf(
-      List<byte[]> seeds, List<Address> peers, Map<String, Object> settings) throws IOException {
+  static NodePlan planOf(
+      Client client, List<byte[]> seeds, List<Address> peers, Map<String, Object> settings)
+      throws IOException {
     List<Address> ports = freeAddresses();
     return new NodePlan(
-        "measured",
-        Client.KESTREL,
-        ports.get(0),
-        ports.get(1),
-        ports.get(2),
-        seeds,
-        peers,
-        settings);
+        "measured", client, ports.get(0), ports.get(1), ports.get(2), seeds, peers, settings);
   }
 
   private static List<Address> freeAddresses() throws IOException {

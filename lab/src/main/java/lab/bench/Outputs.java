@@ -56,7 +56,8 @@ final class Outputs {
     for (Map.Entry<String, JsonNode> field : report.properties()) {
       JsonNode value = field.getValue();
       if (value.isFloatingPointNumber()) {
-        System.out.printf("%-44s %,16.1f%n", field.getKey(), value.doubleValue());
+        String format = value.doubleValue() < 10 ? "%-44s %,17.2f%n" : "%-44s %,16.1f%n";
+        System.out.printf(format, field.getKey(), value.doubleValue());
       } else if (value.isNumber()) {
         System.out.printf("%-44s %,14d%n", field.getKey(), value.longValue());
       }

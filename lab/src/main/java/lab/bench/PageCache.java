@@ -8,11 +8,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -23,12 +19,12 @@ import lab.Folders;
 
 /** How much of a folder Linux holds in memory, which no figure of a process includes. */
 final class PageCache {
-  private static final MethodHandle PAGE_SIZE = function("getpagesize");
-  private static final MethodHandle MINCORE = function("mincore", ADDRESS, JAVA_LONG, ADDRESS);
-  private static final MethodHandle OPEN = function("open", ADDRESS, JAVA_INT);
-  private static final MethodHandle ADVISE =
-      function("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
-  private static final MethodHandle CLOSE = function("close", JAVA_INT);
+  private static final Libc PAGE_SIZE = Libc.function("getpagesize");
+  private static final Libc MINCORE = Libc.function("mincore", ADDRESS, JAVA_LONG, ADDRESS);
+  private static final Libc OPEN = Libc.function("open", ADDRESS, JAVA_INT);
+  private static final Libc ADVISE =
+      Libc.function("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final Libc CLOSE = Libc.function("close", JAVA_INT);
   private static final int READ_ONLY = 0;
   private static final int DONT_NEED = 4;
 
@@ -79,20 +75,20 @@ final class PageCache {
   /** Only pages that have been written out are dropped. */
   private static void dropFile(Path file) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      int descriptor = call(OPEN, arena.allocateFrom(file.toString()), READ_ONLY);
-      call(ADVISE, descriptor, 0L, 0L, DONT_NEED);
-      call(CLOSE, descriptor);
+      int descriptor = OPEN.call(arena.allocateFrom(file.toString()), READ_ONLY);
+      ADVISE.call(descriptor, 0L, 0L, DONT_NEED);
+      CLOSE.call(descriptor);
     }
   }
 
   private static long residentBytesOfFile(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file);
         Arena arena = Arena.ofConfined()) {
-      long pageBytes = call(PAGE_SIZE);
+      long pageBytes = PAGE_SIZE.call();
       MemorySegment mapped = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
       MemorySegment pages = arena.allocate(Math.ceilDiv(mapped.byteSize(), pageBytes));
       if (mapped.byteSize() > 0) {
-        call(MINCORE, mapped, mapped.byteSize(), pages);
+        MINCORE.call(mapped, mapped.byteSize(), pages);
       }
       long resident = 0;
       for (byte page : pages.toArray(JAVA_BYTE)) {
@@ -102,24 +98,5 @@ final class PageCache {
     } catch (NoSuchFileException deleted) {
       return 0;
     }
-  }
-
-  private static MethodHandle function(String name, MemoryLayout... parameters) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
-  }
-
-  private static int call(MethodHandle function, Object... arguments) throws IOException {
-    int result;
-    try {
-      result = (int) function.invokeWithArguments(arguments);
-    } catch (Throwable e) {
-      throw new IllegalStateException("the C library could not be called", e);
-    }
-    if (result < 0) {
-      throw new IOException("a call about the page cache failed: " + function);
-    }
-    return result;
   }
 }

@@ -24,9 +24,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param build whose on-chain program it has
  * @param transactions how many each block of its chain has, or null if they are full
+ * @param live null for a chain of prepared blocks, with four members and the full preset
  */
 record Workload(
-    long seed, int accounts, int accountsPerOwner, Build build, @Nullable Integer transactions) {
+    long seed,
+    int accounts,
+    int accountsPerOwner,
+    Build build,
+    @Nullable Integer transactions,
+    @Nullable Live live) {
+  /** A chain that runs in real time. Its users all sign with Ed25519, as a scenario's do. */
+  record Live(ChainParams params, int members) {}
+
   /** One account in so many has stored items, which are then a twentieth of the state. */
   static final int FEW_OWNERS = 100;
 
@@ -41,7 +50,7 @@ record Workload(
   private static final int AGED_PER_PART = 4000;
 
   Workload(long seed, int accounts) {
-    this(seed, accounts, FEW_OWNERS, Build.CURRENT, null);
+    this(seed, accounts, FEW_OWNERS, Build.CURRENT, null, null);
   }
 
   int blockSize(ChainParams params) {
@@ -57,12 +66,15 @@ record Workload(
   }
 
   Genesis genesis() {
-    return new Genesis(
-            seed,
-            ChainParams.preset(0, 6000),
-            VALIDATORS,
-            Accounts.usersOfBothSchemes(seed, users()))
-        .put(StorageItem.CODE.key(), code(Program.CURRENT))
+    Genesis bare =
+        live == null
+            ? new Genesis(
+                seed,
+                ChainParams.preset(0, 6000),
+                VALIDATORS,
+                Accounts.usersOfBothSchemes(seed, users()))
+            : new Genesis(seed, live.params, live.members, users());
+    return bare.put(StorageItem.CODE.key(), code(Program.CURRENT))
         .fillers(fillers())
         .userStorage(accounts / accountsPerOwner, ITEMS_EACH, MEAN_ITEM_BYTES);
   }

@@ -11,5 +11,11 @@
  *
  * <p>{@link lab.bench.JoinBench} puts real validators on that same state, and times a node that
  * fetches it from them.
+ *
+ * <p>Two benchmarks run in real time, on the fast preset. In {@link lab.bench.MemberBench} the lab
+ * is a whole network: its wallets ({@link lab.bench.PaymentStream}), its authors and voters ({@link
+ * lab.bench.EmulatedChain}), and the node's peers ({@link lab.bench.Neighbours}). {@link
+ * lab.bench.Conduct} times and checks what the node says. In {@link lab.bench.RateBench} the node
+ * is alone, and the lab is its {@link lab.bench.Wallets}.
  */
 package lab.bench;

@@ -14,10 +14,16 @@ import kestrel.store.api.StoreOptions;
 import lab.Repository;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Each benchmark at its smallest, for its verdict alone. No time is judged. */
 class ShortBenchesTest {
+  private static final String MEMBER =
+      "member --accounts 2000 --rate 100 --slot-millis 1000 --keys 3 --warm-up-seconds 3 --seconds 6"
+          + " --lead-seconds 20 --allow-late";
+
   @TempDir private Path folder;
 
   @Test
@@ -69,7 +75,38 @@ class ShortBenchesTest {
     assertThat(report.has("peak_resident_bytes")).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"kestrel, --supply=feed", "ordo, --slowdown=1.5"})
+  void aMemberVotesAndAuthorsAmongEmulatedOnes(String client, String option) throws Exception {
+    JsonNode report = bench(MEMBER + " --client " + client + " " + option);
+    assertThat(report.get("prevote_count").asInt()).isPositive();
+    assertThat(report.get("announce_count").asInt()).isPositive();
+    assertThat(report.propertyNames())
+        .contains(
+            "prevote_p50_ms", "prevote_p99_ms", "prevotes_missed", "cores", "main_thread_cores");
+  }
+
+  @Test
+  void aMemberThatAuthorsAWrongRootFailsItsBenchmark() throws Exception {
+    JsonNode report = bench(MEMBER + " --client ordo --set test.plant=bad-block", 1);
+    assertThat(report.get("failure").asString()).contains("is not valid");
+  }
+
+  @Test
+  void aNodeCarriesASignedLoadToFinality() throws Exception {
+    JsonNode report =
+        bench(
+            "rate --accounts 2000 --warm-up-seconds 2 --seconds 2 --most-rate 2000"
+                + " --lead-seconds 20");
+    assertThat(report.get("transactions_checked").asInt()).isPositive();
+    assertThat(report.propertyNames()).contains("finalized_per_s", "cpu_us_per_transaction");
+  }
+
   private JsonNode bench(String arguments) throws IOException, InterruptedException {
+    return bench(arguments, 0);
+  }
+
+  private JsonNode bench(String arguments, int exitCode) throws IOException, InterruptedException {
     Path report = folder.resolve("report.json");
     List<String> line = new ArrayList<>(List.of(Repository.path("bin/lab").toString(), "bench"));
     line.addAll(List.of(arguments.split(" ", -1)));
@@ -77,7 +114,7 @@ class ShortBenchesTest {
     Process lab = Repository.command(line).start();
     String output = new String(lab.getInputStream().readAllBytes(), UTF_8);
 
-    assertThat(lab.waitFor()).as("%s", output).isZero();
+    assertThat(lab.waitFor()).as("%s", output).isEqualTo(exitCode);
     return Json.parse(Files.readString(report));
   }
 }
