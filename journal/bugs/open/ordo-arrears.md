@@ -149,4 +149,4 @@ Most of those justifications answered requests that the node had repeated before
 **Why it is left.** By the last row, executing alone would take 85% of a sixteenth of a core. The node must also read its peers, write its database, and keep the copies that they entrust to it, which took about a tenth of the thread.
 So by arithmetic only faster execution can cure it. The attempt was removed, since it would change when every lagging node learns of finality, and mend nothing. Given its core back, the node caught up within 8 s, in the one run that lasted long enough to show it.
 
-The last test of `swamped.test.ts` is expected to fail.
+Blocks now run on [a thread of their own](../../decisions/ordo/ordo-threads.md), so the test of their share of the node's thread has gone. These runs have not been repeated since.
