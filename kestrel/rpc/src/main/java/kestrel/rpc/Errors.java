@@ -1,6 +1,8 @@
 package kestrel.rpc;
 
 import java.math.BigInteger;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 import kestrel.crypto.Hash;
 import kestrel.rpc.json.RpcError;
@@ -46,6 +48,13 @@ final class Errors {
 
   static RpcError poolFull(String reason) {
     return new RpcError(1016, "Not taken", reason);
+  }
+
+  static RpcError busy(long retryAfterMillis) {
+    Map<String, Object> data = new LinkedHashMap<>();
+    data.put("reason", "the network is busy; send it again later, or sign it with a higher tip");
+    data.put("retry_after_millis", retryAfterMillis);
+    return new RpcError(1016, "Not taken", data);
   }
 
   static RpcError catchingUp() {

@@ -68,7 +68,7 @@ record PoolMethods(
 
   private void expect(List<Arguments> calls) {
     if (view.standing().caughtUp() || early.areTakenIn(presentSlot.getAsLong())) {
-      pool.expect(calls.stream().map(PoolMethods::transactionIn).toList());
+      pool.expect(calls.stream().map(PoolMethods::transactionIn).toList(), calls.getFirst().address());
     }
   }
 
@@ -227,6 +227,7 @@ record PoolMethods(
       }
       case SubmitResult.Outbid(var needed) -> throw Errors.outbid(needed);
       case SubmitResult.Full(String reason) -> throw Errors.poolFull(reason);
+      case SubmitResult.Busy(long retryAfterMillis) -> throw Errors.busy(retryAfterMillis);
     }
     return Optional.empty();
   }

@@ -14,7 +14,7 @@ import kestrel.txpool.TransactionPool.Answer;
 import kestrel.txpool.TransactionPool.Source;
 import org.jspecify.annotations.Nullable;
 
-/** Decides what enters a record (R5), under the pool's lock. */
+/** Decides what enters a record (R5). All but {@link #refusalWhileBusy} need the pool's lock. */
 final class Acceptance {
   /**
    * @param takesNew false on a node that has no peer for a copy (R5.3)
@@ -47,6 +47,27 @@ final class Acceptance {
     this.pool = pool;
     this.room = new AcceptedRoom(limits);
     this.unfundedRoom = new AcceptedRoom(limits);
+  }
+
+  /** Null unless a client's transaction is to be refused before it is validated (R5.1). */
+  SubmitResult.@Nullable Busy refusalWhileBusy(Transaction transaction, String address) {
+    if (pool.locked(() -> pool.roomFor(address) > 0 || !pool.isNew(transaction))) {
+      return null;
+    }
+    return pool.atHead(
+        at -> pool.validator.names(at, List.of(transaction)),
+        names ->
+            !pool.isNew(transaction)
+                    || (names.getFirst() instanceof TransactionName name && goesAhead(name))
+                ? null
+                : pool.admission.refuse(address));
+  }
+
+  /** It outbids the queue, replaces a payment, or is what its sender's later ones wait for. */
+  private boolean goesAhead(TransactionName name) {
+    return pool.admission.outbids(name.tip())
+        || pool.queues.hasFrom(name.sender(), name.nonce())
+        || pool.records.of(new Claim(name.sender(), name.nonce())) != null;
   }
 
   /** Null if the program must be asked first. */
@@ -205,6 +226,9 @@ final class Acceptance {
     }
     KeptTransaction kept = keep(saved, tip, place);
     kept.earnsCredit = toPool != null;
+    if (!request.isCopy()) {
+      pool.records.setClient(kept, request.address);
+    }
     return join(kept, request, result);
   }
 

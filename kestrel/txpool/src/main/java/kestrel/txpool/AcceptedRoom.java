@@ -21,11 +21,12 @@ final class AcceptedRoom {
   /** Longer than any era. One that has waited for this long gives up its place. */
   static final int LIFETIME_BLOCKS = 8_192;
 
+  static final int SHORT_RUN = 16;
+
   /** Several pools' worth, since what a stall leaves in unfinalized blocks counts too. */
   private static final int ORDINARY_POOLS = 4;
 
   private static final int RESERVES_IN_A_POOL = 4;
-  private static final int SHORT_RUN = 16;
   private static final int CREDIT_PER_FEE = 2;
   private static final int MAX_CREDIT = 4_096;
   private static final int MAX_PAYERS = 4_096;

@@ -32,6 +32,9 @@ final class KeptTransaction {
   /** Whether it was new to this node. Anyone can send again what others have paid for. */
   boolean earnsCredit;
 
+  /** The address of this node's client that it waits for, if one sent it first (R5.1). */
+  @Nullable String client;
+
   /** Once it is dead: how its watches end, unless a rival uses the nonce. */
   @Nullable TransactionStatus death;
 

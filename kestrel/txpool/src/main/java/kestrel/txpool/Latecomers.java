@@ -23,11 +23,15 @@ import org.jspecify.annotations.Nullable;
 final class Latecomers {
   private Latecomers() {}
 
+  static long longestQueue(int limit) {
+    return 7L * limit / 4;
+  }
+
   static Set<PooledTransaction> among(
       Stream<Front> firsts,
       Function<PooledTransaction, @Nullable PooledTransaction> successor,
       int limit) {
-    long most = 7L * limit / 4;
+    long most = longestQueue(limit);
     List<PooledTransaction> ready =
         firsts
             .flatMap(first -> Stream.iterate(first.entry(), Objects::nonNull, successor::apply))

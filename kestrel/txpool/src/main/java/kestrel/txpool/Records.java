@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Records {
   private final SenderQueues queues;
+  private final Admission admission;
   private final TransactionPool.Listener listener;
   private final Map<Claim, NonceRecord> byClaim = new HashMap<>();
   private final Map<Hash, KeptTransaction> byHash = new LinkedHashMap<>();
@@ -60,7 +61,8 @@ final class Records {
 
   private long bytes;
 
-  Records(SenderQueues queues, TransactionPool.Listener listener) {
+  Records(SenderQueues queues, Admission admission, TransactionPool.Listener listener) {
+    this.admission = admission;
     this.queues = queues;
     this.listener = listener;
   }
@@ -92,6 +94,11 @@ final class Records {
     schedule(kept);
     review(record);
     return kept;
+  }
+
+  void setClient(KeptTransaction kept, String address) {
+    kept.client = address;
+    admission.kept(address);
   }
 
   void addOwner(KeptTransaction kept, CopyName owner) {
@@ -232,6 +239,9 @@ final class Records {
       if (kept.earnsCredit) {
         kept.place.earnCredit();
       }
+      if (kept.client != null) {
+        admission.finalizedFor(kept.client);
+      }
     }
     close(
         record,
@@ -264,6 +274,9 @@ final class Records {
     unsaved.remove(kept);
     unschedule(kept);
     kept.place.release();
+    if (kept.client != null) {
+      admission.released(kept.client);
+    }
     bytes -= kept.transaction.encodedLength();
     if (kept.isOwn()) {
       listener.disowned(kept.transaction);

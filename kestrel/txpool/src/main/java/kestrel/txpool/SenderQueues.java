@@ -35,6 +35,8 @@ final class SenderQueues {
   /** The queues that have a gap, with first those whose turn to be checked is next. */
   private final SequencedSet<SenderQueue> gapped = new LinkedHashSet<>();
 
+  private int readyCount;
+
   /** Unsigned. No entry expires before this block, so most heads need no search. */
   private long firstExpiry = Validity.Valid.NO_EXPIRY;
 
@@ -70,6 +72,16 @@ final class SenderQueues {
 
   boolean has(Key sender, long nonce) {
     return queues.get(sender) instanceof SenderQueue queue && queue.entries.containsKey(nonce);
+  }
+
+  /** Whether it holds one of this sender's with this nonce, or a higher one. */
+  boolean hasFrom(Key sender, long nonce) {
+    return queues.get(sender) instanceof SenderQueue queue
+        && Long.compareUnsigned(queue.entries.lastKey(), nonce) >= 0;
+  }
+
+  int readyCount() {
+    return readyCount;
   }
 
   /** Whether there is no room for one more of the least weight. */
@@ -330,6 +342,7 @@ final class SenderQueues {
 
   private void unlink(SenderQueue queue, PooledTransaction entry) {
     queue.remove(entry);
+    readyCount -= entry.ready ? 1 : 0;
     rechecks.remove(entry);
     byHash.remove(entry.transaction.hash());
   }
@@ -369,6 +382,7 @@ final class SenderQueues {
   }
 
   private void setReady(SenderQueue queue, PooledTransaction entry, boolean ready) {
+    readyCount += Boolean.compare(ready, entry.ready);
     queue.setReady(entry, ready);
     ranked.accept(
         entry,

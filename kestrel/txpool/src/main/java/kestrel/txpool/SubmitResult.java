@@ -21,4 +21,7 @@ public sealed interface SubmitResult {
 
   /** There is no room. The reason names the bound, and the priority that would do. */
   record Full(String reason) implements SubmitResult {}
+
+  /** It would wait too long, and has not been validated (R5.1). */
+  record Busy(long retryAfterMillis) implements SubmitResult {}
 }

@@ -8,14 +8,20 @@ final class Tips {
 
   private Tips() {}
 
-  /** Null if this tip can replace the one that is held. Both are unsigned. */
+  /** Both are unsigned. */
+  static boolean canReplace(long tip, long held) {
+    return Long.compareUnsigned(tip, held) > 0 && Long.compareUnsigned(tip - held, raise(held)) >= 0;
+  }
+
+  /** Null if this tip can replace the one that is held. */
   static SubmitResult.@Nullable Outbid refusal(long tip, long held) {
-    long raise = Math.max(MIN_RAISE, held >>> 4);
-    boolean isEnough =
-        Long.compareUnsigned(tip, held) > 0 && Long.compareUnsigned(tip - held, raise) >= 0;
-    return isEnough
+    return canReplace(tip, held)
         ? null
         : new SubmitResult.Outbid(
-            PooledTransaction.unsigned(held).add(PooledTransaction.unsigned(raise)));
+            PooledTransaction.unsigned(held).add(PooledTransaction.unsigned(raise(held))));
+  }
+
+  private static long raise(long held) {
+    return Math.max(MIN_RAISE, held >>> 4);
   }
 }

@@ -82,6 +82,7 @@ public final class TransactionPool {
   final TransactionValidator validator;
   final SenderQueues queues;
   final Records records;
+  final Admission admission;
   final IncludedTransactions recent;
   final BirthBlocks births = new BirthBlocks();
   volatile Header finalized;
@@ -104,7 +105,8 @@ public final class TransactionPool {
   private long now;
 
   public TransactionPool(
-      TransactionValidator validator, PoolLimits limits, Header finalized, Listener listener) {
+      TransactionValidator validator, PoolLimits limits, Admission admission, Header finalized, Listener listener) {
+    this.admission = admission;
     this.validator = validator;
     this.limits = limits;
     this.listener = listener;
@@ -114,14 +116,23 @@ public final class TransactionPool {
     this.recent = new IncludedTransactions(limits);
     this.answers = new ProgramAnswers(validator);
     this.doubts = new Doubts(limits);
-    this.records = new Records(queues, listener);
+    this.records = new Records(queues, admission, listener);
     this.acceptance = new Acceptance(this, limits);
   }
 
   /** Makes it cheaper to offer or accept these next. It changes no result. */
   public void expect(List<Transaction> transactions) {
+    expect(transactions, Long.MAX_VALUE);
+  }
+
+  /** The same for a client's, of which those that will be refused are left unchecked. */
+  public void expect(List<Transaction> transactions, String address) {
+    expect(transactions, Math.max(0, locked(() -> roomFor(address))));
+  }
+
+  private void expect(List<Transaction> transactions, long most) {
     List<Transaction> unknown =
-        locked(() -> transactions.stream().filter(this::isNew).distinct().toList());
+        locked(() -> transactions.stream().filter(this::isNew).distinct().limit(most).toList());
     try {
       if (unknown.size() > 1) {
         answers.prepare(head(), unknown);
@@ -131,7 +142,11 @@ public final class TransactionPool {
     }
   }
 
-  private boolean isNew(Transaction transaction) {
+  long roomFor(String address) {
+    return admission.room(address, queues.readyCount());
+  }
+
+  boolean isNew(Transaction transaction) {
     return transaction.encodedLength() <= Transaction.MAX_BYTES
         && !knows(transaction.hash())
         && records.get(transaction.hash()) == null;
@@ -153,7 +168,8 @@ public final class TransactionPool {
    */
   public SubmitResult accept(
       Transaction transaction, String address, @Nullable Consumer<TransactionStatus> watcher) {
-    return accept(new Request(transaction, address, CopyName.SELF, watcher, true));
+    return acceptance.refusalWhileBusy(transaction, address) instanceof SubmitResult busy
+ ? reported(busy) : accept(new Request(transaction, address, CopyName.SELF, watcher, true));
   }
 
   /** The same on a node that has no peer for a copy, and so takes nothing that is new (R5.3). */
@@ -271,6 +287,11 @@ public final class TransactionPool {
     return queues.size();
   }
 
+  /** How many are ready, or in a block of the head's chain that is not final (R5.1). */
+  public synchronized long backlog() {
+    return admission.backlog(queues.readyCount());
+  }
+
   public Header head() {
     return head;
   }
@@ -367,6 +388,7 @@ public final class TransactionPool {
     recent.push(block);
     head = block.header();
     births.enacted(head);
+    admission.enacted(head, block.body().size());
     now++;
     for (Transaction transaction : block.body().transactions()) {
       if (records.get(transaction.hash()) instanceof KeptTransaction kept) {
@@ -400,6 +422,7 @@ public final class TransactionPool {
     doubts.blockRetracted(now + Rechecks.HEADS_BETWEEN_CHECKS);
     queues.rechecks.suspectAllBefore(++now);
     recent.pop();
+    admission.retracted();
     records.retract(block.header());
     // Blocks are retracted newest first, and must return oldest first, or nonces would leave gaps.
     block.body().transactions().reversed().forEach(each -> doubts.add(each, true));
@@ -409,6 +432,7 @@ public final class TransactionPool {
   public synchronized void finalized(Header block) {
     finalized = block;
     births.finalized(block);
+    admission.finalized(block);
     records.finalized(block);
   }
 
@@ -542,6 +566,7 @@ public final class TransactionPool {
     SubmitResult result = queues.add(entry, valid.accountNonce());
     if (result instanceof SubmitResult.Added) {
       doubts.pooled(transaction);
+      admission.pooled(entry.tip);
     }
     return result;
   }

@@ -86,7 +86,7 @@ class AcceptedRoomTest extends PoolFixture {
   @Test
   void norDoTheyAfterARestart() {
     offerUnfundedCopies();
-    TransactionPool restarted = new TransactionPool(chain, LIMITS, pool.head(), this);
+    TransactionPool restarted = newPool(LIMITS, pool.head());
     restarted.restore(pool.toSave());
     assertThat(IntStream.range(0, 100))
         .allMatch(nonce -> restarted.accept(sentBy(WALLET, nonce, 0), "wallet", null).isTaken());

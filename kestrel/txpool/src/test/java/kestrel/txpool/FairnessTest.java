@@ -137,7 +137,7 @@ class FairnessTest extends PoolFixture {
 
   @Test
   void theLastPlacesGoByThePrioritysLowHalfOnceTheOthersAreReallyTaken() {
-    TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    TransactionPool large = newPool(PoolLimits.DEFAULT, pool.head());
     chain.date = 9L << 32;
     IntStream.range(0, 127).forEach(nonce -> large.offer(sentBy(1, nonce, 1)));
     large.offer(sentBy(2, 0, 2));
@@ -159,7 +159,7 @@ class FairnessTest extends PoolFixture {
 
   @Test
   void inAShortQueueTheNewestGiveWayUnlessTheyOutbidAndInAFloodRankDecides() {
-    TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    TransactionPool large = newPool(PoolLimits.DEFAULT, pool.head());
     large.offer(sentBy(1, 0, 0));
     IntStream.range(0, 10).forEach(nonce -> large.offer(sentBy(2, nonce, 5)));
     assertThat(large.offered(10, Set.of()))
@@ -189,7 +189,7 @@ class FairnessTest extends PoolFixture {
   @Test
   @KnownBug(value = "outranked-get-few-places", failsWith = "what the flood outranks")
   void aFloodLeavesATenthOfABlockToWhatItOutranks() {
-    TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    TransactionPool large = newPool(PoolLimits.DEFAULT, pool.head());
     chain.date = 9L << 32;
     IntStream.range(0, 300).forEach(i -> large.offer(sentBy(1 + i / 100, i % 100, 1)));
     chain.date = 1L << 32;
@@ -203,7 +203,7 @@ class FairnessTest extends PoolFixture {
 
   @Test
   void aLateRetryThatOlderOnesWaitForIsNoLatecomer() {
-    TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    TransactionPool large = newPool(PoolLimits.DEFAULT, pool.head());
     large.offer(sentBy(1, 1, 5));
     IntStream.range(2, 14).forEach(sender -> large.offer(sentBy(sender, 0, 5)));
     large.offer(sentBy(1, 0, 5));
@@ -212,7 +212,7 @@ class FairnessTest extends PoolFixture {
 
   @Test
   void reportsLeadInTheLastPlacesToo() {
-    TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    TransactionPool large = newPool(PoolLimits.DEFAULT, pool.head());
     chain.date = Wants.REPORT_PRIORITY;
     IntStream.range(0, 64).forEach(nonce -> large.offer(sentBy(1, nonce, 0)));
     chain.date = 0;
@@ -222,7 +222,7 @@ class FairnessTest extends PoolFixture {
 
   @Test
   void reportsArePassedOverOnceTwoThousandHaveBeenLeftOut() {
-    TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    TransactionPool large = newPool(PoolLimits.DEFAULT, pool.head());
     chain.date = Wants.REPORT_PRIORITY;
     large.offer(sentBy(1, 0, 1));
     large.offer(sentBy(2, 0, 0));
@@ -256,7 +256,7 @@ class FairnessTest extends PoolFixture {
 
   @Test
   void aLargeBlockIsDrawnInPartsThatLoseNothingAndKeepTheOrder() {
-    TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    TransactionPool large = newPool(PoolLimits.DEFAULT, pool.head());
     List<Transaction> inTurn =
         IntStream.range(0, 5000).mapToObj(i -> sentBy(i % 100, i / 100, 0)).toList();
     inTurn.forEach(large::offer);

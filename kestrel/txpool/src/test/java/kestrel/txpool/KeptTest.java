@@ -419,7 +419,7 @@ class KeptTest extends PoolFixture {
     Block block = extend(first);
     pool.finalized(block.header());
     TransactionPool restarted =
-        new TransactionPool(chain, PoolLimits.DEFAULT, block.header(), this);
+        newPool(PoolLimits.DEFAULT, block.header());
     restarted.restore(List.of(SavedTransaction.unclaimed(first)));
     List<TransactionStatus> fates = new ArrayList<>();
     restarted.accept(first, "client", fates::add);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 
@@ -22,9 +23,16 @@ abstract class PoolFixture implements TransactionPool.Listener {
   final TransactionPool pool;
   final Resubmitter resubmitter;
 
+  long wallMillis;
+
   PoolFixture(PoolLimits limits) {
-    pool = new TransactionPool(chain, limits, chain.genesis, this);
+    pool = newPool(limits, chain.genesis);
     resubmitter = new Resubmitter(pool, chain::use, ROUTINE);
+  }
+
+  final TransactionPool newPool(PoolLimits limits, Header finalized) {
+    Admission admission = new Admission(chain.genesis.params(), () -> wallMillis, limits.boundsWait());
+    return new TransactionPool(chain, limits, admission, finalized, this);
   }
 
   @Override

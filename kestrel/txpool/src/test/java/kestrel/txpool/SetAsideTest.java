@@ -65,7 +65,7 @@ class SetAsideTest extends PoolFixture {
     finalizeEmptyBlocks(1);
     journal.addAll(pool.takeUnsaved());
 
-    TransactionPool restarted = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    TransactionPool restarted = newPool(PoolLimits.DEFAULT, pool.head());
     restarted.restore(List.of(journal.getLast()));
     new Resubmitter(restarted, chain::use, ROUTINE).run();
     assertThat(restarted.nextNonce(ToyChain.account(1), 0)).isEqualTo(new NextNonce(0, true));

@@ -128,6 +128,7 @@ public final class Activity implements Reasons {
       case SubmitResult.Refused _ -> poolRefusals.labelValues("refused").inc();
       case SubmitResult.Outbid _ -> poolRefusals.labelValues("outbid").inc();
       case SubmitResult.Full _ -> poolRefusals.labelValues("full").inc();
+      case SubmitResult.Busy _ -> poolRefusals.labelValues("busy").inc();
       case SubmitResult.Added _, SubmitResult.Known _ -> {}
     }
   }

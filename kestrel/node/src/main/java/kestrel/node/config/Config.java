@@ -366,6 +366,7 @@ public record Config(
 
   private static Config from(TomlTable root) {
     Path data = root.path("data");
+    TomlTable rpc = root.table("rpc");
 
     return new Config(
         root.text("name", "node"),
@@ -374,7 +375,7 @@ public record Config(
         checkpoint(root),
         SubstituteFiles.from(root),
         Network.from(root.table("network")),
-        Rpc.from(root.table("rpc")),
+        Rpc.from(rpc),
         root.table("http").address("listen", "127.0.0.1:9615"),
         Validator.from(root.table("validator"), data),
         Serving.from(root.table("signer")),
@@ -384,7 +385,7 @@ public record Config(
         // journal/decisions/signing/switching-and-shadowing.md.
         root.table("shadow").keys("keys"),
         Storage.from(root.table("storage")),
-        poolLimits(root.table("pool")),
+        poolLimits(root.table("pool"), rpc),
         root.number("threads", Runtime.getRuntime().availableProcessors(), 1, 1_024));
   }
 
@@ -397,12 +398,13 @@ public record Config(
                 root.wrong("checkpoint", "must be as kestrel checkpoint prints it: SET:HASH:SLOT"));
   }
 
-  private static PoolLimits poolLimits(TomlTable table) {
+  private static PoolLimits poolLimits(TomlTable table, TomlTable rpc) {
     PoolLimits fallback = PoolLimits.DEFAULT;
     return new PoolLimits(
         table.number("transactions", fallback.transactions(), 1, 1 << 24),
         (long) table.number("mib", (int) (fallback.bytes() >> 20), 1, 1 << 16) << 20,
-        table.number("per_sender", fallback.perSender(), 1, 1 << 24));
+        table.number("per_sender", fallback.perSender(), 1, 1 << 24),
+ rpc.flag("refuse_when_busy", fallback.boundsWait()));
   }
 
   private static ObjectNode parse(Path file) {

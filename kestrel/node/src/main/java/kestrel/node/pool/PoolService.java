@@ -31,6 +31,7 @@ import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.rpc.RecentBlocks;
 import kestrel.signer.Disk;
+import kestrel.txpool.Admission;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.PoolMaintainer;
 import kestrel.txpool.Resubmitter;
@@ -106,7 +107,7 @@ public final class PoolService implements TransactionPool.Listener {
     this.slotsInUnit = chain.store().genesis().params().slotsIn(1);
     this.wallSlot = () -> chain.store().genesis().params().slotAt(clock.wallMillis());
     this.pool =
-        new TransactionPool(new Program(chain.importer(), substitutes), limits, firstHead, this);
+        new TransactionPool(new Program(chain.importer(), substitutes), limits, new Admission(chain.store().genesis().params(), clock::wallMillis, limits.boundsWait()), firstHead, this);
     this.maintainer =
         new PoolMaintainer(
             chain, pool, limits, threads.executor(NodeThread.POOL_LOAD), recent::keep);

@@ -38,6 +38,7 @@ import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.wire.CopyName;
 import kestrel.signer.MemoryDisk;
+import kestrel.txpool.Admission;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.Resubmitter;
 import kestrel.txpool.SavedTransaction;
@@ -68,7 +69,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   void start() {
     pooled.clear();
     threads = new SteppedThreads();
-    pool = new TransactionPool(this, PoolLimits.DEFAULT, GENESIS, this);
+    pool = new TransactionPool(this, PoolLimits.DEFAULT, new Admission(GENESIS.params(), () -> 0, false), GENESIS, this);
     journal = new TransactionJournal(disk, pool, threads, threads);
   }
 

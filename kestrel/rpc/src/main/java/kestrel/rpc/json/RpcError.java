@@ -14,14 +14,14 @@ public final class RpcError extends RuntimeException {
   }
 
   private final int code;
-  private final @Nullable String data;
+  private final transient @Nullable Object data;
   private final Wait wait;
 
-  public RpcError(int code, String message, @Nullable String data) {
+  public RpcError(int code, String message, @Nullable Object data) {
     this(code, message, data, Wait.NONE);
   }
 
-  private RpcError(int code, @Nullable String message, @Nullable String data, Wait wait) {
+  private RpcError(int code, @Nullable String message, @Nullable Object data, Wait wait) {
     super(message, null, false, false);
     this.wait = wait;
     this.code = code;
@@ -64,7 +64,7 @@ public final class RpcError extends RuntimeException {
     return code;
   }
 
-  public @Nullable String data() {
+  public @Nullable Object data() {
     return data;
   }
 }

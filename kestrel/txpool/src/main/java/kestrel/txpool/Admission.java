@@ -1,0 +1,165 @@
+package kestrel.txpool;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
+import kestrel.protocol.wire.BoundedMap;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+
+/**
+ * Bounds by time the queue that clients may join (R5.1). The pool's lock guards it.
+ *
+ * <p>A backlog divided by the pace of finality is a wait. A long one is tolerated, since a lost
+ * slot or a batch leaves one that soon drains. But an address that has run into that bound offers
+ * more than the network carries, and is then held to a wait that just keeps blocks full.
+ */
+public final class Admission {
+  /** Any network carries so many in a moment, so a slow one cannot starve itself of work. */
+  static final int LEAST_BACKLOG = 2_048;
+
+  /** What an idle network takes at once, with no pace to go by. */
+  static final int BURST = 8_192;
+
+  private static final int PACE_UNITS = 4;
+  private static final int MEMORY_UNITS = 8;
+  private static final int TOLERATED_UNITS = 3;
+  private static final int HELD_UNITS = 2;
+  private static final int LONGEST_DELAY_UNITS = 2;
+  private static final int TIPS = 63;
+  private static final int MAX_ADDRESSES = 8_192;
+
+  /** A block of the head's chain above F. */
+  private record Unfinalized(long number, int transactions) {}
+
+  /** A finalized block, with the count that gave the pace then. */
+  private record Finalized(long slot, long carried, long delayMillis) {}
+
+  private final ChainParams params;
+  private final LongSupplier wallMillis;
+  private final boolean refuses;
+  private final Deque<Unfinalized> unfinalized = new ArrayDeque<>();
+  private final Deque<Finalized> lately = new ArrayDeque<>();
+  private final Pace pace;
+  private final Map<String, Integer> waiting = new HashMap<>();
+  private final Map<String, Pace> paces = new BoundedMap<>(MAX_ADDRESSES);
+  private final Map<String, Long> refusedMillis = new BoundedMap<>(MAX_ADDRESSES);
+
+  /** The last that entered the pool, shifted so that they sort as unsigned numbers. */
+  private final long[] tips = new long[TIPS];
+
+  private int nextTip;
+  private long inBlocks;
+  private long finalizedSlot;
+  private long mostCarried;
+  private long leastDelayMillis;
+
+  /**
+   * @param refuses false if it is only to count
+   */
+  public Admission(ChainParams params, LongSupplier wallMillis, boolean refuses) {
+    this.params = params;
+    this.wallMillis = wallMillis;
+    this.refuses = refuses;
+    this.pace = newPace();
+    Arrays.fill(tips, Long.MIN_VALUE);
+  }
+
+  void enacted(Header block, int transactions) {
+    unfinalized.addLast(new Unfinalized(block.number(), transactions));
+    inBlocks += transactions;
+  }
+
+  void retracted() {
+    inBlocks -= unfinalized.pollLast() instanceof Unfinalized last ? last.transactions : 0;
+  }
+
+  void finalized(Header block) {
+    finalizedSlot = block.slot();
+    while (unfinalized.peekFirst() instanceof Unfinalized next && next.number <= block.number()) {
+      inBlocks -= unfinalized.removeFirst().transactions;
+      pace.add(finalizedSlot, next.transactions);
+    }
+    long delayMillis = wallMillis.getAsLong() - params.slotStartMillis(finalizedSlot);
+    lately.addLast(new Finalized(finalizedSlot, pace.endingAt(finalizedSlot), delayMillis));
+    lately.removeIf(each -> each.slot <= finalizedSlot - params.slotsIn(MEMORY_UNITS));
+    mostCarried = lately.stream().mapToLong(Finalized::carried).max().orElseThrow();
+    leastDelayMillis = lately.stream().mapToLong(Finalized::delayMillis).min().orElseThrow();
+  }
+
+  void pooled(long tip) {
+    tips[nextTip] = tip ^ Long.MIN_VALUE;
+    nextTip = (nextTip + 1) % TIPS;
+  }
+
+  void kept(String address) {
+    waiting.merge(address, 1, Integer::sum);
+  }
+
+  void released(String address) {
+    waiting.computeIfPresent(address, (_, count) -> count > 1 ? count - 1 : null);
+  }
+
+  void finalizedFor(String address) {
+    paces.computeIfAbsent(address, _ -> newPace()).add(finalizedSlot, 1);
+  }
+
+  long backlog(int ready) {
+    return ready + inBlocks;
+  }
+
+  /** How many more this address may submit, whatever they are. It may be below 0. */
+  long room(String address, int ready) {
+    if (!refuses) {
+      return Long.MAX_VALUE;
+    }
+    boolean isHeld = isHeld(address);
+    long spanMillis = isHeld ? shortSpanMillis() : Math.max(shortSpanMillis(), units(TOLERATED_UNITS));
+    long forAll = Math.max(isHeld ? LEAST_BACKLOG : BURST, carriedIn(spanMillis, mostCarried));
+    long ownCarried = paces.get(address) instanceof Pace own ? own.endingAt(finalizedSlot) : 0;
+    long forEach = Math.clamp(BURST / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
+    long forItself = Math.max(forEach, carriedIn(spanMillis, ownCarried));
+    return Math.max(forAll - backlog(ready), forItself - waiting.getOrDefault(address, 0));
+  }
+
+  boolean outbids(long tip) {
+    long[] sorted = tips.clone();
+    Arrays.sort(sorted);
+    return Tips.canReplace(tip, sorted[TIPS / 2] ^ Long.MIN_VALUE);
+  }
+
+  SubmitResult.Busy refuse(String address) {
+    refusedMillis.put(address, wallMillis.getAsLong());
+    // Those who were refused together should not return together.
+    return new SubmitResult.Busy(ThreadLocalRandom.current().nextLong(units(1) / 2, units(1) + 1));
+  }
+
+  /** A clock that was set back must not hold an address for as long. */
+  private boolean isHeld(String address) {
+    return refusedMillis.get(address) instanceof Long millis
+        && Math.abs(wallMillis.getAsLong() - millis) < units(HELD_UNITS);
+  }
+
+  /** How long one takes that just misses a block, on a network with no queue. */
+  private long shortSpanMillis() {
+    long gossipMillis = params.gossipMillis();
+    long delayMillis = Math.max(gossipMillis, Math.min(leastDelayMillis, units(LONGEST_DELAY_UNITS)));
+    return params.slotMillis() + gossipMillis / 2 + delayMillis;
+  }
+
+  private long carriedIn(long millis, long carried) {
+    return carried * millis / units(PACE_UNITS);
+  }
+
+  private Pace newPace() {
+    return new Pace(params.slotsIn(PACE_UNITS));
+  }
+
+  private long units(int count) {
+    return count * params.unitMillis();
+  }
+}
