@@ -1,0 +1,154 @@
+package kestrel.txpool;
+
+import static kestrel.txpool.ToyChain.sentBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.CopyName;
+import org.junit.jupiter.api.Test;
+
+/** R5.1: a busy network refuses at once what would wait too long. Slots last 6 s. */
+class AdmissionTest extends PoolFixture {
+  private static final String FLOOD = "flood";
+  private static final String TILL = "till";
+  private static final int FLOODERS = 120;
+
+  /** It sends no part of the flood. */
+  private static final int WALLET = 125;
+
+  private int flooded;
+
+  AdmissionTest() {
+    super(PoolLimits.DEFAULT);
+  }
+
+  @Test
+  void aBurstIsTakenAndThenTheRestIsRefusedUnread() {
+    assertThat(floodUntilRefused()).isEqualTo(Admission.BURST);
+    Transaction unsound = sentBy(WALLET, 0, 0);
+    chain.malformed.add(unsound);
+    assertThat(submit(unsound, FLOOD))
+        .isInstanceOfSatisfying(
+            SubmitResult.Busy.class,
+            busy -> assertThat(busy.retryAfterMillis()).isBetween(3000L, 6000L));
+    assertThat(pool.size()).isEqualTo(Admission.BURST);
+    assertThat(pool.toSave()).hasSize(Admission.BURST);
+    assertThat(refusals).hasSize(2);
+  }
+
+  @Test
+  void whatIsKnownOutbidsOrIsWaitedForPasses() {
+    offer(sentBy(WALLET, 2, 0), sentBy(WALLET + 1, 0, 0));
+    floodUntilRefused();
+    assertThat(submit(sentBy(0, 0, 0), FLOOD)).isEqualTo(new SubmitResult.Known());
+    assertThat(submit(sentBy(WALLET + 1, 0, 0), FLOOD)).isEqualTo(new SubmitResult.Known());
+    assertThat(submit(sentBy(WALLET, 0, 0), FLOOD)).isEqualTo(new SubmitResult.Added());
+    assertThat(submit(sentBy(WALLET, 3, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submit(sentBy(WALLET, 3, 1), FLOOD)).isEqualTo(new SubmitResult.Added());
+  }
+
+  @Test
+  void aTipThatMostOfferPassesNoLonger() {
+    floodUntilRefused();
+    assertThat(IntStream.range(0, 100).takeWhile(i -> submit(sentBy(WALLET, i, 1), FLOOD).isTaken()))
+        .hasSize(32);
+  }
+
+  @Test
+  void aKeptPaymentThatIsOutOfThePoolIsKnownAndItsNonceIsJudged() {
+    restore(sentBy(WALLET, 0, 0));
+    floodUntilRefused();
+    assertThat(submit(sentBy(WALLET, 0, 0), FLOOD)).isEqualTo(new SubmitResult.Known());
+    assertThat(submit(sentBy(WALLET, 0, 0, 4), FLOOD)).isInstanceOf(SubmitResult.Outbid.class);
+  }
+
+  @Test
+  void aLightUserPeersAndCopiesAreServedInAStall() {
+    floodUntilRefused();
+    assertThat(IntStream.range(0, 99).takeWhile(i -> submit(sentBy(WALLET, i, 0), TILL).isTaken()))
+        .hasSize(AcceptedRoom.SHORT_RUN);
+    offer(sentBy(WALLET + 1, 0, 0));
+    assertThat(pool.acceptCopy(sentBy(WALLET + 2, 0, 0), FLOOD, CopyName.NOBODY).isTaken())
+        .isTrue();
+  }
+
+  @Test
+  void whatWaitsBehindGapsIsNoBacklog() {
+    IntStream.range(0, 9000).forEach(i -> offer(sentBy(i % FLOODERS, 1 + i / FLOODERS, 0)));
+    assertThat(pool.backlog()).isZero();
+    offer(sentBy(0, 0, 0));
+    assertThat(pool.backlog()).isEqualTo(1 + 9000 / FLOODERS);
+  }
+
+  @Test
+  void aBlockCountsUntilItIsFinalOrLost() {
+    floodUntilRefused();
+    Block lost = fill(2000);
+    assertThat(pool.backlog()).isEqualTo(Admission.BURST);
+    pool.retract(lost, chain.genesis);
+    pool.check(ROUTINE);
+    assertThat(pool.backlog()).isEqualTo(Admission.BURST);
+    finalize(fill(2000));
+    assertThat(pool.backlog()).isEqualTo(Admission.BURST - 2000);
+  }
+
+  @Test
+  void aFloodIsHeldToFullBlocksAndAShortWaitWhileOthersHaveRoom() {
+    for (int slot = 0; slot < 5; slot++) {
+      floodUntilRefused();
+      finalize(fill(2000));
+    }
+    floodUntilRefused();
+    // 2,000 in 6 s, for a slot, half of T, and a delay of T.
+    assertThat(pool.backlog()).isEqualTo(2500);
+    assertThat(IntStream.range(0, 99)).allMatch(i -> submit(sentBy(WALLET, i, 0), TILL).isTaken());
+
+    wallMillis += 12_000;
+    floodUntilRefused();
+    assertThat(pool.backlog()).isEqualTo(Admission.BURST);
+  }
+
+  @Test
+  void anAddressWhosePaymentsAreQuickIsNotRefusedForAnotherNodesBacklog() {
+    List<Transaction> paid = new ArrayList<>();
+    IntStream.range(0, 100).forEach(nonce -> paid.add(sentBy(WALLET, nonce, 0)));
+    paid.forEach(each -> submit(each, TILL));
+    IntStream.range(0, 9000).forEach(i -> offer(sentBy(i % FLOODERS, i / FLOODERS, 0)));
+    finalize(extend(paid.toArray(Transaction[]::new)));
+    // 100 in 4U, for 3U.
+    assertThat(
+            IntStream.range(0, 99).takeWhile(i -> submit(sentBy(WALLET + 1, i, 0), TILL).isTaken()))
+        .hasSize(75);
+  }
+
+  @Test
+  void aNodeThatIsToldNotToRefusesNothing() {
+    TransactionPool open = newPool(new PoolLimits(65_536, 32 << 20, 8_192, false), pool.head());
+    assertThat(IntStream.range(0, 9000))
+        .allMatch(i -> open.accept(sentBy(i % FLOODERS, i / FLOODERS, 0), FLOOD, null).isTaken());
+  }
+
+  private SubmitResult submit(Transaction transaction, String address) {
+    return pool.accept(transaction, address, null);
+  }
+
+  private int floodUntilRefused() {
+    int before = flooded;
+    while (submit(sentBy(flooded % FLOODERS, flooded / FLOODERS, 0), FLOOD).isTaken()) {
+      flooded++;
+    }
+    return flooded - before;
+  }
+
+  /** The next slot's block, a second into that slot. */
+  private Block fill(int count) {
+    Block block = extend(pool.offered(count, Set.of()).keySet().toArray(Transaction[]::new));
+    wallMillis = chain.genesis.params().slotStartMillis(block.header().slot()) + 1000;
+    return block;
+  }
+}
