@@ -2,8 +2,8 @@
 
 import { EventEmitter } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Header } from "../src/codec/block.js";
-import { hashOf } from "../src/crypto.js";
+import type { Header } from "../src/core/codec/block.js";
+import { hashOf } from "../src/core/crypto.js";
 import type { Node } from "../src/node/node.js";
 import { Accepted, type Taken } from "../src/pool/accepted.js";
 import { restored, save, type Disk } from "../src/pool/kept.js";
@@ -100,6 +100,7 @@ export function newPool(
   /** These heads have no ancestors to search, so the blocks of the head's chain are listed. */
   const holders = new Map<string, Header>();
   accepted.fates.blockHolding = (bytes) => holders.get(String(bytes));
+  accepted.fates.recentBlockHolding = () => undefined;
   accepted.fates.findingUse = function* (sender, nonce) {
     const text = [...holders.keys()].find((it) => `${it} `.startsWith(`${sender} ${nonce} `));
     return text ? { transaction: text, block: holders.get(text)!, index: 0 } : undefined;

@@ -1,11 +1,11 @@
 /** Executes and builds blocks, one at a time and in slices, so that votes keep flowing. */
 
-import type { Draft, Verdict } from "../chain/execution.js";
-import { drawMessages, drawOf } from "../chain/stake.js";
-import { ZERO_HASH, type Draw, type Header } from "../codec/block.js";
-import type { Duty } from "../consensus/consensus.js";
-import { isUndoubted, nextToExecute } from "../consensus/rationing.js";
-import type { TreeBlock } from "../consensus/tree-block.js";
+import type { Draft, Verdict } from "../core/execution/execution.js";
+import { drawMessages, drawOf } from "../core/execution/stake.js";
+import { ZERO_HASH, type Draw, type Header } from "../core/codec/block.js";
+import type { Duty } from "../core/consensus/consensus.js";
+import { isUndoubted, nextToExecute } from "../core/consensus/rationing.js";
+import type { TreeBlock } from "../core/consensus/tree-block.js";
 import { inGrowingSlices, inLongSlices, inSlices } from "../steps.js";
 import type { Blocks } from "./blocks.js";
 import type { Core } from "./core.js";
@@ -14,6 +14,8 @@ import type { Divergence } from "./records.js";
 import { describe, report } from "../report.js";
 
 const LAGGING_UNITS = 2;
+/** Smaller blocks leave a longer queue, so they are tried only once shedding intake has failed. */
+const [SHEDDING_UNITS, SHRINKING_UNITS] = [2, 6];
 const BEHIND_WEIGHT = 4;
 /** The search for losers visits every live block, so in a long stall many jobs share one. */
 const SEARCHED_PER_JOB = 256;
@@ -255,11 +257,19 @@ export class Executor {
   }
 
   /** N13: only the node's own work is a measure of load. */
+  private hasBeenLateFor(units: number): boolean {
+    return this.isLagging && this.lateMillis >= units * this.node.consensus.slots.U;
+  }
+
+  /** It then pools only what the next blocks can take. */
+  get isShedding(): boolean {
+    return this.hasBeenLateFor(SHEDDING_UNITS);
+  }
+
   mostTransactions(): number {
-    const { tree, store, consensus } = this.node;
+    const { tree, store } = this.node;
     const { maxTransactions } = store.params;
-    if (!this.isLagging || this.lateMillis < LAGGING_UNITS * consensus.slots.U)
-      return maxTransactions;
+    if (!this.hasBeenLateFor(SHRINKING_UNITS)) return maxTransactions;
     return Math.max(store.body(tree.head.header.hash)!.length / 2, maxTransactions / 16);
   }
 
