@@ -57,16 +57,14 @@ final class Acceptance {
     return pool.atHead(
         at -> pool.validator.names(at, List.of(transaction)),
         names ->
-            !pool.isNew(transaction)
-                    || (names.getFirst() instanceof TransactionName name && goesAhead(name))
-                ? null
-                : pool.admission.refuse(address));
+            pool.isNew(transaction) && names.getFirst() instanceof TransactionName name && !goesAhead(name)
+                ? pool.admission.refuse(address) : null);
   }
 
   /** It outbids the queue, replaces a payment, or is what its sender's later ones wait for. */
   private boolean goesAhead(TransactionName name) {
     return pool.admission.outbids(name.tip())
-        || pool.queues.hasFrom(name.sender(), name.nonce())
+        || pool.queues.hasFrom(name.sender(), name.nonce(), AcceptedRoom.SHORT_RUN)
         || pool.records.of(new Claim(name.sender(), name.nonce())) != null;
   }
 

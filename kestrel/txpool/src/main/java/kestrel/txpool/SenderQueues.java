@@ -74,10 +74,10 @@ final class SenderQueues {
     return queues.get(sender) instanceof SenderQueue queue && queue.entries.containsKey(nonce);
   }
 
-  /** Whether it holds one of this sender's with this nonce, or a higher one. */
-  boolean hasFrom(Key sender, long nonce) {
+  /** Whether it holds one of this sender's with this nonce, or one of the next few. */
+  boolean hasFrom(Key sender, long nonce, int few) {
     return queues.get(sender) instanceof SenderQueue queue
-        && Long.compareUnsigned(queue.entries.lastKey(), nonce) >= 0;
+        && queue.entries.ceilingKey(nonce) instanceof Long next && Long.compareUnsigned(next - nonce, few) <= 0;
   }
 
   int readyCount() {

@@ -53,6 +53,16 @@ class AdmissionTest extends PoolFixture {
   }
 
   @Test
+  void oneFarNonceLetsNoLongRunPassAndAReportAlwaysDoes() {
+    offer(sentBy(WALLET, 17, 0));
+    floodUntilRefused();
+    assertThat(submit(sentBy(WALLET, 0, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submit(sentBy(WALLET, 1, 0), FLOOD)).isEqualTo(new SubmitResult.Added());
+    chain.hasNames = false;
+    assertThat(submit(sentBy(WALLET + 1, 0, 0), FLOOD)).isEqualTo(new SubmitResult.Added());
+  }
+
+  @Test
   void aTipThatMostOfferPassesNoLonger() {
     floodUntilRefused();
     assertThat(IntStream.range(0, 100).takeWhile(i -> submit(sentBy(WALLET, i, 1), FLOOD).isTaken()))
