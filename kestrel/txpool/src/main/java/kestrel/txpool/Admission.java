@@ -22,8 +22,14 @@ public final class Admission {
   /** Any network carries so many in a moment, so a slow one cannot starve itself of work. */
   static final int LEAST_BACKLOG = 2_048;
 
-  /** What an idle network takes at once, with no pace to go by. */
-  static final int BURST = 8_192;
+  /**
+   * What is taken with no pace to go by. It lets 4,000 a second begin at once, and more would make
+   * the first payments of an overload late.
+   */
+  static final int BURST = 6_144;
+
+  /** What the addresses that have little waiting may add to any backlog. */
+  private static final int FOR_LIGHT_USERS = 8_192;
 
   private static final int PACE_UNITS = 4;
   private static final int MEMORY_UNITS = 8;
@@ -121,7 +127,7 @@ public final class Admission {
     long spanMillis = isHeld ? shortSpanMillis() : Math.max(shortSpanMillis(), units(TOLERATED_UNITS));
     long forAll = Math.max(isHeld ? LEAST_BACKLOG : BURST, carriedIn(spanMillis, mostCarried));
     long ownCarried = paces.get(address) instanceof Pace own ? own.endingAt(finalizedSlot) : 0;
-    long forEach = Math.clamp(BURST / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
+    long forEach = Math.clamp(FOR_LIGHT_USERS / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
     long forItself = Math.max(forEach, carriedIn(spanMillis, ownCarried));
     return Math.max(forAll - backlog(ready), forItself - waiting.getOrDefault(address, 0));
   }
