@@ -76,6 +76,10 @@ export class Node {
     return readFileSync(`${this.folder}/node.log`, "utf8");
   }
 
+  signal(signal: NodeJS.Signals): void {
+    this.process.kill(signal);
+  }
+
   async kill(signal: NodeJS.Signals = "SIGKILL"): Promise<void> {
     this.process.kill(signal);
     await this.exited;

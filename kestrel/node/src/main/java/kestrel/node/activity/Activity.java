@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import java.util.function.LongSupplier;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayDeque;
@@ -120,6 +122,14 @@ public final class Activity implements Reasons {
     if (log.isDebugEnabled()) {
       log.debug("Dropped, because {}: {}", label(reason), what);
     }
+  }
+
+  public void watchBacklog(LongSupplier backlog) {
+    GaugeWithCallback.builder()
+        .name("kestrel_backlog_transactions")
+        .help("Transactions that are ready, or in a block that is not final.")
+        .callback(out -> out.call(backlog.getAsLong()))
+        .register(registry);
   }
 
   public void refused(SubmitResult result) {

@@ -112,6 +112,7 @@ public final class PoolService implements TransactionPool.Listener {
     this.pool =
         new TransactionPool(
             new Program(chain.importer(), substitutes, this::isNextBlockTaken), limits, new Admission(chain.store().genesis().params(), clock::wallMillis, limits.boundsWait()), firstHead, this);
+    activity.watchBacklog(pool::backlog);
     this.maintainer =
         new PoolMaintainer(
             chain, pool, limits, threads.executor(NodeThread.POOL_LOAD), recent::keep);
