@@ -28,7 +28,7 @@ import type { Divergence } from "./records.js";
 import { Reports } from "./reports.js";
 import { describe, report } from "../report.js";
 
-export const CLIENT = { name: "ordo", version: "1.0.0" };
+export const CLIENT = { name: "ordo", version: "0.3.0" };
 
 /** So that the end of a wait, or a jump of the wall clock, is soon noticed: in T/10, within these. */
 const [SHORT_REST_MILLIS, LONG_REST_MILLIS] = [50, 100];
@@ -71,12 +71,13 @@ export class Node extends Core {
   divergence?: Divergence;
   /** Set if a signer holds the keys. */
   pairing?: Pairing;
-  /** The network sets these four. A node that does not relay rests (N13.1). */
+  /** The network sets these five. A node that does not relay rests (N13.1). */
   relays = true;
   /** When it last did not. */
   restedMillis = -Infinity;
   seeking!: Seeking;
   recall!: { readonly obstacle?: string; readonly hold?: Promise<void> };
+  nonceQuestions!: { ask(account: Key, nonce: number): Promise<boolean> | undefined };
 
   private readonly warnedAtTimer = new Map<Key, number>();
   private state: "new" | "running" | "stopped" = "new";

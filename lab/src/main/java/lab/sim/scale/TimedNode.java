@@ -19,6 +19,7 @@ import kestrel.engine.api.Event;
 import kestrel.engine.api.NetworkSettings;
 import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.api.StartState;
+import kestrel.files.MemoryDisk;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Challenge;
@@ -37,7 +38,6 @@ import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Missing;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Votes;
-import kestrel.signer.MemoryDisk;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import lab.Dice;
@@ -80,7 +80,7 @@ final class TimedNode {
     NetworkSettings settings =
         new NetworkSettings(
             identity,
-            Feature.append("kestrel", Set.of(Feature.CLAIMS, Feature.ROUTES)),
+            Feature.append("kestrel", Set.of()),
             null,
             signer.peerProofs(identity),
             Cluster.BOOT_NODES,

@@ -7,7 +7,6 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.pair.ClaimMessage.Backers;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Ask;
-import kestrel.protocol.pair.SignerMessage.Keys;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Partner;
 import kestrel.protocol.pair.SignerMessage.Progress;
@@ -26,7 +25,6 @@ final class SignerSession {
   private @Nullable Progress told;
   private long toldMillis;
   private boolean hasDiverged;
-  private boolean takesBackers;
 
   /** Whether F has been old ever since this node started, or was last told that it is absent. */
   private boolean isAway = true;
@@ -40,8 +38,7 @@ final class SignerSession {
   }
 
   /** Says whether the connection is a new one. */
-  boolean open(long id, Keys greeting) {
-    takesBackers = greeting.offersBackers();
+  boolean open(long id) {
     boolean isNew = id != connection;
     connection = id;
     told = isNew ? null : told;
@@ -87,11 +84,9 @@ final class SignerSession {
     }
   }
 
-  /** G13.1. An older signer would close the connection. */
+  /** G13.1. */
   void showBackers(List<Heartbeat> held) {
-    if (takesBackers) {
-      send(new Backers(held.stream().limit(Backers.MAX_HEARTBEATS).toList()));
-    }
+    send(new Backers(held.stream().limit(Backers.MAX_HEARTBEATS).toList()));
   }
 
   /** Has the driver answer from its store. */
