@@ -147,6 +147,7 @@ export function readConfig(file: string) {
     discovery: setting("network.discovery", true) && !pinnedOnly,
     rpc: address("rpc.listen", "127.0.0.1:9944"),
     keepers: addresses("rpc.keepers"),
+    refusesWhenBusy: setting("rpc.refuse_when_busy", true),
     operatorRpc: address("rpc.operator_listen", "127.0.0.1:0"),
     // These two let web pages call the node, and clients call it by a name. They gain no speed. Off,
     // since any page that the operator opens could then make it work (R4): list only the pages and

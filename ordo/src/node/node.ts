@@ -13,6 +13,7 @@ import { isValidJustification } from "../core/consensus/justification.js";
 import type { Effect } from "../core/consensus/effects.js";
 import { fire } from "../core/consensus/rules.js";
 import { Accepted } from "../pool/accepted.js";
+import { Door } from "../pool/door.js";
 import type { Journal } from "../pool/journal.js";
 import type { KeeperList } from "../pool/keepers.js";
 import type { SigningFolder } from "../signing/folder.js";
@@ -62,6 +63,7 @@ interface Seeking {
 
 export class Node extends Core {
   readonly accepted: Accepted;
+  readonly door?: Door;
   readonly blocks: Blocks = new Blocks(this);
   readonly executor: Executor = new Executor(this);
   readonly failures: Failures = new Failures(this);
@@ -106,6 +108,7 @@ export class Node extends Core {
       return true;
     };
     this.accepted = new Accepted(this, journal);
+    if (config.refusesWhenBusy) this.door = new Door(this);
   }
 
   /** G3: it has a block to execute, or its rules wait for the disk or the signer. */

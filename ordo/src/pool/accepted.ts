@@ -32,8 +32,8 @@ export type Source = { origin: string } & (
   | { isOwn: false; isAlone?: undefined; owner?: string }
 );
 
-/** It is kept, or else final. */
-export type Taken = { hash: Hash; finalIn?: Hash };
+/** It is kept, or else final. It is new if it was not kept before. */
+export type Taken = { hash: Hash; finalIn?: Hash; isNew?: true };
 
 export class Accepted extends EventEmitter<KeptEvents> {
   readonly table: Table;
@@ -170,7 +170,7 @@ export class Accepted extends EventEmitter<KeptEvents> {
     kept.block = block?.hash;
     table.rooms.charge(transaction, origin, room);
     if (kept.isOwn) this.emit("owned", kept);
-    return { hash };
+    return { hash, isNew: true };
   }
 
   saved(): Promise<void> {

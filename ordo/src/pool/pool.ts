@@ -92,6 +92,7 @@ export class Pool extends EventEmitter<{
   /** By short id, oldest first. */
   readonly entries = new Map<string, Entry>();
   readonly arrivals: Arrivals;
+  readyCount = 0;
   /** That of the record for this sender and nonce, pooled or not (R5). */
   leaderAt: (name: Named) => { hash: Hash; tip(): bigint } | undefined = () => undefined;
   private readonly accounts = new Map<Key, Account>();
@@ -194,6 +195,12 @@ export class Pool extends EventEmitter<{
   nextMissing(key: Key, next: number): number {
     for (const { nonce } of this.accounts.get(key)?.run ?? []) if (nonce === next) next++;
     return next;
+  }
+
+  /** Whether it has one of that sender's with that nonce, or one of the next so many. */
+  holdsNear({ sender, nonce }: Named, count: number): boolean {
+    const last = this.accounts.get(sender)?.run.findLast((it) => it.nonce <= nonce + count);
+    return !!last && last.nonce >= nonce;
   }
 
   /** For one that will soon be validated. */
@@ -346,6 +353,7 @@ export class Pool extends EventEmitter<{
     this.weight += weightOf(transaction);
     account.bytes += transaction.length;
     this.bytes += transaction.length;
+    if (entry.rank !== NOT_READY) this.readyCount++;
     if (entry.priority >= REPORT_PRIORITY) this.reports.add(entry);
     if (!this.mortal.has(entry.lastBlock)) this.mortal.set(entry.lastBlock, new Set());
     this.mortal.get(entry.lastBlock)!.add(entry);
@@ -361,6 +369,7 @@ export class Pool extends EventEmitter<{
     this.weight -= weightOf(transaction);
     account.bytes -= transaction.length;
     this.bytes -= transaction.length;
+    if (entry.rank !== NOT_READY) this.readyCount--;
     this.reports.delete(entry);
     const coevals = this.mortal.get(entry.lastBlock)!;
     if (coevals.delete(entry) && coevals.size === 0) this.mortal.delete(entry.lastBlock);
@@ -389,7 +398,9 @@ export class Pool extends EventEmitter<{
       if (rank !== NOT_READY) nonce++;
       const hasChanged = (rank === NOT_READY) !== (entry.rank === NOT_READY);
       entry.rank = rank;
-      if (hasChanged) this.emit("status", entry.hash, this.status(entry.hash)!);
+      if (!hasChanged) continue;
+      this.readyCount += rank === NOT_READY ? -1 : 1;
+      this.emit("status", entry.hash, this.status(entry.hash)!);
     }
     if (account.gap?.nonce !== nonce) account.gap = { nonce, since: this.heads };
     this.noteChange(account);

@@ -29,7 +29,7 @@ const ERRORS = {
 export class RpcError extends Error {
   constructor(
     readonly kind: keyof typeof ERRORS,
-    private readonly data?: string,
+    private readonly data?: string | object,
   ) {
     super(ERRORS[kind][1]);
   }

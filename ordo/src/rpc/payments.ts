@@ -22,6 +22,7 @@ const MAX_PENDING_BYTES = 2 ** 22;
 /** R5.5: a keeper may be a hidden validator, so only the log names any. */
 const RECALLING = "this node's data may be old, and it waits for its keepers' copies";
 const REPEATED = "these bytes run only once. For a second payment, sign with the next nonce";
+const BUSY = "the network is busy, and this would wait too long. Send it again later";
 const UNCONFIRMED =
   "no peer has confirmed a copy, but it may still be finalized. Send the same bytes again, " +
   "and do not sign the payment anew";
@@ -57,6 +58,8 @@ export interface Attempt {
   readonly waits: Waits;
   /** Set if it has waited already. */
   readonly postponed?: Postponed;
+  /** For how long its request waited for its first turn. */
+  queuedMillis?: number;
   /** A parameter whose signature other threads have been given to check. */
   foreseen?: { param: string; transaction: Transaction };
 }
@@ -68,6 +71,7 @@ const MAX_FORESEEN_BYTES = 2048;
 export function foresee(node: Node, attempt: Attempt, request: Buffer): void {
   if (!hasThreads() || request.length > MAX_FORESEEN_BYTES || !node.consensus.answersClients)
     return;
+  if (node.door?.isHeld(attempt.connection.origin)) return;
   const param = SUBMISSION.exec(request.toString())?.[1];
   const transaction = param && tryDecode(Transaction, asBytes(param));
   if (!transaction) return;
@@ -86,14 +90,17 @@ export function submit(node: Node, attempt: Attempt, param: unknown) {
       ? foreseen.transaction
       : tryDecode(Transaction, asBytes(param));
   if (!transaction) throw invalid(node, "malformed", undefined, attempt);
-  const { accepted, seeking } = node;
+  const { accepted, door, seeking } = node;
+  const retryMillis = door?.refusal(transaction, origin, attempt.queuedMillis);
+  if (retryMillis) throw new RpcError("full", { reason: BUSY, retry_after_millis: retryMillis });
   const isAlone = !seeking.isSufficient && seeking.candidates.length === 0;
   const taken = accepted.accept(transaction, { origin, isOwn: true, isAlone });
   if ("why" in taken) {
     if (taken.why === "invalid") throw invalid(node, taken.reason, transaction, attempt);
     throw new RpcError(taken.why, taken.reason);
   }
-  const { hash } = taken;
+  const { hash, isNew } = taken;
+  if (isNew) door?.noteTaken(accepted.table.byHash.get(hash)!, origin);
   if (submitted.has(hash)) throw new RpcError("repeated", REPEATED);
   submitted.add(hash);
   if (submitted.size > REMEMBERED_TRANSACTIONS) submitted.delete(submitted.keys().next().value!);

@@ -266,6 +266,7 @@ class Listener {
   }
 
   private *answering(chunks: Buffer[], send: (answer?: string) => void, caller: Caller) {
+    caller.queuedMillis = performance.now() - caller.cameMillis;
     const reply = new Reply(caller.client);
     const answer = yield* this.handling(Buffer.concat(chunks.splice(0)).toString(), caller, reply);
     const deliver = (text: Text) => {

@@ -1,0 +1,176 @@
+/** Refusing a client's transaction, before it is validated, if it would wait too long (R5.1). */
+
+import type { EventEmitter } from "node:events";
+import type { Hash, Header, Transaction } from "../core/codec/block.js";
+import type { Slots } from "../core/consensus/slots.js";
+import { hashOf } from "../core/crypto.js";
+import { highestFirst, leastToReplace } from "../core/execution/priority.js";
+import { Recent } from "../core/recent.js";
+import type { Core } from "../node/core.js";
+import type { Fates } from "./fates.js";
+import type { Kept } from "./kept.js";
+import type { KeptEvents } from "./review.js";
+import type { Table } from "./table.js";
+
+/** No address is refused at a lower backlog, and none that is not held below the second. */
+const [LEAST_BACKLOG, TOLERATED_BACKLOG] = [2048, 8192];
+const SHORT_RUN = 16;
+/** The short runs of all addresses share so many places. */
+const SHORT_RUN_PLACES = 8192;
+const [PACE_UNITS, BEST_PACE_UNITS, HELD_UNITS, TOLERATED_UNITS] = [4, 8, 2, 3];
+const TIPS_COMPARED = 63;
+const HELD_ADDRESSES = 4096;
+
+type Host = Pick<Core, "on" | "prependListener" | "pool" | "chain" | "store" | "told" | "now"> & {
+  consensus: { slots: Slots };
+  accepted: EventEmitter<KeptEvents> & { table: Table; fates: Fates };
+};
+
+interface Finalized {
+  readonly header: Header;
+  readonly count: number;
+  /** How many of them were waiting for each address. */
+  readonly byAddress: Map<string, number>;
+  readonly delayMillis: number;
+  /** In a millisecond. */
+  pace: number;
+}
+
+export class Door {
+  /** How many are in each block of the head's chain above F, of those that came since the start. */
+  private readonly unfinalized = new Map<Hash, number>();
+  private unfinalizedCount = 0;
+  /** Those of the last `BEST_PACE_UNITS`, oldest first. */
+  private recent: Finalized[] = [];
+  private best = { pace: 0, delayMillis: 0 };
+  private readonly addresses = new WeakMap<Kept, string>();
+  private readonly waiting = new Map<string, number>();
+  private readonly refusals = new Recent<{ atMillis: number }>(HELD_ADDRESSES);
+  /** The last to enter the pool. Their tips are read only at need. */
+  private readonly latest: { transaction: Transaction; tip?: bigint }[] = [];
+  private medianTip?: bigint;
+
+  constructor(private readonly node: Host) {
+    node.on("head", ({ retracted, enacted }) => this.moveHead(retracted, enacted));
+    // Before the records close, so that each finds its block.
+    node.prependListener("finalized", (headers) => this.finalize(headers));
+    node.accepted.on("closed", (kept, closing) => {
+      this.noteClosed(kept, typeof closing === "object" ? closing.finalized : undefined);
+    });
+    node.pool.on("added", (hash) => {
+      const { transaction } = node.pool.entry(hash)!;
+      if (this.latest.push({ transaction }) > TIPS_COMPARED) this.latest.shift();
+      this.medianTip = undefined;
+    });
+  }
+
+  /** Gives how long to wait, if it is refused. Its request has lain here for `queuedMillis`. */
+  refusal(transaction: Transaction, address: string, queuedMillis = 0): number | undefined {
+    if (this.hasTimeFor(address, queuedMillis) || this.isExempt(transaction)) return undefined;
+    this.refusals.obtain(address, () => ({ atMillis: 0 })).atMillis = performance.now();
+    // Those who were refused together should not return together.
+    return Math.ceil((this.node.consensus.slots.U * (1 + Math.random())) / 2);
+  }
+
+  /** For one that was not kept before that address sent it. */
+  noteTaken(kept: Kept, address: string): void {
+    this.addresses.set(kept, address);
+    this.waiting.set(address, (this.waiting.get(address) ?? 0) + 1);
+  }
+
+  /** It has been refused lately, and is held to a short queue. */
+  isHeld(address: string): boolean {
+    const { atMillis = -Infinity } = this.refusals.obtain(address, () => undefined) ?? {};
+    return performance.now() < atMillis + HELD_UNITS * this.node.consensus.slots.U;
+  }
+
+  private hasTimeFor(address: string, queuedMillis: number): boolean {
+    const { millis, T, U } = this.node.consensus.slots;
+    const waiting = this.waiting.get(address) ?? 0;
+    if (waiting < Math.min(SHORT_RUN, SHORT_RUN_PLACES / this.waiting.size)) return true;
+    const isHeld = this.isHeld(address);
+    // This node's own intake is then the limit, and no backlog would show it.
+    if (queuedMillis > (isHeld ? T / 4 : U)) return false;
+    const delayMillis = Math.min(Math.max(this.best.delayMillis, T), 2 * U);
+    const spanMillis = Math.max(millis + T / 2 + delayMillis, isHeld ? 0 : TOLERATED_UNITS * U);
+    const backlog = this.node.pool.readyCount + this.unfinalizedCount;
+    const floor = isHeld ? LEAST_BACKLOG : TOLERATED_BACKLOG;
+    return (
+      backlog < Math.max(floor, this.best.pace * spanMillis) ||
+      waiting < spanMillis * this.paceOf(({ byAddress }) => byAddress.get(address) ?? 0)
+    );
+  }
+
+  private isExempt(transaction: Transaction): boolean {
+    const { accepted, chain, pool, told } = this.node;
+    const hash = hashOf(transaction);
+    if (accepted.table.byHash.has(hash) || pool.entry(hash)) return true;
+    if (accepted.fates.recentBlockHolding(hash)) return true;
+    const name = chain.identify(told.head, transaction);
+    if (!name || pool.holdsNear(name, SHORT_RUN)) return true;
+    if (accepted.table.record(name).length > 0) return true;
+    // Most have no tip, or too little to replace anything.
+    if (name.tip < leastToReplace(0n)) return false;
+    this.medianTip ??=
+      this.latest
+        .map((it) => (it.tip ??= pool.tipOf(it.transaction)))
+        .sort(highestFirst)
+        .at(TIPS_COMPARED >> 1) ?? 0n;
+    return name.tip >= leastToReplace(this.medianTip);
+  }
+
+  private moveHead(retracted: Header[], enacted: Header[]): void {
+    for (const { hash } of retracted) this.forget(hash);
+    for (const { hash } of enacted) {
+      const count = this.node.store.body(hash)!.length;
+      this.unfinalized.set(hash, count);
+      this.unfinalizedCount += count;
+    }
+  }
+
+  /** Gives how many it holds. */
+  private forget(block: Hash): number {
+    const count = this.unfinalized.get(block) ?? 0;
+    this.unfinalized.delete(block);
+    this.unfinalizedCount -= count;
+    return count;
+  }
+
+  private finalize(headers: Header[]): void {
+    const { slots } = this.node.consensus;
+    const now = this.node.now();
+    for (const header of headers) {
+      const [count, delayMillis] = [this.forget(header.hash), now - slots.start(header.slot)];
+      const block = { header, count, delayMillis, byAddress: new Map(), pace: 0 };
+      this.recent.push(block);
+      this.recent = this.within(BEST_PACE_UNITS);
+      block.pace = this.paceOf((it) => it.count);
+    }
+    this.best = {
+      pace: Math.max(...this.recent.map(({ pace }) => pace)),
+      delayMillis: Math.min(...this.recent.map(({ delayMillis }) => delayMillis)),
+    };
+  }
+
+  /** The finalized blocks of so many U that end with F's slot. */
+  private within(units: number): Finalized[] {
+    const last = this.recent.at(-1)?.header.slot ?? 0;
+    const before = last - this.node.consensus.slots.inSlots(units);
+    return this.recent.filter(({ header }) => header.slot > before);
+  }
+
+  private paceOf(countIn: (block: Finalized) => number): number {
+    const total = this.within(PACE_UNITS).reduce((sum, block) => sum + countIn(block), 0);
+    return total / (PACE_UNITS * this.node.consensus.slots.U);
+  }
+
+  private noteClosed(kept: Kept, finalIn?: Hash): void {
+    const address = this.addresses.get(kept);
+    if (address === undefined) return;
+    const waiting = this.waiting.get(address)! - 1;
+    if (waiting > 0) this.waiting.set(address, waiting);
+    else this.waiting.delete(address);
+    const { byAddress } = this.recent.findLast(({ header }) => header.hash === finalIn) ?? {};
+    byAddress?.set(address, (byAddress.get(address) ?? 0) + 1);
+  }
+}

@@ -1,0 +1,154 @@
+/** A busy network's refusals (R5.1), on the fast preset's times. */
+
+import assert from "node:assert/strict";
+import { mkdirSync } from "node:fs";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import type { Params } from "../src/core/codec/block.js";
+import { Slots } from "../src/core/consensus/slots.js";
+import { hashOf } from "../src/core/crypto.js";
+import type { Node } from "../src/node/node.js";
+import { Door } from "../src/pool/door.js";
+import type { Json } from "./process.js";
+import { Testnet } from "./testnet.js";
+import { newPool, run, transaction } from "./toy-pool.js";
+
+const FAST = { genesisMillis: 0, slotMillis: 500, ranks: 3, timings: { gossipMillis: 500 } };
+
+function start(context: TestContext) {
+  let millis = 1e6;
+  context.mock.method(performance, "now", () => millis);
+  const toy = newPool(32_768, new Map(), 100_000);
+  const { accepted, consensus, node } = toy;
+  const slots = (consensus.slots = new Slots(FAST as Params));
+  const now = () => slots.start(consensus.slot) + 500;
+  const door = new Door(Object.assign(node, { accepted, now }) as unknown as Node);
+  const nonces: Record<string, number> = {};
+  let senders = 0;
+
+  /** Gives whether the door let it pass. */
+  function send(text: string, address = "flood", queuedMillis = 0): boolean {
+    if (door.refusal(transaction(text), address, queuedMillis)) return false;
+    const isNew = !accepted.table.byHash.has(hashOf(transaction(text)));
+    if (!toy.accept(text, address) && isNew)
+      door.noteTaken(accepted.table.byHash.get(hashOf(transaction(text)))!, address);
+    return true;
+  }
+  const fresh = (length: number) => Array.from({ length }, () => `s${senders++} 0`);
+  async function include(body: string[]): Promise<void> {
+    for (const text of body) nonces[text.split(" ")[0]] = 1;
+    consensus.slot++;
+    millis += slots.millis;
+    await toy.move(nonces, [], body);
+  }
+  return {
+    ...toy,
+    door,
+    send,
+    fresh,
+    include,
+    /** Gives how many passed. */
+    flood: (count: number, address?: string) =>
+      fresh(count).filter((it) => send(it, address)).length,
+    wait: (more: number) => void (millis += more),
+    finalize: (body: string[]) => toy.finalize(nonces, body),
+  };
+}
+
+test("a flood is refused unvalidated at 8,192, and is then held to 2,048 for 2U", async (context) => {
+  const { flood, validated, door, pool, include, finalize, wait } = start(context);
+  assert.deepEqual([flood(9000), validated.length], [8192, 8192]);
+  const retryMillis = door.refusal(transaction("late 0"), "flood")!;
+  assert.ok(Number.isInteger(retryMillis) && retryMillis >= 500 && retryMillis <= 1000);
+  const body = [...pool.candidates(6000)].map(String);
+  await include(body);
+  assert.equal(flood(1), 0, "a block that is not final is part of the backlog");
+  await finalize(body);
+  assert.equal(flood(1), 0);
+  wait(2000);
+  assert.equal(flood(7000), 6000);
+});
+
+test("a held address gets what the network carries in a slot, half a T and the delay", async (context) => {
+  const { flood, pool, submit, fresh, include, finalize } = start(context);
+  for (let block = 0; block < 8; block++) {
+    const body = fresh(1500);
+    await include(body);
+    await finalize(body);
+  }
+  const others = fresh(8900);
+  submit(...others);
+  assert.equal(flood(200), 100);
+  await include(others.slice(0, 1500));
+  await finalize(others.slice(0, 1500));
+  assert.equal(flood(1), 0);
+  // They go with no block, so the pace stays at 3,000.
+  for (const text of others.slice(1500)) pool["drop"](pool.entry(hashOf(transaction(text)))!);
+  assert.equal(flood(5000), 3750 - 100);
+});
+
+test("in a flood there still pass a repeat, a gap's filler, a rival, a higher tip and a light user", (context) => {
+  const { flood, send, accepted } = start(context);
+  assert.ok(send("gap 16") && send("far 17") && send("rival 0"));
+  flood(9000);
+  accepted.fates.recentBlockHolding = (hash) =>
+    hash === hashOf(transaction("included 0")) ? ({} as never) : undefined;
+  const passing = ["s0 0", "included 0", "gap 0", "rival 0 0 9999", "tipped 0 1", "nameless"];
+  assert.deepEqual(
+    passing.filter((it) => !send(it)),
+    [],
+  );
+  assert.deepEqual(
+    ["gap 17", "far 0", "other 0"].filter((it) => send(it)),
+    [],
+  );
+  assert.equal(run("till", 0, 20).filter((it) => send(it, "till")).length, 16);
+});
+
+test("a tip must beat the median of the latest", (context) => {
+  const { flood, send, submit } = start(context);
+  flood(9000);
+  submit(...run("a", 0, 31), ...run("b", 0, 32, 5));
+  assert.deepEqual([send("c 0 5"), send("c 0 6")], [false, true]);
+});
+
+test("an address whose payments outrank a backlog is not refused for it", async (context) => {
+  const { flood, submit, fresh, send, include, finalize } = start(context);
+  const own = fresh(400);
+  assert.ok(own.every((it) => send(it, "shop")));
+  await include(own);
+  await finalize(own);
+  submit(...fresh(9000));
+  assert.deepEqual([flood(400, "shop"), flood(400, "other")], [300, 16]);
+});
+
+test("a node whose own queue is long refuses with no backlog, but not a light user", (context) => {
+  const { flood, send } = start(context);
+  flood(16);
+  const passed = [1000, 1001, 126, 125].map((millis, it) => send(`a${it} 0`, "flood", millis));
+  assert.deepEqual([passed, send("till 0", "till", 5000)], [[true, false, false, true], true]);
+});
+
+for (const isOn of [true, false]) {
+  test(`with refuse_when_busy = ${isOn}, a node takes ${isOn ? "8,192" : "all"} of 8,400`, async (context) => {
+    // It is launched long before its first block.
+    const net = new Testnet(1, { slotMillis: 60_000, ageMillis: -600_000, users: 8400 });
+    context.after(() => net.close());
+    const node = net.add([0], {}, isOn ? {} : { refuse_when_busy: false });
+    mkdirSync(join(node.folder, "../genesis.bin.launch"));
+    await node.start().reaches("it is caught up", ({ caughtUp }) => caughtUp);
+    const calls = net.users.map((user, id) => {
+      const params = [net.transfer(user, net.users[0], 0)];
+      return { jsonrpc: "2.0", id, method: "author_submitExtrinsic", params };
+    });
+    const errors = [];
+    while (calls.length > 0) {
+      const answers = await node.post(JSON.stringify(calls.splice(0, 1200)));
+      errors.push(...answers.flatMap((it: Json) => it.error ?? []));
+    }
+    assert.equal(errors.length, isOn ? 208 : 0);
+    for (const { code, data } of errors) {
+      assert.deepEqual([code, Object.keys(data)], [1016, ["reason", "retry_after_millis"]]);
+    }
+  });
+}
