@@ -55,18 +55,18 @@ function start(context: TestContext) {
   };
 }
 
-test("a flood is refused unvalidated at 8,192, and is then held to 2,048 for 2U", async (context) => {
+test("a flood is refused unvalidated at 6,144, and is then held to 2,048 for 2U", async (context) => {
   const { flood, validated, door, pool, include, finalize, wait } = start(context);
-  assert.deepEqual([flood(9000), validated.length], [8192, 8192]);
+  assert.deepEqual([flood(9000), validated.length], [6144, 6144]);
   const retryMillis = door.refusal(transaction("late 0"), "flood")!;
   assert.ok(Number.isInteger(retryMillis) && retryMillis >= 500 && retryMillis <= 1000);
-  const body = [...pool.candidates(6000)].map(String);
+  const body = [...pool.candidates(4000)].map(String);
   await include(body);
   assert.equal(flood(1), 0, "a block that is not final is part of the backlog");
   await finalize(body);
   assert.equal(flood(1), 0);
   wait(2000);
-  assert.equal(flood(7000), 6000);
+  assert.equal(flood(7000), 4000);
 });
 
 test("a held address gets what the network carries in a slot, half a T and the delay", async (context) => {
@@ -130,7 +130,7 @@ test("a node whose own queue is long refuses with no backlog, but not a light us
 });
 
 for (const isOn of [true, false]) {
-  test(`with refuse_when_busy = ${isOn}, a node takes ${isOn ? "8,192" : "all"} of 8,400`, async (context) => {
+  test(`with refuse_when_busy = ${isOn}, a node takes ${isOn ? "6,144" : "all"} of 8,400`, async (context) => {
     // It is launched long before its first block.
     const net = new Testnet(1, { slotMillis: 60_000, ageMillis: -600_000, users: 8400 });
     context.after(() => net.close());
@@ -146,7 +146,7 @@ for (const isOn of [true, false]) {
       const answers = await node.post(JSON.stringify(calls.splice(0, 1200)));
       errors.push(...answers.flatMap((it: Json) => it.error ?? []));
     }
-    assert.equal(errors.length, isOn ? 208 : 0);
+    assert.equal(errors.length, isOn ? 2256 : 0);
     for (const { code, data } of errors) {
       assert.deepEqual([code, Object.keys(data)], [1016, ["reason", "retry_after_millis"]]);
     }

@@ -13,7 +13,7 @@ import type { KeptEvents } from "./review.js";
 import type { Table } from "./table.js";
 
 /** No address is refused at a lower backlog, and none that is not held below the second. */
-const [LEAST_BACKLOG, TOLERATED_BACKLOG] = [2048, 8192];
+const [LEAST_BACKLOG, TOLERATED_BACKLOG] = [2048, 6144];
 const SHORT_RUN = 16;
 /** The short runs of all addresses share so many places. */
 const SHORT_RUN_PLACES = 8192;
