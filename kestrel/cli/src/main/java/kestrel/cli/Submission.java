@@ -21,6 +21,7 @@ import kestrel.wallet.ProgramEvent;
 import kestrel.wallet.StorageItem;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.NumericNode;
 
 /**
  * Sends a transaction through a node, and waits to see what it did in a finalized block.
@@ -34,6 +35,7 @@ import tools.jackson.databind.JsonNode;
 final class Submission {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Duration POLL = Duration.ofMillis(500);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
 
   /** Refused, outbid, no room, catching up, diverged and behind: it was not taken (R3). */
   private static final Set<Integer> REFUSALS = Set.of(1010, 1014, 1016, 4001, 4004, 4005);
@@ -181,6 +183,13 @@ final class Submission {
         code == UNCONFIRMED
             ? "the node has it, but no peer has confirmed a copy"
             : "the node refuses it: " + reply.path("error");
+    if (reply.at("/error/data/retry_after_millis") instanceof NumericNode millis) {
+      // A busy network has neither judged it nor kept it (R5.1).
+      mayBeOut = !isFirst;
+      System.out.println("The network is busy. Trying again...");
+      Thread.sleep(Math.clamp(millis.asLong(0), 0, LONGEST_PAUSE.toMillis()));
+      return null;
+    }
     if (isFirst && REFUSALS.contains(code)) {
       return new NotTaken(trouble);
     }

@@ -57,6 +57,7 @@ class SubmissionTest {
   private final List<String> savedFirst = new CopyOnWriteArrayList<>();
 
   private volatile boolean isFull;
+  private volatile boolean isBusy;
   private volatile boolean isPruned;
 
   /** The node knows of no block until it has accepted a transaction, which then comes too late. */
@@ -122,6 +123,13 @@ class SubmissionTest {
     blocks.add(TRANSACTION);
     blocks.addAll(Collections.nCopies(99, "0x0402"));
     run("submit", folder.resolve("signed").toString());
+  }
+
+  @Test
+  void aBusyNetworkIsWaitedOut() throws Exception {
+    isBusy = true;
+    bond();
+    assertThat(blocks).hasSize(1);
   }
 
   @Test
@@ -315,6 +323,10 @@ class SubmissionTest {
       isCutOff = false;
       rival = hashOf(77);
       return result(hashOf(0));
+    }
+    if (isBusy) {
+      isBusy = false;
+      return Map.of("error", Map.of("code", 1016, "data", Map.of("retry_after_millis", 10)));
     }
     if (isFull || rival != null || blocks.contains(transaction)) {
       return error(isFull ? 1016 : 1010);
