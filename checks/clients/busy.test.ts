@@ -58,7 +58,10 @@ class Flood {
 
   async untilRefused(node: Node): Promise<any> {
     for (let batch = 0; batch < MOST_BATCHES; batch++) {
-      const [error] = await this.send(node, this.senders.map((_, index) => this.next(index)));
+      const [error] = await this.send(
+        node,
+        this.senders.map((_, index) => this.next(index)),
+      );
       if (error) return error;
     }
     assert.fail(`${node.client} refused nothing`);
@@ -100,7 +103,9 @@ test("a busy network", { timeout: 600_000 }, async (t) => {
       ),
     );
     const genesis = await doors[0].rpc("chain_getBlockHash", 0);
-    const floods = doors.map((_, i) => new Flood(genesis, flooders.slice(i * BATCH, (i + 1) * BATCH)));
+    const floods = doors.map(
+      (_, i) => new Flood(genesis, flooders.slice(i * BATCH, (i + 1) * BATCH)),
+    );
     const third = network.nodes.at(-1)!;
     third.signal("SIGSTOP");
 

@@ -68,7 +68,8 @@ record PoolMethods(
 
   private void expect(List<Arguments> calls) {
     if (view.standing().caughtUp() || early.areTakenIn(presentSlot.getAsLong())) {
-      pool.expect(calls.stream().map(PoolMethods::transactionIn).toList(), calls.getFirst().address());
+      pool.expect(
+          calls.stream().map(PoolMethods::transactionIn).toList(), calls.getFirst().address());
     }
   }
 

@@ -57,8 +57,11 @@ final class Acceptance {
     return pool.atHead(
         at -> pool.validator.names(at, List.of(transaction)),
         names ->
-            pool.isNew(transaction) && names.getFirst() instanceof TransactionName name && !goesAhead(name)
-                ? pool.admission.refuse(address) : null);
+            pool.isNew(transaction)
+                    && names.getFirst() instanceof TransactionName name
+                    && !goesAhead(name)
+                ? pool.admission.refuse(address)
+                : null);
   }
 
   /** It outbids the queue, replaces a payment, or is what its sender's later ones wait for. */

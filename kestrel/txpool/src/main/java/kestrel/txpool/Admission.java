@@ -7,9 +7,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
-import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.BoundedMap;
 
 /**
  * Bounds by time the queue that clients may join (R5.1). The pool's lock guards it.
@@ -124,10 +124,12 @@ public final class Admission {
       return Long.MAX_VALUE;
     }
     boolean isHeld = isHeld(address);
-    long spanMillis = isHeld ? shortSpanMillis() : Math.max(shortSpanMillis(), units(TOLERATED_UNITS));
+    long spanMillis =
+        isHeld ? shortSpanMillis() : Math.max(shortSpanMillis(), units(TOLERATED_UNITS));
     long forAll = Math.max(isHeld ? LEAST_BACKLOG : BURST, carriedIn(spanMillis, mostCarried));
     long ownCarried = paces.get(address) instanceof Pace own ? own.endingAt(finalizedSlot) : 0;
-    long forEach = Math.clamp(FOR_LIGHT_USERS / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
+    long forEach =
+        Math.clamp(FOR_LIGHT_USERS / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
     long forItself = Math.max(forEach, carriedIn(spanMillis, ownCarried));
     return Math.max(forAll - backlog(ready), forItself - waiting.getOrDefault(address, 0));
   }
@@ -153,7 +155,8 @@ public final class Admission {
   /** How long one takes that just misses a block, on a network with no queue. */
   private long shortSpanMillis() {
     long gossipMillis = params.gossipMillis();
-    long delayMillis = Math.max(gossipMillis, Math.min(leastDelayMillis, units(LONGEST_DELAY_UNITS)));
+    long delayMillis =
+        Math.max(gossipMillis, Math.min(leastDelayMillis, units(LONGEST_DELAY_UNITS)));
     return params.slotMillis() + gossipMillis / 2 + delayMillis;
   }
 

@@ -75,7 +75,10 @@ final class Selection implements Candidates {
             resumed.stream(),
             queues.fronts.all().filter(front -> fronts.isInIndexOnly(front.entry().sender)));
     this.latecomers =
-        queues.readyCount() > limit && queues.readyCount() - taken.size() <= Latecomers.longestQueue(placesLeft) ? Latecomers.among(open, queues::readyAfter, placesLeft) : Set.of();
+        queues.readyCount() > limit
+                && queues.readyCount() - taken.size() <= Latecomers.longestQueue(placesLeft)
+            ? Latecomers.among(open, queues::readyAfter, placesLeft)
+            : Set.of();
   }
 
   /** For each sender that the block holds some of, its first ready one that it does not hold. */

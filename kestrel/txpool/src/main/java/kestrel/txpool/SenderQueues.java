@@ -77,7 +77,8 @@ final class SenderQueues {
   /** Whether it holds one of this sender's with this nonce, or one of the next few. */
   boolean hasFrom(Key sender, long nonce, int few) {
     return queues.get(sender) instanceof SenderQueue queue
-        && queue.entries.ceilingKey(nonce) instanceof Long next && Long.compareUnsigned(next - nonce, few) <= 0;
+        && queue.entries.ceilingKey(nonce) instanceof Long next
+        && Long.compareUnsigned(next - nonce, few) <= 0;
   }
 
   int readyCount() {

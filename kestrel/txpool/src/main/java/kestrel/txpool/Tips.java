@@ -10,7 +10,8 @@ final class Tips {
 
   /** Both are unsigned. */
   static boolean canReplace(long tip, long held) {
-    return Long.compareUnsigned(tip, held) > 0 && Long.compareUnsigned(tip - held, raise(held)) >= 0;
+    return Long.compareUnsigned(tip, held) > 0
+        && Long.compareUnsigned(tip - held, raise(held)) >= 0;
   }
 
   /** Null if this tip can replace the one that is held. */

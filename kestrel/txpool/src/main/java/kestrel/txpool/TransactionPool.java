@@ -107,7 +107,11 @@ public final class TransactionPool {
   private long now;
 
   public TransactionPool(
-      TransactionValidator validator, PoolLimits limits, Admission admission, Header finalized, Listener listener) {
+      TransactionValidator validator,
+      PoolLimits limits,
+      Admission admission,
+      Header finalized,
+      Listener listener) {
     this.admission = admission;
     this.validator = validator;
     this.limits = limits;
@@ -171,7 +175,8 @@ public final class TransactionPool {
   public SubmitResult accept(
       Transaction transaction, String address, @Nullable Consumer<TransactionStatus> watcher) {
     return acceptance.refusalWhileBusy(transaction, address) instanceof SubmitResult busy
- ? reported(busy) : accept(new Request(transaction, address, CopyName.SELF, watcher, true));
+        ? reported(busy)
+        : accept(new Request(transaction, address, CopyName.SELF, watcher, true));
   }
 
   /** The same on a node that has no peer for a copy, and so takes nothing that is new (R5.3). */

@@ -65,7 +65,8 @@ class AdmissionTest extends PoolFixture {
   @Test
   void aTipThatMostOfferPassesNoLonger() {
     floodUntilRefused();
-    assertThat(IntStream.range(0, 100).takeWhile(i -> submit(sentBy(WALLET, i, 1), FLOOD).isTaken()))
+    assertThat(
+            IntStream.range(0, 100).takeWhile(i -> submit(sentBy(WALLET, i, 1), FLOOD).isTaken()))
         .hasSize(32);
   }
 

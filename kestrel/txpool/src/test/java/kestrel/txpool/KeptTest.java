@@ -418,8 +418,7 @@ class KeptTest extends PoolFixture {
   void whatWasFinalizedBeforeARestartIsCalledSo() {
     Block block = extend(first);
     pool.finalized(block.header());
-    TransactionPool restarted =
-        newPool(PoolLimits.DEFAULT, block.header());
+    TransactionPool restarted = newPool(PoolLimits.DEFAULT, block.header());
     restarted.restore(List.of(SavedTransaction.unclaimed(first)));
     List<TransactionStatus> fates = new ArrayList<>();
     restarted.accept(first, "client", fates::add);

@@ -31,7 +31,8 @@ abstract class PoolFixture implements TransactionPool.Listener {
   }
 
   final TransactionPool newPool(PoolLimits limits, Header finalized) {
-    Admission admission = new Admission(chain.genesis.params(), () -> wallMillis, limits.boundsWait());
+    Admission admission =
+        new Admission(chain.genesis.params(), () -> wallMillis, limits.boundsWait());
     return new TransactionPool(chain, limits, admission, finalized, this);
   }
 

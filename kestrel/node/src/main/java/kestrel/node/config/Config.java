@@ -404,7 +404,7 @@ public record Config(
         table.number("transactions", fallback.transactions(), 1, 1 << 24),
         (long) table.number("mib", (int) (fallback.bytes() >> 20), 1, 1 << 16) << 20,
         table.number("per_sender", fallback.perSender(), 1, 1 << 24),
- rpc.flag("refuse_when_busy", fallback.boundsWait()));
+        rpc.flag("refuse_when_busy", fallback.boundsWait()));
   }
 
   private static ObjectNode parse(Path file) {

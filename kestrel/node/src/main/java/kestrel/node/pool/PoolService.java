@@ -111,7 +111,11 @@ public final class PoolService implements TransactionPool.Listener {
     this.wallSlot = () -> chain.store().genesis().params().slotAt(clock.wallMillis());
     this.pool =
         new TransactionPool(
-            new Program(chain.importer(), substitutes, this::isNextBlockTaken), limits, new Admission(chain.store().genesis().params(), clock::wallMillis, limits.boundsWait()), firstHead, this);
+            new Program(chain.importer(), substitutes, this::isNextBlockTaken),
+            limits,
+            new Admission(chain.store().genesis().params(), clock::wallMillis, limits.boundsWait()),
+            firstHead,
+            this);
     activity.watchBacklog(pool::backlog);
     this.maintainer =
         new PoolMaintainer(

@@ -69,7 +69,13 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   void start() {
     pooled.clear();
     threads = new SteppedThreads();
-    pool = new TransactionPool(this, PoolLimits.DEFAULT, new Admission(GENESIS.params(), () -> 0, false), GENESIS, this);
+    pool =
+        new TransactionPool(
+            this,
+            PoolLimits.DEFAULT,
+            new Admission(GENESIS.params(), () -> 0, false),
+            GENESIS,
+            this);
     journal = new TransactionJournal(disk, pool, threads, threads);
   }
 
