@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import kestrel.protocol.block.ChainParams;
@@ -31,6 +33,9 @@ public final class Admission {
   /** What the addresses that have little waiting may add to any backlog. */
   private static final int FOR_LIGHT_USERS = 8_192;
 
+  /** For an address that has no pace yet. A flood must not keep it from gaining one. */
+  private static final int FOR_A_NEWCOMER = 1_024;
+
   private static final int PACE_UNITS = 4;
   private static final int MEMORY_UNITS = 8;
   private static final int TOLERATED_UNITS = 3;
@@ -52,6 +57,10 @@ public final class Admission {
   private final Deque<Finalized> lately = new ArrayDeque<>();
   private final Pace pace;
   private final Map<String, Integer> waiting = new HashMap<>();
+
+  /** When each newcomer came to have something waiting, oldest first. */
+  private final SequencedMap<String, Long> newSinceMillis = new LinkedHashMap<>();
+
   private final Map<String, Pace> paces = new BoundedMap<>(MAX_ADDRESSES);
   private final Map<String, Long> refusedMillis = new BoundedMap<>(MAX_ADDRESSES);
 
@@ -103,11 +112,15 @@ public final class Admission {
   }
 
   void kept(String address) {
-    waiting.merge(address, 1, Integer::sum);
+    if (waiting.merge(address, 1, Integer::sum) == 1) {
+      newSinceMillis.put(address, wallMillis.getAsLong());
+    }
   }
 
   void released(String address) {
-    waiting.computeIfPresent(address, (_, count) -> count > 1 ? count - 1 : null);
+    if (waiting.computeIfPresent(address, (_, count) -> count > 1 ? count - 1 : null) == null) {
+      newSinceMillis.remove(address);
+    }
   }
 
   void finalizedFor(String address) {
@@ -128,9 +141,7 @@ public final class Admission {
         isHeld ? shortSpanMillis() : Math.max(shortSpanMillis(), units(TOLERATED_UNITS));
     long forAll = Math.max(isHeld ? LEAST_BACKLOG : BURST, carriedIn(spanMillis, mostCarried));
     long ownCarried = paces.get(address) instanceof Pace own ? own.endingAt(finalizedSlot) : 0;
-    long forEach =
-        Math.clamp(FOR_LIGHT_USERS / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
-    long forItself = Math.max(forEach, carriedIn(spanMillis, ownCarried));
+    long forItself = Math.max(allowance(address, isHeld), carriedIn(spanMillis, ownCarried));
     return Math.max(forAll - backlog(ready), forItself - waiting.getOrDefault(address, 0));
   }
 
@@ -146,10 +157,24 @@ public final class Admission {
     return new SubmitResult.Busy(ThreadLocalRandom.current().nextLong(units(1) / 2, units(1) + 1));
   }
 
-  /** A clock that was set back must not hold an address for as long. */
+  /** How many it may have waiting, whatever the backlog and its pace. */
+  private long allowance(String address, boolean isHeld) {
+    while (!newSinceMillis.isEmpty()
+        && !isWithin(PACE_UNITS, newSinceMillis.firstEntry().getValue())) {
+      newSinceMillis.pollFirstEntry();
+    }
+    return !isHeld && newSinceMillis.containsKey(address)
+        ? Math.clamp(FOR_LIGHT_USERS / newSinceMillis.size(), 1, FOR_A_NEWCOMER)
+        : Math.clamp(FOR_LIGHT_USERS / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
+  }
+
   private boolean isHeld(String address) {
-    return refusedMillis.get(address) instanceof Long millis
-        && Math.abs(wallMillis.getAsLong() - millis) < units(HELD_UNITS);
+    return refusedMillis.get(address) instanceof Long millis && isWithin(HELD_UNITS, millis);
+  }
+
+  /** A clock that was set back must not prolong anything by as much. */
+  private boolean isWithin(int units, long sinceMillis) {
+    return Math.abs(wallMillis.getAsLong() - sinceMillis) < units(units);
   }
 
   /** How long one takes that just misses a block, on a network with no queue. */

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 class AdmissionTest extends PoolFixture {
   private static final String FLOOD = "flood";
   private static final String TILL = "till";
+  private static final int NEW_MILLIS = 24_000;
   private static final int FLOODERS = 120;
 
   /** It sends no part of the flood. */
@@ -81,11 +82,24 @@ class AdmissionTest extends PoolFixture {
   @Test
   void aLightUserPeersAndCopiesAreServedInAStall() {
     floodUntilRefused();
-    assertThat(IntStream.range(0, 99).takeWhile(i -> submit(sentBy(WALLET, i, 0), TILL).isTaken()))
-        .hasSize(AcceptedRoom.SHORT_RUN);
+    assertThat(submit(sentBy(WALLET, 0, 0), TILL).isTaken()).isTrue();
+    wallMillis += NEW_MILLIS;
+    assertThat(IntStream.range(1, 99).takeWhile(i -> submit(sentBy(WALLET, i, 0), TILL).isTaken()))
+        .hasSize(AcceptedRoom.SHORT_RUN - 1);
     offer(sentBy(WALLET + 1, 0, 0));
     assertThat(pool.acceptCopy(sentBy(WALLET + 2, 0, 0), FLOOD, CopyName.NOBODY).isTaken())
         .isTrue();
+  }
+
+  @Test
+  void anAddressThatComesDuringAFloodCanGainAPaceAndACrowdSharesThatRoom() {
+    floodUntilRefused();
+    wallMillis += NEW_MILLIS;
+    assertThat(sendUntilRefused(TILL)).isEqualTo(1024);
+
+    wallMillis += NEW_MILLIS;
+    IntStream.range(0, 127).forEach(i -> submit(sentBy(WALLET, i, 0), "crowd " + i));
+    assertThat(sendUntilRefused("crowd")).isEqualTo(8192 / 128);
   }
 
   @Test
@@ -110,7 +124,7 @@ class AdmissionTest extends PoolFixture {
 
   @Test
   void aFloodIsHeldToFullBlocksAndAShortWaitWhileOthersHaveRoom() {
-    for (int slot = 0; slot < 5; slot++) {
+    for (int slot = 0; slot < 4; slot++) {
       floodUntilRefused();
       finalize(fill(2000));
     }
@@ -131,10 +145,12 @@ class AdmissionTest extends PoolFixture {
     paid.forEach(each -> submit(each, TILL));
     IntStream.range(0, 9000).forEach(i -> offer(sentBy(i % FLOODERS, i / FLOODERS, 0)));
     finalize(extend(paid.toArray(Transaction[]::new)));
+    submit(sentBy(WALLET + 2, 0, 0), TILL);
+    wallMillis += NEW_MILLIS;
     // 100 in 4U, for 3U.
     assertThat(
             IntStream.range(0, 99).takeWhile(i -> submit(sentBy(WALLET + 1, i, 0), TILL).isTaken()))
-        .hasSize(75);
+        .hasSize(75 - 1);
   }
 
   @Test
@@ -149,10 +165,15 @@ class AdmissionTest extends PoolFixture {
   }
 
   private int floodUntilRefused() {
+    return sendUntilRefused(FLOOD);
+  }
+
+  private int sendUntilRefused(String address) {
     int before = flooded;
-    while (submit(sentBy(flooded % FLOODERS, flooded / FLOODERS, 0), FLOOD).isTaken()) {
+    while (submit(sentBy(flooded % FLOODERS, flooded / FLOODERS, 0), address).isTaken()) {
       flooded++;
     }
+    assertThat(refusals.getLast()).isInstanceOf(SubmitResult.Busy.class);
     return flooded - before;
   }
 
