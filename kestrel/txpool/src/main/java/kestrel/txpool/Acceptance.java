@@ -60,13 +60,13 @@ final class Acceptance {
             pool.isNew(transaction)
                     && names.getFirst() instanceof TransactionName name
                     && !goesAhead(name)
-                ? pool.admission.refuse(address)
+                ? pool.waitLimit.refuse(address)
                 : null);
   }
 
   /** It outbids the queue, replaces a payment, or is what its sender's later ones wait for. */
   private boolean goesAhead(TransactionName name) {
-    return pool.admission.outbids(name.tip())
+    return pool.waitLimit.outbids(name.tip())
         || pool.queues.hasFrom(name.sender(), name.nonce(), AcceptedRoom.SHORT_RUN)
         || pool.records.of(new Claim(name.sender(), name.nonce())) != null;
   }

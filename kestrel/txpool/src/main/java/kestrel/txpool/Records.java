@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Records {
   private final SenderQueues queues;
-  private final Admission admission;
+  private final WaitLimit waitLimit;
   private final TransactionPool.Listener listener;
   private final Map<Claim, NonceRecord> byClaim = new HashMap<>();
   private final Map<Hash, KeptTransaction> byHash = new LinkedHashMap<>();
@@ -67,8 +67,8 @@ final class Records {
 
   private long bytes;
 
-  Records(SenderQueues queues, Admission admission, TransactionPool.Listener listener) {
-    this.admission = admission;
+  Records(SenderQueues queues, WaitLimit waitLimit, TransactionPool.Listener listener) {
+    this.waitLimit = waitLimit;
     this.queues = queues;
     this.listener = listener;
   }
@@ -104,7 +104,7 @@ final class Records {
 
   void setClient(KeptTransaction kept, String address) {
     kept.client = address;
-    admission.kept(address);
+    waitLimit.kept(address);
   }
 
   private NonceRecord open(Claim claim) {
@@ -265,7 +265,7 @@ final class Records {
         kept.place.earnCredit();
       }
       if (kept.client != null) {
-        admission.finalizedFor(kept.client);
+        waitLimit.finalizedFor(kept.client);
       }
     }
     close(
@@ -301,7 +301,7 @@ final class Records {
     unschedule(kept);
     kept.place.release();
     if (kept.client != null) {
-      admission.released(kept.client);
+      waitLimit.released(kept.client);
     }
     bytes -= kept.transaction.encodedLength();
     if (kept.isOwn()) {

@@ -84,7 +84,7 @@ public final class TransactionPool {
   final TransactionValidator validator;
   final SenderQueues queues;
   final Records records;
-  final Admission admission;
+  final WaitLimit waitLimit;
   final IncludedTransactions recent;
   final BirthBlocks births = new BirthBlocks();
   volatile Header finalized;
@@ -109,10 +109,10 @@ public final class TransactionPool {
   public TransactionPool(
       TransactionValidator validator,
       PoolLimits limits,
-      Admission admission,
+      WaitLimit waitLimit,
       Header finalized,
       Listener listener) {
-    this.admission = admission;
+    this.waitLimit = waitLimit;
     this.validator = validator;
     this.limits = limits;
     this.listener = listener;
@@ -122,7 +122,7 @@ public final class TransactionPool {
     this.recent = new IncludedTransactions(limits);
     this.answers = new ProgramAnswers(validator);
     this.doubts = new Doubts(limits);
-    this.records = new Records(queues, admission, listener);
+    this.records = new Records(queues, waitLimit, listener);
     this.acceptance = new Acceptance(this, limits);
   }
 
@@ -149,7 +149,7 @@ public final class TransactionPool {
   }
 
   long roomFor(String address) {
-    return admission.room(address, queues.readyCount());
+    return waitLimit.room(address, queues.readyCount());
   }
 
   boolean isNew(Transaction transaction) {
@@ -301,7 +301,7 @@ public final class TransactionPool {
 
   /** How many are ready, or in a block of the head's chain that is not final (R5.1). */
   public synchronized long backlog() {
-    return admission.backlog(queues.readyCount());
+    return waitLimit.backlog(queues.readyCount());
   }
 
   public Header head() {
@@ -400,7 +400,7 @@ public final class TransactionPool {
     recent.push(block);
     head = block.header();
     births.enacted(head);
-    admission.enacted(head, block.body().size());
+    waitLimit.enacted(head, block.body().size());
     now++;
     for (Transaction transaction : block.body().transactions()) {
       if (records.get(transaction.hash()) instanceof KeptTransaction kept) {
@@ -434,7 +434,7 @@ public final class TransactionPool {
     doubts.blockRetracted(now + Rechecks.HEADS_BETWEEN_CHECKS);
     queues.rechecks.suspectAllBefore(++now);
     recent.pop();
-    admission.retracted();
+    waitLimit.retracted();
     records.retract(block.header());
     // Blocks are retracted newest first, and must return oldest first, or nonces would leave gaps.
     block.body().transactions().reversed().forEach(each -> doubts.add(each, true));
@@ -444,7 +444,7 @@ public final class TransactionPool {
   public synchronized void finalized(Header block) {
     finalized = block;
     births.finalized(block);
-    admission.finalized(block);
+    waitLimit.finalized(block);
     records.finalized(block);
   }
 
@@ -578,7 +578,7 @@ public final class TransactionPool {
     SubmitResult result = queues.add(entry, valid.accountNonce());
     if (result instanceof SubmitResult.Added) {
       doubts.pooled(transaction);
-      admission.pooled(entry.tip);
+      waitLimit.pooled(entry.tip);
     }
     return result;
   }

@@ -31,9 +31,9 @@ abstract class PoolFixture implements TransactionPool.Listener {
   }
 
   final TransactionPool newPool(PoolLimits limits, Header finalized) {
-    Admission admission =
-        new Admission(chain.genesis.params(), () -> wallMillis, limits.boundsWait());
-    return new TransactionPool(chain, limits, admission, finalized, this);
+    WaitLimit waitLimit =
+        new WaitLimit(chain.genesis.params(), () -> wallMillis, limits.boundsWait());
+    return new TransactionPool(chain, limits, waitLimit, finalized, this);
   }
 
   @Override

@@ -32,7 +32,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.rpc.RecentBlocks;
-import kestrel.txpool.Admission;
+import kestrel.txpool.WaitLimit;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.PoolMaintainer;
 import kestrel.txpool.Resubmitter;
@@ -113,7 +113,7 @@ public final class PoolService implements TransactionPool.Listener {
         new TransactionPool(
             new Program(chain.importer(), substitutes, this::isNextBlockTaken),
             limits,
-            new Admission(chain.store().genesis().params(), clock::wallMillis, limits.boundsWait()),
+            new WaitLimit(chain.store().genesis().params(), clock::wallMillis, limits.boundsWait()),
             firstHead,
             this);
     activity.watchBacklog(pool::backlog);

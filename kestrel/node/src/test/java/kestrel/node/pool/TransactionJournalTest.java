@@ -38,7 +38,7 @@ import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.wire.CopyName;
-import kestrel.txpool.Admission;
+import kestrel.txpool.WaitLimit;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.Resubmitter;
 import kestrel.txpool.SavedTransaction;
@@ -73,7 +73,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
         new TransactionPool(
             this,
             PoolLimits.DEFAULT,
-            new Admission(GENESIS.params(), () -> 0, false),
+            new WaitLimit(GENESIS.params(), () -> 0, false),
             GENESIS,
             this);
     journal = new TransactionJournal(disk, pool, threads, threads);

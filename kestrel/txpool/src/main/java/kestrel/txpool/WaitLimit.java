@@ -20,7 +20,7 @@ import kestrel.protocol.wire.BoundedMap;
  * slot or a batch leaves one that soon drains. But an address that has run into that bound offers
  * more than the network carries, and is then held to a wait that just keeps blocks full.
  */
-public final class Admission {
+public final class WaitLimit {
   /** Any network carries so many in a moment, so a slow one cannot starve itself of work. */
   static final int LEAST_BACKLOG = 2_048;
 
@@ -76,7 +76,7 @@ public final class Admission {
   /**
    * @param refuses false if it is only to count
    */
-  public Admission(ChainParams params, LongSupplier wallMillis, boolean refuses) {
+  public WaitLimit(ChainParams params, LongSupplier wallMillis, boolean refuses) {
     this.params = params;
     this.wallMillis = wallMillis;
     this.refuses = refuses;

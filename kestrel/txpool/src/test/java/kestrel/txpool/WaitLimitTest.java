@@ -13,7 +13,7 @@ import kestrel.protocol.wire.CopyName;
 import org.junit.jupiter.api.Test;
 
 /** R5.1: a busy network refuses at once what would wait too long. Slots last 6 s. */
-class AdmissionTest extends PoolFixture {
+class WaitLimitTest extends PoolFixture {
   private static final String FLOOD = "flood";
   private static final String TILL = "till";
   private static final int NEW_MILLIS = 24_000;
@@ -24,21 +24,21 @@ class AdmissionTest extends PoolFixture {
 
   private int flooded;
 
-  AdmissionTest() {
+  WaitLimitTest() {
     super(PoolLimits.DEFAULT);
   }
 
   @Test
   void aBurstIsTakenAndThenTheRestIsRefusedUnread() {
-    assertThat(floodUntilRefused()).isEqualTo(Admission.BURST);
+    assertThat(floodUntilRefused()).isEqualTo(WaitLimit.BURST);
     Transaction unsound = sentBy(WALLET, 0, 0);
     chain.malformed.add(unsound);
     assertThat(submit(unsound, FLOOD))
         .isInstanceOfSatisfying(
             SubmitResult.Busy.class,
             busy -> assertThat(busy.retryAfterMillis()).isBetween(3000L, 6000L));
-    assertThat(pool.size()).isEqualTo(Admission.BURST);
-    assertThat(pool.toSave()).hasSize(Admission.BURST);
+    assertThat(pool.size()).isEqualTo(WaitLimit.BURST);
+    assertThat(pool.toSave()).hasSize(WaitLimit.BURST);
     assertThat(refusals).hasSize(2);
   }
 
@@ -114,12 +114,12 @@ class AdmissionTest extends PoolFixture {
   void aBlockCountsUntilItIsFinalOrLost() {
     floodUntilRefused();
     Block lost = fill(2000);
-    assertThat(pool.backlog()).isEqualTo(Admission.BURST);
+    assertThat(pool.backlog()).isEqualTo(WaitLimit.BURST);
     pool.retract(lost, chain.genesis);
     pool.check(ROUTINE);
-    assertThat(pool.backlog()).isEqualTo(Admission.BURST);
+    assertThat(pool.backlog()).isEqualTo(WaitLimit.BURST);
     finalize(fill(2000));
-    assertThat(pool.backlog()).isEqualTo(Admission.BURST - 2000);
+    assertThat(pool.backlog()).isEqualTo(WaitLimit.BURST - 2000);
   }
 
   @Test
@@ -135,7 +135,7 @@ class AdmissionTest extends PoolFixture {
 
     wallMillis += 12_000;
     floodUntilRefused();
-    assertThat(pool.backlog()).isEqualTo(Admission.BURST);
+    assertThat(pool.backlog()).isEqualTo(WaitLimit.BURST);
   }
 
   @Test
