@@ -40,7 +40,7 @@ const ROWS: [RegExp, Partial<Needs>][] = [
   [/^checks\/clients\/rivals\./, { seconds: 70 }],
   [/^checks\/bugs\/suite/, { seconds: 60, isSplit: true }],
   [/^checks\/bugs\/stalls\//, { seconds: 130, isSplit: true }],
-  [/^checks\/clients\/(libraries|mixed-network|quotes|rust)\./, { cores: 3, seconds: 110 }],
+  [/^checks\/clients\/(busy|libraries|mixed-network|quotes|rust)\./, { cores: 3, seconds: 110 }],
   [
     /^checks\/clients\/(guides|exposed-guides|pairs-guide|operator|commands)\./,
     { cores: 4, seconds: 130 },

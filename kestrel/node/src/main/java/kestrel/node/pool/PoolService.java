@@ -32,7 +32,6 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.rpc.RecentBlocks;
-import kestrel.txpool.WaitLimit;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.PoolMaintainer;
 import kestrel.txpool.Resubmitter;
@@ -40,6 +39,7 @@ import kestrel.txpool.SavedTransaction;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionValidator;
+import kestrel.txpool.WaitLimit;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the pool to gossip: peers' transactions go in, and what enters or leaves is reported. */

@@ -1,0 +1,64 @@
+# Overload costs a refusal
+
+**The problem.** A network of `7cca5b06` that carried 3,400 payments a second fell to between 500 and 1,600 when it was offered more, and could stay there once the load had gone.
+Nothing bounded the queue by time: a node pooled 65,536 payments, which is 19 s of work, and accepted more. And a long queue made every head dearer.
+
+Unless said otherwise, a figure here is one run of `lab/scenarios/excess/base.toml`, cut to a peak of 30 s, on six cores of a shared machine whose load was 30 to 140. The staging carried about 2,400 a second there, which we call C. Trust only large differences.
+
+## What a backlog cost
+
+| Loop | How we knew | Now |
+|---|---|---|
+| The builder put every sender in two heaps, inside its deadline | 66 of its 89 samples. In one collapse its median block held one transaction | `FrontIndex` keeps the senders sorted in X11's four orders, and a block fetches one for each choice |
+| Each head scanned and sorted the pool, and validated up to 8,192 again | `pool-check` rose from 15 to 240 ms a second | `Rechecks`: what a block touched or a builder left out, and 1,000 a second of the rest in turn |
+| Evicted payments were validated again, and evicted others | Over half of that thread on a wallet's node | 1,000 a second of such offers |
+| Gossip's sweep sorted the pool twice | A quarter of the consensus thread | It sorts only what a peer can be given |
+| Each newcomer was executed ahead, for a block that would not hold it | 30% of `admit`'s samples. It also used up the room for trials | Only while the pool holds less than a block |
+| Validators took in all that was offered until finality lagged | Pools of 65,000 while blocks were late | Slow work alone limits the stock |
+| Authors built 4,000, which the next author had not imported in time | Four blocks each at heights 121 and 122 | `ImportPace`: see below |
+
+An earlier prototype took the best 4,500 senders by one order. That loses the wallet that holds fewest, and the last places, behind a flood of many senders. Four trees cost a few microseconds a payment, and are exact: `LongQueueTest` compares them with a full sort.
+
+Three passes over the whole pool remain, and are cheap or paced: for expiry at a head where something expires, gossip's sweep and its stocktaking, and the records after a reorg.
+
+## When to refuse
+
+Two demands pull apart. In an overload the accepted should be final within 2 s, so the queue must be under a second of work. At 0.7 C a crash leaves a queue of two seconds, and nothing should be refused.
+
+| Option | Verdict |
+|---|---|
+| Refuse while shedding load | [Tried before](../../bugs/open/load-jump-never-recovers.md#refusing-before-validating). It shuts everyone out of a slow node |
+| Go by the age of the oldest, as CoDel does | Not built. At 4 C, four seconds of work have come in before any is a second old |
+| One window that shrinks when blocks were late | The prototype. It held C with a p99 of 1.5 s, but refused 3% after a step to 0.7 C, and up to a third after a hiccup |
+| Two bounds: a wide one, and a short one for an address that has hit the wide one | **Chosen.** Hitting 3U of work is the evidence that it is no hiccup |
+
+The short bound adds the least recent delay of finality. With a fixed time, a network whose rounds are slower than that would shrink its own window for ever, since the pace is the window over the wait. For the same reason the pace is the best of 8U, and there is a floor.
+
+The wide bound's floor sets the first seconds of an overload, when no pace is known. At 8,192 the p99 of a 30 s peak was 5.0 s, against 2.2 s for its last 20 s. It is 6,144, which still lets 4,000 a second begin at once. A weaker network pays for that once, at the onset.
+
+**Fairness is by address,** since the sender is not known to be true before validating, and 40,000 senders each look light.
+An address's own pace gives it a window of its own. So a wallet's payments that outrank a flood are not refused for the flood's backlog, and a node that refuses is not starved by one that does not.
+
+**What we got wrong first.**
+
+- Any higher pooled nonce let a transaction pass. So one far nonce opened the way for all of its sender's. Now it must be within 16.
+- With no pace yet, an address had 16. Worked through for `floods/many-addresses.toml`, that refuses an honest 55 a second for 40 s. Newcomers now share 8,192. Sharing that among addresses not yet refused fails: each refusal raises the others' shares, to six times the total.
+- We read refusals of 1.1 s at 9,600 a second as the node's. The record showed that the lab had sent them a second late.
+
+**In a stall** a node takes 3U of its pace, or 6,144, and then only what always passes. A payment that is accepted in a stall waits just as long as one that is refused, and the backlog lengthens the recovery.
+
+@@FIGURES@@
+
+## Limits
+
+- It bounds honest overload. One who has many addresses, or raises the tip for ever, still fills pools, and then only the bounded work protects the network.
+- Behind a proxy that is not in `rpc.proxies`, a light user is not told from a flood.
+- A node that validates more slowly than the network carries has its queue in its sockets. The spec lets it refuse for that, and Ordo does. Kestrel stops reading at 256 requests, so it cannot see that wait.
+- Under a program that gives no names, nothing is refused.
+
+## For a pool that is split by sender
+
+`WaitLimit` needs only sums: the ready count, each block's count, and each address's waiting. They can be a little stale, so the check needs no lock.
+`Fronts` reads `FrontIndex` through one call, the next after a given front. With an index for each part, that becomes a merge. `Rechecks` splits as it is.
+Refusing takes the pool's lock twice and asks the program for one name. Reading the usual layout directly, and not parsing the hex of what will be refused, are the next savings.
+Copies (N15) pass every bound, so a validator that keeps a wallet's copies takes in all that an open node accepts.
