@@ -70,7 +70,9 @@ test("a flood is refused unvalidated at 6,144, and is then held to 2,048 for 2U"
 });
 
 test("a held address gets what the network carries in a slot, half a T and the delay", async (context) => {
-  const { flood, pool, submit, fresh, include, finalize } = start(context);
+  const { flood, pool, send, submit, fresh, include, finalize } = start(context);
+  // It waits behind a gap, so that its address is not new.
+  assert.ok(send("old 9"));
   for (let block = 0; block < 8; block++) {
     const body = fresh(1500);
     await include(body);
@@ -88,7 +90,9 @@ test("a held address gets what the network carries in a slot, half a T and the d
 });
 
 test("in a flood there still pass a repeat, a gap's filler, a rival, a higher tip and a light user", (context) => {
-  const { flood, send, accepted } = start(context);
+  const { flood, send, accepted, wait } = start(context);
+  assert.ok(send("till 0", "till"));
+  wait(4000);
   assert.ok(send("gap 16") && send("far 17") && send("rival 0"));
   flood(9000);
   accepted.fates.recentBlockHolding = (hash) =>
@@ -102,7 +106,7 @@ test("in a flood there still pass a repeat, a gap's filler, a rival, a higher ti
     ["gap 17", "far 0", "other 0"].filter((it) => send(it)),
     [],
   );
-  assert.equal(run("till", 0, 20).filter((it) => send(it, "till")).length, 16);
+  assert.equal(run("till", 1, 20).filter((it) => send(it, "till")).length, 15);
 });
 
 test("a tip must beat the median of the latest", (context) => {
@@ -113,13 +117,24 @@ test("a tip must beat the median of the latest", (context) => {
 });
 
 test("an address whose payments outrank a backlog is not refused for it", async (context) => {
-  const { flood, submit, fresh, send, include, finalize } = start(context);
+  const { flood, submit, fresh, send, include, finalize, wait } = start(context);
+  assert.ok(send("shop 9", "shop") && send("other 9", "other"));
+  wait(4000);
   const own = fresh(400);
   assert.ok(own.every((it) => send(it, "shop")));
   await include(own);
   await finalize(own);
   submit(...fresh(9000));
-  assert.deepEqual([flood(400, "shop"), flood(400, "other")], [300, 16]);
+  assert.deepEqual([flood(400, "shop"), flood(400, "other")], [299, 15]);
+});
+
+test("an address that comes after a flood gets 1,024 places, and many such share 8,192", (context) => {
+  const { flood, wait } = start(context);
+  flood(7000);
+  wait(4000);
+  assert.equal(flood(2000, "shop"), 1024);
+  for (let address = 0; address < 30; address++) flood(1, `bot ${address}`);
+  assert.equal(flood(2000, "last"), 256);
 });
 
 test("a node whose own queue is long refuses with no backlog, but not a light user", (context) => {

@@ -17,6 +17,8 @@ const [LEAST_BACKLOG, TOLERATED_BACKLOG] = [2048, 6144];
 const SHORT_RUN = 16;
 /** The short runs of all addresses share so many places. */
 const SHORT_RUN_PLACES = 8192;
+/** A new address has no pace yet, and may have so many waiting. New ones share as many places. */
+const NEW_RUN = 1024;
 const [PACE_UNITS, BEST_PACE_UNITS, HELD_UNITS, TOLERATED_UNITS] = [4, 8, 2, 3];
 const TIPS_COMPARED = 63;
 const HELD_ADDRESSES = 4096;
@@ -45,6 +47,8 @@ export class Door {
   private best = { pace: 0, delayMillis: 0 };
   private readonly addresses = new WeakMap<Kept, string>();
   private readonly waiting = new Map<string, number>();
+  /** When each began to have some waiting, for as long as it is new. Oldest first. */
+  private readonly newSince = new Map<string, number>();
   private readonly refusals = new Recent<{ atMillis: number }>(HELD_ADDRESSES);
   /** The last to enter the pool. Their tips are read only at need. */
   private readonly latest: { transaction: Transaction; tip?: bigint }[] = [];
@@ -75,6 +79,7 @@ export class Door {
   /** For one that was not kept before that address sent it. */
   noteTaken(kept: Kept, address: string): void {
     this.addresses.set(kept, address);
+    if (!this.waiting.has(address)) this.newSince.set(address, performance.now());
     this.waiting.set(address, (this.waiting.get(address) ?? 0) + 1);
   }
 
@@ -97,8 +102,19 @@ export class Door {
     const floor = isHeld ? LEAST_BACKLOG : TOLERATED_BACKLOG;
     return (
       backlog < Math.max(floor, this.best.pace * spanMillis) ||
-      waiting < spanMillis * this.paceOf(({ byAddress }) => byAddress.get(address) ?? 0)
+      waiting < spanMillis * this.paceOf(({ byAddress }) => byAddress.get(address) ?? 0) ||
+      (!isHeld && waiting < this.placesIfNew(address))
     );
+  }
+
+  private placesIfNew(address: string): number {
+    const { newSince } = this;
+    const before = performance.now() - PACE_UNITS * this.node.consensus.slots.U;
+    for (const [other, since] of newSince) {
+      if (since > before) break;
+      newSince.delete(other);
+    }
+    return newSince.has(address) ? Math.min(NEW_RUN, SHORT_RUN_PLACES / newSince.size) : 0;
   }
 
   private isExempt(transaction: Transaction): boolean {
@@ -169,7 +185,7 @@ export class Door {
     if (address === undefined) return;
     const waiting = this.waiting.get(address)! - 1;
     if (waiting > 0) this.waiting.set(address, waiting);
-    else this.waiting.delete(address);
+    else for (const map of [this.waiting, this.newSince]) map.delete(address);
     const { byAddress } = this.recent.findLast(({ header }) => header.hash === finalIn) ?? {};
     byAddress?.set(address, (byAddress.get(address) ?? 0) + 1);
   }
