@@ -15,6 +15,7 @@ import { account, person } from "./wallet.js";
 
 const SUBMIT = "author_submitExtrinsic";
 const NO_ROOM = 1016;
+const PRUNED = 4002;
 const LEAST_BACKLOG = 2048;
 const BATCH = 100;
 const FLOODERS = 2 * BATCH;
@@ -69,19 +70,25 @@ class Flood {
 }
 
 /** The function that it gives waits for the payment, which has been refused by then. */
-async function beginToPay(name: string, library: Library, node: Node) {
+async function beginToPay(name: string, library: Library, node: Node, ended: AbortSignal) {
   const payer = payerOf(name, node.client);
   const shop = person(`shop of ${payer.id}`);
   const sign = recipe.signers[name](...library.draft(payer, shop, AMOUNT));
-  await assert.rejects(library.rpc(SUBMIT, [await sign(0)]), /Not taken/);
-  const fate = recipe.payOnce(library.rpc, payer.pair.address, 0, sign, new Set());
+  await assert.rejects(
+    library.rpc(SUBMIT, [await sign(0)]),
+    (error: any) => (error.code ?? parseInt(error.message)) === NO_ROOM,
+  );
+  // The recipe tries for ever, and so would outlive a test that has failed.
+  const rpc: Library["rpc"] = (method, params) =>
+    ended.aborted ? Promise.reject({ code: PRUNED }) : library.rpc(method, params);
+  const fate = recipe.payOnce(rpc, payer.pair.address, 0, sign, new Set());
   return async () => {
     assert.ok(await fate);
     return library.balance(shop);
   };
 }
 
-test("a busy network", { timeout: 600_000 }, async (t) => {
+test("a busy network", { timeout: 300_000 }, async (t) => {
   const flooders = Array.from({ length: FLOODERS }, (_, i) => new Signer(person(`${i}`).seed));
   const payers = Object.keys(LIBRARIES).flatMap((name) =>
     CLIENTS.map((client) => payerOf(name, client)),
@@ -120,7 +127,7 @@ test("a busy network", { timeout: 600_000 }, async (t) => {
       assert.deepEqual(await flood.send(node, [flood.next(0)], "127.0.0.2"), [], "so do others");
     }
     const payments = await Promise.all(
-      libraries.map(({ name, library, node }) => beginToPay(name, library, node)),
+      libraries.map(({ name, library, node }) => beginToPay(name, library, node, t.signal)),
     );
     await sleep(2 * SLOT_MILLIS);
     third.signal("SIGCONT");
@@ -128,7 +135,7 @@ test("a busy network", { timeout: 600_000 }, async (t) => {
     for (const paid of payments) assert.equal(await paid(), AMOUNT);
     const owed = AMOUNT * BigInt(floods.flatMap(({ accepted }) => accepted).length);
     const sunk = () => libraries[0].library.balance(SINK);
-    while ((await sunk()) < owed) await sleep(SLOT_MILLIS);
+    while ((await sunk()) < owed) await sleep(SLOT_MILLIS, null, { signal: t.signal });
     assert.equal(await sunk(), owed, "all that was accepted has run, and nothing else");
   } finally {
     await network.stop();
