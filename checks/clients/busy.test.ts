@@ -2,7 +2,7 @@
 // lose nothing, and the recipe for paying once must get through with each library.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { post, rpcRequest } from "../attacks/harness/rpc.js";
 import { call, Signer } from "../attacks/protocol/transactions.js";
@@ -88,6 +88,47 @@ async function beginToPay(name: string, library: Library, node: Node, ended: Abo
   };
 }
 
+async function floodInAStall(t: TestContext, network: Network, flooders: Signer[]) {
+  const doors = network.nodes.slice(0, CLIENTS.length);
+  const libraries = await Promise.all(
+    doors.flatMap((node) =>
+      Object.entries(LIBRARIES).map(async ([name, open]) => ({
+        name,
+        node,
+        library: await open(t, node),
+      })),
+    ),
+  );
+  const genesis = await doors[0].rpc("chain_getBlockHash", 0);
+  const floods = doors.map(
+    (_, i) => new Flood(genesis, flooders.slice(i * BATCH, (i + 1) * BATCH)),
+  );
+  const third = network.nodes.at(-1)!;
+  third.signal("SIGSTOP");
+
+  for (const [index, node] of doors.entries()) {
+    const flood = floods[index];
+    const { code, data } = await flood.untilRefused(node);
+    assert.equal(code, NO_ROOM);
+    assert.ok(data.retry_after_millis >= 1 && data.retry_after_millis <= 4 * SLOT_MILLIS);
+    assert.ok(floods[0].accepted.length >= LEAST_BACKLOG);
+    assert.ok((await submit(node, [flood.accepted[0]]))[0].result, "what was accepted is known");
+    assert.deepEqual(await flood.send(node, [flood.next(0, 10n ** 9n)]), [], "a tip passes");
+    assert.deepEqual(await flood.send(node, [flood.next(0)], "127.0.0.2"), [], "so do others");
+  }
+  const payments = await Promise.all(
+    libraries.map(({ name, library, node }) => beginToPay(name, library, node, t.signal)),
+  );
+  await sleep(2 * SLOT_MILLIS);
+  third.signal("SIGCONT");
+
+  for (const paid of payments) assert.equal(await paid(), AMOUNT);
+  const owed = AMOUNT * BigInt(floods.flatMap(({ accepted }) => accepted).length);
+  const sunk = () => libraries[0].library.balance(SINK);
+  while ((await sunk()) < owed) await sleep(SLOT_MILLIS, null, { signal: t.signal });
+  assert.equal(await sunk(), owed, "all that was accepted has run, and nothing else");
+}
+
 test("a busy network", { timeout: 300_000 }, async (t) => {
   const flooders = Array.from({ length: FLOODERS }, (_, i) => new Signer(person(`${i}`).seed));
   const payers = Object.keys(LIBRARIES).flatMap((name) =>
@@ -99,44 +140,7 @@ test("a busy network", { timeout: 300_000 }, async (t) => {
   );
   try {
     await network.finalizedHashes(2);
-    const doors = network.nodes.slice(0, CLIENTS.length);
-    const libraries = await Promise.all(
-      doors.flatMap((node) =>
-        Object.entries(LIBRARIES).map(async ([name, open]) => ({
-          name,
-          node,
-          library: await open(t, node),
-        })),
-      ),
-    );
-    const genesis = await doors[0].rpc("chain_getBlockHash", 0);
-    const floods = doors.map(
-      (_, i) => new Flood(genesis, flooders.slice(i * BATCH, (i + 1) * BATCH)),
-    );
-    const third = network.nodes.at(-1)!;
-    third.signal("SIGSTOP");
-
-    for (const [index, node] of doors.entries()) {
-      const flood = floods[index];
-      const { code, data } = await flood.untilRefused(node);
-      assert.equal(code, NO_ROOM);
-      assert.ok(data.retry_after_millis >= 1 && data.retry_after_millis <= 4 * SLOT_MILLIS);
-      assert.ok(floods[0].accepted.length >= LEAST_BACKLOG);
-      assert.ok((await submit(node, [flood.accepted[0]]))[0].result, "what was accepted is known");
-      assert.deepEqual(await flood.send(node, [flood.next(0, 10n ** 9n)]), [], "a tip passes");
-      assert.deepEqual(await flood.send(node, [flood.next(0)], "127.0.0.2"), [], "so do others");
-    }
-    const payments = await Promise.all(
-      libraries.map(({ name, library, node }) => beginToPay(name, library, node, t.signal)),
-    );
-    await sleep(2 * SLOT_MILLIS);
-    third.signal("SIGCONT");
-
-    for (const paid of payments) assert.equal(await paid(), AMOUNT);
-    const owed = AMOUNT * BigInt(floods.flatMap(({ accepted }) => accepted).length);
-    const sunk = () => libraries[0].library.balance(SINK);
-    while ((await sunk()) < owed) await sleep(SLOT_MILLIS, null, { signal: t.signal });
-    assert.equal(await sunk(), owed, "all that was accepted has run, and nothing else");
+    await t.test("refuses a flood, and loses nothing", (t) => floodInAStall(t, network, flooders));
   } finally {
     await network.stop();
   }

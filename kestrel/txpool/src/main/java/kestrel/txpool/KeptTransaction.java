@@ -32,8 +32,8 @@ final class KeptTransaction {
   /** Whether it was new to this node. Anyone can send again what others have paid for. */
   boolean earnsCredit;
 
-  /** The address of this node's client that it waits for, if one sent it first (R5.1). */
-  @Nullable String client;
+  /** Null unless a client of this node sent it first (R5.1). */
+  WaitLimit.@Nullable Arrival arrival;
 
   /** Once it is dead: how its watches end, unless a rival uses the nonce. */
   @Nullable TransactionStatus death;

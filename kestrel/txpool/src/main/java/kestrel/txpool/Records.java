@@ -103,8 +103,7 @@ final class Records {
   }
 
   void setClient(KeptTransaction kept, String address) {
-    kept.client = address;
-    waitLimit.kept(address);
+    kept.arrival = waitLimit.kept(address, queues.readyCount());
   }
 
   private NonceRecord open(Claim claim) {
@@ -264,8 +263,8 @@ final class Records {
       if (kept.earnsCredit) {
         kept.place.earnCredit();
       }
-      if (kept.client != null) {
-        waitLimit.finalizedFor(kept.client);
+      if (kept.arrival != null) {
+        waitLimit.finalizedFor(kept.arrival);
       }
     }
     close(
@@ -300,8 +299,8 @@ final class Records {
     unsaved.remove(kept);
     unschedule(kept);
     kept.place.release();
-    if (kept.client != null) {
-      waitLimit.released(kept.client);
+    if (kept.arrival != null) {
+      waitLimit.released(kept.arrival.address());
     }
     bytes -= kept.transaction.encodedLength();
     if (kept.isOwn()) {

@@ -33,8 +33,8 @@ public final class WaitLimit {
   /** What the addresses that have little waiting may add to any backlog. */
   private static final int FOR_LIGHT_USERS = 8_192;
 
-  /** For an address that has no pace yet. A flood must not keep it from gaining one. */
-  private static final int FOR_A_NEWCOMER = 1_024;
+  /** For an address that is new, or overtakes. A flood must not keep it from gaining a pace. */
+  private static final int WITHOUT_A_PACE = 1_024;
 
   private static final int PACE_UNITS = 4;
   private static final int MEMORY_UNITS = 8;
@@ -43,6 +43,13 @@ public final class WaitLimit {
   private static final int LONGEST_DELAY_UNITS = 2;
   private static final int TIPS = 63;
   private static final int MAX_ADDRESSES = 8_192;
+
+  /**
+   * Who sent a kept transaction first, and when.
+   *
+   * @param isBehindQueue whether the backlog was then too long for any address
+   */
+  record Arrival(String address, long atMillis, boolean isBehindQueue) {}
 
   /** A block of the head's chain above F. */
   private record Unfinalized(long number, int transactions) {}
@@ -62,6 +69,7 @@ public final class WaitLimit {
   private final SequencedMap<String, Long> newSinceMillis = new LinkedHashMap<>();
 
   private final Map<String, Pace> paces = new BoundedMap<>(MAX_ADDRESSES);
+  private final Map<String, Long> overtookMillis = new BoundedMap<>(MAX_ADDRESSES);
   private final Map<String, Long> refusedMillis = new BoundedMap<>(MAX_ADDRESSES);
 
   /** The last that entered the pool, shifted so that they sort as unsigned numbers. */
@@ -111,10 +119,11 @@ public final class WaitLimit {
     nextTip = (nextTip + 1) % TIPS;
   }
 
-  void kept(String address) {
+  Arrival kept(String address, int ready) {
     if (waiting.merge(address, 1, Integer::sum) == 1) {
       newSinceMillis.put(address, wallMillis.getAsLong());
     }
+    return new Arrival(address, wallMillis.getAsLong(), backlog(ready) >= mostBacklog(false));
   }
 
   void released(String address) {
@@ -123,8 +132,11 @@ public final class WaitLimit {
     }
   }
 
-  void finalizedFor(String address) {
-    paces.computeIfAbsent(address, _ -> newPace()).add(finalizedSlot, 1);
+  void finalizedFor(Arrival arrival) {
+    paces.computeIfAbsent(arrival.address, _ -> newPace()).add(finalizedSlot, 1);
+    if (arrival.isBehindQueue && wallMillis.getAsLong() - arrival.atMillis < shortSpanMillis()) {
+      overtookMillis.put(arrival.address, wallMillis.getAsLong());
+    }
   }
 
   long backlog(int ready) {
@@ -137,12 +149,11 @@ public final class WaitLimit {
       return Long.MAX_VALUE;
     }
     boolean isHeld = isHeld(address);
-    long spanMillis =
-        isHeld ? shortSpanMillis() : Math.max(shortSpanMillis(), units(TOLERATED_UNITS));
-    long forAll = Math.max(isHeld ? LEAST_BACKLOG : BURST, carriedIn(spanMillis, mostCarried));
     long ownCarried = paces.get(address) instanceof Pace own ? own.endingAt(finalizedSlot) : 0;
-    long forItself = Math.max(allowance(address, isHeld), carriedIn(spanMillis, ownCarried));
-    return Math.max(forAll - backlog(ready), forItself - waiting.getOrDefault(address, 0));
+    long forItself =
+        Math.max(allowance(address, isHeld), carriedIn(spanMillis(isHeld), ownCarried));
+    return Math.max(
+        mostBacklog(isHeld) - backlog(ready), forItself - waiting.getOrDefault(address, 0));
   }
 
   boolean outbids(long tip) {
@@ -157,14 +168,25 @@ public final class WaitLimit {
     return new SubmitResult.Busy(ThreadLocalRandom.current().nextLong(units(1) / 2, units(1) + 1));
   }
 
+  private long mostBacklog(boolean isHeld) {
+    return Math.max(isHeld ? LEAST_BACKLOG : BURST, carriedIn(spanMillis(isHeld), mostCarried));
+  }
+
+  private long spanMillis(boolean isHeld) {
+    return isHeld ? shortSpanMillis() : Math.max(shortSpanMillis(), units(TOLERATED_UNITS));
+  }
+
   /** How many it may have waiting, whatever the backlog and its pace. */
   private long allowance(String address, boolean isHeld) {
+    if (overtookMillis.get(address) instanceof Long millis && isWithin(PACE_UNITS, millis)) {
+      return WITHOUT_A_PACE;
+    }
     while (!newSinceMillis.isEmpty()
         && !isWithin(PACE_UNITS, newSinceMillis.firstEntry().getValue())) {
       newSinceMillis.pollFirstEntry();
     }
     return !isHeld && newSinceMillis.containsKey(address)
-        ? Math.clamp(FOR_LIGHT_USERS / newSinceMillis.size(), 1, FOR_A_NEWCOMER)
+        ? Math.clamp(FOR_LIGHT_USERS / newSinceMillis.size(), 1, WITHOUT_A_PACE)
         : Math.clamp(FOR_LIGHT_USERS / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
   }
 

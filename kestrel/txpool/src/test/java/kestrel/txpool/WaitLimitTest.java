@@ -103,6 +103,20 @@ class WaitLimitTest extends PoolFixture {
   }
 
   @Test
+  void anAddressWhosePaymentOvertookTheBacklogIsNotRefusedForItThoughItWasHeld() {
+    floodUntilRefused();
+    submit(sentBy(WALLET, 0, 0), TILL);
+    submit(sentBy(WALLET + 1, 0, 0), "slow");
+    finalize(extend(sentBy(WALLET, 0, 0)));
+    wallMillis += 8000;
+    finalize(extend(sentBy(WALLET + 1, 0, 0)));
+
+    List.of(TILL, "slow").forEach(pool.waitLimit::refuse);
+    assertThat(sendUntilRefused("slow")).isEqualTo(AcceptedRoom.SHORT_RUN);
+    assertThat(sendUntilRefused(TILL)).isEqualTo(1024);
+  }
+
+  @Test
   void whatWaitsBehindGapsIsNoBacklog() {
     IntStream.range(0, 9000).forEach(i -> offer(sentBy(i % FLOODERS, 1 + i / FLOODERS, 0)));
     assertThat(pool.backlog()).isZero();
