@@ -64,7 +64,6 @@ public final class BlockService {
   private final Executor building;
   private final Executor disk;
   private final HeadStart headStart;
-  private final ImportPace importPace;
   private final AtomicInteger ordersWaiting = new AtomicInteger();
 
   /** How many lists of dropped blocks the disk has yet to delete. */
@@ -96,7 +95,6 @@ public final class BlockService {
     this.confirming = threads.executor(NodeThread.CONFIRM);
     this.building = threads.executor(NodeThread.BUILD);
     this.disk = threads.executor(NodeThread.DISK);
-    this.importPace = new ImportPace(chain.store().genesis().params());
     this.headStart =
         new HeadStart(chain, pool, signer, clock, threads, () -> ordersWaiting.get() > 0);
     threads.executor(NodeThread.REHEARSE).execute(this::rehearse);
@@ -138,8 +136,7 @@ public final class BlockService {
     building.execute(() -> {
       ordersWaiting.decrementAndGet();
       try {
-        int most = importPace.limit(order.maxTransactions(), clock.timerMillis());
-        events.accept(draft(order.from(order.source(), most)));
+        events.accept(draft(order));
       } catch (StateGone gone) {
         reasons.dropped(Drop.BUILD_ORPHANED, order);
         events.accept(new Event.BuildFailed());
@@ -187,9 +184,7 @@ public final class BlockService {
     long startedMillis = clock.timerMillis();
     switch (importer.importQuickly(block, waiting)) {
       case ImportResult.Executed(Verdict.Valid valid, _) -> {
-        long tookMillis = clock.timerMillis() - startedMillis;
-        importPace.imported(block.body().size(), tookMillis, clock.timerMillis());
-        announce("Imported", block, tookMillis);
+        announce("Imported", block, clock.timerMillis() - startedMillis);
         accept(header, valid.transactionsFuel());
       }
       case ImportResult.Executed(Verdict.Rejected suspicion, Key author) -> {
