@@ -60,7 +60,7 @@ test("a flood is refused unvalidated at 6,144, and is then held to 2,048 for 2U"
   assert.deepEqual([flood(9000), validated.length], [6144, 6144]);
   const retryMillis = door.refusal(transaction("late 0"), "flood")!;
   assert.ok(Number.isInteger(retryMillis) && retryMillis >= 500 && retryMillis <= 1000);
-  const body = [...pool.candidates(4000)].map(String);
+  const body = [...pool.ready()].slice(0, 4000).map(String);
   await include(body);
   assert.equal(flood(1), 0, "a block that is not final is part of the backlog");
   await finalize(body);
@@ -135,6 +135,22 @@ test("an address that comes after a flood gets 1,024 places, and many such share
   assert.equal(flood(2000, "shop"), 1024);
   for (let address = 0; address < 30; address++) flood(1, `bot ${address}`);
   assert.equal(flood(2000, "last"), 256);
+});
+
+test("an address that overtakes the backlog gets 1,024 places for 4U, though it is held", async (context) => {
+  const { flood, send, submit, fresh, include, finalize, wait } = start(context);
+  submit(...fresh(9000));
+  assert.ok(send("slow 0", "slow"));
+  wait(1000);
+  assert.ok(send("quick 0", "quick"));
+  await include(["slow 0", "quick 0"]);
+  await finalize(["slow 0", "quick 0"]);
+  for (const address of ["slow", "quick"]) {
+    assert.deepEqual([flood(16, address), send("late 0", address, 2000)], [16, false]);
+  }
+  assert.deepEqual([flood(500, "slow"), flood(500, "quick")], [0, 500]);
+  wait(4000);
+  assert.equal(flood(1, "quick"), 0);
 });
 
 test("a node whose own queue is long refuses with no backlog, but not a light user", (context) => {

@@ -17,11 +17,11 @@ const [LEAST_BACKLOG, TOLERATED_BACKLOG] = [2048, 6144];
 const SHORT_RUN = 16;
 /** The short runs of all addresses share so many places. */
 const SHORT_RUN_PLACES = 8192;
-/** A new address has no pace yet, and may have so many waiting. New ones share as many places. */
+/** An address that is new, or overtakes the backlog, needs no pace to have so many waiting. */
 const NEW_RUN = 1024;
 const [PACE_UNITS, BEST_PACE_UNITS, HELD_UNITS, TOLERATED_UNITS] = [4, 8, 2, 3];
 const TIPS_COMPARED = 63;
-const HELD_ADDRESSES = 4096;
+const REMEMBERED_ADDRESSES = 4096;
 
 type Host = Pick<Core, "on" | "prependListener" | "pool" | "chain" | "store" | "told" | "now"> & {
   consensus: { slots: Slots };
@@ -38,6 +38,13 @@ interface Finalized {
   pace: number;
 }
 
+/** When something last happened to each address. */
+type Times = Recent<{ atMillis: number }>;
+
+function noteNow(times: Times, address: string): void {
+  times.obtain(address, () => ({ atMillis: 0 })).atMillis = performance.now();
+}
+
 export class Door {
   /** How many are in each block of the head's chain above F, of those that came since the start. */
   private readonly unfinalized = new Map<Hash, number>();
@@ -45,11 +52,14 @@ export class Door {
   /** Those of the last `BEST_PACE_UNITS`, oldest first. */
   private recent: Finalized[] = [];
   private best = { pace: 0, delayMillis: 0 };
-  private readonly addresses = new WeakMap<Kept, string>();
+  /** With when it came, if the network was busy then. */
+  private readonly sources = new WeakMap<Kept, { address: string; busyMillis: number }>();
   private readonly waiting = new Map<string, number>();
   /** When each began to have some waiting, for as long as it is new. Oldest first. */
   private readonly newSince = new Map<string, number>();
-  private readonly refusals = new Recent<{ atMillis: number }>(HELD_ADDRESSES);
+  private readonly refusals: Times = new Recent(REMEMBERED_ADDRESSES);
+  /** One of its transactions was soon final, though it came when the network was busy. */
+  private readonly overtakings: Times = new Recent(REMEMBERED_ADDRESSES);
   /** The last to enter the pool. Their tips are read only at need. */
   private readonly latest: { transaction: Transaction; tip?: bigint }[] = [];
   private medianTip?: bigint;
@@ -71,40 +81,55 @@ export class Door {
   /** Gives how long to wait, if it is refused. Its request has lain here for `queuedMillis`. */
   refusal(transaction: Transaction, address: string, queuedMillis = 0): number | undefined {
     if (this.hasTimeFor(address, queuedMillis) || this.isExempt(transaction)) return undefined;
-    this.refusals.obtain(address, () => ({ atMillis: 0 })).atMillis = performance.now();
+    noteNow(this.refusals, address);
     // Those who were refused together should not return together.
     return Math.ceil((this.node.consensus.slots.U * (1 + Math.random())) / 2);
   }
 
   /** For one that was not kept before that address sent it. */
   noteTaken(kept: Kept, address: string): void {
-    this.addresses.set(kept, address);
+    const busyMillis = this.isBusyFor(false) ? performance.now() : -Infinity;
+    this.sources.set(kept, { address, busyMillis });
     if (!this.waiting.has(address)) this.newSince.set(address, performance.now());
     this.waiting.set(address, (this.waiting.get(address) ?? 0) + 1);
   }
 
   /** It has been refused lately, and is held to a short queue. */
   isHeld(address: string): boolean {
-    const { atMillis = -Infinity } = this.refusals.obtain(address, () => undefined) ?? {};
-    return performance.now() < atMillis + HELD_UNITS * this.node.consensus.slots.U;
+    return this.isWithin(HELD_UNITS, this.refusals, address);
   }
 
   private hasTimeFor(address: string, queuedMillis: number): boolean {
-    const { millis, T, U } = this.node.consensus.slots;
+    const { T, U } = this.node.consensus.slots;
     const waiting = this.waiting.get(address) ?? 0;
     if (waiting < Math.min(SHORT_RUN, SHORT_RUN_PLACES / this.waiting.size)) return true;
     const isHeld = this.isHeld(address);
     // This node's own intake is then the limit, and no backlog would show it.
     if (queuedMillis > (isHeld ? T / 4 : U)) return false;
+    const pace = () => this.paceOf(({ byAddress }) => byAddress.get(address) ?? 0);
+    return (
+      !this.isBusyFor(isHeld) ||
+      waiting < this.spanMillis(isHeld) * pace() ||
+      (!isHeld && waiting < this.placesIfNew(address)) ||
+      (waiting < NEW_RUN && this.isWithin(PACE_UNITS, this.overtakings, address))
+    );
+  }
+
+  private spanMillis(isHeld: boolean): number {
+    const { millis, T, U } = this.node.consensus.slots;
     const delayMillis = Math.min(Math.max(this.best.delayMillis, T), 2 * U);
-    const spanMillis = Math.max(millis + T / 2 + delayMillis, isHeld ? 0 : TOLERATED_UNITS * U);
+    return Math.max(millis + T / 2 + delayMillis, isHeld ? 0 : TOLERATED_UNITS * U);
+  }
+
+  private isBusyFor(isHeld: boolean): boolean {
     const backlog = this.node.pool.readyCount + this.unfinalizedCount;
     const floor = isHeld ? LEAST_BACKLOG : TOLERATED_BACKLOG;
-    return (
-      backlog < Math.max(floor, this.best.pace * spanMillis) ||
-      waiting < spanMillis * this.paceOf(({ byAddress }) => byAddress.get(address) ?? 0) ||
-      (!isHeld && waiting < this.placesIfNew(address))
-    );
+    return backlog >= Math.max(floor, this.best.pace * this.spanMillis(isHeld));
+  }
+
+  private isWithin(units: number, times: Times, address: string): boolean {
+    const { atMillis = -Infinity } = times.obtain(address, () => undefined) ?? {};
+    return performance.now() < atMillis + units * this.node.consensus.slots.U;
   }
 
   private placesIfNew(address: string): number {
@@ -181,8 +206,11 @@ export class Door {
   }
 
   private noteClosed(kept: Kept, finalIn?: Hash): void {
-    const address = this.addresses.get(kept);
-    if (address === undefined) return;
+    const source = this.sources.get(kept);
+    if (!source) return;
+    const { address, busyMillis } = source;
+    if (finalIn && performance.now() <= busyMillis + this.spanMillis(true))
+      noteNow(this.overtakings, address);
     const waiting = this.waiting.get(address)! - 1;
     if (waiting > 0) this.waiting.set(address, waiting);
     else for (const map of [this.waiting, this.newSince]) map.delete(address);
