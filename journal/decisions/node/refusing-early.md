@@ -3,7 +3,7 @@
 **The problem.** A network of `7cca5b06` that carried 3,400 payments a second fell to between 500 and 1,600 when it was offered more, and could stay there once the load had gone.
 Nothing bounded the queue by time: a node pooled 65,536 payments, which is 19 s of work, and accepted more. And a long queue made every head dearer.
 
-Unless said otherwise, a figure here is one run of `lab/scenarios/excess/base.toml`, cut to a peak of 30 s, on six cores of a shared machine whose load was 30 to 140. The staging carried about 2,400 a second there, which we call C. Trust only large differences.
+Unless said otherwise, a figure here is one run of `lab/scenarios/excess/base.toml`, cut to a peak of 30 s, on six cores of a shared machine whose load was 30 to 140. The staging carried about 2,400 a second there when saturated, which we call C: we did not search for it apart. Trust only large differences.
 
 ## What a backlog cost
 
@@ -15,7 +15,7 @@ Unless said otherwise, a figure here is one run of `lab/scenarios/excess/base.to
 | Gossip's sweep sorted the pool twice | A quarter of the consensus thread | It sorts only what a peer can be given |
 | Each newcomer was executed ahead, for a block that would not hold it | 30% of `admit`'s samples. It also used up the room for trials | Only while the pool holds less than a block |
 | Validators took in all that was offered until finality lagged | Pools of 65,000 while blocks were late | Slow work alone limits the stock |
-| Authors built 4,000, which the next author had not imported in time | Four blocks each at heights 121 and 122 | `ImportPace`: see below |
+| Authors built 4,000, which the next author had not imported in time | Four blocks each at heights 121 and 122 | Not cured: see below |
 
 An earlier prototype took the best 4,500 senders by one order. That loses the wallet that holds fewest, and the last places, behind a flood of many senders. Four trees cost a few microseconds a payment, and are exact: `LongQueueTest` compares them with a full sort.
 
@@ -43,11 +43,28 @@ An address's own pace gives it a window of its own. So a wallet's payments that 
 
 - Any higher pooled nonce let a transaction pass. So one far nonce opened the way for all of its sender's. Now it must be within 16.
 - With no pace yet, an address had 16. Worked through for `floods/many-addresses.toml`, that refuses an honest 55 a second for 40 s. Newcomers now share 8,192. Sharing that among addresses not yet refused fails: each refusal raises the others' shares, to six times the total.
+- That was not enough. In a real run the wallets began while the bots were new too, so they had 32, were held, and waited for up to 72 s. Now an address whose payment has overtaken a long backlog gets 1,024.
+  Mere promptness would not do as the evidence, since every address is prompt just before an overload.
 - We read refusals of 1.1 s at 9,600 a second as the node's. The record showed that the lab had sent them a second late.
 
 **In a stall** a node takes 3U of its pace, or 6,144, and then only what always passes. A payment that is accepted in a stall waits just as long as one that is refused, and the backlog lengthens the recovery.
 
-@@FIGURES@@
+## Figures
+
+| Offered | `7cca5b06` | Bounded work alone | And less intake | And refusals |
+|---|---|---|---|---|
+| 5,800: finalized a second, in the peak's last 20 s | 935 | 1,607 | 1,590 | 2,433 |
+| p99 of the accepted there | Not final by the end | The same | The same | 2.2 s |
+| p99 of a refusal there | | | 24 s | 0.15 s |
+| 5 s after the load fell to 1,300 | 14 a second | Draining at 5,300 | Draining at 2,050 | p99 1.0 s, none refused |
+| 9,600: finalized a second | | | | 2,684 |
+
+So bounding the work turns a collapse into a drain, and only the refusals keep the wait short. Taking in less showed no gain by itself. The refusals were not run without the rest.
+The runs at 5,800 with refusals had the floor of 8,192. That at 9,600 had 6,144, and a p99 of 3.6 s over its whole peak, of which about a second was the lab's own lateness.
+
+**Behind an open node the network carries only about 0.65 C,** against the 0.8 that we wanted. Authors fill blocks that the next author has not imported in time, and `Load` then swings between 250 and 4,000.
+We tried keeping a block to what its author's recent imports would do in 2/5 of a slot (`c00e7694`). It gave 1,653 against 1,590, in a run that was already behind when its peak began, and we removed it.
+A finer and steadier `Load`, and pausing admission while a node builds, are untried.
 
 ## Limits
 
