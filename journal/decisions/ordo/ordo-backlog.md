@@ -42,6 +42,18 @@ With more than 512 waiting senders for each second of a U, one whose funds arriv
 An Ordo that served wallets took 450 of 1,000 payments a second, so its pools stayed nearly empty while requests waited for 23 s in its queue. No backlog would ever have shown that.
 R5.1 now also lets a node refuse a request that has waited unbegun. The cause of the 450 is in [Ordo's threads](ordo-threads.md).
 
+## Networks
+
+On five cores of a shared machine with a load near 90, on the fast preset, with the threads. Each is one run, with seed 1, and passed the checker. C was not searched for, so these are not multiples of it.
+
+| Network | Offered a second | Finalized a second | p99 of the accepted | p99 of a refusal | p99 from 5 s after |
+|---|---|---|---|---|---|
+| Two Ordos with 300 keys each, and an Ordo for wallets | 800, then 4,000 for 22 s | 1,278 | 1.13 s | 0.20 s | 0.81 s, and none refused |
+MIXED| An Ordo and a Kestrel with three keys each, doors open, and the load sent to Kestrel | 1,000, then 12,000 for 10 s | 3,602, with about 60,000 waiting | 19 s | None | Drained 23 s after |
+
+The first network at `7cca5b06` took 450 of 1,000 a second, with waits of 23 s, and had not recovered when its run ended. That run offered 6,000 for 30 s.
+In the last row the backlog stayed with Kestrel or the lab, and Ordo's pool held under 5,000. **So a full Ordo pool has been shown only by the counts above, and not in a network.**
+
 ## What still grows with the pool
 
 - `Offers.onUnit` visits every offer once in each U, and `Pool.priorityWithin` sorts the ready ones once in each U while the node sheds.

@@ -27,13 +27,43 @@ A thread that hangs no longer stops the node's heartbeats. Nothing notices it, a
 
 ## What was measured
 
-All on a shared machine whose load was 80 to 95 on 32 cores, where an import cost about twice what the study found. Each row is one run, at 4,000 a second and slots of 300 ms, with three cores for the node.
+All on a shared machine whose load was 80 to 120 on 32 cores, where a payment took 110 to 180 µs to import, against the study's 80. Each row is one run, at 4,000 a second and slots of 300 ms, with three cores for the node.
+So only the first step is beyond the noise, and **the later steps' own gains were not measured**.
 
-| Supply | Build | Node's thread, cores | Prevote, median ms | Prevotes |
-|---|---|---|---|---|
-| One feed, from a real Kestrel | Before | 0.74, at the 2,500 a second that it took | 533 | 10 of 40 slots |
-| | Threads | 0.39, at 3,760 | 224 | 24 of 40 slots, and the source missed some |
-| Mesh, `lab bench member` | Threads | 0.77 | 216 | 99, and 4 missed |
+`bin/lab bench member --client ordo --rate 4000 --slot-millis 300`, for 20 s with `--keys 10`, unless said:
+
+| Supply | Build | Node's thread; all, cores | Prevote, median and p99, ms | Missed | Authoring |
+|---|---|---|---|---|---|
+| Feed | Before | 0.90; 1.82 | Never | 54 of 54 | All 13 turns missed |
+| Feed | All steps | 0.47; 2.16 | 155, 244 | None | No turn missed. 1,321 in the median block, and 7% left out |
+| Mesh, 30 s, one key | All steps | 0.77; 2.62 | 216, 685 | 4 of 99 | One turn: 601, and 34% left out |
+| Feed | Threads alone (`0e27182b`) | 0.64; 2.42 | 647, 7,281 | 42 | Void: the lab fell behind |
+| Feed | And the early import and the patience for votes (`37c3a9e5`) | 0.49; 1.89 | 5,434, 13,856 | 49 | Void, likewise |
+| Mesh | All steps | 0.67; 1.86 | 10,650, 18,894 | 48 | Void, likewise |
+
+In the last run a block of 1,500 took 270 ms of its 300, so a node that had fallen behind hardly gained. There is no margin on such a host.
+
+With a real Kestrel as the one feed, the node's thread fell from 0.74 cores at 2,500 a second to 0.39 at 3,760, and the median prevote from 533 ms to 224.
+
+| Step | Evidence for it |
+|---|---|
+| Executing and validating on threads | The first two rows |
+| Importing before announcing onward | None alone. The study timed what it overlaps at 7 ms, and 3 to 11 of waiting |
+| 12 ms of patience for a vote's check | None alone. Before it, those checks were 28% of the node's thread in a profile |
+| An offer holds its entry and holders | None alone. Those look-ups were under 3% on a feed, and grow with the peers |
+| Marking for pruning on a thread | None. The study timed it at 80 ms for a block of 2,000. **No pass has been run under load** |
+
+### The floor
+
+The study's floors are 44 µs of the node's thread for a payment with everything on it, and 26 for a vote. Executing a block of 2,000 has a floor of 50 ms, and all else before the prevote 10.
+
+| At 4,000 a second | Floor | Best run |
+|---|---|---|
+| Announcement to prevote, for 1,200 | 30 + 10 = 40 ms | 155 |
+| The node's thread: 15 µs for a payment once execution has left, and 4,000 votes a second | 0.06 + 0.10 = 0.16 cores | 0.47 |
+| Signatures: 8,000 a second at 50 µs | 0.4 cores | Not measured apart |
+
+A profile of the executing thread is flat: the program itself 6%, hashing 11%, signatures that the pool had not seen 7%, the collector 7%, and resetting the instance 5%. The new trie is 25% in all.
 
 ## What failed, and wrong guesses
 
@@ -43,5 +73,11 @@ All on a shared machine whose load was 80 to 95 on 32 cores, where an import cos
 
 ## What is left, in order
 
-1. The node's own thread on the mesh.
-2. Execution itself.
+1. **Measure on a quiet machine,** each step alone, on the mesh and the feed. The musts of 130 ms, and of 0.5 cores on the mesh, are not met in any run here.
+2. **The node's thread on the mesh,** 0.77. One table for sightings, arrivals, pool and offers; no queue for a peer that wants no offers; four sources of offers in place of eight; fewer and fuller messages of votes.
+3. **Execution's glue.** Keys as hex strings, a buffer for each argument and hash, and the encoding of `end`'s summary. Then prefetch: the validating thread has read the pages that the block will need.
+4. **An author whose parent is imported late** has no time to begin early, and fills for 75 ms. Choose and prefetch while the parent is imported.
+5. **Clients' submissions and copies are still validated on the node's thread.** An Ordo that serves wallets takes about 1,300 a second. Send them through `Arrivals`.
+6. **Run a pruning pass at 4,000 a second.** Listing and sweeping are still on the node's thread, in slices.
+7. Save a block's body for the rounds while it executes. A second validating thread, for slow hosts. Notice a thread that hangs.
+8. With every sender of signatures on a thread, the ring of checks, `assumed` and `foresee` could go. `core/` has about 7,900 lines.
