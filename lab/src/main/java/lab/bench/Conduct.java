@@ -93,12 +93,15 @@ final class Conduct {
     }
     require(vote.isValidlySigned(), "signed a vote wrongly", ballot);
     require(earlier == null, "voted twice", ballot);
-    long round = ballot.position().round();
-    if (ballot.kind() == VoteKind.PRECOMMIT && ballot.target().number() >= round) {
+    long number = ballot.target().number();
+    if (ballot.kind() == VoteKind.PRECOMMIT && number > 0) {
+      // A node that is behind may finalize past its round, whose votes then stand for that block
+      // (F3).
+      boolean isPast = number > ballot.position().round();
       require(
-          chain.get(round) instanceof Decided decided
+          chain.get(number) instanceof Decided decided
               && decided.block.equals(ballot.target())
-              && decided.prevotedNanos <= nanos,
+              && (isPast ? decided.precommittedNanos : decided.prevotedNanos) <= nanos,
           "precommitted what no quorum had prevoted",
           ballot);
     }

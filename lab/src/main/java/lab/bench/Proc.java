@@ -42,6 +42,10 @@ record Proc(long pid) {
         .toList();
   }
 
+  boolean isStopped() throws IOException {
+    return field("status", "State").startsWith("T");
+  }
+
   long cpuMillis() {
     return ProcessHandle.of(pid).orElseThrow().info().totalCpuDuration().orElseThrow().toMillis();
   }

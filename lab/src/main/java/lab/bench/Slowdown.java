@@ -18,6 +18,8 @@ final class Slowdown implements AutoCloseable {
   /** Each signal wakes every thread, which in shorter turns would be much of the node's work. */
   private static final long TURN_NANOS = 4_000_000;
 
+  private static final long POLL_NANOS = 100_000;
+
   private final AtomicLong stoppedNanos = new AtomicLong();
   private final Thread thread;
   private volatile boolean closed;
@@ -39,12 +41,16 @@ final class Slowdown implements AutoCloseable {
       while (factor > 1 && !closed) {
         LockSupport.parkNanos(TURN_NANOS);
         KILL.call(pid, SIGSTOP);
+        // The signal acts only once a thread of the process has had a core to take it on.
+        while (!new Proc(pid).isStopped() && !closed) {
+          LockSupport.parkNanos(POLL_NANOS);
+        }
         long stopNanos = System.nanoTime();
         long ranNanos = stopNanos - startNanos - stoppedNanos.get();
         double owedNanos = (factor - 1) * ranNanos - stoppedNanos.get();
-        LockSupport.parkNanos((long) Math.min(owedNanos, 2 * (factor - 1) * TURN_NANOS));
-        KILL.call(pid, SIGCONT);
+        LockSupport.parkNanos((long) Math.min(owedNanos, 4 * (factor - 1) * TURN_NANOS));
         stoppedNanos.addAndGet(System.nanoTime() - stopNanos);
+        KILL.call(pid, SIGCONT);
       }
     } catch (IOException _) {
       // The process has ended, which its benchmark reports.
