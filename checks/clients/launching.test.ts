@@ -42,7 +42,7 @@ describe("four organisations that have only the archives", () => {
     await run("validator transfer");
     await terminal.repeat(
       "kestrel validator status ${ACCOUNT[delta]} --rpc 127.0.0.14:9944",
-      /Free +750\b/,
+      /Free +750 HBR/,
     );
     guide.assertFollowed();
 

@@ -105,3 +105,12 @@ test("every link leads somewhere, but for the journal's to the code and guides o
   );
   assert.deepEqual(broken, []);
 });
+
+test("every alert names a runbook that is there", () => {
+  const alerts = "monitoring/alerts.yml";
+  const runbooks = matchesIn(alerts, /runbook: "([^"#]*)(?:#(.*))?"/g);
+  assert.equal(runbooks.length, matchesIn(alerts, /- alert:/g).length);
+  for (const [line, page, anchor] of runbooks) {
+    assert.ok(pages.includes(page) && (!anchor || anchorsIn(page).includes(anchor)), line);
+  }
+});

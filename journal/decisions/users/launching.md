@@ -47,4 +47,4 @@ A refusal therefore deletes the database that it has just made, or the corrected
 
 A commit inside a jar would make every commit a new build, with a new start-up cache, which takes about half a minute. So the launcher passes it: from Git, from a file that `git archive` fills in, or from the package.
 
-173 of the package's 334 links were dead. Most led to the journal, which now ships. The rest led to source files, and become plain text that names the file. Shipping the source too would have put both clients' in every operator's hands as one tree, for the sake of a few links.
+173 of the package's 334 links were dead. The journal and the program's pages now ship. A link to anything else, such as a source file, becomes plain text that names the file.

@@ -60,6 +60,7 @@ class StakingTest {
       node.run(words("council approve " + code + member(1)));
       node.run(words(schedule));
       assertThat(node.run("council", "status")).contains("after block 100000");
+      assertThat(node.page("/metrics")).contains("kestrel_program_scheduled 1");
       assertThat(node.refusalOf("rehearse", "--against", ORDO, "--blocks", "200"))
           .contains("no payment went through");
 

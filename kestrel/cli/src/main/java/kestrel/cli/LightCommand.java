@@ -89,12 +89,14 @@ final class LightCommand {
     return trust.askEach(node -> {
       ProvenChain chain = trust.follow(node);
       Header block = chain.finalized();
-      AccountState state = chain.ledgerAt(block).account(account);
+      ProvenLedger ledger = chain.ledgerAt(block);
+      AccountState state = ledger.account(account);
+      String token = ledger.token();
       chain.requireFresh();
       System.out.printf(
           "Free      %s%nReserved  %s%nNonce     %d%nAs of     finalized block %d%n",
-          Amounts.format(state.free()),
-          Amounts.format(state.reserved()),
+          Amounts.format(state.free(), token),
+          Amounts.format(state.reserved(), token),
           state.nonce(),
           block.number());
       return 0;
@@ -116,18 +118,19 @@ final class LightCommand {
       ProvenChain chain = trust.follow(node);
       Header block = chain.ancestor(found.required("number").asLong());
       int index = chain.indexOf(transaction, block);
-      return report(block, chain.ledgerAt(block).outcomeOf(index));
+      ProvenLedger ledger = chain.ledgerAt(block);
+      return report(block, ledger.outcomeOf(index), ledger.token());
     });
   }
 
-  private static int report(Header block, ProvenLedger.Outcome outcome) {
+  private static int report(Header block, ProvenLedger.Outcome outcome, String token) {
     if (outcome.failure() instanceof CallError failure) {
       System.out.printf(
           "It failed in finalized block %d: %s%n", block.number(), failure.explanation());
       return FAILED;
     }
     for (ProvenLedger.Transfer each : outcome.transfers()) {
-      System.out.printf("%s paid %s %s%n", each.from(), each.to(), Amounts.format(each.amount()));
+      System.out.printf("%s paid %s %s%n", each.from(), each.to(), Amounts.format(each.amount(), token));
     }
     System.out.println("It succeeded in finalized block " + block.number() + ".");
     return 0;

@@ -40,6 +40,10 @@ record ProvenLedger(Values state, Metadata metadata) {
         data.field("reserved").number());
   }
 
+  String token() throws InterruptedException {
+    return state.token();
+  }
+
   Outcome outcomeOf(int transaction) throws InterruptedException {
     List<Transfer> transfers = new ArrayList<>();
     boolean succeeded = false;

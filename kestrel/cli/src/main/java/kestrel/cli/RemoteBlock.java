@@ -11,6 +11,7 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.ChainName;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleReader;
@@ -77,6 +78,11 @@ record RemoteBlock(RunningNode node, String hash, long number, @Nullable Hash st
   <T> Optional<T> read(StorageItem item, Function<ScaleReader, T> reader)
       throws InterruptedException {
     return read(item.key()).map(bytes -> ScaleReader.decode(bytes, reader));
+  }
+
+  /** What the chain calls its money (X9.1). */
+  String token() throws InterruptedException {
+    return ChainName.of(read(ChainName.KEY).orElse(null)).token();
   }
 
   Optional<Call.SetCouncil> council() throws InterruptedException {

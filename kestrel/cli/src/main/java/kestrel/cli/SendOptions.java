@@ -36,7 +36,7 @@ final class SendOptions {
 
   @Option(
       names = "--tip",
-      paramLabel = "TSR",
+      paramLabel = "TOKENS",
       description = "Pays this much more, to go first when blocks are full.")
   private BigInteger tip = BigInteger.ZERO;
 

@@ -29,14 +29,15 @@ record StakerStatus(RemoteBlock block, Key account) {
             .orElse(BigInteger.valueOf(Amounts.MINIMUM_STAKE));
     Staker staker = block.read(StorageItem.staker(account)).map(Staker::decode).orElse(null);
     BigInteger stake = staker == null ? BigInteger.ZERO : staker.stake();
+    String token = block.token();
     List<String> lines = new ArrayList<>();
     lines.add("Account     " + account);
-    lines.add("Free        " + Amounts.format(free));
+    lines.add("Free        " + Amounts.format(free, token));
     lines.add(
         "Stake       %s (the least that may stand is %s)"
-            .formatted(Amounts.format(stake), Amounts.format(least)));
+            .formatted(Amounts.format(stake, token), Amounts.format(least, token)));
     if (staker != null && staker.incident() != 0) {
-      lines.add("Slashed     " + Amounts.format(staker.slashed()) + " so far, for signing twice");
+      lines.add("Slashed     " + Amounts.format(staker.slashed(), token) + " so far, for signing twice");
     }
     if (staker == null) {
       lines.add("Standing    none: bond, and then register a voting key");

@@ -43,6 +43,11 @@ record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boo
     } else if (status.has("safeToStop")) {
       lines.add("Stopping   " + stopping());
     }
+    if (status.at("/chain/scheduledProgram").isString()) {
+      lines.add(
+          "Upgrade    the program %s is scheduled: run kestrel rehearse"
+              .formatted(brief(status.at("/chain/scheduledProgram").asString())));
+    }
     lines.add("Peers      " + status.path("peers").asLong());
     lines.add("Clock      " + describeClock(status.path("clock")));
     if (status.path("pair").isObject()) {

@@ -45,14 +45,14 @@ public final class ValidatorCommand {
   @Command(name = "transfer", description = "Pays another account.")
   void transfer(
       @Parameters(paramLabel = "ACCOUNT") Key to,
-      @Parameters(paramLabel = "TSR") BigInteger amount,
+      @Parameters(paramLabel = "TOKENS") BigInteger amount,
       @Mixin SendOptions sender)
       throws InterruptedException {
     sender.send(new Call.Transfer(to, amount, true));
   }
 
   @Command(name = "bond", description = "Adds to the account's stake.")
-  void bond(@Parameters(paramLabel = "TSR") BigInteger amount, @Mixin SendOptions sender)
+  void bond(@Parameters(paramLabel = "TOKENS") BigInteger amount, @Mixin SendOptions sender)
       throws InterruptedException {
     sender.send(new Call.Bond(amount));
   }
@@ -100,7 +100,7 @@ public final class ValidatorCommand {
   @Command(name = "withdraw", description = "Frees stake whose lock has ended.")
   void withdraw(
       @Parameters(
-              paramLabel = "TSR",
+              paramLabel = "TOKENS",
               arity = "0..1",
               description = "The most to free. By default, all.")
           @Nullable BigInteger amount,

@@ -19,19 +19,19 @@ public final class Amounts {
   private Amounts() {}
 
   /**
-   * Reads a number of TSR, such as 1.5.
+   * Reads a number of tokens, such as 1.5.
    *
    * @throws IllegalArgumentException unless it is a whole number of units that 128 bits can hold
    */
   public static BigInteger parse(String tokens) {
     if (!tokens.matches("\\d{1,26}(\\.\\d{1," + DECIMALS + "})?")) {
-      throw new IllegalArgumentException(tokens + " is not an amount of TSR, such as 1000 or 0.5");
+      throw new IllegalArgumentException(tokens + " is not a number of tokens, such as 1000 or 0.5");
     }
     return new BigDecimal(tokens).movePointRight(DECIMALS).toBigIntegerExact();
   }
 
-  public static String format(BigInteger amount) {
-    return inTokens(amount).stripTrailingZeros().toPlainString() + " TSR";
+  public static String format(BigInteger amount, String token) {
+    return inTokens(amount).stripTrailingZeros().toPlainString() + " " + token;
   }
 
   public static BigDecimal inTokens(BigInteger amount) {

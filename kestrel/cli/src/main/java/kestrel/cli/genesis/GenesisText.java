@@ -153,7 +153,7 @@ public final class GenesisText {
   }
 
   private String tokens(BigInteger amount) {
-    return Amounts.inTokens(amount).stripTrailingZeros().toPlainString() + " " + name.token();
+    return Amounts.format(amount, name.token());
   }
 
   private String span(long count, String unit) {

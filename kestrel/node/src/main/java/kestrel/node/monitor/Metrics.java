@@ -116,6 +116,11 @@ final class Metrics {
             now.pair() == null ? 0 : now.pair().disputes()),
         gauge(
             "disk_free_bytes", "Left on the fullest disk that the node uses.", now.freeDiskBytes()),
+        gauge("slot_millis", "The length of a slot.", now.slotMillis()),
+        gauge(
+            "program_scheduled",
+            "1 while a new program waits to be enacted.",
+            now.chain() != null && now.chain().scheduledProgram() != null ? 1 : 0),
         gauge("round", "The voting round.", finality.round()),
         gauge("validators", "Members of the current set.", finality.members()),
         gauge("threshold_votes", "Votes that make a quorum.", finality.threshold()),

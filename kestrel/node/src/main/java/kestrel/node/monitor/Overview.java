@@ -13,6 +13,7 @@ public record Overview(
     String name,
     String version,
     String genesis,
+    @Nullable ChainReport chain,
     Condition condition,
     String advice,
     List<Condition> conditions,

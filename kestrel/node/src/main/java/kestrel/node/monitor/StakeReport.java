@@ -6,7 +6,7 @@ import kestrel.crypto.Key;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What stands behind a voting key, in TSR, as of the finalized block.
+ * What stands behind a voting key, in tokens, as of the finalized block.
  *
  * @param lostSeat it had a seat and has none, though its owner has not stepped down or replaced it
  */

@@ -36,6 +36,8 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.rpc.Copies;
 import kestrel.store.api.StateGone;
+import java.util.function.Function;
+import kestrel.trie.State;
 import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
 
@@ -154,6 +156,7 @@ public record StatusCollector(
         config.name(),
         Version.NUMBER,
         chain.store().genesis().hash().toString(),
+        chainAt(now.status().finalized().header()),
         condition,
         condition.advice(),
         conditions,
@@ -359,8 +362,17 @@ public record StatusCollector(
   }
 
   private @Nullable StakeReport stakeOf(Key key, Header finalized) {
+    return readAt(finalized, state -> stakes.read(key, state::get));
+  }
+
+  @Nullable ChainReport chainAt(Header finalized) {
+    return readAt(finalized, ChainReport::of);
+  }
+
+  /** Null if the state cannot be read, since the rest of a report is then wanted all the more. */
+  private <T> @Nullable T readAt(Header finalized, Function<State, @Nullable T> reader) {
     try {
-      return stakes.read(key, chain.store().state(finalized.hash())::get);
+      return reader.apply(chain.store().state(finalized.hash()));
     } catch (StateGone _) {
       return null;
     } catch (LocalFault fault) {

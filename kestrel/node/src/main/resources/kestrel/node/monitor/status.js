@@ -114,7 +114,7 @@ function showCondition(name, [title, detail]) {
   fill("condition", make("p", {}, make("strong", {}, title), " ", detail));
 }
 
-function figures({ finality, slot, pooled, freeDiskBytes }) {
+function figures({ chain, finality, slot, pooled, freeDiskBytes }) {
   const all = {
     Head: finality.head.number,
     Finalized: finality.finalized.number,
@@ -123,6 +123,7 @@ function figures({ finality, slot, pooled, freeDiskBytes }) {
     Pooled: pooled,
     "Free disk": `${Math.floor(freeDiskBytes / 2 ** 30).toLocaleString("en")} GiB`,
   };
+  if (chain?.scheduledProgram) all["Scheduled program"] = brief(chain.scheduledProgram);
   return Object.entries(all).map(([name, value]) =>
     make("div", {}, make("dt", {}, name), make("dd", {}, value.toLocaleString("en"))),
   );
@@ -224,7 +225,7 @@ function duties(now) {
     brief(duty.key),
     state(duty),
     duty.trusted ? "trusted" : "untrusted",
-    duty.stake ? `${duty.stake.bonded.toLocaleString("en")} TSR` : "none",
+    duty.stake ? `${duty.stake.bonded.toLocaleString("en")} ${now.chain?.token ?? ""}` : "none",
     `${duty.authoredBlocks} of ${duty.authoredBlocks + duty.missedBlocks}`,
     next(duty),
   ]);
@@ -267,7 +268,7 @@ function show(now) {
   const { finality, recent } = now;
   document.title = `${now.name}: #${finality.finalized.number}, ${now.condition}`;
   showCondition(now.condition, CONDITIONS[now.condition]?.(now) ?? [titleOf(now.condition), now.advice]);
-  fill("name", `${now.name}, version ${now.version}, genesis ${brief(now.genesis)}`);
+  fill("name", `${now.name}, version ${now.version}, on ${now.chain?.name ?? ""} (${brief(now.genesis)})`);
   fill("figures", ...figures(now));
   const asleep = finality.tallies.every((each) => each.targets.length === 0);
   if (now.launch) {
