@@ -130,7 +130,8 @@ final class LightCommand {
       return FAILED;
     }
     for (ProvenLedger.Transfer each : outcome.transfers()) {
-      System.out.printf("%s paid %s %s%n", each.from(), each.to(), Amounts.format(each.amount(), token));
+      System.out.printf(
+          "%s paid %s %s%n", each.from(), each.to(), Amounts.format(each.amount(), token));
     }
     System.out.println("It succeeded in finalized block " + block.number() + ".");
     return 0;

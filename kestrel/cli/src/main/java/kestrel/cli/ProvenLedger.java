@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import kestrel.crypto.Key;
 import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.ChainName;
 import kestrel.wallet.AccountState;
 import kestrel.wallet.CallError;
 import kestrel.wallet.Described;
@@ -41,7 +42,7 @@ record ProvenLedger(Values state, Metadata metadata) {
   }
 
   String token() throws InterruptedException {
-    return state.token();
+    return ChainName.of(state.read(ChainName.KEY).orElse(null)).token();
   }
 
   Outcome outcomeOf(int transaction) throws InterruptedException {

@@ -37,7 +37,8 @@ record StakerStatus(RemoteBlock block, Key account) {
         "Stake       %s (the least that may stand is %s)"
             .formatted(Amounts.format(stake, token), Amounts.format(least, token)));
     if (staker != null && staker.incident() != 0) {
-      lines.add("Slashed     " + Amounts.format(staker.slashed(), token) + " so far, for signing twice");
+      lines.add(
+          "Slashed     " + Amounts.format(staker.slashed(), token) + " so far, for signing twice");
     }
     if (staker == null) {
       lines.add("Standing    none: bond, and then register a voting key");

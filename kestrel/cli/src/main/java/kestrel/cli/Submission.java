@@ -295,7 +295,10 @@ final class Submission {
                 .formatted(included.block.number(), CallError.NOT_SCHEDULED.explanation()));
       }
       if (event.kind() == ProgramEvent.Kind.UNBONDED) {
-        effects = " It freed " + Amounts.format(freedBy(event, included.block), included.block.token()) + ".";
+        effects =
+            " It freed "
+                + Amounts.format(freedBy(event, included.block), included.block.token())
+                + ".";
       }
       if (event.kind() == ProgramEvent.Kind.EXTRINSIC_SUCCESS) {
         result = "Done, in block %d.";

@@ -25,7 +25,8 @@ public final class Amounts {
    */
   public static BigInteger parse(String tokens) {
     if (!tokens.matches("\\d{1,26}(\\.\\d{1," + DECIMALS + "})?")) {
-      throw new IllegalArgumentException(tokens + " is not a number of tokens, such as 1000 or 0.5");
+      throw new IllegalArgumentException(
+          tokens + " is not a number of tokens, such as 1000 or 0.5");
     }
     return new BigDecimal(tokens).movePointRight(DECIMALS).toBigIntegerExact();
   }
