@@ -47,7 +47,7 @@ public enum Condition {
       "Slot 0 is still ahead, and a key of the first set has an untrusted log, so it will not vote. If this network is new, stop the node, run kestrel genesis launch on its genesis file, and start it again."),
   CATCHING_UP(
       false,
-      "No block made since this node started is final yet. If this lasts, check its peers and its clock. If finality has stopped, see When finality stops in docs/operating.md: untrusted logs need kestrel history trust, exported keys need kestrel history import, and a round that cannot end needs kestrel history skip."),
+      "No block made since this node started is final yet. Before a launch, that is as it should be. Otherwise, if it lasts, check its peers and its clock. If finality has stopped, see When finality stops in docs/operating.md: untrusted logs need kestrel history trust, exported keys need kestrel history import, and a round that cannot end needs kestrel history skip."),
   CONFLICT(
       true,
       "A quorum finalized a block that is not on this node's chain. Keep the proof, and tell other operators."),

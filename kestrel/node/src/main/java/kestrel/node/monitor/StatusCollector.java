@@ -224,10 +224,11 @@ public record StatusCollector(
     boolean namesKeys = settings.keys() != null || settings.seedFile() != null;
     note(holding, Condition.NO_KEYS, namesKeys && status.keys().isEmpty());
     note(holding, Condition.LOST_SEAT, status.keys().stream().anyMatch(lostSeats::has));
+    // A signer reports its own logs, of which its node hears only a moment after it connects.
     note(
         holding,
         Condition.NOT_LAUNCHED,
-        status.slot() < 0
+        signer == null && status.slot() < 0
             && status.keys().stream().anyMatch(key -> key.member() && !key.trusted()));
   }
 
