@@ -40,9 +40,10 @@ describe("four organisations that have only the archives", () => {
     await run("genesis launch");
     await terminal.repeat(guide.block("kestrel status"), /Voters +4 in the last round/);
     await run("validator transfer");
+    // Delta also gets a part of the fee, if it made that block.
     await terminal.repeat(
       "kestrel validator status ${ACCOUNT[delta]} --rpc 127.0.0.14:9944",
-      /Free +750 HBR/,
+      /Free +750(\.000\d+)? HBR/,
     );
     guide.assertFollowed();
 

@@ -228,7 +228,8 @@ public record StatusCollector(
     note(
         holding,
         Condition.NOT_LAUNCHED,
-        signer == null && status.slot() < 0
+        signer == null
+            && status.slot() < 0
             && status.keys().stream().anyMatch(key -> key.member() && !key.trusted()));
   }
 
