@@ -5,7 +5,7 @@ import { refusesItsFolderToOthers, verifiesAndRebuilds } from "./disks.js";
 import { Network } from "./network.js";
 import { connect, payNewAccount, QUOTE_BLOCKS, sendUntilFinal } from "./payments.js";
 import { PROBES } from "./probes.js";
-import { program } from "./repository.js";
+import { CURRENT_VERSION, program } from "./repository.js";
 import { eventually } from "./shell.js";
 import { account, person, soleCouncillor } from "./wallet.js";
 
@@ -30,13 +30,13 @@ test(
     await payNewAccount(api, alice, bob, 1);
 
     const at = (await api.rpc.chain.getHeader()).number.toNumber() + NOTICE;
-    const { dispatchError } = await sendUntilFinal(alice, api.tx.upgrade.schedule(program(2), at));
+    const { dispatchError } = await sendUntilFinal(alice, api.tx.upgrade.schedule(program(CURRENT_VERSION), at));
     assert.equal(dispatchError, undefined);
     assert.equal((await network.finalizedHashes(at + QUOTE_BLOCKS)).length, 1);
 
     // The same connection carries on, having been told of the new version.
     const number = await payNewAccount(api, alice, carol, 2);
-    assert.equal(api.runtimeVersion.specVersion.toNumber(), 2);
+    assert.equal(api.runtimeVersion.specVersion.toNumber(), CURRENT_VERSION);
     const totals: any = await api.query.transactionPayment.totals();
     assert.ok(totals.inherited.toBigInt() > 0n, "the stored total was migrated");
     assert.equal((await network.finalizedHashes(number)).length, 1);

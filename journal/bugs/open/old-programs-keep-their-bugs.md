@@ -3,6 +3,5 @@
 **Found by** the author of those mends: [`cheap-heads`](cheap-heads.md) and [`clock-glitch-frees-stake`](clock-glitch-frees-stake.md).
 
 **Why it is left.** Finalized blocks ran those versions, so their bytes cannot change. A chain is cured by [upgrading](../../../docs/upgrading.md#the-program).
-The lab's genesis begins on version 1 so that there is an upgrade to try. None of its keys is secret, so no such chain holds stake of any worth.
 
 **Test.** "nor does it under version 1", in `runtime/test/locks.test.ts`, is expected to fail.

@@ -1,12 +1,12 @@
 # One source for the program
 
-**Problem.** One source built five versions, through 17 tests of `PROGRAM_VERSION`, and each released one had to keep its bytes. So any change had to leave five compilations identical.
+**Problem.** One source built five versions, through 12 tests of `PROGRAM_VERSION`, and each released one had to keep its bytes. So any change had to leave five compilations identical.
 The lab, and nearly every test of the program, ran version 1, which no chain should use.
 
 | Where the earlier programs come from | Verdict |
 |---|---|
-| Build them from history | No binaries in the tree. But it needs the old commit, its packages and about 10 s, and fails in a shallow clone or an archive |
-| Take them from the stored samples of data folders | Those hold versions 1 and 2 only, and of earlier releases |
+| Build them from history | No binaries in the tree. But it needs the old commit, and its packages, and fails in a shallow clone or an archive |
+| Take them from the stored samples of data folders | Their chains ran versions 1 and 2 only |
 | Store the five files, 234 KB, pinned by hash | Chosen. They are what chains really run |
 
 The build copies them to `build/` under their old names, so vectors keep their roots, and scripts that name those files still work.
