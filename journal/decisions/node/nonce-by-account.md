@@ -27,6 +27,9 @@ The peer counts its records by mark as they open and close, so an answer is a fe
 A vetted peer that sets every bit and answers slowly adds up to 1 s to each nonce. An account whose nonce moves faster than that gets 4005 after 16 rounds. Answering 4005 on silence would have let one peer refuse every nonce.
 The first text gave 4005 whenever a peer's transaction found no room. A liar could have filled its own room, and refused every account, so only the very nonce counts.
 
+A silent peer costs the same 1 s for as long as it stays connected, and the mark stays in doubt. `RandomClientsTest` met that: it waited for a nonce inside one of the node's own tasks, and each wait let the next such task begin another, without end.
+It now judges every answer at the end, and requires that each came. A first attempt never waited at all. That changed its load, since submissions then met a start's inquiries, and one got a late 1014. So it still waits for the first nonce after each start.
+
 ## What is left
 
 Only candidates are asked. In a network of hundreds, the replacement's peers seldom include the old keeper. Gossip then brings what is ready to run, but not a payment that waits for funds or behind a gap. `rpc.keepers` remains the cure for that.

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.execution.host.ProgramCache;
@@ -31,9 +34,11 @@ class RandomClientsTest {
   private static final int STRANGERS = 16;
   private static final int FAULTY_SLOTS = 50;
   private static final int CATCHING_UP = 4001;
+  private static final long PATIENCE_MILLIS = 3 * TestNetwork.SLOT_MILLIS + 5000;
 
   private final List<TestWallet> wallets = new ArrayList<>();
   private final List<TestWallet> strangers = new ArrayList<>();
+  private final Set<DirectClient> started = new HashSet<>();
 
   static IntStream seeds() {
     int first = Integer.getInteger("firstSeed", 0);
@@ -52,9 +57,9 @@ class RandomClientsTest {
       IntStream.range(0, VALIDATORS).forEach(key -> nodes.add(network.start(settings, key)));
       // What a node with no key accepts can reach a block only through gossip.
       nodes.add(network.start(settings));
-      nodes.forEach(this::follow);
+      nodes.forEach(node -> follow(network, node));
       for (int slot = 0; slot < FAULTY_SLOTS; slot++) {
-        disturb(any(nodes, random), random);
+        disturb(network, any(nodes, random), random);
         for (int count = random.nextInt(24); count > 0; count--) {
           any(wallets, random).submitNext(any(nodes, random), random.nextBoolean());
         }
@@ -69,6 +74,7 @@ class RandomClientsTest {
 
       nodes.forEach(TestNode::heal);
       awaitQuiet(network, nodes.getFirst());
+      wallets.getFirst().checkNonces();
       wallets.forEach(wallet -> wallet.checkAgainst(nodes.getFirst()));
     }
   }
@@ -82,12 +88,12 @@ class RandomClientsTest {
         .toList();
   }
 
-  private void disturb(TestNode node, Random random) {
+  private void disturb(TestNetwork network, TestNode node, Random random) {
     switch (random.nextInt(10)) {
       case 0, 1 -> {
         node.kill();
         node.start();
-        follow(node);
+        follow(network, node);
       }
       case 2 -> node.wires().cut();
       case 3 -> node.wires().pull();
@@ -112,18 +118,18 @@ class RandomClientsTest {
   }
 
   /** The store changes first and clients are told last, so questions are asked in between. */
-  private void follow(TestNode node) {
+  private void follow(TestNetwork network, TestNode node) {
     node.rpc().subscribe("chain_subscribeFinalizedHeads");
     node.rpc().subscribe("state_subscribeStorage", List.of("0x00"));
     node.threads()
         .observe(thread -> {
           if (thread == NodeThread.DISK || thread == NodeThread.SUBSCRIBERS) {
-            checkAnswers(node);
+            checkAnswers(network, node);
           }
         });
   }
 
-  private void checkAnswers(TestNode node) {
+  private void checkAnswers(TestNetwork network, TestNode node) {
     DirectClient rpc = node.rpc();
     assertThat(rpc.isDisconnected()).isFalse();
     JsonNode finalized = rpc.send("chain_getFinalizedHead");
@@ -136,7 +142,14 @@ class RandomClientsTest {
     JsonNode justification = rpc.send("tessera_justification", hash);
     boolean isGenesis = hash.equals(node.chain().store().genesis().hash().toString());
     assertThat(justification.path("result").isNull()).isEqualTo(isGenesis);
-    wallets.getFirst().checkNonce(rpc, hash);
+    CompletableFuture<?> nonce = wallets.getFirst().askNonce(node, hash);
+    // Wallets take a held submission for an accepted one, so a start's inquiries must end (R5.7).
+    if (started.add(rpc)) {
+      long endMillis = network.nowMillis() + PATIENCE_MILLIS;
+      while (!nonce.isDone() && network.nowMillis() < endMillis) {
+        network.step();
+      }
+    }
   }
 
   private static <T> T any(List<T> all, Random random) {

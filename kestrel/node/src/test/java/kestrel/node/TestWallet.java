@@ -43,6 +43,10 @@ final class TestWallet {
       String hash,
       long nonce) {}
 
+  private record AskedNonce(
+      TestNode node, DirectClient ofLife, CompletableFuture<JsonNode> answer, long used) {}
+
+  private final List<AskedNonce> nonces = new ArrayList<>();
   private final byte[] key = new byte[Key.BYTES];
   private final List<Watch> watches = new ArrayList<>();
   private final Set<Long> contested = new HashSet<>();
@@ -84,16 +88,37 @@ final class TestWallet {
     return new ScaleReader(requireNonNull(value)).u64();
   }
 
-  /** The next nonce is never one that the node says is used. */
-  void checkNonce(DirectClient rpc, String finalized) {
+  /**
+   * The next nonce is never one that the node says is used. The answer may wait for peers (R5.8),
+   * and the caller is inside one of the node's tasks, so it is judged later.
+   */
+  CompletableFuture<?> askNonce(TestNode node, String finalized) {
     String account = Hex.encode(key);
-    long next = rpc.call("system_accountNextIndex", account).asLong();
-    for (JsonNode used :
-        List.of(
-            rpc.call("state_getStorage", account, finalized),
-            rpc.call("state_getStorage", account))) {
-      assertThat(next).isGreaterThanOrEqualTo(new ScaleReader(Hex.decode(used.asString())).u64());
+    DirectClient rpc = node.rpc();
+    CompletableFuture<JsonNode> answer = rpc.begin("system_accountNextIndex", account);
+    long used =
+        Math.max(
+            nonceIn(rpc.call("state_getStorage", account, finalized)),
+            nonceIn(rpc.call("state_getStorage", account)));
+    nonces.add(new AskedNonce(node, rpc, answer, used));
+    return answer;
+  }
+
+  /** Each has been answered, unless its node lost power first. */
+  void checkNonces() {
+    for (AskedNonce asked : nonces) {
+      if (asked.answer.isDone() || asked.node.rpc() == asked.ofLife) {
+        assertThat(asked.answer).isDone();
+        JsonNode reply = asked.answer.join();
+        assertThat(reply.path("result").asLong(-1))
+            .as("%s", reply)
+            .isGreaterThanOrEqualTo(asked.used);
+      }
     }
+  }
+
+  private static long nonceIn(JsonNode value) {
+    return new ScaleReader(Hex.decode(value.asString())).u64();
   }
 
   /** A watch that was lost with its node may have ended anywhere. */

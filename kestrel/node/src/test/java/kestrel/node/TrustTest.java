@@ -251,8 +251,7 @@ class TrustTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aValidUpgradeBecomesTheHeadWithOrWithoutTheMark(boolean isMarked)
-      throws IOException {
+  void aValidUpgradeBecomesTheHeadWithOrWithoutTheMark(boolean isMarked) throws IOException {
     try (TestNetwork network = new TestNetwork(folder, 1)) {
       TestNode node = network.start();
       Store store = node.chain().store();
