@@ -44,6 +44,7 @@ import kestrel.txpool.SavedTransaction;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionValidator;
+import kestrel.txpool.WaitLimit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,7 +69,13 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   void start() {
     pooled.clear();
     threads = new SteppedThreads();
-    pool = new TransactionPool(this, PoolLimits.DEFAULT, GENESIS, this);
+    pool =
+        new TransactionPool(
+            this,
+            PoolLimits.DEFAULT,
+            new WaitLimit(GENESIS.params(), () -> 0, false),
+            GENESIS,
+            this);
     journal = new TransactionJournal(disk, pool, threads, threads);
   }
 
