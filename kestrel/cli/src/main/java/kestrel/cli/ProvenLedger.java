@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import kestrel.crypto.Key;
 import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.ChainName;
 import kestrel.wallet.AccountState;
 import kestrel.wallet.CallError;
 import kestrel.wallet.Described;
@@ -38,6 +39,10 @@ record ProvenLedger(Values state, Metadata metadata) {
         count(account.map(it -> it.field("nonce"))),
         data.field("free").number(),
         data.field("reserved").number());
+  }
+
+  String token() throws InterruptedException {
+    return ChainName.of(state.read(ChainName.KEY).orElse(null)).token();
   }
 
   Outcome outcomeOf(int transaction) throws InterruptedException {

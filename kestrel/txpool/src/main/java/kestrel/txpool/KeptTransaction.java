@@ -32,6 +32,9 @@ final class KeptTransaction {
   /** Whether it was new to this node. Anyone can send again what others have paid for. */
   boolean earnsCredit;
 
+  /** Null unless a client of this node sent it first (R5.1). */
+  WaitLimit.@Nullable Arrival arrival;
+
   /** Once it is dead: how its watches end, unless a rival uses the nonce. */
   @Nullable TransactionStatus death;
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayDeque;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import kestrel.engine.api.Drop;
 import kestrel.engine.api.Reasons;
@@ -127,12 +129,21 @@ public final class Activity implements Reasons {
     }
   }
 
+  public void watchBacklog(LongSupplier backlog) {
+    GaugeWithCallback.builder()
+        .name("kestrel_backlog_transactions")
+        .help("Transactions that are ready, or in a block that is not final.")
+        .callback(out -> out.call(backlog.getAsLong()))
+        .register(registry);
+  }
+
   public void refused(SubmitResult result) {
     log.debug("The pool refused a transaction: {}", result);
     switch (result) {
       case SubmitResult.Refused _ -> poolRefusals.labelValues("refused").inc();
       case SubmitResult.Outbid _ -> poolRefusals.labelValues("outbid").inc();
       case SubmitResult.Full _ -> poolRefusals.labelValues("full").inc();
+      case SubmitResult.Busy _ -> poolRefusals.labelValues("busy").inc();
       case SubmitResult.Added _, SubmitResult.Known _ -> {}
     }
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import kestrel.chain.Blockchain;
 import kestrel.crypto.Key;
 import kestrel.engine.Engine;
@@ -36,6 +37,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.rpc.Copies;
 import kestrel.store.api.StateGone;
+import kestrel.trie.State;
 import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
 
@@ -154,6 +156,7 @@ public record StatusCollector(
         config.name(),
         Version.NUMBER,
         chain.store().genesis().hash().toString(),
+        chainAt(now.status().finalized().header()),
         condition,
         condition.advice(),
         conditions,
@@ -221,10 +224,12 @@ public record StatusCollector(
     boolean namesKeys = settings.keys() != null || settings.seedFile() != null;
     note(holding, Condition.NO_KEYS, namesKeys && status.keys().isEmpty());
     note(holding, Condition.LOST_SEAT, status.keys().stream().anyMatch(lostSeats::has));
+    // A signer reports its own logs, of which its node hears only a moment after it connects.
     note(
         holding,
         Condition.NOT_LAUNCHED,
-        status.slot() < 0
+        signer == null
+            && status.slot() < 0
             && status.keys().stream().anyMatch(key -> key.member() && !key.trusted()));
   }
 
@@ -361,8 +366,17 @@ public record StatusCollector(
   }
 
   private @Nullable StakeReport stakeOf(Key key, Header finalized) {
+    return readAt(finalized, state -> stakes.read(key, state::get));
+  }
+
+  @Nullable ChainReport chainAt(Header finalized) {
+    return readAt(finalized, ChainReport::of);
+  }
+
+  /** Null if the state cannot be read, since the rest of a report is then wanted all the more. */
+  private <T> @Nullable T readAt(Header finalized, Function<State, @Nullable T> reader) {
     try {
-      return stakes.read(key, chain.store().state(finalized.hash())::get);
+      return reader.apply(chain.store().state(finalized.hash()));
     } catch (StateGone _) {
       return null;
     } catch (LocalFault fault) {
