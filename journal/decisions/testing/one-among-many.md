@@ -41,7 +41,7 @@ The checks have been seen to fail on an Ordo that authors a wrong root, and on o
 ## First figures
 
 A shared machine with a load of 80 to 120 on its 32 cores. The node had two cores, and the lab two. One run each, of 15 to 30 s after 16 to 30 s of warming up, at about `68a5dc88`.
-Ordo still ran programs on its main thread. Two cores are too few: Kestrel's `consensus` waited for one for a tenth of the time, and its compiler was still at work. Times are ms.
+That is before Ordo's work on threads. Two cores are too few: Kestrel's `consensus` waited for one for a tenth of the time, and its compiler was still at work. Times are ms.
 
 | Client | Supply | Slot | A second | Keys | Prevote p50, p99 | Missed | Announcement p50 (turns) | Its block | Cores | Main thread |
 |---|---|---|---|---|---|---|---|---|---|---|

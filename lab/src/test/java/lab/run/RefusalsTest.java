@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Transaction;
@@ -19,11 +20,13 @@ import lab.load.IdleSenders;
 import lab.load.Ticket;
 import lab.load.Wallet;
 import lab.load.Wallet.OnRefusal;
+import lab.load.Watch;
 import org.junit.jupiter.api.Test;
 
 class RefusalsTest {
   private static final int FULL = 1016;
   private static final int UNCONFIRMED = 4006;
+  private static final long RETRY_AFTER_MILLIS = 400;
 
   @Test
   void aWalletThatGivesUpEndsAtItsFirstRefusal() throws IOException {
@@ -33,10 +36,13 @@ class RefusalsTest {
   }
 
   @Test
-  void anotherWalletTriesUntilItIsAccepted() throws IOException {
+  void anotherWalletTriesUntilItIsAcceptedNoSoonerThanAsked() throws IOException {
     Ticket ticket = answered(OnRefusal.RETRY, FULL, FULL);
     assertThat(ticket.taken().join()).isTrue();
-    assertThat(ticket.watches()).hasSize(3);
+    List<Watch> watches = ticket.watches();
+    assertThat(watches).hasSize(3);
+    assertThat(watches.get(1).sentMillis() - watches.get(0).untilMillis())
+        .isGreaterThanOrEqualTo(RETRY_AFTER_MILLIS - 1);
   }
 
   @Test
@@ -69,7 +75,7 @@ class RefusalsTest {
         "author_extrinsicUpdate",
         (_, subscription) -> {
           if (left.poll() instanceof Integer code) {
-            throw new RpcError(code, "Not now", null);
+            throw new RpcError(code, "Not now", Map.of("retry_after_millis", RETRY_AFTER_MILLIS));
           }
           subscription.send("ready");
           return () -> {};
