@@ -133,7 +133,7 @@ public final class Activity implements Reasons {
     GaugeWithCallback.builder()
         .name("kestrel_backlog_transactions")
         .help("Transactions that are ready, or in a block that is not final.")
-        .callback(out -> out.call(backlog.getAsLong()))
+        .callback(out -> out.call((double) backlog.getAsLong()))
         .register(registry);
   }
 
