@@ -44,6 +44,8 @@ const getMissing = (...indices: number[]) =>
 const getState = (from: number, until: Part) =>
   join(16, id, hash, bytes(filled(from)), until, uint(4096, 4));
 const peers = (count: number, address = 3) => join(9, many(count, [bytes(filled(address, 97)), 0]));
+const rollOf = (values: Buffer[]) => join(37, heartbeat, vec(values));
+const rising = (count: number) => range(count).map((i) => join(filled(14), uint(i, 2).reverse()));
 const bare = join(block.bytes, uint(1, 8), block.hash, uint(1, 4), 0, 0);
 
 /** One of each tag. Each is also tried a byte short, and a byte long. */
@@ -112,6 +114,7 @@ const TYPICAL: Record<string, Buffer> = {
   "the last KeptPage": join(29, filled(16), hash, vec([]), 0),
   Claims: join(32, vec([join(challenge, 0), join(filled(16), 4)])),
   Route: join(36, 3, 1),
+  Roll: rollOf(rising(2)),
 };
 
 const claimsOf = (count: number, hops: number) => join(32, many(count, join(challenge, hops)));
@@ -163,6 +166,10 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
   "WantVotes' members": [wantVotes(1, 0, 125), wantVotes(1, 0, 126)],
   "Keep's count": [join(25, many(4096, 0)), join(25, many(4097, 0))],
   "Route's distance": [join(36, 8, 0), join(36, 9, 0)],
+  "Roll's least count": [rollOf(rising(1)), rollOf([])],
+  "Roll's greatest count": [rollOf(rising(2000)), rollOf(rising(2001))],
+  "Roll's order": [rollOf(rising(2)), rollOf(rising(2).reverse())],
+  "Roll's repeats": [rollOf(rising(3)), rollOf([challenge, challenge])],
   "Route's asks": [join(36, 0, 1), join(36, 0, 2)],
   "Claims' hops": [claimsOf(1, 4), claimsOf(1, 5)],
   "Claims' least count": [claimsOf(1, 0), claimsOf(0, 0)],
