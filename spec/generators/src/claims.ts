@@ -255,7 +255,7 @@ function admittedFor(blockSlot: number, seals: boolean): Stories[string] {
     s.tick(6, 4 * T, { signed: s.asks([own], 6, claim) }).valid(head);
     s.votes(s.precommits(others, 1, head), { admitted: [own] });
     s.tick(11, 3 * T, { signed: s.beats([own], 11, { head, round: 2 }) });
-    s.heartbeats(s.beats(others, 11, { round: 2 }));
+    s.heartbeats(s.beats(others, 11, { head, round: 2 }));
     s.tick(12, 4 * T - 1, { signed: s.beats([own], 12, { head, round: 2 }) });
     const block = s.child(head, 12);
     const signed = [...authored(block).signed, ...s.prevotes([own], 2, block)];

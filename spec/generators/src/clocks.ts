@@ -37,20 +37,19 @@ function farAhead(s: Story) {
   return { d, far };
 }
 
-/** The first author of slot 1 starts just before it, and then gets heartbeats from two others. */
-function silentAuthor(log: Log, isAllowed: boolean, beforeMillis = SKEW): Stories[string] {
+/** The first author of slot 1 starts just before it, and all the others then vouch. */
+function restartedAuthor(log: Log, isAllowed: boolean, beforeMillis = SKEW): Stories[string] {
   return (s, genesis) => {
     const own = s.author(1);
-    const [first, second] = ALL.filter((member) => member !== own);
+    const others = ALL.filter((member) => member !== own);
     const standing = log.trusted === false ? UNTRUSTED : TRUSTED;
     const signed = s.asks([own], 0, { standing });
-    const opening = lateLaunch([own], timeOf(1, -beforeMillis), log);
+    const opening = lateLaunch([own], timeOf(1, -beforeMillis), { ...log, floor: 1 });
     s.start({ ...opening, launch: standing === TRUSTED }, { signed });
-    s.tick(1, 3 * T, { signed: s.asks([own], 1, { standing }) });
-    s.heartbeats(s.beats([first], 1));
-    const sealed = authored(s.fresh(genesis, 1));
-    const outcome = isAllowed ? sealed : {};
-    return s.heartbeats(s.beats([second], 1), outcome).tick(1, 5 * T);
+    s.tick(1, 3 * T, { signed: s.asks([own], 1, { standing }) }).roll(1, [FIRST]);
+    const voting = standing === TRUSTED ? [own] : [];
+    const outcome = { voting, ...(isAllowed ? authored(s.fresh(genesis, 1)) : {}) };
+    return s.heartbeats(s.beats(others, 1, { roll: [FIRST] }), outcome).tick(1, 5 * T);
   };
 }
 
@@ -601,14 +600,14 @@ const SEALS: Stories = {
     return s.tick(2, 0, authored(s.child(genesis, 2)));
   },
 
-  "S4: a silent key seals once t members back it, and echoes itself": silentAuthor(
+  "S4: a key that is launched late seals once it has resumed, and echoes itself": restartedAuthor(
     { lastSlot: 0 },
     true,
   ),
-  "S4: but not with an untrusted log": silentAuthor({ lastSlot: 0, trusted: false }, false),
-  "S4: nor a slot in its log": silentAuthor({ lastSlot: 0, slots: [1] }, false),
+  "S4: but not with an untrusted log": restartedAuthor({ lastSlot: 0, trusted: false }, false),
+  "S4: nor a slot in its log": restartedAuthor({ lastSlot: 0, slots: [1] }, false),
 
-  "S4: nor one that began under SKEW after the process": silentAuthor(
+  "S4: nor one that began under SKEW after the process": restartedAuthor(
     { lastSlot: 0 },
     false,
     SKEW - 1,
@@ -620,8 +619,11 @@ const SEALS: Stories = {
     s.start(authorOnly(...ALL)).tick(7, 0, { signed });
     const disk = { chain: "empty", log: { floor: 1, lastSlot: 0 } } as const;
     s.restart(timeOf(7, T), disk, { head: genesis, signed: s.asks(ALL, 7, beat) }).tick(8, -1);
-    const head = s.child(genesis, 8, { echo: [SECOND] });
-    return s.tick(8, 0, { signed: [{ header: head.bytes }, ...s.asks(ALL, 8, { ...beat, head })] });
+    const naming = { ...beat, roll: [SECOND] };
+    const rest = ALL.filter((member) => member !== s.maker(8));
+    s.tick(8, 0, { signed: s.asks([s.maker(8)], 8, naming) });
+    s.tick(8, 3 * T, { voting: ALL, signed: s.asks(rest, 8, naming) });
+    return s.tick(8, 5 * T, authored(s.child(genesis, 8, { echo: [SECOND] })));
   },
 
   "S4: a led node seals alone up to 6 slots past F": ledAlone(106, true),

@@ -17,13 +17,14 @@ function pastItsLease(s: Story, a: Block, ...above: Block[]): number[] {
   return othersThan(own);
 }
 
-/** Two others have precommitted a block that the node lacks, and whose header then comes. */
+/** All others have precommitted a block that the node lacks. Its header comes, and its prevotes. */
 function backedByAQuorum(isFenced: boolean): Stories[string] {
   return (s, _, a) => {
-    const [x, y] = pastItsLease(s, a);
+    const others = pastItsLease(s, a);
     const head = s.child(a, 2, isFenced ? { echo: [s.claim(s.author(8), 1, SECOND)] } : {});
-    s.heartbeats(s.beats([x, y], 8, { head, challenge: s.commitment(head) }), { signed: [] });
-    return s.give(head, "header", isFenced ? { signed: [] } : echoing(s, a, head));
+    s.heartbeats(s.beats(others, 8, { head, challenge: s.commitment(head) }), { signed: [] });
+    s.give(head, "header", { signed: [] });
+    return s.votes(s.prevotes(others, 1, head), isFenced ? { signed: [] } : echoing(s, a, head));
   };
 }
 
@@ -63,9 +64,9 @@ export const COMMITMENTS: Stories = {
     return s.tick(4, 0, { signed: s.beats([0], 4, { standing: UNTRUSTED }) });
   },
 
-  "S4: a quorum's commitments must name a block that the node has": backedByAQuorum(false),
-  "S4: and that is not fenced": backedByAQuorum(true),
-  "S4: a commitment among fewer backers must name the ghost's chain": (s, _, a) => {
+  "S4: a quorum's commitments must name the ghost's chain": backedByAQuorum(false),
+  "S4: which must not be fenced": backedByAQuorum(true),
+  "S4: so must one backer's": (s, _, a) => {
     const head = s.child(a, 2);
     const others = pastItsLease(s, a, head);
     s.heartbeats(s.beats([others[0]], 8, { head, challenge: s.commitment(head) }), { signed: [] });

@@ -354,18 +354,21 @@ const WITHDRAWING: Stories = {
   },
 };
 
-/** The first author of slot 9 starts in slot 8 with a head of that slot, and is backed. */
-function backedWith(headSlot: number, seals: boolean): Stories[string] {
-  return (s, genesis) => {
-    const own = s.author(9);
-    const head = s.child(genesis, headSlot, { rank: s.rankWithout([own], headSlot) });
-    const others = genesis.set.filter((it) => it !== own);
-    s.start({ own: [own], now: timeOf(8), log: sealedIn(8) }, { signed: s.asks([own], 8) });
-    s.valid(head).heartbeats(s.beats(others, 8));
-    const block = s.fresh(head, 9);
-    const signed = [{ header: block.bytes }, ...s.asks([own], 9, { head: block })];
-    return s.tick(9, 0, { signed: seals ? signed : [] });
-  };
+/** The first author of slot 9 starts in slot 8, and resumes there with a head of that slot. */
+function resumedWith(s: Story, headSlot: number): Block {
+  const own = s.author(9);
+  const head = s.fresh(s.genesis, headSlot, { rank: s.rankWithout([own], headSlot) });
+  const others = s.genesis.set.filter((it) => it !== own);
+  const log = { ...sealedIn(8), floor: 1 };
+  s.start({ own: [own], now: timeOf(8), log }, { signed: s.asks([own], 8) }).tick(8, 2 * T);
+  s.valid(head).heartbeats(s.beats(others, 8, { head }), { voting: [own] });
+  return head;
+}
+
+function sealsInSlot9(s: Story, head: Block): Story {
+  const block = s.fresh(head, 9);
+  const beat = s.beats([s.author(9)], 9, { head: block, challenge: FIRST });
+  return s.tick(9, 0, { signed: [{ header: block.bytes }, ...beat] });
 }
 
 /** The first author of slot 2 is admitted, and a block of slot 1 counts that claim. */
@@ -376,43 +379,23 @@ function sealing(s: Story) {
   return { own, fence, others: s.genesis.set.filter((it) => it !== own) };
 }
 
-/** A member that is in the next set too has been up for so many slots. One other has skipped. */
-function behindChange(slots: number, seals: boolean): Stories[string] {
-  return (s, genesis) => {
-    const own = s.author(20);
-    const [x, y] = genesis.set.filter((it) => it !== own);
-    const head = s.child(genesis, 1, { announce: genesis.set, rank: s.rankWithout([own], 1) });
-    const start = 20 - slots;
-    s.start(
-      { own: [own], now: timeOf(start), log: sealedIn(19) },
-      { signed: s.asks([own], start) },
-    );
-    s.valid(head).tick(20, 3 * T, { signed: s.asks([own], 20, { head }) });
-    // Only one of them is past it, so S4 does not stop the key.
-    s.heartbeats([...s.beats([x], 20, { round: 9 }), ...s.beats([y], 20)]);
-    return s.tick(20, 5 * T, seals ? authored(s.fresh(head, 20)) : {});
-  };
-}
-
 const SEALING: Stories = {
-  "S5: a key that is backed waits until the slot LEASE above the head's ends": backedWith(2, true),
-  "S5: and so not in that slot": backedWith(3, false),
+  "S5: a key that resumes waits until the slot LEASE above the head's ends": (s) =>
+    sealsInSlot9(s, resumedWith(s, 2)),
+  "S5: and so not in that slot": (s) => {
+    const head = resumedWith(s, 3);
+    return s.tick(9, 0, { head });
+  },
 
-  "S5: the wait is set once, and a later head does not lengthen it": (s, genesis) => {
-    const own = s.author(9);
-    const others = genesis.set.filter((it) => it !== own);
-    const head = s.child(genesis, 6);
-    s.start({ own: [own], now: timeOf(8), log: sealedIn(8) }, { signed: s.asks([own], 8) });
-    s.heartbeats(s.beats(others, 8)).valid(head);
-    const block = s.fresh(head, 9);
-    const signed = [{ header: block.bytes }, ...s.asks([own], 9, { head: block })];
-    return s.tick(9, 0, { signed });
+  "S5: the wait is set once, and a later head does not lengthen it": (s) => {
+    const head = s.child(resumedWith(s, 2), 6);
+    return sealsInSlot9(s.valid(head), head);
   },
 
   "S5: a key that becomes silent waits anew, even after a launch": (s, genesis) => {
     const own = s.author(2);
     const others = genesis.set.filter((it) => it !== own);
-    const head = s.child(genesis, 1, { echo: [s.claim(own, 0, SECOND)] });
+    const head = s.child(genesis, 1, { echo: [FIRST, s.claim(own, 0, SECOND)] });
     const log = { term: NO_TERM, floor: 1, lastSlot: 1, claims: [s.claim(own, 0, SECOND)] };
     const view = { head, round: 2, challenge: s.claim(own, 1) };
     s.start({ own: [own], log })
@@ -424,15 +407,13 @@ const SEALING: Stories = {
       signed: s.asks([own], 1, { ...view, round: 1 }),
     });
     s.tick(7, 3 * T, { signed: s.asks([own], 7, view) });
-    s.heartbeats(s.beats(others, 7, { round: 2 }));
+    const passing = { voting: [own], signed: s.passedPrevotes([own], 2, head) };
+    s.heartbeats(s.beats(others, 7, { head, round: 2 }), passing);
     s.tick(7, 5 * T, { head });
     const block = s.child(head, 8, { echo: [view.challenge] });
-    const signed = [{ header: block.bytes }, ...s.asks([own], 8, { ...view, head: block })];
+    const signed = [{ header: block.bytes }, ...s.beats([own], 8, { ...view, head: block })];
     return s.tick(8, 0, { signed });
   },
-
-  "S5: later rounds back a member whose change block has waited for LEASE": behindChange(16, true),
-  "S5: but no sooner": behindChange(15, false),
 
   "S4: a key seals nothing on a fenced parent": (s) => {
     const { fence } = sealing(s);

@@ -4,6 +4,7 @@ import { authored, authorOnly, NO_TERM, onFreshChain, SKEW } from "./story.js";
 import { byKey, FIRST, PRECOMMIT, PREVOTE, SECOND, Story, T, tell, timeOf } from "./story.js";
 import { TRUSTED, unknown, UNTRUSTED, type Block, type Log, type Stories } from "./story.js";
 import { PASSES } from "./passes.js";
+import { ROLLS } from "./rolls.js";
 import { SEALS } from "./seals.js";
 import { COMMITMENTS } from "./commitments.js";
 import { HANDOVERS } from "./handovers.js";
@@ -223,7 +224,8 @@ function backupAfterLoss(status: string, seals: boolean): Stories[string] {
     const asks = (slot: number) => ({ signed: s.asks([own], slot, { challenge: SECOND }) });
     s.restart(timeOf(7), EMPTY, asks(7)).tick(8, 3 * T, asks(8));
     const block = s.child(genesis, 8, { rank: 1, echo: [SECOND] });
-    return s.heartbeats(s.beats(others, 8)).tick(8, 5 * T, seals ? authored(block) : {});
+    s.roll(8, [SECOND]).heartbeats(s.beats(others, 8, { roll: [SECOND] }), { voting: [own] });
+    return s.tick(8, 5 * T, seals ? authored(block) : {});
   };
 }
 
@@ -526,25 +528,31 @@ const BEATING: Stories = {
   "S8: an untrusted log does not resume": (s) =>
     s.heartbeats(s.beats(OTHERS, 1, { head: waiting(s, { trusted: false }) }), SILENT),
 
-  "S8: a set of one beats, echoes itself, beats on that block, and resumes": () => {
+  "S8: a set of one makes a roll, resumes, and then seals": () => {
     const s = new Story(1);
-    const a = s.fresh(s.genesis, 8);
+    const [a, roll] = [s.fresh(s.genesis, 9), [FIRST]];
     s.start({ own: [0], now: timeOf(7), log: { lastSlot: 0 } }, { signed: s.asks([0], 7) });
     s.tick(7, 5 * T, SILENT);
     const passes = [1, 2].flatMap((round) => s.passes([0], round, s.genesis));
-    const signed = [{ header: a.bytes }, ...s.asks([0], 8, { head: a }), ...passes];
-    s.tick(8, 0, { ...VOTING, round: 3, caught_up: false, signed }).tick(8, 2 * T - 1);
-    return s.tick(8, 2 * T, { finalized: a, caught_up: true, signed: s.both([0], 3, a) });
+    s.tick(8, 0, { ...VOTING, round: 3, signed: [...s.asks([0], 8, { roll }), ...passes] });
+    const backing = s.beats([0], 9, { round: 3, challenge: FIRST, roll });
+    s.tick(9, -1).tick(9, 0, { caught_up: false, signed: [...backing, { header: a.bytes }] });
+    return s.tick(9, 2 * T, { finalized: a, caught_up: true, signed: s.both([0], 3, a) });
   },
 
-  "S8: three of four restart together, seal, resume and finalize": (s, genesis) => {
+  "S8: three of four restart together, resume, seal and finalize": (s, genesis) => {
     const own = byKey(OTHERS);
-    const a = s.fresh(genesis, 8);
+    const but = (period: number) => own.filter((member) => member !== s.maker(period));
+    const [a, roll] = [s.fresh(genesis, 9), [FIRST]];
     s.start({ own, now: timeOf(7), log: { lastSlot: 0 } }, { signed: s.asks(own, 7) });
+    s.tick(8, -1).tick(8, 0, { ...SILENT, signed: s.asks([s.maker(8)], 8, { roll }) });
     const passes = [1, 2].flatMap((round) => s.passes(own, round, genesis));
-    const signed = [{ header: a.bytes }, ...s.asks(own, 8, { head: a }), ...passes];
-    s.tick(8, -1, SILENT).tick(8, 0, { voting: own, round: 3, signed });
-    return s.tick(8, 2 * T, { finalized: a, signed: s.both(own, 3, a) });
+    const naming = s.asks(but(8), 8, { roll });
+    s.tick(8, 3 * T, { voting: own, round: 3, signed: [...naming, ...passes] });
+    const backing = { round: 3, challenge: FIRST, roll };
+    s.tick(9, 0, { signed: s.beats([s.maker(9)], 9, backing) });
+    s.tick(9, 3 * T, { signed: [...s.beats(but(9), 9, backing), { header: a.bytes }] });
+    return s.tick(9, 5 * T, { finalized: a, signed: s.both(own, 3, a) });
   },
 
   "S10: with auto_resume off, only a claim that is final ends the silence": (s, genesis) => {
@@ -578,5 +586,6 @@ export function restarts(): Iterable<Vector> {
     ...COMMITMENTS,
     ...HANDOVERS,
     ...PASSES,
+    ...ROLLS,
   });
 }

@@ -26,46 +26,9 @@ function ahead(log: Log): Stories[string] {
 /** The first author of slot 2 is silent, and asks in it. Returns the other members. */
 function restarted(s: Story): number[] {
   const own = s.author(2);
-  s.start(lateLaunch([own], timeOf(1), sealedIn(1)), { signed: s.asks([own], 1) });
+  s.start(lateLaunch([own], timeOf(1), { ...sealedIn(1), floor: 1 }), { signed: s.asks([own], 1) });
   s.tick(2, 3 * T, { signed: s.asks([own], 2) });
   return othersThan(own);
-}
-
-/** Two of them agree on the time, at those positions, and the third is level with it. */
-function amid(first: object[], second: object[], seals: boolean): Stories[string] {
-  return (s, genesis) => {
-    const [x, y, z] = restarted(s);
-    s.heartbeats(s.beats([z], 2));
-    s.heartbeats(first.flatMap((beat) => s.beats([x], 2, beat)));
-    const last = second.flatMap((beat) => s.beats([y], 2, beat));
-    return s.heartbeats(last, seals ? authored(s.fresh(genesis, 2)) : {}).tick(2, 5 * T);
-  };
-}
-
-/**
- * The one key of the next set restarts with that many blocks. `ABSENCE` later the members have skipped,
- * but for those that are in the next set already.
- */
-function waiting(length: number, inNextSet: number[], seals: boolean): Stories[string] {
-  return (s, genesis) => {
-    const change = s.child(genesis, 1, { announce: [4] });
-    const blocks = [change, ...s.chain(change, 2, length - 1)];
-    const [head, slot] = [blocks.at(-1)!, length + 16];
-    const skipped = genesis.set.filter((member) => !inNextSet.includes(member));
-    s.start({ own: [4], now: timeOf(length), log: sealedIn(length) });
-    const calling = (slot: number) => ({ signed: s.asks([4], slot, { head }) });
-    s.valid(...blocks.slice(1)).give(change, "valid", calling(length));
-    s.tick(slot - 1, 3 * T, calling(slot - 1)).tick(slot);
-    s.heartbeats([
-      ...s.beats(skipped, slot, { round: 9 }),
-      ...s.beats(inNextSet, slot, { set: 1 }),
-    ]);
-    const next = s.child(head, slot);
-    const signed = [{ header: next.bytes }, ...s.asks([4], slot, { head: next })];
-    // It is backed from the start of that slot, and S5's wait is at least 2T.
-    s.tick(slot, 2 * T - 1);
-    return s.tick(slot, 2 * T, seals ? { head: next, signed } : { head });
-  };
 }
 
 /** F is in slot 1 when the first author of a later slot comes to it, alone. */
@@ -97,18 +60,18 @@ function incoming(beat: { round?: number; set?: number }, seals: boolean): Stori
     s.start({ own: [4], log: { lastSlot: 16 } })
       .tick(1)
       .valid(head);
-    s.tick(16, 0, { signed: s.beats([4], 16, { head }) }).heartbeats(s.beats(OTHERS, 16, beat));
+    s.tick(16, 0, { signed: s.beats([4], 16, { head }) }).heartbeats(s.beats(OTHERS, 16, { head, ...beat }));
     const signed = [{ header: block.bytes }, ...s.beats([4], 17, { head: block })];
     return s.tick(17, 0, seals ? { signed } : {});
   };
 }
 
-/** It is the author of slot 17 on a change block, which is the ghost or the last estimate. */
-function handingOver(round: 1 | 2): Stories[string] {
+/** It is the author of slot 17, and all back it. Its head is the ghost or the last estimate. */
+function handingOver(round: 1 | 2, isChange: boolean): Stories[string] {
   return (s, genesis) => {
     const own = s.author(17);
     const others = othersThan(own);
-    const head = s.child(genesis, 1, { announce: genesis.set });
+    const head = s.child(genesis, 1, isChange ? { announce: genesis.set } : {});
     s.start({ own: [own], log: { floor: round, lastSlot: 16 } }).tick(1);
     s.valid(head).votes(s.prevotes(others, 1, head));
     if (round === 2) {
@@ -116,10 +79,8 @@ function handingOver(round: 1 | 2): Stories[string] {
       s.votes([...s.precommits([x, y], 1, head), ...s.precommits([z], 1, genesis)], { round });
     }
     s.tick(17, 0, { signed: s.beats([own], 17, { head, round }) });
-    // So t agree on the time, and only the lease holds the key back.
-    const past = s.beats([others[2]], 17, { round: 9 });
-    s.heartbeats([...s.beats([others[0]], 17, { round }), ...past]);
-    return s.heartbeats(s.beats([others[1]], 17, { round }), authored(s.child(head, 17)));
+    const outcome = isChange ? {} : authored(s.child(head, 17));
+    return s.heartbeats(s.beats(others, 17, { head, round }), outcome);
   };
 }
 
@@ -143,27 +104,13 @@ export const SEALS: Stories = {
   "S4: a key whose floor is past the node's position seals nothing": ahead({ floor: 2 }),
   "S4: nor one with a vote there": ahead({ votes: [[PREVOTE, 2, unknown("lost")]], floor: 1 }),
 
-  "S4: a node that is not caught up seals only once the last estimate is valid": (s, _, a) => {
-    const others = restarted(s);
-    s.give(a, "header").votes(s.both(others, 1, a), { round: 2, caught_up: false });
-    s.heartbeats(s.beats(others, 2, { round: 2 })).tick(2, 5 * T);
-    return s.give(a, "valid", { finalized: a, ...authored(s.fresh(a, 2)) });
+  "S4: a node that is not caught up seals only once the last estimate is valid": (s, genesis) => {
+    const [own, others, head] = [s.author(2), restarted(s), s.fresh(genesis, 1)];
+    s.give(head, "header").votes(s.both(others, 1, head), { round: 2, caught_up: false });
+    s.heartbeats(s.beats(others, 2, { head, round: 2 }), { voting: [own] }).tick(2, 5 * T);
+    const signed = [{ header: s.fresh(head, 2).bytes }, ...s.passedPrevotes([own], 2, head)];
+    return s.give(head, "valid", { finalized: head, signed });
   },
-  "S4: and not while more than f members are past it": amid([{ round: 2 }], [{ round: 9 }], false),
-  "S4: nor while they are in a later set": amid([{ set: 1 }], [{ set: 1 }], false),
-  "S4: but f members do not stop it": amid([{ round: 2 }], [{}], true),
-  "S4: nor does one with a heartbeat that is not past it": amid(
-    [{ round: 2 }],
-    [{ round: 2 }, {}],
-    true,
-  ),
-  "S4: members that have skipped back an incoming key, whose head is a change block": waiting(
-    1,
-    [],
-    true,
-  ),
-  "S4: or is above one": waiting(2, [1], true),
-  "S4: unless more than f of them are in a later set": waiting(2, [1, 2], false),
   "S4: a node that is caught up seals though it is behind": (s, genesis, a) => {
     const others = othersThan(s.author(2));
     s.start({ own: [s.author(2)], log: { floor: 2, lastSlot: 1 } }).tick(1);
@@ -193,14 +140,14 @@ export const SEALS: Stories = {
     s.heartbeats(s.beats([others[0]], 8, { head: a }), { signed: [] });
     return s.heartbeats(s.beats([others[1]], 8, { head: a, round: 2 }), authored(s.child(a, 8)));
   },
-  "S4: in a quorum, one that is a round behind counts only if it is informed": (s, _, a) => {
+  "S4: nor with a quorum that is a round behind, whatever its heads": (s, _, a) => {
     const own = s.author(8);
     const [x, y, z] = othersThan(own);
     s.start({ own: [own], log: { floor: 2, lastSlot: 7 } }).tick(1);
     s.valid(a).votes(s.both([x, y, z], 1, a), { finalized: a, round: 2 });
     s.tick(8, 0, { signed: s.beats([own], 8, { head: a, round: 2 }) });
-    s.heartbeats([...s.beats([x], 8, { head: a }), ...s.beats([y, z], 8)], { signed: [] });
-    return s.heartbeats(s.beats([y], 8, { head: a }), authored(s.child(a, 8)));
+    s.heartbeats(s.beats([x, y, z], 8, { head: a }), { signed: [] });
+    return s.heartbeats(s.beats([y], 8, { head: a, round: 2 }), authored(s.child(a, 8)));
   },
   "S4: nor with one whose head is below F, or unknown": (s, _, a) => {
     const [x, z] = othersThan(s.author(8));
@@ -208,6 +155,8 @@ export const SEALS: Stories = {
     s.heartbeats(s.beats([x], 8, { head: s.child(a, 3) }), { signed: [] });
     return s.heartbeats(s.beats([z], 8, { head: a }), authored(s.child(a, 8)));
   },
+  "S4: nor with a quorum of such heads": (s, _, a) =>
+    cutOff(s, a, 8, false).heartbeats(s.beats(othersThan(s.author(8)), 8), { signed: [] }),
   "S4: nor with one whose head is below the ghost": (s, _, a) => {
     const own = s.author(8);
     const others = othersThan(own);
@@ -233,13 +182,16 @@ export const SEALS: Stories = {
     return s.heartbeats(s.beats([other], 8, { head, set: 1 }), { signed });
   },
 
-  "S4: a silent key that has listened seals only once t members agree": (s, genesis) => {
-    const [own, head] = [s.author(2), s.fresh(genesis, 1)];
-    s.start(lateLaunch([own], timeOf(0), sealedIn(1)), { signed: s.asks([own], 0) });
-    s.valid(head).tick(1, 0, { signed: s.asks([own], 1, { head }) });
-    const block = s.fresh(head, 2);
-    const signed = [{ header: block.bytes }, ...s.asks([own], 2, { head: block })];
-    return s.tick(2).heartbeats(s.beats(othersThan(own), 2), { signed });
+  "S4: a backer may name a roll, held or not": (s, _, a) => {
+    const beats = s.beats(othersThan(s.author(8)).slice(0, 1), 8, { head: a, roll: [SECOND] });
+    return cutOff(s, a, 8, false).heartbeats(beats, authored(s.child(a, 8)));
+  },
+
+  "S4: a silent key seals nothing, though all back its node": (s, genesis) => {
+    const others = restarted(s);
+    s.heartbeats(s.beats(others, 2)).tick(2, 5 * T, { voting: [] });
+    const head = s.fresh(genesis, 1);
+    return s.valid(head).heartbeats(s.beats(others, 2, { head }), authored(s.fresh(head, 2)));
   },
 
   "S7.1: a key beats from 4 slots past F, though F has just moved": (s, _, a, b, c) => {
@@ -253,21 +205,14 @@ export const SEALS: Stories = {
   "S4: members in a later round keep up no lease, even if t agree": hearing({ round: 2 }),
   "S4: nor do those in a later set": hearing({ set: 1 }),
   "S4: nor those that are untrusted": hearing({ standing: UNTRUSTED }),
-  "S4: members in a later round back a key that is no member": incoming({ round: 9 }, true),
-  "S4: but not those in a later set": incoming({ set: 1 }, false),
+  "S4: the members back a key that is no member": incoming({}, true),
+  "S4: but not from a later round": incoming({ round: 9 }, false),
+  "S4: nor from a later set": incoming({ set: 1 }, false),
 
-  "S4: a silent key needs t backers, even if t agree": (s, genesis) => {
-    const own = s.author(17);
-    const [x, y] = othersThan(own);
-    const head = s.fresh(genesis, 17);
-    s.start({ own: [own], now: timeOf(16), log: sealedIn(16) }, { signed: s.asks([own], 16) });
-    s.heartbeats(s.beats([x, y], 14));
-    s.heartbeats(s.beats(othersThan(own), 16, { standing: UNTRUSTED })).tick(17);
-    const signed = [{ header: head.bytes }, ...s.asks([own], 17, { head })];
-    return s.heartbeats(s.beats([x], 17)).heartbeats(s.beats([y], 17), { signed });
-  },
-  "S4: fewer than t are too few while the ghost is a change block": handingOver(1),
-  "S4: or the last estimate is": handingOver(2),
+  "S4: no backers are enough while the ghost is a change block": handingOver(1, true),
+  "S4: or the last estimate is": handingOver(2, true),
+  "S4: any other ghost stops no seal": handingOver(1, false),
+  "S4: nor does any other estimate": handingOver(2, false),
 
   "S15: a suspended machine gives way to its standby, by the new F": suspended(41, "valid"),
   "S15: or by the estimate, as it jumps": suspended(41, "header"),

@@ -110,7 +110,14 @@ interface Beat {
   challenge?: Buffer;
   standing?: number;
   genesis?: Buffer;
+  /** The list of the roll that it names. */
+  roll?: Buffer[];
 }
+
+const inOrder = (values: Buffer[]) => vec(values.toSorted(Buffer.compare));
+
+/** N12 */
+export const foldOf = (values: Buffer[]) => H(inOrder(values)).subarray(0, 16);
 
 /** A launch whose keys cannot vote in round 1, so that all they sign is blocks. */
 export const authorOnly = (...own: number[]) => ({ own, log: { floor: 1, lastSlot: 0 } });
@@ -182,6 +189,11 @@ export class Story {
       return left.splice(Number(x % BigInt(left.length)), 1)[0];
     });
     return drawn[rank];
+  }
+
+  /** S7.3 */
+  maker(period: number, set = this.genesis.set): number {
+    return set[Number(H("tessera/roll", uint(period, 8)).readBigUInt64LE() % BigInt(set.length))];
   }
 
   /** With no oddities, this is the block that a scripted node would author. */
@@ -287,7 +299,8 @@ export class Story {
     const { head = this.genesis, round = 1, set = 0, genesis = this.genesis.hash } = beat;
     const { challenge = Buffer.alloc(16), standing = VOTING } = beat;
     const position = join(uint(this.firstSetId + set, 8), uint(round, 8));
-    const fields = join(position, uint(slot, 8), head.hash, challenge, standing);
+    const named = beat.roll ? join(head.hash.subarray(0, 16), foldOf(beat.roll)) : head.hash;
+    const fields = join(position, uint(slot, 8), named, challenge, standing);
     const message = join("tessera/beat", genesis, fields);
     return members.map((it) => ({ heartbeat: join(fields, keyOf(it), pairOf(it).sign(message)) }));
   }
@@ -330,6 +343,12 @@ export class Story {
 
   heartbeats(beats: { heartbeat: Buffer }[], outcome?: Outcome): this {
     return this.step({ heartbeats: beats.map(({ heartbeat }) => heartbeat) }, outcome);
+  }
+
+  /** By default it is the maker's, in a chain whose periods are its slots. */
+  roll(slot: number, values: Buffer[], outcome?: Outcome, made?: { heartbeat: Buffer }): this {
+    const { heartbeat } = made ?? this.beats([this.maker(slot)], slot, { roll: values })[0];
+    return this.step({ roll: join(heartbeat, inOrder(values)) }, outcome);
   }
 
   justify(justification: Buffer, outcome?: Outcome): this {
