@@ -542,7 +542,7 @@ final class SimulatedNode {
     Scenario scenario = world.scenario;
     return new NetworkSettings(
         machine.identity,
-        Feature.append("kestrel", Set.of(Feature.CLAIMS, Feature.ROUTES)),
+        Feature.append("kestrel", Set.of(Feature.CLAIMS, Feature.ROUTES, Feature.ROLLS)),
         null,
         signer.peerProofs(machine.identity),
         List.copyOf(machine.bootNodes),

@@ -11,7 +11,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.crypto.Key;
-import kestrel.crypto.KnownBug;
 import kestrel.engine.consensus.Consensus;
 import kestrel.engine.validator.Tenure;
 import kestrel.protocol.block.ChainParams;
@@ -29,8 +28,6 @@ class HandoverStoriesTest {
   private static final int TELLINGS = 10;
   private static final int KEYS = 8;
   private static final int EPOCH = 12;
-  private static final String GOES_ON = "the next set goes on";
-  private static final String FINAL_AGAIN = "the change block is final again";
 
   /** {@link CheapSignatures} loads this afresh. It gives the promise that broke, or else "". */
   public static final class Stories implements BiFunction<String, Long, String> {
@@ -141,7 +138,7 @@ class HandoverStoriesTest {
       world.machines.forEach(world::start);
       // The next round needs a skip in any case, since they have lost the block that they prevoted.
       run.await(
-          FINAL_AGAIN, restored, each -> each.chain.checkpoint().header().number() >= 2 * EPOCH);
+          "the change block is final again", restored, each -> each.chain.checkpoint().header().number() >= 2 * EPOCH);
     }
 
     /**
@@ -168,7 +165,7 @@ class HandoverStoriesTest {
       }
       pass(8);
       world.start(crashing);
-      run.await(GOES_ON, newcomers, each -> each.chain.checkpoint().header().number() > 2 * EPOCH);
+      run.await("the next set goes on", newcomers, each -> each.chain.checkpoint().header().number() > 2 * EPOCH);
     }
 
     private boolean hasAnEchoedClaim(Machine machine) {
@@ -263,22 +260,12 @@ class HandoverStoriesTest {
   }
 
   @Test
-  @KnownBug(value = "restored-next-set-never-lifts-bar", failsWith = FINAL_AGAIN)
   void theOldSetEndsAgainIfHalfOfTheNextIsRestoredToBeforeThat() {
-    assertKept(FINAL_AGAIN, "restored folders");
+    assertThat(tell("restored folders")).containsOnly("");
   }
 
   @Test
-  @KnownBug(value = "bar-holds-back-admission", failsWith = GOES_ON)
   void theNextSetGoesOnThoughItsNewcomersFailOverJustBeforeAStall() {
-    assertKept(GOES_ON, "waiting claims");
-  }
-
-  private static void assertKept(String promise, String story) {
-    List<String> broken = tell(story);
-
-    // Apart, or one telling's expected words would excuse whatever another broke.
-    assertThat(broken).filteredOn(each -> !each.equals(promise)).allMatch(String::isEmpty);
-    assertThat(broken).containsOnly("");
+    assertThat(tell("waiting claims")).containsOnly("");
   }
 }

@@ -2,6 +2,8 @@ package kestrel.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import kestrel.engine.gossip.RollGossip;
+import kestrel.protocol.wire.Roll;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -82,6 +84,7 @@ public final class MessageRouter {
   private final VoteGossip votes;
   private final VoteFetch voteFetch;
   private final HeartbeatGossip heartbeats;
+  private final RollGossip rolls;
   private final ChallengeFolding folding;
   private final ClaimGossip claims;
   private final IdleKeys idleKeys;
@@ -103,6 +106,7 @@ public final class MessageRouter {
     this.votes = new VoteGossip(context, gathered);
     this.voteFetch = new VoteFetch(context, voteSources, gathered);
     this.heartbeats = new HeartbeatGossip(context);
+    this.rolls = new RollGossip(context);
     this.folding = new ChallengeFolding(context);
     this.claims = new ClaimGossip(context);
     this.idleKeys = new IdleKeys(context);
@@ -213,6 +217,12 @@ public final class MessageRouter {
           case SignatureCheck.OfHeartbeats check -> {
             consensus.heartbeats(heartbeats.checked(check, result.good()));
             yield result.good() == check.heartbeats().size();
+          }
+          case SignatureCheck.OfRoll check -> {
+            if (result.good() == 1) {
+              consensus.roll(check.roll());
+            }
+            yield result.good() == 1;
           }
           case SignatureCheck.OfJustification check -> {
             sync.justifications.checked(check.peer(), result.justification());
@@ -325,6 +335,7 @@ public final class MessageRouter {
       }
       case WantVotes want -> votes.receive(peer, want);
       case Heartbeats batch -> heartbeats.receive(peer, batch);
+      case Roll roll -> rolls.receive(peer, roll);
       case AskEcho ask -> folding.receive(peer, ask);
       case Claims asked -> claims.receive(peer, asked);
       case Folded folded -> folding.receive(peer, folded);
@@ -404,6 +415,7 @@ public final class MessageRouter {
         gathered.held(heartbeat);
         heartbeats.sendSoon();
       }
+      case News.RollHeld(Roll roll) -> rolls.held(roll);
       case News.BlockWhole(Header header) -> sync.announcer.announce(header);
       case News.Finalized(Checkpoint checkpoint, _) -> {
         context.load.finalized(checkpoint.header());

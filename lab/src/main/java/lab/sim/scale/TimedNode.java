@@ -80,7 +80,7 @@ final class TimedNode {
     NetworkSettings settings =
         new NetworkSettings(
             identity,
-            Feature.append("kestrel", Set.of(Feature.CLAIMS, Feature.ROUTES)),
+            Feature.append("kestrel", Set.of(Feature.CLAIMS, Feature.ROUTES, Feature.ROLLS)),
             null,
             signer.peerProofs(identity),
             Cluster.BOOT_NODES,

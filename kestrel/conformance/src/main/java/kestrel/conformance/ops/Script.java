@@ -1,5 +1,6 @@
 package kestrel.conformance.ops;
 
+import kestrel.protocol.wire.Roll;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -96,6 +97,8 @@ public final class Script {
       node.votes(decodeAll(step.get("votes"), Vote::decode));
     } else if (step.has("heartbeats")) {
       node.heartbeats(decodeAll(step.get("heartbeats"), Heartbeat::decode));
+    } else if (step.has("roll")) {
+      decode(step.get("roll"), Roll::decode).ifPresent(node::roll);
     } else if (step.has("justification")) {
       decode(step.get("justification"), Justification::decode).ifPresent(node::justification);
     } else if (step.has("restart")) {

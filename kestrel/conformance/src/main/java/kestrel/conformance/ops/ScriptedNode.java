@@ -1,5 +1,6 @@
 package kestrel.conformance.ops;
 
+import kestrel.protocol.wire.Roll;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -127,6 +128,12 @@ final class ScriptedNode {
 
   void heartbeats(List<Heartbeat> beats) {
     consensus.heartbeats(beats.stream().filter(b -> b.isValidlySigned(genesis.hash())).toList());
+  }
+
+  void roll(Roll roll) {
+    if (roll.heartbeat().isValidlySigned(genesis.hash())) {
+      consensus.roll(roll);
+    }
   }
 
   /** As if a peer had served it and left, so that one which cannot be used now is ignored (F8). */

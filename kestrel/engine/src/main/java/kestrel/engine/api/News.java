@@ -1,5 +1,6 @@
 package kestrel.engine.api;
 
+import kestrel.protocol.wire.Roll;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Heartbeat;
@@ -13,6 +14,9 @@ public sealed interface News {
 
   /** N8. */
   record HeartbeatHeld(Heartbeat heartbeat) implements News {}
+
+  /** N8. */
+  record RollHeld(Roll roll) implements News {}
 
   /** N6: the block is live and whole. */
   record BlockWhole(Header header) implements News {}

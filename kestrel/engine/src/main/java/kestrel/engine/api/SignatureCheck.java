@@ -1,5 +1,6 @@
 package kestrel.engine.api;
 
+import kestrel.protocol.wire.Roll;
 import java.util.List;
 import java.util.function.Function;
 import kestrel.crypto.Hash;
@@ -47,6 +48,13 @@ public sealed interface SignatureCheck {
           heartbeats,
           each ->
               new SignedMessage(each.member(), each.beat().message(genesisHash), each.signature()));
+    }
+  }
+
+  record OfRoll(PeerId peer, Roll roll, Hash genesisHash) implements SignatureCheck {
+    @Override
+    public Event.Checked run() {
+      return new Event.Checked(this, roll.heartbeat().isValidlySigned(genesisHash) ? 1 : 0, null);
     }
   }
 

@@ -1,5 +1,7 @@
 package kestrel.engine.consensus;
 
+import kestrel.engine.validator.RollPool;
+import kestrel.protocol.wire.Roll;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -90,6 +92,7 @@ public final class Consensus implements SyncView, SyncInputs {
   private final ExecutionOrder executions;
   private final VotePool votes;
   private final HeartbeatPool heartbeats;
+  private final RollPool rolls;
   private final SavedHeaders savedHeaders;
   private final WriteSequencer writes;
   private final LocalValidators keys;
@@ -128,10 +131,11 @@ public final class Consensus implements SyncView, SyncInputs {
     placement = new HeaderAdmission(genesis, limits, tree, outbox);
     votes = new VotePool(start, limits, tree, placement, outbox);
     heartbeats = new HeartbeatPool(genesis.params(), clock, tree, votes, outbox, this::onlyRelays);
+    rolls = new RollPool(genesis.params(), clock, freshness, votes, heartbeats, outbox);
     savedHeaders = new SavedHeaders(tree, placement);
     writes = new WriteSequencer(votes, savedHeaders, outbox);
-    keys = new LocalValidators(start, clock, tree, progress, votes, heartbeats, writes);
-    beating = new HeartbeatSender(start, clock, freshness, tree, progress, votes, heartbeats, keys);
+    keys = new LocalValidators(start, clock, tree, progress, votes, heartbeats, rolls, writes);
+    beating = new HeartbeatSender(start, clock, freshness, tree, progress, votes, heartbeats, rolls, keys);
     SealRules seals = new SealRules(clock, tree, progress, votes, heartbeats, keys);
     claims =
         new ClaimRules(genesis.params(), clock, tree, progress, votes, heartbeats, keys, seals);
@@ -305,7 +309,13 @@ public final class Consensus implements SyncView, SyncInputs {
           turns.noteSilent(heartbeat.member());
         }
       }
+      rolls.noteArrived(heartbeat);
     }
+  }
+
+  public void roll(Roll roll) {
+    heartbeats(List.of(roll.heartbeat()));
+    rolls.hold(roll);
   }
 
   /** F8: it is ignored unless its target is live, so give it again once that is so. */
@@ -469,6 +479,7 @@ public final class Consensus implements SyncView, SyncInputs {
       outbox.ask(new Effect.KeepHighSlot(high));
     }
     heartbeats.dropStale();
+    rolls.dropStale();
     if (heartbeats.leadClock(progress.slotsSinceFinality())) {
       return true;
     }
@@ -762,6 +773,10 @@ public final class Consensus implements SyncView, SyncInputs {
 
   public boolean wouldHold(Heartbeat heartbeat) {
     return heartbeats.wouldHold(heartbeat);
+  }
+
+  public boolean wouldHold(Roll roll) {
+    return rolls.wouldHold(roll);
   }
 
   /** One round of the current set, by kind and target. */

@@ -1,5 +1,6 @@
 package kestrel.engine.forkchoice;
 
+import kestrel.protocol.vote.Beat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class BlockTree {
   /** Parents come before their children, and F is first. */
   private final Map<Hash, LiveBlock> blocks = new LinkedHashMap<>();
+  private final Map<Hash, LiveBlock> byFirstHalf = new HashMap<>();
 
   private final Map<Long, List<LiveBlock>> bySlot = new HashMap<>();
   private final NavigableSet<LiveBlock> validTips = new TreeSet<>(LiveBlock.BEST_FIRST);
@@ -111,10 +113,17 @@ public final class BlockTree {
     return earliest;
   }
 
-  /** Whether this is F or a live block, and fresh. */
-  public boolean isFresh(Hash hash) {
-    LiveBlock block = blocks.get(hash);
-    return block != null && block.isFresh;
+  /** S7: F or the live block that a heartbeat gives as its head. */
+  public @Nullable LiveBlock headOf(Beat beat) {
+    return byFirstHalf.get(firstHalfOf(beat.head()));
+  }
+
+  public boolean hasFreshHead(Beat beat) {
+    return headOf(beat) instanceof LiveBlock head && head.isFresh;
+  }
+
+  private static Hash firstHalfOf(Hash hash) {
+    return new Hash(hash.w0(), hash.w1(), 0, 0);
   }
 
   /** F, or a live block. */
@@ -226,6 +235,7 @@ public final class BlockTree {
     List<LiveBlock> before = new ArrayList<>(blocks.values());
     before.remove(finalized);
     blocks.clear();
+    byFirstHalf.clear();
     bySlot.clear();
     validTips.clear();
     bodiless.clear();
@@ -310,6 +320,7 @@ public final class BlockTree {
     headerBytes += block.header.size();
     inheritBan(block);
     blocks.put(block.header.hash(), block);
+    byFirstHalf.put(firstHalfOf(block.header.hash()), block);
     bySlot.computeIfAbsent(block.header.slot(), _ -> new ArrayList<>(1)).add(block);
     if (block.isVotable() && block.isBetterThan(bestVotable)) {
       bestVotable = block;

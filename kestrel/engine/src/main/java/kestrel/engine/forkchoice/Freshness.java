@@ -99,7 +99,8 @@ public final class Freshness {
     return isAmong(header.echo()) && !reloaded.contains(header.hash());
   }
 
-  private boolean isAmong(List<Challenge> values) {
+  /** Whether an echo of these would make a block fresh. */
+  public boolean isAmong(List<Challenge> values) {
     return values.stream()
         .anyMatch(value ->
             value.equals(challenge)

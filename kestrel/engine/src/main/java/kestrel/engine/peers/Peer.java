@@ -2,6 +2,7 @@ package kestrel.engine.peers;
 
 import static java.util.Objects.requireNonNull;
 
+import kestrel.protocol.vote.Beat;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -72,6 +73,9 @@ public final class Peer {
 
   /** The last that it sent (N13.1). */
   public Route route = Route.UNKNOWN;
+
+  /** N8: of the last roll that it sent. */
+  public @Nullable Beat lastRoll;
 
   /** While this is so, it is sent only what cannot wait. */
   public boolean isCongested;

@@ -92,11 +92,6 @@ public final class ChainProgress {
     return slotsSinceFinality() >= params.slotsIn(QuietWatch.ABSENCE_UNITS);
   }
 
-  /** S4: its head's children are a later set's, and the members may have skipped without it. */
-  boolean isLeftOut() {
-    return !caughtUp && !tree.head().areChildrenInCurrentSet() && hasLongStalled();
-  }
-
   public long slotsSinceFinality() {
     return clock.slotsSince(finalizedMillis);
   }

@@ -20,10 +20,8 @@ import kestrel.engine.grandpa.VotePool;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
-import kestrel.protocol.vote.Position;
 import org.jspecify.annotations.Nullable;
 
 /** S7: the latest heartbeats of each member of the current set, and of each incoming key. */
@@ -61,7 +59,7 @@ public final class HeartbeatPool {
   /** No list is empty. */
   private final Map<Key, List<Held>> byMember = new LinkedHashMap<>();
 
-  /** S7: likewise, of keys that are not members. These only show a twin, or back a key (S4). */
+  /** S7: likewise, of keys that are not members. These only show a twin, or ask to be in a roll. */
   private final Map<Key, List<Held>> calls = new LinkedHashMap<>();
 
   /** The members that have a heartbeat which agrees. */
@@ -151,7 +149,7 @@ public final class HeartbeatPool {
   }
 
   /** S7. */
-  Stream<LiveBlock> pendingChanges() {
+  private Stream<LiveBlock> pendingChanges() {
     long round = votes.position().round();
     return Stream.of(votes.view(round - 1).estimate(), votes.view(round).ghost(), tree.head())
         .flatMap(block -> Stream.ofNullable(block == null ? null : block.firstChange()));
@@ -184,8 +182,7 @@ public final class HeartbeatPool {
 
   private void dropStale(Map<Key, List<Held>> byKey) {
     for (List<Held> held : byKey.values()) {
-      held.removeIf(
-          each -> !isNear(each.beat()) || clock.timerMillis() >= each.sinceMillis + keptMillis);
+      held.removeIf(each -> isStale(each.beat(), each.sinceMillis));
       held.forEach(each -> expiryMillis = Math.min(expiryMillis, each.sinceMillis + keptMillis));
     }
     byKey.values().removeIf(List::isEmpty);
@@ -223,21 +220,6 @@ public final class HeartbeatPool {
     }
   }
 
-  /**
-   * S4: how many of that set, this one or the next, have not gone on without a key of this node.
-   */
-  long countBackers(ValidatorSet set, boolean isKeyMember, Predicate<Beat> isUpToDate) {
-    Position here = votes.position();
-    Position furthest = isKeyMember ? here : new Position(here.setId(), Long.MAX_VALUE);
-    return Stream.concat(byMember.entrySet().stream(), calls.entrySet().stream())
-        .filter(entry -> set.contains(entry.getKey()))
-        .filter(entry ->
-            entry.getValue().stream()
-                .map(Held::beat)
-                .anyMatch(beat -> isLevel(beat, furthest) && isUpToDate.test(beat)))
-        .count();
-  }
-
   /** G3: whether more than f members are level, so that the network has not left this node. */
   public boolean anHonestMemberIsLevel(Predicate<Key> isOwn) {
     long level =
@@ -248,21 +230,21 @@ public final class HeartbeatPool {
   }
 
   private boolean isLevel(Beat beat) {
-    return isLevel(beat, votes.position());
-  }
-
-  private boolean isLevel(Beat beat, Position furthest) {
     return agrees(beat)
         && beat.standing() != Beat.Standing.UNTRUSTED
-        && !beat.position().isAfter(furthest);
+        && !beat.position().isAfter(votes.position());
+  }
+
+  /** Whether t members each have a held heartbeat. */
+  boolean hasQuorum() {
+    return byMember.size() >= votes.set().threshold();
   }
 
   boolean hasQuorum(Predicate<Beat> counts) {
-    int threshold = votes.set().threshold();
-    return byMember.size() >= threshold && countMembers(counts) >= threshold;
+    return hasQuorum() && countMembers(counts) >= votes.set().threshold();
   }
 
-  private long countMembers(Predicate<Beat> counts) {
+  long countMembers(Predicate<Beat> counts) {
     return byMember.values().stream()
         .filter(held -> held.stream().map(Held::beat).anyMatch(counts))
         .count();
@@ -323,7 +305,11 @@ public final class HeartbeatPool {
     return byMember.values().stream().flatMap(List::stream).map(Held::beat);
   }
 
-  private boolean isNear(Beat beat) {
+  boolean isStale(Beat beat, long heldSinceMillis) {
+    return !isNear(beat) || clock.timerMillis() >= heldSinceMillis + keptMillis;
+  }
+
+  boolean isNear(Beat beat) {
     return clock.slot() >= 0
         && (agrees(beat)
             || (clock.satOutMillis() != 0 && Math.abs(beat.slot() - clock.wallSlot()) <= nearSlots)

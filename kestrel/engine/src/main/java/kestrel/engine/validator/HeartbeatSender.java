@@ -28,6 +28,7 @@ public final class HeartbeatSender {
   private final ChainProgress progress;
   private final VotePool votes;
   private final HeartbeatPool heartbeats;
+  private final RollPool rolls;
   private final LocalValidators keys;
   private final Freshness freshness;
 
@@ -47,6 +48,7 @@ public final class HeartbeatSender {
       ChainProgress progress,
       VotePool votes,
       HeartbeatPool heartbeats,
+      RollPool rolls,
       LocalValidators keys) {
     this.params = start.genesis().params();
     this.freshness = freshness;
@@ -55,6 +57,7 @@ public final class HeartbeatSender {
     this.progress = progress;
     this.votes = votes;
     this.heartbeats = heartbeats;
+    this.rolls = rolls;
     this.keys = keys;
   }
 
@@ -97,10 +100,15 @@ public final class HeartbeatSender {
     if (own.claimant.claim() instanceof Claim claim && value.equals(claim.toChallenge())) {
       own.sentClaim = claim;
     }
-    Beat beat = new Beat(votes.position(), slot, tree.head().header.hash(), value, standingOf(own));
+    Beat plain = new Beat(votes.position(), slot, tree.head().header.hash(), value, standingOf(own));
+    Beat beat = isToMakeRoll(own, slot) ? rolls.make(plain) : rolls.nameLatest(plain);
     own.listening.noteSigned(beat, clock.timerMillis());
     keys.order(own, new SigningRequest.SignBeat(own.key, beat));
     return true;
+  }
+
+  private boolean isToMakeRoll(LocalValidator own, long slot) {
+    return rolls.isDue(own.key, slot, tree.head().header);
   }
 
   /** S7.1. Null unless the key is committed. */
@@ -127,15 +135,11 @@ public final class HeartbeatSender {
   }
 
   private long periodStartMillis() {
-    return params.genesisMillis() + periodOf(clock.slot()) * params.unitMillis();
-  }
-
-  private long periodOf(long slot) {
-    return params.unitAt(params.slotStartMillis(slot));
+    return params.genesisMillis() + params.periodOf(clock.slot()) * params.unitMillis();
   }
 
   private boolean isInThisPeriod(long slot) {
-    return periodOf(slot) == periodOf(clock.slot());
+    return params.periodOf(slot) == params.periodOf(clock.slot());
   }
 
   /**
@@ -179,7 +183,8 @@ public final class HeartbeatSender {
     }
     if (lastSlot >= 0
         && !isInThisPeriod(tree.head().header.slot())
-        && clock.nowMillis() < patienceMillis()) {
+        && clock.nowMillis() < patienceMillis()
+        && !isToMakeRoll(own, slot)) {
       return null;
     }
     if (!own.isAdmitted()) {

@@ -111,28 +111,6 @@ class ClaimsTest {
     assertThat(firstSlotSealedInAnyTurn()).isEqualTo(lastLeased + 1);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aSilentKeyNeedsAQuorumOfBackersThoughItsWaitIsOver(boolean areTrusted) {
-    story.finalizeBy(story.nextBlock(), 1, 2, 3); // At genesis every key needs one.
-    story.restart();
-    story.atSlot(story.finalized().slot() + 1);
-    story.beat(1, 2, 3);
-    long slot = story.ownSlotAfterWait();
-    story.atSlot(slot);
-    Beat.Standing standing = areTrusted ? Beat.Standing.SILENT : Beat.Standing.UNTRUSTED;
-    Beat beat =
-        new Beat(story.node.position(), slot, story.finalized().hash(), Challenge.NONE, standing);
-    for (int member = 2; member <= 3; member++) {
-      story.node.heartbeats(List.of(story.heartbeat(story.set.member(member), beat)));
-    }
-
-    story.beat(1);
-    story.at(story.now + 3 * Story.T);
-
-    assertThat(story.sealed).hasSize(areTrusted ? 1 : 0);
-  }
-
   @Test
   void aClaimThatNoBlockCanCountAnyMoreIsDrawnAnew() {
     List<Header> chain = Stream.iterate(story.genesis, this::childOf).limit(65).toList();

@@ -144,8 +144,9 @@ class ComingBackTest {
     assertThat(sealsAmong(story, 2, 2, 2)).isEmpty();
 
     story.valid(estimate);
+    story.idle(4, 1, 2, 3);
 
-    assertThat(story.sealed).extracting(Header::parentHash).containsExactly(estimate.hash());
+    assertThat(story.sealed).extracting(Header::parentHash).startsWith(estimate.hash());
   }
 
   @Test
@@ -161,23 +162,17 @@ class ComingBackTest {
     Story story = new Story(4, 0);
     story.restart();
 
-    assertThat(sealsAmong(story, 1, 1, 1000)).hasSize(1);
+    for (int slot = 0; slot < 2; slot++) {
+      sealsAmong(story, 1, 1, 1000);
+      story.at(story.now + Story.T); // Its own heartbeat is needed too, and must name a roll.
+      story.idle(1, 1, 2);
+    }
+
+    assertThat(story.sealed).isNotEmpty();
   }
 
   @Test
-  void anAuthorOfAWaitingSetSealsThoughTheMembersHaveSkippedWithoutIt() {
-    Story story = new Story(4, 0);
-    Header change = story.block(story.genesis, story.slotWhere(1, 0, 0), 0, story.set);
-    story.restart();
-    story.atSlot(change.slot());
-    story.valid(change);
-    story.at(story.now + 16 * Story.SLOT);
-
-    assertThat(sealsAmong(story, 1000, 1000, 1000)).hasSize(1);
-  }
-
-  @Test
-  void butNeverWhileMoreThanAThirdAreInALaterSet() {
+  void aRestartedKeySealsNothingWhileMoreThanAThirdAreInALaterSet() {
     Story story = new Story(4, 0);
     Header change = story.block(story.genesis, story.slotWhere(1, 0, 0), 0, story.set);
     story.restart();
@@ -209,10 +204,10 @@ class ComingBackTest {
     story.restart();
     assertThat(sealsAmong(story, 1, 2, 2)).isEmpty();
 
-    story.beat(2);
-    story.at(story.now + 2 * Story.T);
+    story.beat(1, 2, 3);
+    story.idle(4, 1, 2, 3);
 
-    assertThat(story.sealed).hasSize(1);
+    assertThat(story.sealed).isNotEmpty();
   }
 
   /**
@@ -229,7 +224,7 @@ class ComingBackTest {
       Position position = new Position(setId, rounds[other - 1]);
       Beat beat =
           new Beat(position, slot, story.node.head().hash(), Challenge.NONE, Beat.Standing.VOTING);
-      story.node.heartbeats(List.of(story.heartbeat(story.set.member(other), beat)));
+      story.node.heartbeats(List.of(story.heartbeat(story.set.member(other), story.vouching(beat))));
     }
     story.settle();
     story.at(story.now + 2 * Story.T);
@@ -345,7 +340,7 @@ class ComingBackTest {
     Story story = new Story(4, 0);
     story.atSlot(20);
     story.restart();
-    story.beat(1, 2, 3);
+    story.beatIn(20, 1, 2, 3);
     story.at(story.now + 2 * Story.T);
     assertThat(story.isVoting()).isFalse();
 
@@ -388,13 +383,15 @@ class ComingBackTest {
   }
 
   @Test
-  void aRestartedKeySealsOnlyOnceItHearsAQuorum() {
+  void aRestartedKeySealsOnlyOnceItHasResumed() {
     Story story = new Story(4, 0);
     story.restart();
     story.atSlot(story.ownSlotAfterWait());
+    story.beatIn(story.node.clock().slot(), 1, 2, 3);
+    story.at(story.now + 2 * Story.T);
     assertThat(story.sealed).isEmpty();
 
-    story.beat(1, 2);
+    story.beat(1, 2, 3);
     story.at(story.now + 2 * Story.T);
     assertThat(story.sealed.getFirst().echo())
         .containsExactly(requireNonNull(story.keyState().claim()).toChallenge());

@@ -3,6 +3,7 @@ package kestrel.engine.consensus;
 import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import java.util.List;
 import kestrel.crypto.Key;
 import kestrel.crypto.KnownBug;
@@ -82,8 +83,11 @@ class CommitmentsTest {
   }
 
   @Test
-  void aQuorumDoesOnceTheNodeSeesThatTheBlockHasNoSuchClaim() {
-    away.headerOnly(precommitABlock());
+  void aQuorumDoesOnceTheBlockIsTheGhostAndHasNoSuchClaim() {
+    Header block = away.headerOnly(precommitABlock());
+    assertThat(sealsBackedBy(first, second)).isEmpty();
+
+    away.prevote(block, 1, 2, 3);
 
     assertThat(sealsBackedBy(first, second)).isNotEmpty();
   }
@@ -112,25 +116,36 @@ class CommitmentsTest {
     assertThat(sealsBackedBy(first)).as("the side's seals").isNotEmpty();
   }
 
-  /** Member 3's standby and two newcomers are a quorum of the next set. */
+  /**
+   * Of seven members, all but 0 and 3 precommit a change block with the claim of member 3's
+   * standby. That and two newcomers are a quorum of the next set, and can replace member 0.
+   */
   @Test
-  @KnownBug(value = "old-quorum-backs-replaced-machine", failsWith = "seals beside the next set")
-  void aMemberThatItsSetsLastBlockHasReplacedLiftsNoBar() {
-    Story unaware = new Story(4, 3);
-    unaware.slowDown(Effect.Build.class::isInstance);
-    unaware.now = Story.PARAMS.slotStartMillis(1);
-    unaware.finalizeBy(unaware.valid(away.finalized()), 0, 1, 2, 3);
+  void aMemberThatItsSetsLastBlockHasReplacedKeepsUpNoLease() {
+    Story story = new Story(7, 0);
+    story.now = Story.PARAMS.slotStartMillis(1);
+    story.finalizeBy(story.valid(story.block(story.genesis, 1)), 1, 2, 4, 5, 6);
+    story.idle(10);
     List<Key> next =
         List.of(
-            away.set.member(0),
-            away.set.member(3),
-            away.strangers(0).member(0),
-            away.strangers(1).member(0));
-    away.echoOnce(away.secretOf(3).claim(1, 7).toChallenge());
-    away.headerOnly(precommit(away.block(away.finalized(), 2, 0, new ValidatorSet(next))));
-    assertThat(sealsBackedBy(first, second)).isEmpty();
+            story.set.member(0),
+            story.set.member(3),
+            story.strangers(0).member(0),
+            story.strangers(1).member(0));
+    story.echoOnce(story.secretOf(3).claim(1, 7).toChallenge());
+    Header change = story.headerOnly(story.block(story.finalized(), 2, 0, new ValidatorSet(next)));
+    Challenge commitment = Commitment.to(change.hash()).toChallenge(0);
+    story.sealed.clear();
 
-    assertThat(sealsBackedBy(first, second, unaware)).as("seals beside the next set").isEmpty();
+    for (int step = 0; step < 6 * 30; step++) {
+      story.at(story.now + Story.T);
+      long slot = story.node.clock().slot();
+      story.node.heartbeats(
+          Stream.of(1, 2, 4).map(member -> story.heartbeatOf(member, slot, commitment)).toList());
+      story.beat(3);
+    }
+
+    assertThat(story.sealed).isEmpty();
   }
 
   @Test
@@ -164,12 +179,14 @@ class CommitmentsTest {
     Header block = precommitABlock();
     first.idle(10);
     first.restart();
-    first.idle(2, 2, 3);
+    first.idle(2);
+    first.beatIn(first.node.clock().slot(), 0, 2, 3);
     assertThat(first.isVoting()).isFalse();
 
     away.echoOnce(first.beats.getLast().beat().challenge());
     first.valid(away.block(block, first.node.clock().slot()));
-    first.idle(2, 2, 3);
+    first.idle(1);
+    first.beatIn(first.node.clock().slot(), 2, 3);
 
     assertThat(first.isVoting()).isTrue();
   }

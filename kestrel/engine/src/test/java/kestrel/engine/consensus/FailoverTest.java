@@ -51,10 +51,10 @@ class FailoverTest {
     assertThat(sealsBackedFromGenesisBy(3, earlier)).as("seals past the lease").isEmpty();
   }
 
-  /** After a restart of all on rival heads, only a new block can settle which is better. */
+  /** They need no new block to settle which head is better, since they can resume and vote. */
   @Test
-  void aQuorumInItsOwnRoundBacksItFromAnyHead() {
-    assertThat(sealsBackedFromGenesisBy(3, story.node.position())).isNotEmpty();
+  void norIfTheyAreAQuorumInItsOwnRound() {
+    assertThat(sealsBackedFromGenesisBy(3, story.node.position())).isEmpty();
   }
 
   private List<Header> sealsBackedFromGenesisBy(int members, Position theirs) {
@@ -90,7 +90,7 @@ class FailoverTest {
   }
 
   @Test
-  void aSideThatHasPrecommittedAChangeBlockKeepsNoLeaseWithoutAQuorum() {
+  void aSideThatHasPrecommittedAChangeBlockKeepsNoLease() {
     long slot = story.slotWhere(1, 0, story.node.clock().slot());
     story.now = Story.PARAMS.slotStartMillis(slot);
     Header change = story.valid(story.block(story.finalized(), slot, 0, story.set));
@@ -98,12 +98,10 @@ class FailoverTest {
     story.precommit(change, 1);
     assertThat(story.own(PRECOMMIT)).endsWith(change.id());
 
-    story.idle(40, 1);
+    story.idle(40, 1, 2, 3);
+
     assertThat(story.sealed)
         .allMatch(own -> own.slot() <= story.finalized().slot() + Story.LEASE_SLOTS);
-
-    story.idle(8, 1, 2);
-    assertThat(story.sealed.getLast().slot()).isGreaterThan(slot + 40);
   }
 
   @Test

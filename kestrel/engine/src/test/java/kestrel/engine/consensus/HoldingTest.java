@@ -147,7 +147,7 @@ class HoldingTest {
     story.settle();
 
     assertThat(story.node.statusOf(saved.hash())).isEqualTo(BlockStatus.HEADER);
-    assertThat(story.parts.tree().isFresh(saved.hash())).isFalse();
+    assertThat(story.isFresh(saved)).isFalse();
   }
 
   @Test

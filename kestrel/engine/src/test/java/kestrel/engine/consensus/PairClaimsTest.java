@@ -107,6 +107,7 @@ class PairClaimsTest {
     story.echoOnce(story.secretOf(isReplaced ? 0 : 3).claim(base, 7).toChallenge());
     Header block = story.headerOnly(story.block(story.finalized(), story.finalized().slot() + 1));
     Challenge value = Commitment.to(block.hash()).toChallenge(0);
+    story.prevote(block, 1, 2, 3);
     story.effects.clear();
 
     for (int step = 0; step < 6 * 12; step++) {

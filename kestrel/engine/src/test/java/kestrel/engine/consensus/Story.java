@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import kestrel.protocol.wire.Roll;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -477,6 +478,10 @@ final class Story {
     return header;
   }
 
+  boolean isFresh(Header header) {
+    return requireNonNull(parts.tree().find(header.hash())).isFresh;
+  }
+
   Header headerOnly(Header header) {
     node.header(header);
     settle();
@@ -545,7 +550,32 @@ final class Story {
   }
 
   void beat(int... members) {
-    beatIn(node.clock().slot(), members);
+    for (int member : members) {
+      Beat plain = heartbeatOf(member, node.clock().slot(), Challenge.NONE).beat();
+      boolean areMany = members.length + 1 >= set.threshold();
+      node.heartbeats(List.of(heartbeat(set.member(member), areMany ? vouching(plain) : plain)));
+    }
+    settle();
+  }
+
+  /**
+   * While the node has a silent key, it gets a roll with its challenge, and the beat names that, as
+   * an honest member's would. The roll's own heartbeat counts for nothing else.
+   */
+  Beat vouching(Beat plain) {
+    List<Challenge> values = List.of(node.freshness().challenge());
+    Challenge fold = Challenge.fold(values);
+    boolean isNeeded = !node.keyStates().stream().allMatch(KeyState::voting);
+    for (long slot = plain.slot(); isNeeded && slot >= Math.max(0, plain.slot() - 2); slot--) {
+      Key maker = Roll.makerOf(PARAMS.periodOf(slot), parts.votes().set());
+      if (!logs.containsKey(maker)) {
+        Beat makers =
+            new Beat(node.position(), slot, Hash.ZERO, Challenge.NONE, Beat.Standing.UNTRUSTED);
+        node.roll(new Roll(heartbeat(maker, makers.naming(fold)), values));
+        return plain.naming(fold);
+      }
+    }
+    return plain;
   }
 
   void beatIn(long slot, int... members) {

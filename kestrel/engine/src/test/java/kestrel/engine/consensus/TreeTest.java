@@ -211,12 +211,12 @@ class TreeTest {
     story.restart();
     Header fresh = story.valid(story.block(story.genesis, 1));
     Header late = story.block(story.genesis, 2);
-    assertThat(story.parts.tree().isFresh(fresh.hash())).isTrue();
+    assertThat(story.isFresh(fresh)).isTrue();
 
     story.parts.progress().renewChallenge(new Challenge(7, 7));
     story.valid(late);
 
-    assertThat(List.of(fresh, late)).noneMatch(header -> story.parts.tree().isFresh(header.hash()));
+    assertThat(List.of(fresh, late)).noneMatch(header -> story.isFresh(header));
   }
 
   private List<Header> executed() {

@@ -110,7 +110,7 @@ class WrongClocksTest {
     story.now = Story.PARAMS.slotStartMillis(slot - 2);
     story.restartFromGenesis(null);
     story.atSlot(slot - 1);
-    story.beat(1, 2);
+    story.beat(1, 2, 3);
     story.atSlot(slot);
 
     assertThat(story.sealed)

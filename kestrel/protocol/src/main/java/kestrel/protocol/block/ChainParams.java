@@ -139,6 +139,11 @@ public record ChainParams(
     return Math.floorDiv(nowMillis - genesisMillis, unitMillis());
   }
 
+  /** S7.1: the period of U in which this slot starts. */
+  public long periodOf(long slot) {
+    return unitAt(slotStartMillis(slot));
+  }
+
   /** So many U, rounded up to whole slots or blocks. */
   public long slotsIn(long units) {
     return Math.ceilDiv(units * unitMillis(), slotMillis);

@@ -35,6 +35,17 @@ public record Beat(Position position, long slot, Hash head, Challenge challenge,
     out.put(position).u64(slot).hash(head).put(challenge).u8(standing.ordinal());
   }
 
+  /** S7.3: the same, with a roll's fold in place of the second half of the head's hash. */
+  public Beat naming(Challenge fold) {
+    Hash both = new Hash(head.w0(), head.w1(), fold.high(), fold.low());
+    return new Beat(position, slot, both, challenge, standing);
+  }
+
+  /** S7.3: the fold of the roll that it names, if it names any. */
+  public Challenge rollFold() {
+    return new Challenge(head.w2(), head.w3());
+  }
+
   /** What the member signs. */
   public byte[] message(Hash genesisHash) {
     return new ScaleWriter().ascii(PREFIX).hash(genesisHash).put(this).toBytes();

@@ -15,10 +15,11 @@ import java.util.regex.Pattern;
 public enum Feature {
   CLAIMS(0),
   KEEPERS(1),
-  ROUTES(2);
+  ROUTES(2),
+  ROLLS(3);
 
   /** Those that this version understands. */
-  public static final Set<Feature> OURS = Set.of(CLAIMS, KEEPERS, ROUTES);
+  public static final Set<Feature> OURS = Set.of(CLAIMS, KEEPERS, ROUTES, ROLLS);
 
   private static final Pattern ENDING = Pattern.compile(" \\+([0-9a-f]{1,16})\\z");
 

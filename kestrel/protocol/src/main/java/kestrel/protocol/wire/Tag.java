@@ -40,7 +40,8 @@ public enum Tag {
   GET_KEPT(28, Lane.URGENT, GetKept::read),
   KEPT_PAGE(29, Lane.BULK, KeptPage::read),
   CLAIMS(32, Lane.URGENT, Claims::read),
-  ROUTE(36, Lane.URGENT, Route::read);
+  ROUTE(36, Lane.URGENT, Route::read),
+  ROLL(37, Lane.URGENT, Roll::read);
 
   private static final Map<Integer, Tag> BY_NUMBER =
       Arrays.stream(values()).collect(Collectors.toUnmodifiableMap(Tag::number, tag -> tag));
