@@ -44,7 +44,7 @@ final class Coverage {
     long rounds = after.get("round").longValue() - before.get("round").longValue();
     int keys = after.get("voting").size() - before.get("voting").size();
     boolean inPlace = !changed.test("finalized") && rounds == 0;
-    boolean resumed = inPlace && (step.has("tick") || step.has("heartbeats"));
+    boolean resumed = inPlace && (step.has("tick") || step.has("heartbeats") || step.has("roll"));
     count("seeded_heads", changed.test("head") && isSeeded(step));
     count("head_changes", changed.test("head"));
     count("finalizations", changed.test("finalized"));

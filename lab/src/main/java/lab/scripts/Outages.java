@@ -2,17 +2,22 @@ package lab.scripts;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.wire.Roll;
 import kestrel.signer.SigningHistory;
 import lab.Dice;
 import tools.jackson.databind.node.ArrayNode;
@@ -102,6 +107,7 @@ final class Outages {
   void beat() {
     long aheadSlots = dice.percent(20) ? dice.oneOf(1, 3, 50, 50, -5, -6, -45) : 0;
     int oddPercent = dice.oneOf(0, 0, 20, 60);
+    Challenge fold = dice.percent(40) ? roll() : null;
     List<Heartbeat> beats = new ArrayList<>();
     for (Key member : dice.percent(85) ? stage.others() : stage.cast) {
       Position position = stage.position();
@@ -130,9 +136,36 @@ final class Outages {
               dice.percent(oddPercent)
                   ? dice.oneOf(List.of(Beat.Standing.values()))
                   : Beat.Standing.VOTING);
+      if (fold != null && !dice.percent(oddPercent)) {
+        beat = beat.naming(fold);
+      }
       beats.add(new Heartbeat(beat, member, Keyring.sign(member, beat.message(chain))));
     }
     stage.send("heartbeats", beats);
+  }
+
+  /** Sends a roll, which is now and then not its maker's or not named, and gives its fold. */
+  private Challenge roll() {
+    long slot = Math.max(0, stage.slot() + dice.oneOf(0, 0, 0, -1, 1, -2, -3, 50));
+    Key maker =
+        dice.percent(90)
+            ? Roll.makerOf(params.periodOf(slot), stage.set())
+            : dice.oneOf(stage.cast);
+    List<Challenge> values =
+        Stream.concat(
+                stage.echo(stage.head().header().number() + 1).stream(),
+                Stream.of(Stage.drawChallenge(dice)))
+            .sorted()
+            .distinct()
+            .toList();
+    Hash head = stage.head().header().hash();
+    Beat plain = new Beat(stage.position(), slot, head, Challenge.NONE, Beat.Standing.VOTING);
+    Beat beat = dice.percent(95) ? plain.naming(Challenge.fold(values)) : plain;
+    Signature signature = Keyring.sign(maker, beat.message(stage.genesis.hash()));
+    ScaleWriter fields = new ScaleWriter();
+    new Roll(new Heartbeat(beat, maker, signature), values).writeFields(fields);
+    stage.send(Json.object().put("roll", Hex.encode(fields.toBytes())));
+    return Challenge.fold(values);
   }
 
   private void reach(long millis) {

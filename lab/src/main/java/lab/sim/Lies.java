@@ -41,6 +41,7 @@ import kestrel.protocol.wire.MemberMask;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Missing;
 import kestrel.protocol.wire.Peers;
+import kestrel.protocol.wire.Roll;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Tag;
 import kestrel.protocol.wire.Transactions;
@@ -107,6 +108,10 @@ final class Lies {
       case Announce announce -> twist(announce);
       case Votes votes -> twist(votes);
       case Heartbeats(List<Heartbeat> beats) -> new Heartbeats(muddle("beats", beats, this::forge));
+      case Roll roll ->
+          habit("rolls", 2) == 0
+              ? new Roll(roll.heartbeat(), List.of(Challenge.draw(dice)))
+              : new Roll(forge(roll.heartbeat()), roll.values());
       case HaveTransactions have -> habit("offers", 2) == 0 ? have : offerOfJunk();
       case WantTransactions _ -> new WantTransactions(several(dice::nextLong));
       case Transactions(List<Transaction> sent) ->

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.engine.api.Event;
@@ -32,6 +33,7 @@ import kestrel.protocol.wire.Justifications;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Request;
+import kestrel.protocol.wire.Roll;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Votes;
 import lab.Dice;
@@ -135,11 +137,38 @@ final class Traitor {
               dice.recent(seen, 4).hash(),
               anyChallenge(),
               dice.oneOf(List.of(Beat.Standing.values())));
-      Signature signature = secret.sign(claim.message(world.genesis.hash()));
-      Heartbeats beat = new Heartbeats(List.of(new Heartbeat(claim, secret.key(), signature)));
+      Heartbeats beat = new Heartbeats(List.of(signed(claim)));
       somePeers().forEach(peer -> process.send(peer, beat));
     }
+    if (slot >= 0) {
+      makeRoll(near, slot);
+    }
     process.after(dice.between(1, world.slots(1) / 2), this::scheme);
+  }
+
+  /** In its period, any number of rolls, which list only some of those that wait (S7.3). */
+  private void makeRoll(Position position, long slot) {
+    Consensus consensus = process.engine.consensus();
+    ValidatorSet set = consensus.checkpoint().set();
+    if (!Roll.makerOf(world.params.periodOf(slot), set).equals(secret.key())) {
+      return;
+    }
+    Stream<Challenge> some =
+        consensus.heldHeartbeats().stream()
+            .map(held -> held.beat().challenge())
+            .filter(_ -> dice.percent(50));
+    List<Challenge> values =
+        Stream.concat(some, Stream.of(anyChallenge())).sorted().distinct().toList();
+    Beat beat =
+        new Beat(position, slot, consensus.head().hash(), Challenge.NONE, Beat.Standing.UNTRUSTED)
+            .naming(Challenge.fold(values));
+    Roll roll = new Roll(signed(beat), values);
+    somePeers().forEach(peer -> process.send(peer, roll));
+    world.count("traitors' rolls");
+  }
+
+  private Heartbeat signed(Beat beat) {
+    return new Heartbeat(beat, secret.key(), secret.sign(beat.message(world.genesis.hash())));
   }
 
   /** An old one may be a claim, which then counts again (S13.1). */

@@ -138,7 +138,9 @@ class HandoverStoriesTest {
       world.machines.forEach(world::start);
       // The next round needs a skip in any case, since they have lost the block that they prevoted.
       run.await(
-          "the change block is final again", restored, each -> each.chain.checkpoint().header().number() >= 2 * EPOCH);
+          "the change block is final again",
+          restored,
+          each -> each.chain.checkpoint().header().number() >= 2 * EPOCH);
     }
 
     /**
@@ -165,7 +167,10 @@ class HandoverStoriesTest {
       }
       pass(8);
       world.start(crashing);
-      run.await("the next set goes on", newcomers, each -> each.chain.checkpoint().header().number() > 2 * EPOCH);
+      run.await(
+          "the next set goes on",
+          newcomers,
+          each -> each.chain.checkpoint().header().number() > 2 * EPOCH);
     }
 
     private boolean hasAnEchoedClaim(Machine machine) {

@@ -2,8 +2,6 @@ package kestrel.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import kestrel.engine.gossip.RollGossip;
-import kestrel.protocol.wire.Roll;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -24,6 +22,7 @@ import kestrel.engine.gossip.GatheredRound;
 import kestrel.engine.gossip.HeartbeatGossip;
 import kestrel.engine.gossip.IdleKeys;
 import kestrel.engine.gossip.RecentTransactions;
+import kestrel.engine.gossip.RollGossip;
 import kestrel.engine.gossip.TransactionFetch;
 import kestrel.engine.gossip.TransactionGossip;
 import kestrel.engine.gossip.VoteFetch;
@@ -62,6 +61,7 @@ import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Peers;
 import kestrel.protocol.wire.Request;
+import kestrel.protocol.wire.Roll;
 import kestrel.protocol.wire.Route;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Transactions;

@@ -1,6 +1,5 @@
 package kestrel.engine.api;
 
-import kestrel.protocol.wire.Roll;
 import java.util.List;
 import java.util.function.Function;
 import kestrel.crypto.Hash;
@@ -14,6 +13,7 @@ import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Roll;
 
 /** Signatures that a peer sent, to be checked away from the thread that owns consensus. */
 public sealed interface SignatureCheck {

@@ -1,7 +1,5 @@
 package kestrel.engine.consensus;
 
-import kestrel.engine.validator.RollPool;
-import kestrel.protocol.wire.Roll;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -44,6 +42,7 @@ import kestrel.engine.validator.KeyHolder;
 import kestrel.engine.validator.KeyState;
 import kestrel.engine.validator.LocalValidators;
 import kestrel.engine.validator.OwnKeys;
+import kestrel.engine.validator.RollPool;
 import kestrel.engine.validator.SavedHeaders;
 import kestrel.engine.validator.SealRules;
 import kestrel.engine.validator.ShadowVoter;
@@ -66,6 +65,7 @@ import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Roll;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,7 +135,9 @@ public final class Consensus implements SyncView, SyncInputs {
     savedHeaders = new SavedHeaders(tree, placement);
     writes = new WriteSequencer(votes, savedHeaders, outbox);
     keys = new LocalValidators(start, clock, tree, progress, votes, heartbeats, rolls, writes);
-    beating = new HeartbeatSender(start, clock, freshness, tree, progress, votes, heartbeats, rolls, keys);
+    beating =
+        new HeartbeatSender(
+            start, clock, freshness, tree, progress, votes, heartbeats, rolls, keys);
     SealRules seals = new SealRules(clock, tree, progress, votes, heartbeats, keys);
     claims =
         new ClaimRules(genesis.params(), clock, tree, progress, votes, heartbeats, keys, seals);

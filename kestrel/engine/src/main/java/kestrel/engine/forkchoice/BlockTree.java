@@ -1,6 +1,5 @@
 package kestrel.engine.forkchoice;
 
-import kestrel.protocol.vote.Beat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,6 +19,7 @@ import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Checkpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class BlockTree {
   /** Parents come before their children, and F is first. */
   private final Map<Hash, LiveBlock> blocks = new LinkedHashMap<>();
+
   private final Map<Hash, LiveBlock> byFirstHalf = new HashMap<>();
 
   private final Map<Long, List<LiveBlock>> bySlot = new HashMap<>();

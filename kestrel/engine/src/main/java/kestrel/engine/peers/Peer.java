@@ -2,7 +2,6 @@ package kestrel.engine.peers;
 
 import static java.util.Objects.requireNonNull;
 
-import kestrel.protocol.vote.Beat;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +11,7 @@ import kestrel.engine.api.Event;
 import kestrel.engine.api.PeerSummary;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.BoundedMap;

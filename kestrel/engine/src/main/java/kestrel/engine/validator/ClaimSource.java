@@ -1,7 +1,6 @@
 package kestrel.engine.validator;
 
 import java.util.List;
-import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
@@ -12,11 +11,6 @@ import org.jspecify.annotations.Nullable;
 /** All that takes one key's claim secret (S13). A signer answers later, so ask it again (G13). */
 public interface ClaimSource {
   List<Claim> countedBy(Header header);
-
-  /** Whether that gives all that this block's chain counts. */
-  default boolean hasRead(LiveBlock block) {
-    return true;
-  }
 
   @Nullable Claim claim(long base, long run);
 

@@ -100,7 +100,8 @@ public final class HeartbeatSender {
     if (own.claimant.claim() instanceof Claim claim && value.equals(claim.toChallenge())) {
       own.sentClaim = claim;
     }
-    Beat plain = new Beat(votes.position(), slot, tree.head().header.hash(), value, standingOf(own));
+    Beat plain =
+        new Beat(votes.position(), slot, tree.head().header.hash(), value, standingOf(own));
     Beat beat = isToMakeRoll(own, slot) ? rolls.make(plain) : rolls.nameLatest(plain);
     own.listening.noteSigned(beat, clock.timerMillis());
     keys.order(own, new SigningRequest.SignBeat(own.key, beat));

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import kestrel.crypto.Key;
@@ -17,6 +18,7 @@ import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.RoundState;
 import kestrel.engine.grandpa.VotePool;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.signing.Claim;
@@ -41,6 +43,7 @@ public final class LocalValidators {
   private final ChainProgress progress;
   private final VotePool votes;
   private final HeartbeatPool heartbeats;
+  private final RollPool rolls;
   private final WriteSequencer writes;
   private final Map<Key, LocalValidator> keys = new HashMap<>();
 
@@ -57,6 +60,7 @@ public final class LocalValidators {
       ChainProgress progress,
       VotePool votes,
       HeartbeatPool heartbeats,
+      RollPool rolls,
       WriteSequencer writes) {
     this.params = start.genesis().params();
     this.clock = clock;
@@ -64,6 +68,7 @@ public final class LocalValidators {
     this.progress = progress;
     this.votes = votes;
     this.heartbeats = heartbeats;
+    this.rolls = rolls;
     this.writes = writes;
     this.startedMillis = clock.timerMillis();
     List<LocalValidator> held = new ArrayList<>();
@@ -223,7 +228,7 @@ public final class LocalValidators {
         && heartbeats.agrees(beat)
         && beat.standing() != Beat.Standing.UNTRUSTED) {
       long sinceMillis = own.listeningSinceMillis(startedMillis);
-      own.listening.hear(tree.isFresh(beat.head()), clock.timerMillis());
+      own.listening.hear(tree.hasFreshHead(beat), clock.timerMillis());
       if (!own.isAdmitted() && isNew(beat.slot(), sinceMillis)) {
         own.listening.yieldUnlessItOutranks(beat, own.voting, clock.timerMillis());
       }
@@ -262,7 +267,7 @@ public final class LocalValidators {
         active().stream()
             .filter(own -> !own.voting && !standsDown(own) && !isListening(own))
             .toList();
-    if (ready.isEmpty() || !heartbeats.hasQuorum(this::vouches)) {
+    if (ready.isEmpty() || !isVouchedFor()) {
       return false;
     }
     ready.forEach(own -> own.resume(votes.position()));
@@ -372,10 +377,16 @@ public final class LocalValidators {
     return failed ? null : keys.get(key);
   }
 
-  private boolean vouches(Beat beat) {
-    return beat.standing() != Beat.Standing.UNTRUSTED
-        && tree.isFresh(beat.head())
-        && !beat.position().isAfter(votes.position());
+  /** S8. It is asked after every input while a key is silent, and seldom do so many beat. */
+  private boolean isVouchedFor() {
+    if (!heartbeats.hasQuorum()) {
+      return false;
+    }
+    Set<Challenge> freshRolls = rolls.freshFolds();
+    return heartbeats.hasQuorum(beat ->
+        beat.standing() != Beat.Standing.UNTRUSTED
+            && (tree.hasFreshHead(beat) || freshRolls.contains(beat.rollFold()))
+            && !beat.position().isAfter(votes.position()));
   }
 
   private long finalizedSlot() {

@@ -89,7 +89,8 @@ public final class RollPool {
     held.add(added);
     if (held.size() > MAX_HELD) {
       held.remove(
-          Collections.max(held, comparingLong(each -> Math.abs(each.beat().slot() - clock.slot()))));
+          Collections.max(
+              held, comparingLong(each -> Math.abs(each.beat().slot() - clock.slot()))));
     }
     if (held.contains(added)) {
       outbox.tell(new News.RollHeld(roll));

@@ -12,7 +12,6 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningRequest;
-import kestrel.protocol.vote.Beat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

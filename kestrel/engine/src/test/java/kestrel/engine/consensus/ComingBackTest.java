@@ -224,7 +224,8 @@ class ComingBackTest {
       Position position = new Position(setId, rounds[other - 1]);
       Beat beat =
           new Beat(position, slot, story.node.head().hash(), Challenge.NONE, Beat.Standing.VOTING);
-      story.node.heartbeats(List.of(story.heartbeat(story.set.member(other), story.vouching(beat))));
+      story.node.heartbeats(
+          List.of(story.heartbeat(story.set.member(other), story.vouching(beat))));
     }
     story.settle();
     story.at(story.now + 2 * Story.T);

@@ -3,8 +3,8 @@ package kestrel.engine.consensus;
 import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;

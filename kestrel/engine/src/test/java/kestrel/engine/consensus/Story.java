@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import kestrel.protocol.wire.Roll;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,6 +56,7 @@ import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Roll;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -290,11 +290,6 @@ final class RemoteClaims {
     }
 
     @Override
-    public boolean hasRead(LiveBlock block) {
-      return isRead(block);
-    }
-
-    @Override
     public @Nullable Claim claim(long base, long run) {
       return draw(base, false) instanceof Challenge value ? Claim.of(value) : null;
     }
