@@ -21,7 +21,7 @@ class RollGossipTest {
   private final PeerId sender = peerThatKnowsRolls(1);
   private final PeerId other = peerThatKnowsRolls(2);
   private final PeerId older = story.greetedPeer();
-  private final long slot = story.genesis.params().slotAt(story.now);
+  private final long slot = story.genesis.params().slotAt(story.now());
   private final int maker =
       story.set.indexOf(Roll.makerOf(story.genesis.params().periodOf(slot), story.set));
 
