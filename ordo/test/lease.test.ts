@@ -54,22 +54,15 @@ test("a pair's node consents to a draft past the lease only with more than f bac
   );
 });
 
-test("a member whose head is unknown counts towards t backers, and not towards more than f", () => {
+test("a member whose head is unknown is no backer, however many such there are", () => {
   assert.deepEqual(
-    [consents(8, genesis, finalized), consents(8, genesis, genesis, finalized)],
+    [consents(8, genesis, genesis, genesis, finalized), consents(8, genesis, finalized, finalized)],
     [false, true],
   );
 });
 
-test("one that is also a round behind may have been replaced, and counts towards neither", () => {
-  assert.deepEqual(
-    [
-      consentsIn(2, 8, genesis, genesis, genesis, finalized),
-      consentsIn(2, 8, genesis, genesis, finalized, finalized),
-      consentsIn(2, 8, genesis, finalized, finalized, finalized),
-    ],
-    [false, false, true],
-  );
+test("nor is one that is a round behind, which may have been replaced", () => {
+  assert.equal(consentsIn(2, 8, finalized, finalized, finalized, finalized), false);
 });
 
 test("it asks for votes whenever it objects for the lease, since its own F may be behind", () => {

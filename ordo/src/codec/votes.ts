@@ -1,7 +1,11 @@
 /** Votes, heartbeats and justifications, and the messages that are signed for them (E8). */
 
 import { Challenge, Hash, Header, Key, Signature, Slot } from "./block.js";
+import { blake2b } from "../crypto.js";
 import {
+  ascending,
+  nonEmpty,
+  toHex,
   encode,
   prefixed,
   ranged,
@@ -62,6 +66,20 @@ export const textOf = ({ setId, round, slot, head, challenge, standing }: Beat) 
 
 export type Heartbeat = Decoded<typeof Heartbeat>;
 export const Heartbeat = writtenOnce(struct({ ...beat, key: Key, signature: Signature }));
+
+export const MAX_ROLL = 2000;
+
+/** S7.3 */
+export type Roll = Decoded<typeof Roll>;
+export const Roll = struct({
+  heartbeat: Heartbeat,
+  values: ascending(nonEmpty(vec(Challenge, MAX_ROLL))),
+});
+
+/** N12 */
+export function foldOf(list: Challenge[]): Challenge {
+  return toHex(blake2b(encode(vec(Challenge), list)).subarray(0, 16));
+}
 
 export const justificationWith = (header: typeof Header) =>
   struct({

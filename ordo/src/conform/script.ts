@@ -2,7 +2,7 @@
 
 import { Challenge, EMPTY_BODY_ROOT, Header, type Hash } from "../codec/block.js";
 import { decode, encode, fromHex, toHex, tryDecode, type Codec, type Hex } from "../codec/scale.js";
-import { Heartbeat, Justification, Vote } from "../codec/votes.js";
+import { Heartbeat, Justification, Roll, Vote } from "../codec/votes.js";
 import { Consensus, emptyChain, toSave, type Duty } from "../consensus/consensus.js";
 import type { SavedChain, SavedRounds } from "../consensus/consensus.js";
 import { parseCheckpoint } from "../consensus/expiry.js";
@@ -19,6 +19,7 @@ export type Step =
   | { block: Hex; status: Status }
   | { votes: Hex[] }
   | { heartbeats: Hex[] }
+  | { roll: Hex }
   | { justification: Hex }
   | { restart: number; challenge: Hex; chain?: "empty"; logs?: LogJson[] };
 
@@ -90,6 +91,8 @@ class ScriptedNode {
       for (const vote of decodable(Vote, step.votes)) node.takeVote(vote);
     } else if ("heartbeats" in step) {
       for (const beat of decodable(Heartbeat, step.heartbeats)) node.takeHeartbeat(beat);
+    } else if ("roll" in step) {
+      for (const roll of decodable(Roll, [step.roll])) node.takeRoll(roll);
     } else if ("justification" in step) {
       for (const one of decodable(Justification, [step.justification])) node.takeJustification(one);
     } else if ("restart" in step) {

@@ -16,22 +16,23 @@ export function beat(node: Consensus): Firing | undefined {
   if (clock.slot < 0) return undefined;
   const { pendingChanges } = node;
   const mayBeat = ({ key }: Signer) => set.has(key) || node.isIncoming(key, pendingChanges);
-  const due = node.signers.flatMap((signer) => {
-    const beat = mayBeat(signer) && dueBeat(node, signer);
-    return beat ? { signer, beat } : [];
-  });
+  const due = node.signers.flatMap((signer) => (mayBeat(signer) && dueBeat(node, signer)) || []);
   if (due.length === 0) return undefined;
-  return due.map(({ signer, beat }) => {
+  return due.map(({ signer, beat, roll }) => {
     signer.noteBeat(beat, clock.timer);
-    if (!signer.pair) return { type: "wishBeat", key: signer.key, beat };
+    if (!signer.pair) return { type: "wishBeat", key: signer.key, beat, roll };
     const heartbeat = signer.beat(node.genesis.hash, beat);
     heartbeats.hold(heartbeat);
-    return { type: "beat", heartbeat };
+    if (roll) node.rolls.hold({ heartbeat, values: roll });
+    return { type: "beat", heartbeat, roll };
   });
 }
 
-function dueBeat(node: Consensus, signer: Signer): Beat | undefined {
-  const { clock, heartbeats, slots, tree } = node;
+/** With the list of the roll that it makes, if any (S7.3). */
+type Due = { signer: Signer; beat: Beat; roll?: Challenge[] };
+
+function dueBeat(node: Consensus, signer: Signer): Due | undefined {
+  const { clock, heartbeats, rolls, slots } = node;
   const toAnswer = heartbeats
     .of(signer.key)
     .filter((held) => signer.isOthers(held) && signer.standingAt(node) !== UNTRUSTED);
@@ -44,13 +45,15 @@ function dueBeat(node: Consensus, signer: Signer): Beat | undefined {
     isCommitted: !!commitment,
   });
   if (!value) return undefined;
-  return {
+  const roll = rolls.toMake(signer.key, slot);
+  const beat = {
     ...node.position,
     slot,
-    head: tree.head.header.hash,
+    head: rolls.headField(roll),
     challenge: commitment ?? value,
     standing: signer.standingAt(node),
   };
+  return { signer, beat, roll };
 }
 
 function valueToSend(
@@ -74,7 +77,8 @@ function valueToSend(
   if (mayCarry && !isCommitted && signer.toCarry) return signer.toCarry;
   if (mustAnswer) return own;
   const mayNameBlock = slots.periodOf(tree.head.header.slot) === period;
-  if (lastBeat && !mayNameBlock && passedMillis < Math.floor(slots.U / 2)) return undefined;
+  const mayWait = lastBeat && !mayNameBlock && passedMillis < Math.floor(slots.U / 2);
+  if (mayWait && !node.rolls.toMake(signer.key, slot)) return undefined;
   if (!signer.admitted) return own;
   const lagSlots = Math.max(clock.slot - tree.finalized.header.slot, clock.finalityAge);
   return clock.isAheadOfConfirmed || lagSlots >= slots.inSlots(RENEW_UNITS)

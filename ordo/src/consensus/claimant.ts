@@ -13,7 +13,7 @@ import { isInWindow, type Counted, type Move } from "./counting.js";
 import { comparePositions, type Position } from "./set.js";
 import { ABSENCE_UNITS, LEASE_UNITS } from "./slots.js";
 import type { TreeBlock } from "./tree-block.js";
-import { countBackers, type View } from "./view.js";
+import type { View } from "./view.js";
 
 /** How far past the confirmed clock a key that has lost its log seals nothing. */
 const LOST_LOG_UNITS = 16;
@@ -290,9 +290,8 @@ export abstract class Claimant {
 
   /** S5 */
   private waiting(): Step | undefined {
-    const { node } = this;
-    if (this.waitUntilTimer !== undefined || !this.trustsLog) return undefined;
-    if (!this.signer.voting && countBackers(node, this.signer) < node.set.t) return undefined;
+    if (this.waitUntilTimer !== undefined || !this.trustsLog || !this.signer.voting)
+      return undefined;
     return () => (this.waitUntilTimer = this.endOfWait());
   }
 

@@ -7,7 +7,6 @@ import { ZERO_CHALLENGE, type Challenge, type Hash } from "../codec/block.js";
 import { PRECOMMIT, UNTRUSTED } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
 import type { TreeBlock } from "./tree-block.js";
-import type { BlockTree } from "./tree.js";
 import type { View } from "./view.js";
 
 const PREFIX = "0xffffffff";
@@ -34,14 +33,11 @@ export function commitmentOf(node: View, signer: Signer): Challenge | undefined 
   return PREFIX + run + nameOf(named);
 }
 
-/** Gives the votable blocks that a commitment names. */
-export function votableByName(tree: BlockTree): (commitment: Challenge) => TreeBlock[] {
-  const byName = new Map<string, TreeBlock[]>();
-  const votable = [tree.finalized];
-  for (const block of votable) {
-    const name = nameOf(block.header.hash);
-    if (!byName.get(name)?.push(block)) byName.set(name, [block]);
-    for (const child of block.children) if (child.isVotable) votable.push(child);
-  }
-  return (commitment) => byName.get(commitment.slice(-PART_DIGITS)) ?? [];
+/** Gives a test of whether a commitment names a block from F to this one. */
+export function namingChainOf(top: TreeBlock): (commitment: Challenge) => boolean {
+  let names: Set<string> | undefined;
+  return (commitment) => {
+    names ??= new Set([...top.chain()].map(({ header }) => nameOf(header.hash)));
+    return names.has(commitment.slice(-PART_DIGITS));
+  };
 }

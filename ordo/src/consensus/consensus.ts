@@ -5,7 +5,7 @@
 
 import type { Challenge, Header, Key, UnsealedHeader } from "../codec/block.js";
 import { heartbeatMessage, PRECOMMIT, voteMessage } from "../codec/votes.js";
-import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
+import type { Heartbeat, Justification, Roll, Vote } from "../codec/votes.js";
 import { verify } from "../crypto.js";
 import type { Signer } from "../signing/signer.js";
 import type { Claimant } from "./claimant.js";
@@ -15,9 +15,10 @@ import { Expiry, type Trust } from "./expiry.js";
 import { Heartbeats } from "./heartbeats.js";
 import { isValidJustification } from "./justification.js";
 import { OwnClaimant } from "./own-claimant.js";
+import { Rolls } from "./rolls.js";
 import { Rounds } from "./rounds.js";
 import { ValidatorSet, type Position } from "./set.js";
-import { ABSENCE_UNITS, Slots, STALE_UNITS } from "./slots.js";
+import { Slots, STALE_UNITS } from "./slots.js";
 import type { Status, TreeBlock } from "./tree-block.js";
 import { BlockTree } from "./tree.js";
 import { Turns } from "./turns.js";
@@ -87,6 +88,7 @@ export class Consensus {
   signers: Signer[] = [];
   private signersByKey = new Map<Key, Signer>();
   readonly heartbeats: Heartbeats;
+  readonly rolls: Rolls = new Rolls(this);
   rounds: Rounds;
   /** As in `SavedChain`. */
   justifications: SavedChain["justifications"];
@@ -227,13 +229,6 @@ export class Consensus {
     return this.slot >= this.tree.finalized.header.slot + this.slots.inSlots(STALE_UNITS);
   }
 
-  /** S4: the members may have skipped (S12) without the authors of a set that is yet to take over. */
-  get isLeftOut(): boolean {
-    const { head, finalized } = this.tree;
-    const isChangeWaiting = head !== finalized && !!(head.header.announcement || head.changeBelow);
-    return !this.caughtUp && isChangeWaiting && this.clock.hasStoodFor(ABSENCE_UNITS);
-  }
-
   /** G3: an honest member has finalized more than this node, and its votes stand for nothing here. */
   get isOutrun(): boolean {
     return !this.tree.mayReach(this.votedNumber);
@@ -296,11 +291,23 @@ export class Consensus {
   /** S7. Returns false for a bad signature. */
   takeHeartbeat(beat: Heartbeat, isSigned?: boolean): boolean {
     if (!this.heartbeats.wants(beat)) return true;
-    if (!(isSigned ?? verify(beat.key, heartbeatMessage(this.genesis.hash, beat), beat.signature)))
-      return false;
+    if (!(isSigned ?? this.isSigned(beat))) return false;
     this.heartbeats.hold(beat);
     this.signer(beat.key)?.hear(beat, this);
     return true;
+  }
+
+  /** S7.3. Returns false for a bad signature. */
+  takeRoll(roll: Roll): boolean {
+    if (!this.takeHeartbeat(roll.heartbeat)) return false;
+    if (!this.rolls.wants(roll)) return true;
+    if (!this.isSigned(roll.heartbeat)) return false;
+    this.rolls.hold(roll);
+    return true;
+  }
+
+  private isSigned(beat: Heartbeat): boolean {
+    return verify(beat.key, heartbeatMessage(this.genesis.hash, beat), beat.signature);
   }
 
   /** F8. Returns false if it was checked against the current set, and is invalid. */

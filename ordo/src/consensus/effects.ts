@@ -1,6 +1,6 @@
 /** What a rule has its caller do, since the rules touch no clock, disk or socket. */
 
-import type { Header, Key, UnsealedHeader } from "../codec/block.js";
+import type { Challenge, Header, Key, UnsealedHeader } from "../codec/block.js";
 import type { Ballot, Beat, Heartbeat, Justification, Vote } from "../codec/votes.js";
 import type { Duty } from "./consensus.js";
 import type { TreeBlock } from "./tree-block.js";
@@ -17,11 +17,12 @@ export type Effect =
   | { type: "build"; duty: Duty }
   | { type: "sealed"; header: Header }
   | { type: "voted"; vote: Vote }
-  | { type: "beat"; heartbeat: Heartbeat }
+  /** With the list of the roll that it makes, if any (S7.3). */
+  | { type: "beat"; heartbeat: Heartbeat; roll?: Challenge[] }
   /** In place of the last three, when a signer holds the keys (G2, G9). */
   | { type: "wishSeal"; key: Key; header: UnsealedHeader }
   | { type: "wishVote"; keys: Key[]; ballot: Ballot }
-  | { type: "wishBeat"; key: Key; beat: Beat }
+  | { type: "wishBeat"; key: Key; beat: Beat; roll?: Challenge[] }
   | { type: "rejoined" };
 
 export type Firing = Iterable<Effect>;

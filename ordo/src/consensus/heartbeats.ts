@@ -7,7 +7,7 @@ import type { ValidatorSet } from "./set.js";
 import { STALE_UNITS } from "./slots.js";
 import type { Turns } from "./turns.js";
 
-const KEEP_UNITS = 4;
+export const KEEP_UNITS = 4;
 /** Of one member: a pair's two, and a twin's. */
 const HELD_PER_SLOT = 3;
 /** B7 allows this much for a sender whose clock is behind. */
@@ -17,7 +17,7 @@ type Held = Heartbeat & { atTimer: number };
 
 export class Heartbeats {
   readonly byMember = new Map<Key, Held[]>();
-  /** S7: those of incoming keys. They count for little (S4, S6.2), and so are kept apart. */
+  /** S7: those of incoming keys. They count for little (S6.2, S7.3), and so are kept apart. */
   private readonly callsByKey = new Map<Key, Held[]>();
   /** The members that have had one held, in this process (S13.2). */
   readonly everHeld = new Set<Key>();
@@ -131,7 +131,7 @@ export class Heartbeats {
     return this.isCloseTo(this.clock.slot, beat);
   }
 
-  private isNear(beat: Heartbeat): boolean {
+  isNear(beat: Heartbeat): boolean {
     const { slot, slots, wall, isSittingOut, isLed, finalizedSlot } = this.clock;
     if (slot < 0) return false;
     return (

@@ -33,8 +33,11 @@ export function resume(node: Consensus): Firing | undefined {
     (it) => !it.voting && it.standingAt(node) !== UNTRUSTED && !it.isListening(node),
   );
   if (due.length === 0) return undefined;
+  const namesFreshRoll = node.rolls.namingFresh();
   const reassures = (beat: Heartbeat) =>
-    beat.standing !== UNTRUSTED && tree.isFresh(beat.head) && comparePositions(beat, position) <= 0;
+    beat.standing !== UNTRUSTED &&
+    (!!tree.headOf(beat)?.isFresh || namesFreshRoll(beat)) &&
+    comparePositions(beat, position) <= 0;
   if (node.heartbeats.members(reassures) < node.set.t) return undefined;
   for (const signer of due) {
     signer.startVoting();

@@ -40,6 +40,7 @@ export function* fire(node: Consensus): Generator<Effect> {
     node.tree.place();
     if (node.clock.isSittingOut) adopt(node);
     node.tree.keepTime();
+    node.rolls.dropStale();
     if (node.heartbeats.keepTime()) continue;
     let firing: Firing | undefined;
     const onlyFollows = () => node.isReading() || node.isInArrears;

@@ -12,9 +12,6 @@ export function comparePositions(a: Position, b: Position): number {
   return a.setId - b.setId || a.round - b.round;
 }
 
-/** The f of a set. */
-export const faultsAmong = (keys: Key[]) => Math.floor((keys.length - 1) / 3);
-
 export class ValidatorSet {
   readonly f: number;
   private readonly indices: Map<Key, number>;
@@ -23,7 +20,7 @@ export class ValidatorSet {
     readonly id: number,
     readonly keys: Key[],
   ) {
-    this.f = faultsAmong(keys);
+    this.f = Math.floor((keys.length - 1) / 3);
     this.indices = new Map(keys.map((key, index) => [key, index]));
   }
 

@@ -22,6 +22,10 @@ export function* upToBytes(headers: Iterable<Header>, bytes: number): Generator<
   }
 }
 
+/** Of a hash in hex: the 16 bytes by which a heartbeat names its head (S7). */
+export const PREFIX_LENGTH = 2 + 32;
+const prefixOf = (hash: Hash) => hash.slice(0, PREFIX_LENGTH);
+
 export class BlockTree {
   finalized: TreeBlock;
   head: TreeBlock;
@@ -59,6 +63,7 @@ export class BlockTree {
   run: Hex = "";
   /** The blocks that a signer will sign nothing for (G4). */
   bans = new Set<Hash>();
+  private readonly liveByPrefix = new Map<string, TreeBlock>();
   private notedHead: TreeBlock;
   /** The waiting headers by their parent's hash, and those that B4 may now apply to. */
   private readonly orphans = new Map<Hash, Set<TreeBlock>>();
@@ -93,8 +98,22 @@ export class BlockTree {
     for (const block of [this.finalized, ...this.live.values()]) block.isFresh = false;
   }
 
-  isFresh(hash: Hash): boolean {
-    return !!this.get(hash)?.isFresh;
+  /** S2: whether an echo of this value makes a block fresh. */
+  isNew(value: Challenge): boolean {
+    return this.freshValues.has(value) || runOf(value) === this.run;
+  }
+
+  /** S7: F or a live block. */
+  headOf({ head }: { head: Hash }): TreeBlock | undefined {
+    const prefix = prefixOf(head);
+    return prefix === prefixOf(this.finalized.header.hash)
+      ? this.finalized
+      : this.liveByPrefix.get(prefix);
+  }
+
+  private noteLive(block: TreeBlock): void {
+    this.live.set(block.header.hash, block);
+    this.liveByPrefix.set(prefixOf(block.header.hash), block);
   }
 
   isBanned(block: TreeBlock): boolean {
@@ -192,6 +211,7 @@ export class BlockTree {
     for (const block of dropped) {
       for (const child of block.children) dropped.add(child);
       this.live.delete(block.header.hash);
+      this.liveByPrefix.delete(prefixOf(block.header.hash));
       this.unlist(block);
       this.version++;
     }
@@ -235,15 +255,14 @@ export class BlockTree {
     // One that was saved as dead will be so again, once F is as high as it was (S3.2).
     if (!block.author) return !this.reloaded.has(header.hash);
     if (!this.admits(block, parent)) return true;
-    const isNew = (value: Challenge) => this.freshValues.has(value) || runOf(value) === this.run;
-    const isEchoed = parent.isFresh || !!header.echo?.some(isNew);
+    const isEchoed = parent.isFresh || !!header.echo?.some((value) => this.isNew(value));
     block.isFresh = isEchoed && !this.reloaded.has(header.hash);
     block.nextAuthors = header.announcement ?? parent.nextAuthors;
     this.relateToFinalized(block, parent);
     parent.children.push(block);
     this.tips.delete(parent);
     this.tips.add(block);
-    this.live.set(header.hash, block);
+    this.noteLive(block);
     this.unexecuted.add(block);
     this.version++;
     this.applyVerdicts(block);
@@ -379,6 +398,7 @@ export class BlockTree {
     const live = [...this.live.values()];
     this.dead.clear();
     this.live.clear();
+    this.liveByPrefix.clear();
     this.marks.delete(target);
     this.finalized = target.votable = target;
     target.link(undefined);
@@ -387,7 +407,7 @@ export class BlockTree {
     for (const block of live) {
       if (block.parent && this.get(block.parent.header.hash)) {
         this.relateToFinalized(block, block.parent);
-        this.live.set(block.header.hash, block);
+        this.noteLive(block);
       } else {
         dead.push(block.header);
         this.marks.delete(block);

@@ -1,10 +1,10 @@
 /** What a node understands beyond the first protocol, as its Hello says (N3.1). */
 
-const BITS = { claims: 0n, keepers: 1n, routes: 2n };
+const BITS = { claims: 0n, keepers: 1n, routes: 2n, rolls: 3n };
 export type Feature = keyof typeof BITS;
 
 /** Those of this node. */
-const OWN: Feature[] = ["claims", "keepers", "routes"];
+const OWN: Feature[] = ["claims", "keepers", "routes", "rolls"];
 
 export function withFeatures(client: string, features = OWN): Buffer {
   const bits = features.reduce((sum, feature) => sum | (1n << BITS[feature]), 0n);

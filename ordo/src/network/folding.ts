@@ -1,12 +1,11 @@
 /** Carrying challenges into a block for the nodes that cannot do it themselves (N12). */
 
 import type { Challenge } from "../codec/block.js";
-import { encode, toHex } from "../codec/scale.js";
-import { blake2b } from "../crypto.js";
+import { foldOf } from "../codec/votes.js";
 import { asCarried } from "../consensus/commitments.js";
 import type { Node } from "../node/node.js";
 import { sample } from "./addresses.js";
-import { FoldedList, MAX_FOLDED, MAX_HOPS, type Message } from "./messages.js";
+import { MAX_FOLDED, MAX_HOPS, type Message } from "./messages.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
@@ -19,10 +18,6 @@ const VALUE_UNITS = 16;
 const MAX_PASSED_LISTS = 8;
 const MAX_STRANGERS_LISTS = 4;
 const LATE_FOLD_MILLIS = 1500;
-
-function foldOf(list: Challenge[]): Challenge {
-  return toHex(blake2b(encode(FoldedList, list)).subarray(0, 16));
-}
 
 /** The few that are asked to carry a value: members first, and then vetted peers. */
 export function chooseCarriers(peers: Peer[]): Peer[] {

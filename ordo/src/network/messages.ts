@@ -26,7 +26,7 @@ import {
   Reader,
 } from "../codec/scale.js";
 import { struct, tagged, u16, u32, u64, u8, vec, type Codec, type Tagged } from "../codec/scale.js";
-import { Heartbeat, justificationWith, Kind, Round, SetId } from "../codec/votes.js";
+import { Heartbeat, justificationWith, Kind, Roll, Round, SetId } from "../codec/votes.js";
 import { NodeName } from "../pool/kept.js";
 import { Priority } from "../pool/priority.js";
 
@@ -72,7 +72,7 @@ const Entry = either(fixedHex(10), Transaction, isHex);
 const Members = bytes(125);
 const Address = bytes(128);
 const Carried = struct({ challenge: Challenge, hops: ranged(u8, 0, MAX_HOPS) });
-export const FoldedList = nonEmpty(vec(Challenge, MAX_FOLDED));
+const FoldedList = nonEmpty(vec(Challenge, MAX_FOLDED));
 
 /** The parts that hold blocks. */
 function partsWith(header: Codec<Header>, body: Codec<Body>) {
@@ -167,6 +167,7 @@ const FIELDS = {
   }),
   claims: struct({ values: nonEmpty(vec(Carried, MAX_CLAIMS)) }),
   route: struct({ distance: ranged(u8, 0, NO_WAY), asks: bool }),
+  roll: Roll,
 };
 
 export type MessageType = keyof typeof FIELDS;

@@ -15,6 +15,7 @@ import { Offers } from "./offers.js";
 import type { Peer } from "./peer.js";
 import { Peers } from "./peers.js";
 import { Recall } from "./recall.js";
+import { RollGossip } from "./rolls.js";
 import { Routes } from "./routes.js";
 import { Seeking } from "./seeking.js";
 import { StuckWarning } from "./stuck.js";
@@ -58,6 +59,7 @@ export class Network {
     const transactions = new TransactionGossip(node, peers);
     this.sync = new Sync(node, peers.connected);
     this.votes = new VoteGossip(node, peers, () => this.relaySoon());
+    new RollGossip(node, peers, this.votes);
     this.answerer = new Answerer(node, peers);
     const seeking = (node.seeking = new Seeking(node, peers));
     node.recall = new Recall(node, peers, seeking);

@@ -7,7 +7,7 @@ import { lockIn } from "../chain/stake.js";
 import type { ChainStore } from "../chain/store.js";
 import type { Body, Hash, Header, Key } from "../codec/block.js";
 import { toHex } from "../codec/scale.js";
-import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
+import type { Heartbeat, Roll, Justification, Vote } from "../codec/votes.js";
 import { Consensus, type SavedRounds } from "../consensus/consensus.js";
 import type { BlockTree } from "../consensus/tree.js";
 import { reasonToDistrust } from "../consensus/unread-chain.js";
@@ -27,6 +27,7 @@ interface Events {
   finalized: [Header[], Justification];
   voted: [Vote];
   beat: [Heartbeat];
+  roll: [Roll];
   diverged: [];
   /** A client is about to pay (N13.1). */
   needed: [];

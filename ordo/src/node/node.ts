@@ -6,9 +6,15 @@
 import type { Draft, Verdict } from "../chain/execution.js";
 import { Pruning } from "../chain/pruning.js";
 import type { ChainStore } from "../chain/store.js";
-import type { Body, Hash, Header, Key, UnsealedHeader } from "../codec/block.js";
+import type { Body, Challenge, Hash, Header, Key, UnsealedHeader } from "../codec/block.js";
 import { encode, toHex } from "../codec/scale.js";
-import { heartbeatMessage, Justification, type Ballot, type Beat } from "../codec/votes.js";
+import {
+  heartbeatMessage,
+  Justification,
+  type Ballot,
+  type Beat,
+  type Heartbeat,
+} from "../codec/votes.js";
 import { isValidJustification } from "../consensus/justification.js";
 import type { Effect } from "../consensus/effects.js";
 import { fire } from "../consensus/rules.js";
@@ -236,13 +242,13 @@ export class Node extends Core {
       case "voted":
         return this.emit("voted", effect.vote);
       case "beat":
-        return this.emit("beat", effect.heartbeat);
+        return this.sendBeat(effect.heartbeat, effect.roll);
       case "wishSeal":
         return this.pairing!.drafts.wish(effect.key, effect.header, this.executor.built!.draft);
       case "wishVote":
         return this.pairing!.wishVote(effect.ballot, effect.keys);
       case "wishBeat":
-        return void this.wishBeat(effect.key, effect.beat);
+        return void this.wishBeat(effect.key, effect.beat, effect.roll);
       case "rejoined":
         return this.pairing!.tellRejoined();
     }
@@ -253,13 +259,20 @@ export class Node extends Core {
     return this.consensus.signer(key)?.pair?.sign(message) ?? this.pairing!.line.sign(key, message);
   }
 
-  private async wishBeat(key: Key, beat: Beat): Promise<void> {
+  private async wishBeat(key: Key, beat: Beat, roll?: Challenge[]): Promise<void> {
     this.pairing!.twins.noteAsked(beat);
     const signature = await this.sign(key, heartbeatMessage(this.store.genesis.hash, beat));
     if (!signature) return;
-    this.consensus.heartbeats.hold({ ...beat, key, signature });
-    this.emit("beat", { ...beat, key, signature });
+    const heartbeat = { ...beat, key, signature };
+    this.consensus.heartbeats.hold(heartbeat);
+    if (roll) this.consensus.rolls.hold({ heartbeat, values: roll });
+    this.sendBeat(heartbeat, roll);
     this.wake();
+  }
+
+  private sendBeat(heartbeat: Heartbeat, roll?: Challenge[]): void {
+    if (roll) this.emit("roll", { heartbeat, values: roll });
+    this.emit("beat", heartbeat);
   }
 
   /** Tells listeners what has changed. It runs before each wait for the disk, and at the end. */

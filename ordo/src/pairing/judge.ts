@@ -207,6 +207,7 @@ export class Judge {
     const verdict = this.drafts.verdictOn(draft);
     if (!verdict) return wait("work");
     if (verdict.verdict !== "valid") return refuse(header.hash, verdict.rule);
+    if (this.node.consensus.isReading()) return wait("work");
     if (hasLeaseOrBackers(this.node.consensus, draft, header.slot)) return CONSENT;
     // The partner's F may be higher, and so its lease longer (G13.1).
     this.showing.askForVotes();

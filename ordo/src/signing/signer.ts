@@ -128,7 +128,7 @@ export class Signer {
     if (beat.standing === UNTRUSTED || !heartbeats.agrees(beat) || !this.isOthers(beat)) return;
     this.heardTwinAtTimer = clock.timer;
     if (this.admitted) return;
-    this.isUsedElsewhere ||= tree.isFresh(beat.head);
+    this.isUsedElsewhere ||= !!tree.headOf(beat)?.isFresh;
     if (clock.isNew(beat.slot, this.startTimer) && !this.outranks(beat))
       this.outrankedAtTimer = clock.timer;
   }

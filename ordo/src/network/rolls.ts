@@ -1,0 +1,39 @@
+/** Relaying rolls (N8). Nobody asks for one, since the next period brings another. */
+
+import { byteLength, ensure } from "../codec/scale.js";
+import type { Roll } from "../codec/votes.js";
+import type { Node } from "../node/node.js";
+import { frame } from "./link.js";
+import type { Peer } from "./peer.js";
+import type { Peers } from "./peers.js";
+import type { VoteGossip } from "./votes.js";
+
+export class RollGossip {
+  constructor(
+    private readonly node: Node,
+    private readonly peers: Pick<Peers, "on" | "connected">,
+    private readonly votes: Pick<VoteGossip, "takeHeartbeats">,
+  ) {
+    node.on("roll", (roll) => this.send(roll));
+    peers.on("roll", (peer, { heartbeat, values }) => this.take(peer, { heartbeat, values }));
+  }
+
+  private take(from: Peer, roll: Roll): void {
+    const { consensus } = this.node;
+    this.votes.takeHeartbeats(from, { type: "heartbeats", heartbeats: [roll.heartbeat] });
+    if (!consensus.rolls.wants(roll)) return;
+    ensure(consensus.takeRoll(roll), "a roll has a bad signature");
+    this.send(roll, from);
+    this.node.wake();
+  }
+
+  private send(roll: Roll, from?: Peer): void {
+    const message = frame({ type: "roll", ...roll });
+    for (const peer of this.peers.connected) {
+      const follows = peer.status.round > 0 && peer.knows("rolls");
+      if (peer === from || !follows || peer.allowance.wantedBytes <= 0) continue;
+      peer.allowance.wantedBytes -= byteLength(message.frames);
+      peer.send(message);
+    }
+  }
+}
