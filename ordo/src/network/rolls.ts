@@ -1,7 +1,7 @@
 /** Relaying rolls (N8). Nobody asks for one, since the next period brings another. */
 
-import { byteLength, ensure } from "../codec/scale.js";
-import type { Roll } from "../codec/votes.js";
+import { byteLength, ensure } from "../core/codec/scale.js";
+import type { Roll } from "../core/codec/votes.js";
 import type { Node } from "../node/node.js";
 import { frame } from "./link.js";
 import type { Peer } from "./peer.js";
