@@ -3,8 +3,6 @@
 import type { Challenge } from "../core/codec/block.js";
 import { foldOf } from "../core/codec/votes.js";
 import { asCarried } from "../core/consensus/commitments.js";
-import { encode, toHex } from "../core/codec/scale.js";
-import { blake2b } from "../core/crypto.js";
 import type { Node } from "../node/node.js";
 import { sample } from "./addresses.js";
 import { MAX_FOLDED, MAX_HOPS, type Message } from "./messages.js";

@@ -60,7 +60,9 @@ function incoming(beat: { round?: number; set?: number }, seals: boolean): Stori
     s.start({ own: [4], log: { lastSlot: 16 } })
       .tick(1)
       .valid(head);
-    s.tick(16, 0, { signed: s.beats([4], 16, { head }) }).heartbeats(s.beats(OTHERS, 16, { head, ...beat }));
+    s.tick(16, 0, { signed: s.beats([4], 16, { head }) }).heartbeats(
+      s.beats(OTHERS, 16, { head, ...beat }),
+    );
     const signed = [{ header: block.bytes }, ...s.beats([4], 17, { head: block })];
     return s.tick(17, 0, seals ? { signed } : {});
   };

@@ -143,7 +143,10 @@ export const TWINS: Stories = {
     const { head } = incoming(s);
     const block = s.child(head, 4);
     const signed = [{ header: block.bytes }, ...s.beats([4], 4, { head: block, challenge: FIRST })];
-    return s.heartbeats(s.beats(OTHERS, 3, { head })).tick(4, -1).tick(4, 0, { signed });
+    return s
+      .heartbeats(s.beats(OTHERS, 3, { head }))
+      .tick(4, -1)
+      .tick(4, 0, { signed });
   },
   "S7: a call is in no quorum": (s) => {
     const { head } = incoming(s);
@@ -151,7 +154,9 @@ export const TWINS: Stories = {
   },
   "S6.2: an incoming key seals nothing for 2U after a twin's call": (s) => {
     const { head, call } = incoming(s);
-    s.heartbeats([...s.beats(OTHERS, 3, { head }), ...call(3, LESS)]).tick(4, 0, { signed: call(4) });
+    s.heartbeats([...s.beats(OTHERS, 3, { head }), ...call(3, LESS)]).tick(4, 0, {
+      signed: call(4),
+    });
     const signed = [...call(5), { header: s.child(head, 5).bytes }];
     return s.tick(5, 3 * T - 1).tick(5, 3 * T, { signed });
   },
