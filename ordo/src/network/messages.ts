@@ -36,7 +36,7 @@ import {
   type Codec,
   type Tagged,
 } from "../core/codec/scale.js";
-import { Heartbeat, justificationWith, Kind, Round, SetId } from "../core/codec/votes.js";
+import { Heartbeat, justificationWith, Kind, Roll, Round, SetId } from "../core/codec/votes.js";
 import { NodeName } from "../pool/kept.js";
 import { Priority } from "../core/execution/priority.js";
 
@@ -82,7 +82,7 @@ const Entry = either(fixedHex(10), Transaction, isHex);
 const Members = bytes(125);
 const Address = bytes(128);
 const Carried = struct({ challenge: Challenge, hops: ranged(u8, 0, MAX_HOPS) });
-export const FoldedList = nonEmpty(vec(Challenge, MAX_FOLDED));
+const FoldedList = nonEmpty(vec(Challenge, MAX_FOLDED));
 
 /** The parts that hold blocks. */
 function partsWith(header: Codec<Header>, body: Codec<Body>) {
@@ -177,6 +177,7 @@ const FIELDS = {
   }),
   claims: struct({ values: nonEmpty(vec(Carried, MAX_CLAIMS)) }),
   route: struct({ distance: ranged(u8, 0, NO_WAY), asks: bool }),
+  roll: Roll,
 };
 
 export type MessageType = keyof typeof FIELDS;
