@@ -151,7 +151,6 @@ class LateStoriesTest {
   }
 
   @Test
-  @KnownBug(value = "led-sets-resume-slowly", failsWith = CLOCKS)
   void finalityIsBackInTimeThoughSetsHavePiledUpInTheFuture() {
     assertKept("led sets");
   }

@@ -1,0 +1,68 @@
+# The roll: resuming with no new block
+
+## The problem
+
+A restarted key resumes only on heartbeats that were signed after its process began (S8), and only a fresh *block* could show that. After a restart of all, every key is silent. So S4 let a silent key seal on the word of any t backers, whose heads it might not know.
+
+Three second seals came through that line: [replaced machines that backed each other](../../bugs/fixed/replaced-machines-back-each-other.md), [an old quorum that had missed its end](../../bugs/fixed/old-quorum-backs-replaced-machine.md), and [backers that had finalized the claim](../../bugs/fixed/finalized-backers-name-nothing.md).
+Each mend added an exception. The second added the bar, which brought [two](../../bugs/fixed/restored-next-set-never-lifts-bar.md) [halts](../../bugs/fixed/bar-holds-back-admission.md), and still left two ways to seal twice. Its simplest cures had been rejected only because keys needed that block.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Keep the line, and name every precommit | Done first. It closes the third seal, and leaves the bar, its halts and its two gaps |
+| Never seal past the lease | A restart of all halted in 10 of 10 tellings |
+| Delete the line, with no roll | The same: 0 of 10 recovered |
+| Only a quorum renews a lease | No blocks in a stall, which gives up the hybrid design. A stall of ten minutes would take 90 to drain, at 300 payments a second (modelled) |
+| Take a recent slot as fresh | Safety would then rest on clocks. The plant `fresh-by-clock` is that |
+| **A roll, and no seal by a silent key** | Chosen |
+
+A prototype with an oracle for the roll, which had no delay, passed 900 random runs. In 500 of failovers and mass crashes, its p99 from healing to finality was 8.2 slots, against 16.0.
+
+## The roll's shape
+
+One member in each period lists the values of the silent keys. Heartbeats name that list by its hash (S7.3). These were weighed on paper.
+
+| Question | Rejected | Why |
+|---|---|---|
+| Where a heartbeat names it | A new field, or a new signed message | Nodes of 0.2.0 would not relay it, nor its signers sign it |
+| | The value | That carries the claim or the commitment, and 48 spare bits could be forged |
+| | A second heartbeat in the period | A pair's two nodes would fill the three places that show a twin |
+| | The whole of `head`, in every other period | Such a heartbeat backs nobody. With clocks a second apart, the members' even periods need never overlap |
+| | *Chosen:* the last half of `head` | The first 16 bytes still find the block |
+| Who makes it | Any key that needs one | 600 lists on every link, or a lottery that liars win |
+| | Members in turn, by index | One operator's keys are often neighbours, and go down together |
+| | *Chosen:* one member, drawn by the period's hash | With a third down, a period is missed one time in three |
+| When | While the head is old | A faulty author could keep the head recent, and echo nobody |
+| | *Chosen:* while the head lacks a silent member's value | Honest blocks end the rolls, which nodes of 0.2.0 need |
+
+With no new message at all, every node would have to hash the same set of heartbeats. One faulty member could prevent that.
+
+## What it gains
+
+| | Before | With the roll |
+|---|---|---|
+| S4's words, and the lines of its rule | 758 and 20 | 476 and 13 |
+| Kinds of backer | Abreast, informed, or either; in this set or the next; of a node that is left out or not | One |
+| Lines of `SealRules.java` | 175 | 97 |
+| `restored-next-set-never-lifts-bar`, tellings that recover | 4 of 10 | 10 of 10 |
+| `bar-holds-back-admission` | 4 of 10 | 10 of 10 |
+| A pair's check of a draft | Ignored commitments and the bar | The same rule as the drafter's |
+
+The spec as a whole is about 120 words longer, since the roll takes a section.
+
+FIGURES
+
+## What it costs
+
+- After a long outage of over a third of the keys, the first block needs a roll, two rounds of passes, and a new heartbeat. A short outage waits out the lease in either design (S5).
+- A quorum that meets in a stall on rival heads, or at a change block, makes no block until its round has ended.
+- **Nodes of 0.2.0 pass on no roll, and cannot find the head of a heartbeat that names one.** In a network of both versions, a restart of over a third ends by the old members' own seals, or by a roll among the new. It does not end while upgraded members are joined only through old nodes and no old member can author. Nor do old members resume while a faulty one keeps the rolls going. Upgrading those nodes ends either.
+- A roll is at most 16 bytes for each silent key, on each link, once in a period. None is made while fewer than t members beat, so a healthy network has none.
+
+## Wrong guesses
+
+- We expected the last expected failure of the old quorum to pass. It did not, and [the test was wrong](../../bugs/fixed/old-quorum-backs-replaced-machine.md).
+- Two expected failures, `lost-chain-signs-and-accepts` and `other-ways-to-sign-twice`, seemed mended at first. Their scripted members only named no roll. Once those vouched as honest members do, both failed again, and stay open.
+- The roll does not cure `wrong-clock-sentry-drops-heartbeats`: `OutageStoriesTest.orBehind` still fails as expected.
