@@ -43,7 +43,7 @@ With no new message at all, every node would have to hash the same set of heartb
 
 | | Before | With the roll |
 |---|---|---|
-| S4's words, and the lines of its rule | 758 and 20 | 476 and 13 |
+| S4's words, and the cases of its rule | 758 and 16 | 476 and 13 |
 | Kinds of backer | Abreast, informed, or either; in this set or the next; of a node that is left out or not | One |
 | Lines of `SealRules.java` | 175 | 97 |
 | `restored-next-set-never-lifts-bar`, tellings that recover | 4 of 10 | 10 of 10 |
