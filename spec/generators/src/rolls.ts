@@ -113,6 +113,19 @@ export const ROLLS: Stories = {
     return s.tick(10, 3 * T, { signed: s.asks([0], 10) });
   },
 
+  // No head has that ghost, so nobody seals past the lease until this round has ended.
+  "F9: a ghost that is early wakes the round, once it is valid": (s, genesis) => {
+    const [ghost, child] = s.chain(genesis, 50, 2);
+    s.start({ own: [0] }).tick(1);
+    s.give(ghost, "header").give(child, "header");
+    s.votes([...s.prevotes([1], 1, ghost), ...s.prevotes([2, 3], 1, child)]);
+    s.tick(1, T)
+      .give(ghost, "valid", { head: genesis })
+      .tick(1, 3 * T - 1);
+    const signed = [...s.prevotes([0], 1, genesis), ...s.precommits([0], 1, ghost)];
+    return s.tick(1, 3 * T, { signed });
+  },
+
   "S8: heartbeats vouch by a roll that lists the challenge": vouching(() => [X, FIRST], {}, true),
   "S8: or a value with the run": vouching((s) => [s.claim(0, 5)], {}, true),
   "S8: but not by one of another process's": vouching(() => [SECOND], {}, false),
