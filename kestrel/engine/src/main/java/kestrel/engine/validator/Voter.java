@@ -77,12 +77,16 @@ public final class Voter {
 
   /** Starts the round's timers, once there is a block above F to vote for (F9, Wake). */
   public boolean wake(long nowMillis) {
-    LiveBlock candidate = wokeMillis == ASLEEP ? candidate() : null;
-    if (candidate == null || candidate.isFinalized()) {
+    // A ghost that is early is no candidate, and nobody seals past the lease beside it (S4).
+    if (wokeMillis != ASLEEP || !(isWorthAVote(candidate()) || isWorthAVote(keys.ghost()))) {
       return false;
     }
     wokeMillis = nowMillis;
     return true;
+  }
+
+  private static boolean isWorthAVote(@Nullable LiveBlock block) {
+    return block != null && block.isValid() && !block.isFinalized();
   }
 
   /** As the round's primary, names the last round's estimate if that is not final (F9, Propose). */
