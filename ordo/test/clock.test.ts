@@ -13,6 +13,7 @@ import { heartbeatMessage, TRUSTED } from "../src/core/codec/votes.js";
 import { Slots } from "../src/core/consensus/slots.js";
 import { parseAddress } from "../src/network/addresses.js";
 import type { Json } from "./process.js";
+import type { LogJson } from "../src/core/signing/log.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until, type TestNode } from "./testnet.js";
 import type { Config } from "../src/node/config.js";
@@ -255,15 +256,21 @@ test("an old log that lacks only a seal learns of that slot", async (context) =>
   const node = net.addTrusted([0, 1]);
   const [data, backup] = ["data", "backup"].map((name) => join(node.folder, name));
   await node.start().reaches("it answers", () => true);
-  const { peer, status } = await dialler(net.genesis)(node);
-  // A third member backs its seals, but names no fresh head, so no key resumes and votes.
+  const { peer, status, all } = await dialler(net.genesis)(node);
+  // A third member names the node's rolls and backs its seals, but never votes, so round 1 lasts.
   function back(): void {
+    const { head } = all("heartbeats").at(-1)?.heartbeats[0] ?? status;
     const slot = new Slots(net.genesis.params!).at(Date.now());
-    const beat = { ...status, slot, challenge: ZERO_CHALLENGE, standing: TRUSTED };
+    const beat = { ...status, head, slot, challenge: ZERO_CHALLENGE, standing: TRUSTED };
     const signature = member(2).sign(heartbeatMessage(net.genesis.hash, beat));
     peer.send({ type: "heartbeats", heartbeats: [{ ...beat, key: member(2).key, signature }] });
   }
   await node.reaches("it has authored", ({ head }) => (back(), head.number > 1));
+  const before = await until("its keys have cast their only votes", async () => {
+    back();
+    const logs: LogJson[] = (await node.call("tessera_signingHistory")).logs;
+    return logs.every(({ votes }) => votes.length > 0) ? logs : undefined;
+  });
   // A backup that lacked the keys' claims would look like a machine that was replaced.
   await node.snapshotTo(backup);
   const backupSlot = new Slots(net.genesis.params!).at(Date.now());
@@ -276,7 +283,9 @@ test("an old log that lacks only a seal learns of that slot", async (context) =>
   const { logs } = await node.call("tessera_signingHistory");
   const restored = logs.filter(({ slots }: { slots: number[] }) => slots.at(-1)! > backupSlot);
   assert.ok(restored.length > 0);
-  for (const { trusted, votes } of restored) assert.deepEqual([trusted, votes], [true, []]);
+  for (const { key, trusted, votes } of restored) {
+    assert.deepEqual([trusted, votes], [true, before.find((it) => it.key === key)!.votes]);
+  }
 });
 
 test("a Status that was held up gives no warning of a wrong clock", (context) => {
