@@ -16,10 +16,11 @@ public enum Feature {
   CLAIMS(0),
   KEEPERS(1),
   ROUTES(2),
-  ROLLS(3);
+  ROLLS(3),
+  ACCOUNTS(4);
 
   /** Those that this version understands. */
-  public static final Set<Feature> OURS = Set.of(CLAIMS, KEEPERS, ROUTES, ROLLS);
+  public static final Set<Feature> OURS = Set.of(CLAIMS, KEEPERS, ROUTES, ROLLS, ACCOUNTS);
 
   private static final Pattern ENDING = Pattern.compile(" \\+([0-9a-f]{1,16})\\z");
 
