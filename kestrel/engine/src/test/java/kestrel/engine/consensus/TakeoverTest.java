@@ -310,7 +310,6 @@ class TakeoverTest {
 
   /** Its mirror keeps the log whole. Member 3 is down, and no other has heard its precommit. */
   @Test
-  @KnownBug(value = "restored-folder-forgets-handover", failsWith = "the finalized block")
   void aKeyThatIsRestoredAfterItVotedInTheNextSetStillEndsTheLast() {
     Story story = new Story(4, 0);
     story.slowDown(Effect.Build.class::isInstance);

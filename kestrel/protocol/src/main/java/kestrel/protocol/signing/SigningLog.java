@@ -39,9 +39,11 @@ public record SigningLog(
     return new SigningLog(key, trusted, 0, List.of(), Position.ZERO, List.of(), Term.NONE);
   }
 
-  /** S3: the highest floor that leaves this round and the last open. */
+  /** S3: it leaves this round and the last open. Before round 1, that was the last set's. */
   public static Position floorUnder(Position position) {
-    return new Position(position.setId(), Math.max(position.round() - 2, 0));
+    return position.round() > 1
+        ? new Position(position.setId(), position.round() - 2)
+        : new Position(Math.max(position.setId() - 1, 0), 0);
   }
 
   /** S3. */
