@@ -10,6 +10,6 @@ Their data folders are then restored to before it, beside intact mirrors, so nob
 **The way out** is to bring back further keys of the next set, until over a third of it run and are not ahead, or any data folder that has the justification. The tester's halt ended when the newcomer came back. `history trust` does not help, and `history skip` refuses.
 
 **Why it is left.** Keys that have voted in the next set may have finalized a standby's claim there, with the newcomer that is missing. Counting their heartbeats would bring the second seal back, and a slashing is worse than this halt.
-Writing the justification beside the mirror would end both this and [`restored-folder-forgets-handover`](restored-folder-forgets-handover.md). That was not tried.
+Writing the justification beside the mirror would end both this and [`restored-folder-forgets-handover`](../fixed/restored-folder-forgets-handover.md). That was not tried.
 
 **Test.** `HandoverStoriesTest.theOldSetEndsAgainIfHalfOfTheNextIsRestoredToBeforeThat` is expected to fail. It halts in 6 of its 10 tellings, and in none with the rule of `2e2721c6`.

@@ -308,6 +308,26 @@ class TakeoverTest {
     assertThat(old.keyState().trusted()).isFalse();
   }
 
+  /** So no rule that reads the log can give one of them its trust back, and not the other. */
+  @Test
+  void theTwoLeaveTheSameLog() {
+    Story deaf = new Original().story;
+    old.claimElsewhere();
+    deaf.claimElsewhere();
+    Header claiming = old.nextBlock();
+    old.justify(old.node.position().round(), claiming);
+    deaf.justify(deaf.node.position().round(), deaf.headerOnly(claiming));
+    deaf.now = old.now;
+    deaf.valid(claiming);
+    assertThat(old.own(PREVOTE)).contains(claiming.id());
+    assertThat(deaf.own(PREVOTE)).doesNotContain(claiming.id());
+
+    deaf.prevote(claiming, 0);
+
+    assertThat(deaf.logOf(0)).isEqualTo(old.logOf(0));
+    assertThat(old.logOf(0).trusted()).isFalse();
+  }
+
   /** Its mirror keeps the log whole. Member 3 is down, and no other has heard its precommit. */
   @Test
   void aKeyThatIsRestoredAfterItVotedInTheNextSetStillEndsTheLast() {
