@@ -80,6 +80,19 @@ test("a log stays trusted, unless its mirror is gone or auto_resume is off", asy
   assert.deepEqual([(await first.run()).trusted, (await second.run()).trusted], [false, false]);
 });
 
+test("a backup gets the precommit that ended a set from its mirror, until the next set's second round", async (context) => {
+  const { run, change, restore } = await machine(context);
+  const handover = ballot(PRECOMMIT, 7);
+  await change((log) => log.record(handover));
+  for (const round of [1, 2]) {
+    await change((log) => log.record({ ...ballot(PREVOTE, round), setId: 6 }));
+    restore();
+    const log = await run();
+    assert.equal(log.holds(handover), round === 1);
+    assert.equal(log.allows(ballot(PREVOTE, 8)), false);
+  }
+});
+
 const bundleIn = (mirror: string) =>
   readdirSync(mirror)
     .filter((name) => name.includes("running"))

@@ -62,7 +62,9 @@ export class SigningLog {
 
   record({ kind, targetHash, targetNumber, round, setId }: Ballot): void {
     this.votes.push({ kind, targetHash, targetNumber, round, setId });
-    this.raiseFloor({ setId, round: Math.max(round - 2, 0) });
+    // The votes that ended the last set stay until a quorum has voted in this one.
+    const lastSet = { setId: Math.max(setId - 1, 0), round: 0 };
+    this.raiseFloor(round > 1 ? { setId, round: round - 2 } : lastSet);
   }
 
   raiseFloor(position: Position): void {
