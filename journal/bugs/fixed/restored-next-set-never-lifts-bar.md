@@ -10,7 +10,7 @@ Their data folders are then restored to before it, beside intact mirrors, so nob
 **The way out** was to bring back further keys of the next set, until over a third of it run and are not ahead, or any data folder that has the justification. The tester's halt ended when the newcomer came back. `history trust` does not help, and `history skip` refuses.
 
 **Why it was left at first.** Keys that have voted in the next set may have finalized a standby's claim there, with the newcomer that is missing. Counting their heartbeats would bring the second seal back, and a slashing is worse than this halt.
-Writing the justification beside the mirror would end both this and [`restored-folder-forgets-handover`](../open/restored-folder-forgets-handover.md). That was not tried.
+Writing the justification beside the mirror would end both this and [`restored-folder-forgets-handover`](restored-folder-forgets-handover.md). That was not tried.
 
 **Fix.** [The roll](../../decisions/signing/roll.md) has replaced the bar. The old set resumes with no new block, and finalizes the change block.
 
