@@ -35,6 +35,7 @@ import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Roll;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.signer.SlashingProtection;
@@ -127,6 +128,12 @@ final class ScriptedNode {
 
   void heartbeats(List<Heartbeat> beats) {
     consensus.heartbeats(beats.stream().filter(b -> b.isValidlySigned(genesis.hash())).toList());
+  }
+
+  void roll(Roll roll) {
+    if (roll.heartbeat().isValidlySigned(genesis.hash())) {
+      consensus.roll(roll);
+    }
   }
 
   /** As if a peer had served it and left, so that one which cannot be used now is ignored (F8). */

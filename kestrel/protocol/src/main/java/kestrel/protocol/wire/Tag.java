@@ -41,7 +41,8 @@ public enum Tag {
   GET_KEPT_OF(30, Lane.URGENT, GetKeptOf::read),
   KEPT_OF(31, Lane.BULK, KeptOf::read),
   CLAIMS(32, Lane.URGENT, Claims::read),
-  ROUTE(36, Lane.URGENT, Route::read);
+  ROUTE(36, Lane.URGENT, Route::read),
+  ROLL(37, Lane.URGENT, Roll::read);
 
   private static final Map<Integer, Tag> BY_NUMBER =
       Arrays.stream(values()).collect(Collectors.toUnmodifiableMap(Tag::number, tag -> tag));
