@@ -52,8 +52,6 @@ With no new message at all, every node would have to hash the same set of heartb
 
 The spec as a whole is about 120 words longer, since the roll takes a section.
 
-FIGURES
-
 ## What it costs
 
 - After a long outage of over a third of the keys, the first block needs a roll, two rounds of passes, and a new heartbeat. A short outage waits out the lease in either design (S5).
@@ -63,6 +61,7 @@ FIGURES
 
 ## Wrong guesses
 
+- We argued that a quorum can always end its round with no new block. One of the first 9,000 random runs halted for good (`bin/lab sim --seed 642002 --replay -125`, before the commit "Wake a round for a valid ghost too"). Clocks had been an hour ahead, so the ghost was early, and in no head. Nobody backed a seal, and with no candidate the round's timer never started. A valid ghost now wakes the round too (F9), and that run recovers in 4 slots. The count began again.
 - We expected the last expected failure of the old quorum to pass. It did not, and [the test was wrong](../../bugs/fixed/old-quorum-backs-replaced-machine.md).
 - Two expected failures, `lost-chain-signs-and-accepts` and `other-ways-to-sign-twice`, seemed mended at first. Their scripted members only named no roll. Once those vouched as honest members do, both failed again, and stay open.
 - The roll does not cure `wrong-clock-sentry-drops-heartbeats`: `OutageStoriesTest.orBehind` still fails as expected.
