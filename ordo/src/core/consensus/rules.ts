@@ -193,8 +193,9 @@ function withEcho({ heartbeats }: Consensus, { parent, built }: Duty): UnsealedH
 
 function wake(node: Consensus): Firing | undefined {
   if (node.wakeTimer !== undefined) return undefined;
-  const candidate = node.rounds.candidate();
-  if (!candidate || candidate === node.tree.finalized) return undefined;
+  const { rounds, tree } = node;
+  const isNew = (block?: TreeBlock) => block?.status === "valid" && block !== tree.finalized;
+  if (!isNew(rounds.candidate()) && !isNew(rounds.ghost(rounds.current))) return undefined;
   node.wakeTimer = node.clock.timer;
   return FIRED;
 }
