@@ -74,12 +74,20 @@ async function inOneSlot(context: TestContext) {
   node.environment = SKIPPING;
   await node.start().reaches("it answers", () => true);
   const { setId } = await signer.hears("progress");
-  // S4: it seals nothing until 2T after it holds its heartbeat.
-  await signer.hears("sign", ({ message }) => message.includes("tessera/beat"));
   const target = { targetHash: net.genesis.hash, targetNumber: 0 };
-  await signer.answers(signer.wishVote({ kind: PROPOSAL, round: 1, setId, ...target }), CONSENT);
-  await node.call("tessera_status");
-  process.kill(node.pid, "SIGUSR2");
+  const isBeat = ({ message }: SignerMessage<"sign">) => message.includes("tessera/beat");
+  /** Lets 2T pass, once the node holds its next heartbeat. */
+  async function skipAfterBeat(): Promise<void> {
+    await signer.hears("sign", isBeat);
+    await signer.answers(signer.wishVote({ kind: PROPOSAL, round: 1, setId, ...target }), CONSENT);
+    await node.call("tessera_status");
+    signer.heard = signer.heard.filter(({ type }) => type !== "sign" && type !== "answer");
+    process.kill(node.pid, "SIGUSR2");
+  }
+  // The key listens for a twin (S6.2), resumes by the next slot's roll (S7.3), and waits (S5).
+  await skipAfterBeat();
+  node.setClock(600_000);
+  await skipAfterBeat();
   const { header: empty } = (await signer.hears("wishSeal")).draft;
   const ballotFor = ({ hash: targetHash, number: targetNumber }: Header, kind = PREVOTE) => {
     return { kind, targetHash, targetNumber, round: 1, setId };
