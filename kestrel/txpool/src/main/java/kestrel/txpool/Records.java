@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Records {
   private final SenderQueues queues;
+  private final WaitLimit waitLimit;
   private final TransactionPool.Listener listener;
   private final Map<Claim, NonceRecord> byClaim = new HashMap<>();
   private final Map<Hash, KeptTransaction> byHash = new LinkedHashMap<>();
@@ -66,7 +67,8 @@ final class Records {
 
   private long bytes;
 
-  Records(SenderQueues queues, TransactionPool.Listener listener) {
+  Records(SenderQueues queues, WaitLimit waitLimit, TransactionPool.Listener listener) {
+    this.waitLimit = waitLimit;
     this.queues = queues;
     this.listener = listener;
   }
@@ -98,6 +100,10 @@ final class Records {
     schedule(kept);
     review(record);
     return kept;
+  }
+
+  void setClient(KeptTransaction kept, String address) {
+    kept.arrival = waitLimit.kept(address, queues.readyCount());
   }
 
   private NonceRecord open(Claim claim) {
@@ -257,6 +263,9 @@ final class Records {
       if (kept.earnsCredit) {
         kept.place.earnCredit();
       }
+      if (kept.arrival != null) {
+        waitLimit.finalizedFor(kept.arrival);
+      }
     }
     close(
         record,
@@ -290,6 +299,9 @@ final class Records {
     unsaved.remove(kept);
     unschedule(kept);
     kept.place.release();
+    if (kept.arrival != null) {
+      waitLimit.released(kept.arrival.address());
+    }
     bytes -= kept.transaction.encodedLength();
     if (kept.isOwn()) {
       listener.disowned(kept.transaction);

@@ -39,6 +39,7 @@ import kestrel.txpool.SavedTransaction;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionValidator;
+import kestrel.txpool.WaitLimit;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the pool to gossip: peers' transactions go in, and what enters or leaves is reported. */
@@ -112,8 +113,10 @@ public final class PoolService implements TransactionPool.Listener {
         new TransactionPool(
             new Program(chain.importer(), substitutes, this::isNextBlockTaken),
             limits,
+            new WaitLimit(chain.store().genesis().params(), clock::wallMillis, limits.boundsWait()),
             firstHead,
             this);
+    activity.watchBacklog(pool::backlog);
     this.maintainer =
         new PoolMaintainer(
             chain, pool, limits, threads.executor(NodeThread.POOL_LOAD), recent::keep);
