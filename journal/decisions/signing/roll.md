@@ -52,11 +52,38 @@ With no new message at all, every node would have to hash the same set of heartb
 
 The spec as a whole is about 120 words longer, since the roll takes a section.
 
+## How it was checked
+
+It was to be merged only if S4 got shorter, 20,000 fresh simulated runs and 100 real power cuts showed no second signature, and someone who wrote none of it had failed to get a key slashed. All figures are from a shared machine.
+
+| `bin/lab sim --runs 500`, with the final rule | Runs | Second signatures or halts | Late |
+|---|---|---|---|
+| All faults, seeds from 651000 and 652000 | 7,500 | 0 | 6: liars delayed finality |
+| Only failovers, mass crashes, partitions and twins, some with lost chains. Seeds from 653000, 655000, 656000 and 657000 | 11,500 | 0 | 0 |
+| `--pairs`, seeds 654000 and 654001 | 1,000 | 0 | 5: four alarms, and one payment |
+
+The late runs are of kinds that `7cca5b06` has too. We looked at three of the first six, and traced none to the end. An earlier round had 7 such delays by liars in 18,000 runs, so they may have become more common.
+On 1,000 runs with `--pairs --seed 644000`, just before the last change of rule, the p99 from healing to finality was 11.0 slots, against 14.5 at `7cca5b06`. The p50 was 2.0 in both, and each had five violations.
+
+- `bin/promises power-cuts --seed 6404 --minutes 9` cut 167 processes of both clients and a signer, in 25 acts, and all held. So did seed 6402, before the last change of rule.
+- Ordo's half was written from the text, and passed every vector at the first try. 1,500 generated scripts showed no mismatch.
+- Three real members of four were killed for seven slots of 1.5 s, and restarted. The table has the slots from when all answered to a new finalized block, for each time that it was run.
+
+| Members | Slots |
+|---|---|
+| All `7cca5b06` | 2.1, 1.8 |
+| All new | 2.8, 3.1, 3.4, 2.4 |
+| One of `7cca5b06` | 2.7, 4.5, 7.3, 1.5, 1.5, 2.5 |
+| Two of `7cca5b06` | 6.1 |
+| All new, after `history skip` | 3.2 |
+
+A tester who wrote none of it got no key slashed, in 12 minutes on four busy cores, and called that thin evidence. They ran the known failover in four mixes of versions, 95 random faults with standbys and a pair, and four restarts of all. They did not try wrong clocks, faulty members, or staged changes of set.
+
 ## What it costs
 
 - After a long outage of over a third of the keys, the first block needs a roll, two rounds of passes, and a new heartbeat. A short outage waits out the lease in either design (S5).
 - A quorum that meets in a stall on rival heads, or at a change block, makes no block until its round has ended.
-- **Nodes of 0.2.0 pass on no roll, and cannot find the head of a heartbeat that names one.** In a network of both versions, a restart of over a third ends by the old members' own seals, or by a roll among the new. It does not end while upgraded members are joined only through old nodes and no old member can author. Nor do old members resume while a faulty one keeps the rolls going. Upgrading those nodes ends either.
+- **Nodes of 0.2.0 pass on no roll, and cannot find the head of a heartbeat that names one.** In a network of both versions, a restart of over a third ends by the old members' own seals, or by a roll among the new. It does not end while upgraded members are joined only through old nodes and no old member can author. Nor do old members resume while a faulty one keeps the rolls going. Upgrading those nodes ends either. A tester showed the first with ten validators behind one old sentry: no block for 60 s, and finality 8 s after the sentry was upgraded. No test in the repository stages it.
 - A roll is at most 16 bytes for each silent key, on each link, once in a period. None is made while fewer than t members beat, so a healthy network has none.
 
 ## Wrong guesses
