@@ -20,7 +20,8 @@ import { blake2b } from "./core/crypto.js";
 const CHECKSUM_BYTES = 8;
 
 /** A local fault (X6) that ends a running node. Its message is for the operator. */
-export class DiskFault extends Error {}
+export class LocalFault extends Error {}
+export class DiskFault extends LocalFault {}
 
 function writeFault(path: string, cause: unknown): DiskFault {
   return new DiskFault(`cannot write ${path}: ${(cause as Error).message}`, { cause });

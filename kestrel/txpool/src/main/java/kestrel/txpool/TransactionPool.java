@@ -84,6 +84,7 @@ public final class TransactionPool {
   final TransactionValidator validator;
   final SenderQueues queues;
   final Records records;
+  final WaitLimit waitLimit;
   final IncludedTransactions recent;
   final BirthBlocks births = new BirthBlocks();
   volatile Header finalized;
@@ -106,7 +107,12 @@ public final class TransactionPool {
   private long now;
 
   public TransactionPool(
-      TransactionValidator validator, PoolLimits limits, Header finalized, Listener listener) {
+      TransactionValidator validator,
+      PoolLimits limits,
+      WaitLimit waitLimit,
+      Header finalized,
+      Listener listener) {
+    this.waitLimit = waitLimit;
     this.validator = validator;
     this.limits = limits;
     this.listener = listener;
@@ -116,14 +122,23 @@ public final class TransactionPool {
     this.recent = new IncludedTransactions(limits);
     this.answers = new ProgramAnswers(validator);
     this.doubts = new Doubts(limits);
-    this.records = new Records(queues, listener);
+    this.records = new Records(queues, waitLimit, listener);
     this.acceptance = new Acceptance(this, limits);
   }
 
   /** Makes it cheaper to offer or accept these next. It changes no result. */
   public void expect(List<Transaction> transactions) {
+    expect(transactions, Long.MAX_VALUE);
+  }
+
+  /** The same for a client's, of which those that will be refused are left unchecked. */
+  public void expect(List<Transaction> transactions, String address) {
+    expect(transactions, Math.max(0, locked(() -> roomFor(address))));
+  }
+
+  private void expect(List<Transaction> transactions, long most) {
     List<Transaction> unknown =
-        locked(() -> transactions.stream().filter(this::isNew).distinct().toList());
+        locked(() -> transactions.stream().filter(this::isNew).distinct().limit(most).toList());
     try {
       if (unknown.size() > 1) {
         answers.prepare(head(), unknown);
@@ -133,7 +148,11 @@ public final class TransactionPool {
     }
   }
 
-  private boolean isNew(Transaction transaction) {
+  long roomFor(String address) {
+    return waitLimit.room(address, queues.readyCount());
+  }
+
+  boolean isNew(Transaction transaction) {
     return transaction.encodedLength() <= Transaction.MAX_BYTES
         && !knows(transaction.hash())
         && records.get(transaction.hash()) == null;
@@ -155,7 +174,9 @@ public final class TransactionPool {
    */
   public SubmitResult accept(
       Transaction transaction, String address, @Nullable Consumer<TransactionStatus> watcher) {
-    return accept(new Request(transaction, address, CopyName.SELF, watcher, true));
+    return acceptance.refusalWhileBusy(transaction, address) instanceof SubmitResult busy
+        ? reported(busy)
+        : accept(new Request(transaction, address, CopyName.SELF, watcher, true));
   }
 
   /** The same on a node that has no peer for a copy, and so takes nothing that is new (R5.3). */
@@ -278,6 +299,11 @@ public final class TransactionPool {
     return queues.size();
   }
 
+  /** How many are ready, or in a block of the head's chain that is not final (R5.1). */
+  public synchronized long backlog() {
+    return waitLimit.backlog(queues.readyCount());
+  }
+
   public Header head() {
     return head;
   }
@@ -374,6 +400,7 @@ public final class TransactionPool {
     recent.push(block);
     head = block.header();
     births.enacted(head);
+    waitLimit.enacted(head, block.body().size());
     now++;
     for (Transaction transaction : block.body().transactions()) {
       if (records.get(transaction.hash()) instanceof KeptTransaction kept) {
@@ -407,6 +434,7 @@ public final class TransactionPool {
     doubts.blockRetracted(now + Rechecks.HEADS_BETWEEN_CHECKS);
     queues.rechecks.suspectAllBefore(++now);
     recent.pop();
+    waitLimit.retracted();
     records.retract(block.header());
     // Blocks are retracted newest first, and must return oldest first, or nonces would leave gaps.
     block.body().transactions().reversed().forEach(each -> doubts.add(each, true));
@@ -416,6 +444,7 @@ public final class TransactionPool {
   public synchronized void finalized(Header block) {
     finalized = block;
     births.finalized(block);
+    waitLimit.finalized(block);
     records.finalized(block);
   }
 
@@ -549,6 +578,7 @@ public final class TransactionPool {
     SubmitResult result = queues.add(entry, valid.accountNonce());
     if (result instanceof SubmitResult.Added) {
       doubts.pooled(transaction);
+      waitLimit.pooled(entry.tip);
     }
     return result;
   }
