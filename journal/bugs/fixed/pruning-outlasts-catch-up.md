@@ -11,3 +11,4 @@ Each of those was compared with the oldest state instead: about 1,090 steps each
 Pausing imports for the listing would also work, but would make a validator miss votes. It was not tried.
 
 **Test.** `a pass walks no state that came after it began`, which fails without the mend.
+With the mend, the case above ended its pass 11 s after the catch-up, and 26,397 items equalled an archive's. That is one run on a shared machine, before marking moved to a thread.
