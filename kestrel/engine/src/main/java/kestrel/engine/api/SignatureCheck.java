@@ -13,6 +13,7 @@ import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Roll;
 
 /** Signatures that a peer sent, to be checked away from the thread that owns consensus. */
 public sealed interface SignatureCheck {
@@ -47,6 +48,13 @@ public sealed interface SignatureCheck {
           heartbeats,
           each ->
               new SignedMessage(each.member(), each.beat().message(genesisHash), each.signature()));
+    }
+  }
+
+  record OfRoll(PeerId peer, Roll roll, Hash genesisHash) implements SignatureCheck {
+    @Override
+    public Event.Checked run() {
+      return new Event.Checked(this, roll.heartbeat().isValidlySigned(genesisHash) ? 1 : 0, null);
     }
   }
 

@@ -13,10 +13,11 @@ import java.util.regex.Pattern;
  * (N3.1).
  */
 public enum Feature {
+  ROLLS(3),
   ACCOUNTS(4);
 
   /** Those that this version understands. */
-  public static final Set<Feature> OURS = Set.of(ACCOUNTS);
+  public static final Set<Feature> OURS = Set.of(ROLLS, ACCOUNTS);
 
   /** A node of 0.2.0 sends claims, copies and routes only to a peer that sets these. */
   private static final long ALWAYS_SET = 0b111;
