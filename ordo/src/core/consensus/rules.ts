@@ -40,6 +40,7 @@ export function* fire(node: Consensus): Generator<Effect> {
     node.tree.place();
     if (node.clock.isSittingOut) adopt(node);
     node.tree.keepTime();
+    node.rolls.dropStale();
     if (node.heartbeats.keepTime()) continue;
     let firing: Firing | undefined;
     const onlyFollows = () => node.isReading() || node.isInArrears;
@@ -192,8 +193,9 @@ function withEcho({ heartbeats }: Consensus, { parent, built }: Duty): UnsealedH
 
 function wake(node: Consensus): Firing | undefined {
   if (node.wakeTimer !== undefined) return undefined;
-  const candidate = node.rounds.candidate();
-  if (!candidate || candidate === node.tree.finalized) return undefined;
+  const { rounds, tree } = node;
+  const isNew = (block?: TreeBlock) => block?.status === "valid" && block !== tree.finalized;
+  if (!isNew(rounds.candidate()) && !isNew(rounds.ghost(rounds.current))) return undefined;
   node.wakeTimer = node.clock.timer;
   return FIRED;
 }

@@ -11,6 +11,7 @@ import kestrel.engine.api.Event;
 import kestrel.engine.api.PeerSummary;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.BoundedMap;
@@ -72,6 +73,9 @@ public final class Peer {
 
   /** The last that it sent (N13.1). */
   public Route route = Route.UNKNOWN;
+
+  /** N8: of the last roll that it sent. */
+  public @Nullable Beat lastRoll;
 
   /** While this is so, it is sent only what cannot wait. */
   public boolean isCongested;
