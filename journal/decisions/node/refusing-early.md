@@ -37,7 +37,7 @@ The short bound adds the least recent delay of finality. With a fixed time, a ne
 The wide bound's floor sets the first seconds of an overload, when no pace is known. At 8,192 the p99 of a 30 s peak was 5.0 s, against 2.2 s for its last 20 s. It is 6,144, which still lets 4,000 a second begin at once. A weaker network pays for that once, at the onset.
 
 **Fairness is by address,** since the sender is not known to be true before validating, and 40,000 senders each look light.
-An address's own pace gives it a window of its own. So a wallet's payments that outrank a flood are not refused for the flood's backlog, and a node that refuses is not starved by one that does not.
+An address's own pace gives it a window of its own. So a wallet's payments that outrank a flood are not refused for the flood's backlog, and a node that refuses keeps some share beside one that does not.
 
 **What we got wrong first.**
 
@@ -65,6 +65,18 @@ The runs at 5,800 with refusals had the floor of 8,192. That at 9,600 had 6,144,
 **Behind an open node the network carries only about 0.65 C,** against the 0.8 that we wanted. Authors fill blocks that the next author has not imported in time, and `Load` then swings between 250 and 4,000.
 We tried keeping a block to what its author's recent imports would do in 2/5 of a slot (`c00e7694`). It gave 1,653 against 1,590, in a run that was already behind when its peak began, and we removed it.
 A finer and steadier `Load`, and pausing admission while a node builds, are untried.
+
+### Three runs that missed
+
+Each was one run, shortened, on the same six cores. None lost a payment that was accepted.
+
+| Scenario | What happened |
+|---|---|
+| `excess/within.toml`, at 1,700 a second | 7.5% were refused, all in the 4 s after the crash. The step had already put the network 5 s behind, so 1,700 was not 0.7 C just then. From 3 s after the crash, what was accepted took 1.0 s |
+| `floods/many-addresses.toml` | 4.5% of ordinary payments were refused at first, and those of their first slot took up to 19 s. Then all took 8 s. From 90 s, when a build began on those cores, even outbidders took up to 22 s, though none was refused |
+| `excess/several.toml` | The nodes were behind from their start. The old node's clients got 448 a second, Kestrel's 57 and Ordo's 2. The checker found 199 never finalized, which no node had accepted: with an almost empty pool, Ordo went on refusing their resends until the run ended |
+
+So the clients of a node that refuses do lose to those of one that does not. We suspect that the last was the guide's rule for requests that have waited: a slow node keeps a held address held.
 
 ## Limits
 
