@@ -42,6 +42,7 @@ import kestrel.engine.validator.KeyHolder;
 import kestrel.engine.validator.KeyState;
 import kestrel.engine.validator.LocalValidators;
 import kestrel.engine.validator.OwnKeys;
+import kestrel.engine.validator.RollPool;
 import kestrel.engine.validator.SavedHeaders;
 import kestrel.engine.validator.SealRules;
 import kestrel.engine.validator.ShadowVoter;
@@ -64,6 +65,7 @@ import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Roll;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +92,7 @@ public final class Consensus implements SyncView, SyncInputs {
   private final ExecutionOrder executions;
   private final VotePool votes;
   private final HeartbeatPool heartbeats;
+  private final RollPool rolls;
   private final SavedHeaders savedHeaders;
   private final WriteSequencer writes;
   private final LocalValidators keys;
@@ -128,10 +131,13 @@ public final class Consensus implements SyncView, SyncInputs {
     placement = new HeaderAdmission(genesis, limits, tree, outbox);
     votes = new VotePool(start, limits, tree, placement, outbox);
     heartbeats = new HeartbeatPool(genesis.params(), clock, tree, votes, outbox, this::onlyRelays);
+    rolls = new RollPool(genesis.params(), clock, freshness, votes, heartbeats, outbox);
     savedHeaders = new SavedHeaders(tree, placement);
     writes = new WriteSequencer(votes, savedHeaders, outbox);
-    keys = new LocalValidators(start, clock, tree, progress, votes, heartbeats, writes);
-    beating = new HeartbeatSender(start, clock, freshness, tree, progress, votes, heartbeats, keys);
+    keys = new LocalValidators(start, clock, tree, progress, votes, heartbeats, rolls, writes);
+    beating =
+        new HeartbeatSender(
+            start, clock, freshness, tree, progress, votes, heartbeats, rolls, keys);
     SealRules seals = new SealRules(clock, tree, progress, votes, heartbeats, keys);
     claims =
         new ClaimRules(genesis.params(), clock, tree, progress, votes, heartbeats, keys, seals);
@@ -305,7 +311,13 @@ public final class Consensus implements SyncView, SyncInputs {
           turns.noteSilent(heartbeat.member());
         }
       }
+      rolls.noteArrived(heartbeat);
     }
+  }
+
+  public void roll(Roll roll) {
+    heartbeats(List.of(roll.heartbeat()));
+    rolls.hold(roll);
   }
 
   /** F8: it is ignored unless its target is live, so give it again once that is so. */
@@ -464,6 +476,7 @@ public final class Consensus implements SyncView, SyncInputs {
       outbox.ask(new Effect.KeepHighSlot(high));
     }
     heartbeats.dropStale();
+    rolls.dropStale();
     if (heartbeats.leadClock(progress.slotsSinceFinality())) {
       return true;
     }
@@ -756,6 +769,10 @@ public final class Consensus implements SyncView, SyncInputs {
 
   public boolean wouldHold(Heartbeat heartbeat) {
     return heartbeats.wouldHold(heartbeat);
+  }
+
+  public boolean wouldHold(Roll roll) {
+    return rolls.wouldHold(roll);
   }
 
   /** One round of the current set, by kind and target. */

@@ -27,6 +27,7 @@ import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Missing;
 import kestrel.protocol.wire.Peers;
 import kestrel.protocol.wire.Request;
+import kestrel.protocol.wire.Roll;
 import kestrel.protocol.wire.Route;
 import kestrel.protocol.wire.StateNodes;
 import kestrel.protocol.wire.Status;
@@ -103,6 +104,7 @@ public final class Prices {
       case Announce announce -> announce.entries() == null ? 0 : announce.entries().size();
       case Votes votes -> votes.signatures().size();
       case Heartbeats batch -> batch.heartbeats().size();
+      case Roll roll -> 100L + roll.values().size();
       case Claims claims -> 100L * claims.asks().size();
       case Folded folded -> 10L * folded.challenges().size();
       case HaveTransactions offer -> offer.shortIds().size();
