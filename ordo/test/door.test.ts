@@ -183,3 +183,10 @@ for (const isOn of [true, false]) {
     }
   });
 }
+
+const todo = "known bug refusals-fill-ordo: only a short run";
+test("a node that cannot even refuse fast enough still takes many", { todo }, (context) => {
+  const { fresh, send } = start(context);
+  const passed = fresh(5000).filter((text) => send(text, "flood", 2000));
+  assert.ok(passed.length > 16, "only a short run passed");
+});
