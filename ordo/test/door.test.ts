@@ -146,7 +146,7 @@ test("an address that overtakes the backlog gets 1,024 places for 4U, though it 
   await include(["slow 0", "quick 0"]);
   await finalize(["slow 0", "quick 0"]);
   for (const address of ["slow", "quick"]) {
-    assert.deepEqual([flood(16, address), send("late 0", address, 2000)], [16, false]);
+    assert.deepEqual([flood(256, address), send("late 0", address, 2000)], [256, false]);
   }
   assert.deepEqual([flood(500, "slow"), flood(500, "quick")], [0, 500]);
   wait(4000);
@@ -154,8 +154,9 @@ test("an address that overtakes the backlog gets 1,024 places for 4U, though it 
 });
 
 test("a node whose own queue is long refuses with no backlog, but not a light user", (context) => {
-  const { flood, send } = start(context);
-  flood(16);
+  const { fresh, send } = start(context);
+  assert.equal(fresh(300).filter((it) => send(it, "flood", 1000)).length, 300);
+  assert.equal(fresh(300).filter((it) => send(it, "shop", 5000)).length, 256);
   const passed = [1000, 1001, 126, 125].map((millis, it) => send(`a${it} 0`, "flood", millis));
   assert.deepEqual([passed, send("till 0", "till", 5000)], [[true, false, false, true], true]);
 });
@@ -184,9 +185,9 @@ for (const isOn of [true, false]) {
   });
 }
 
-const todo = "known bug refusals-fill-ordo: only a short run";
+const todo = "known bug refusals-fill-ordo: no more than";
 test("a node that cannot even refuse fast enough still takes many", { todo }, (context) => {
   const { fresh, send } = start(context);
   const passed = fresh(5000).filter((text) => send(text, "flood", 2000));
-  assert.ok(passed.length > 16, "only a short run passed");
+  assert.ok(passed.length >= 1000, `no more than ${passed.length} passed`);
 });

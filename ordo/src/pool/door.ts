@@ -15,6 +15,8 @@ import type { Table } from "./table.js";
 /** No address is refused at a lower backlog, and none that is not held below the second. */
 const [LEAST_BACKLOG, TOLERATED_BACKLOG] = [2048, 6144];
 const SHORT_RUN = 16;
+/** An address with fewer waiting is not what makes its requests late. */
+const LATE_RUN = 256;
 /** The short runs of all addresses share so many places. */
 const SHORT_RUN_PLACES = 8192;
 /** An address that is new, or overtakes the backlog, needs no pace to have so many waiting. */
@@ -105,7 +107,7 @@ export class Door {
     if (waiting < Math.min(SHORT_RUN, SHORT_RUN_PLACES / this.waiting.size)) return true;
     const isHeld = this.isHeld(address);
     // This node's own intake is then the limit, and no backlog would show it.
-    if (queuedMillis > (isHeld ? T / 4 : U)) return false;
+    if (waiting >= LATE_RUN && queuedMillis > (isHeld ? T / 4 : U)) return false;
     const pace = () => this.paceOf(({ byAddress }) => byAddress.get(address) ?? 0);
     return (
       !this.isBusyFor(isHeld) ||
