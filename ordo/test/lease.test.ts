@@ -23,20 +23,21 @@ function childOf(parent: Header, slot: number) {
 const finalized = childOf(genesis, 1).header;
 
 /** To its partner's valid draft of that slot, while it holds members' heartbeats with those heads. */
-const consents = (slot: number, ...heads: Header[]) => consentsIn(1, slot, ...heads);
+const consents = (slot: number, ...heads: Header[]) => consentsIn([1], slot, ...heads);
 
 const consentsIn = (...args: Parameters<typeof judging>) => judging(...args).consents;
 
-/** The heartbeats are of round 1. */
-function judging(round: number, slot: number, ...heads: Header[]) {
+/** The node is in the first of the rounds, and the heartbeats give the last. */
+function judging(rounds: number[], slot: number, ...heads: Header[]) {
   const wallMillis = FULL_PRESET.genesisMillis + slot * FULL_PRESET.slotMillis;
   const start = { wallMillis, challenge: ZERO_CHALLENGE, isLaunch: false };
   const consensus = new Consensus(genesis, { ...emptyChain(genesis), finalized }, [], start);
+  consensus.enterRound(rounds.at(-1)!);
   for (const [index, { hash: head }] of heads.entries()) {
     const beat = { ...consensus.position, slot, head, challenge: ZERO_CHALLENGE, standing: VOTING };
     consensus.takeHeartbeat({ ...beat, key: keys[index], signature: Buffer.alloc(64) }, true);
   }
-  consensus.enterRound(round);
+  consensus.enterRound(rounds[0]);
   const drafts = { ownGoesFirst() {}, verdictOn: () => ({ verdict: "valid" }) };
   const unused = undefined as never;
   let asks = false;
@@ -62,9 +63,10 @@ test("a member whose head is unknown is no backer, however many such there are",
 });
 
 test("nor is one that is a round behind, which may have been replaced", () => {
-  assert.equal(consentsIn(2, 8, finalized, finalized, finalized, finalized), false);
+  const heads = members.map(() => finalized);
+  assert.deepEqual([consentsIn([2, 1], 8, ...heads), consentsIn([2], 8, ...heads)], [false, true]);
 });
 
 test("it asks for votes whenever it objects for the lease, since its own F may be behind", () => {
-  assert.deepEqual([judging(1, 7).asks, judging(1, 8).asks], [false, true]);
+  assert.deepEqual([judging([1], 7).asks, judging([1], 8).asks], [false, true]);
 });
