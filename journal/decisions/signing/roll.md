@@ -62,7 +62,7 @@ It was to be merged only if S4 got shorter, 20,000 fresh simulated runs and 100 
 | Only failovers, mass crashes, partitions and twins, some with lost chains. Seeds from 653000, 655000, 656000 and 657000 | 11,500 | 0 | 0 |
 | `--pairs`, seeds 654000 and 654001 | 1,000 | 0 | 5: four alarms, and one payment |
 
-The late runs are of kinds that `7cca5b06` has too. We looked at three of the first six, and traced none to the end. An earlier round had 7 such delays by liars in 18,000 runs, so they may have become more common.
+The late runs are of kinds that `7cca5b06` has too. We looked at three of the first six, and traced none to the end. In 600 runs of only liars on the fast preset (seeds 658000 and 658001), two were late, against three at `7cca5b06`.
 On 1,000 runs with `--pairs --seed 644000`, just before the last change of rule, the p99 from healing to finality was 11.0 slots, against 14.5 at `7cca5b06`. The p50 was 2.0 in both, and each had five violations.
 
 - `bin/promises power-cuts --seed 6404 --minutes 9` cut 167 processes of both clients and a signer, in 25 acts, and all held. So did seed 6402, before the last change of rule.
