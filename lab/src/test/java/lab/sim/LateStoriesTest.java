@@ -30,7 +30,6 @@ class LateStoriesTest {
 
   private static final String ALARM = "a stall raises the alarm within two slots";
   private static final String PAYMENTS = "payments go on despite one client's bug";
-  private static final String CLOCKS = "finality is back within 10 slots of right clocks";
 
   /** {@link CheapSignatures} loads this afresh. It gives the promise that broke, or else "". */
   public static final class Stories implements BiFunction<String, Long, String> {
