@@ -40,7 +40,8 @@ test("when over a third offend, even the first to be reported loses everything",
   network.epochs(3 + Math.ceil(LOCK / EPOCH));
   assert.equal(network.announced.length, 6);
   const before = network.free(offenders[0])!;
-  assert.equal(network.unbond(offenders[0]).at(-1), "Unbonded");
+  assert.equal(network.stake(offenders[0]), 0n); // An election has taken the rest.
+  assert.deepEqual(network.unbond(offenders[0]), ["Unbonded"]);
   assert.ok(network.free(offenders[0])! < before);
   assert.equal(network.refusal(doubleSeal(offenders[0].voter)), "stale");
 });

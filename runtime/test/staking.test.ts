@@ -3,7 +3,15 @@ import { test } from "node:test";
 import { u8aConcat } from "@polkadot/util";
 import { blake2AsU8a } from "@polkadot/util-crypto";
 import { alice, bob, Chain, MIN, Person, RICH } from "./chain.js";
-import { LOCK, Network, STAKE } from "./network.js";
+import { EPOCH, LOCK, Network, STAKE } from "./network.js";
+
+/** Tries in each block of a lock, but for those that hold a roll call's answers, without which it pauses. */
+function assertLockedThroughout(network: Network, attempt: () => string[]): void {
+  for (let left = LOCK; left > 0; left--) {
+    if (left > 1 && network.number % EPOCH === EPOCH - 1) network.live(1);
+    else assert.deepEqual(attempt(), ["Locked"]);
+  }
+}
 
 test("a stake is 0 or at least the minimum, and keeps its account alive", () => {
   const chain = new Chain(alice, bob);
@@ -44,8 +52,7 @@ test("stake stays locked for the whole lock after the last term", () => {
   assert.deepEqual(network.send(operator, network.tx.staking.stepDown()), ["SteppedDown"]);
   network.epochs(2);
   assert.ok(!network.serves(operator.voter));
-  network.live(LOCK - 1);
-  assert.deepEqual(network.unbond(operator), ["Locked"]);
+  assertLockedThroughout(network, () => network.unbond(operator));
   assert.deepEqual(network.unbond(operator), ["Unbonded"]);
   assert.equal(network.read("system.account", operator.id).data.reserved.toNumber(), 0);
 });
@@ -88,8 +95,7 @@ test("one who has stepped down stands again only when the lock has passed", () =
   assert.deepEqual(network.send(operator, network.tx.staking.stepDown()), ["NoKey"]);
   network.epochs(2);
   const next = new Person("next key");
-  network.live(LOCK - 1);
-  assert.deepEqual(network.register(operator, next), ["Locked"]);
+  assertLockedThroughout(network, () => network.register(operator, next));
   assert.deepEqual(network.register(operator, next), ["Registered"]);
 });
 

@@ -15,4 +15,4 @@ Its name comes from its identity's secret, since a backup from before the first 
 
 **Test.** `LostDiskNonceTest.aMachineThatIsRestoredWholeAsksItsPeersAndHoldsItsClientsMeanwhile` and `itWaitsForItsNamedKeeperHoweverLongThatIsAway`, and `KeepersTest.aPastKeeperIsDialledAndHoldsClientsOnlyForAWhile`.
 
-**A second reader** found the replaced test of the recall stricter, and one test of a lost machine weaker, since it kept its identity. That is mended. The wait for named keepers is [`restart-waits-for-named-keeper`](restart-waits-for-named-keeper.md).
+**A second reader** found the replaced test of the recall stricter, and one test of a lost machine weaker, since it kept its identity. That is mended. The wait for named keepers is [`restart-waits-for-named-keeper`](../open/restart-waits-for-named-keeper.md).

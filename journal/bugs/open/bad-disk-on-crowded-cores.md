@@ -11,7 +11,7 @@
 | That node's key was never seen to vote | The checker. A step's fault reached the slow node only after the step had given up. The node stopped signing and said so, as it must, and the lab never restarted it |
 | It "did not say what is wrong with its disk" | The deadline. It said so after the step had stopped waiting |
 
-While starved, that node also went 30 s without an import, and logged [`UNREADABLE BLOCK`](../fixed/garbled-final-block-unreported.md) for a sound chain. The condition ended by itself.
+While starved, that node also went 30 s without an import, and logged [`UNREADABLE BLOCK`](garbled-final-block-unreported.md) for a sound chain. The condition ended by itself.
 
 That was the node's fault: it counted its own lateness as its peers' silence. Time in which it is paused, or its events queue, now counts toward neither that report nor `must_join`.
 The test is `HiddenDivergenceTest.timeInWhichANodeDidNotRunIsNotBlamedOnItsPeers`.

@@ -15,7 +15,7 @@ The disk and the clock are equal in both. The forger has every key that the firs
 |---|---|
 | Save the highest time seen | The machine was off, and saw none. One wrong leap forward would also stop it for good |
 | Believe peers that give a later time | The forger gives the early one, and a liar could pause any node |
-| Take the word of a pinned peer before finalizing, as [a join does](../fixed/join-takes-forged-history.md) | It holds only if the operator has such a peer, and it is up. Two nodes that pin each other would both wait after a power cut |
+| Take the word of a pinned peer before finalizing, as [a join does](join-takes-forged-history.md) | It holds only if the operator has such a peer, and it is up. Two nodes that pin each other would both wait after a power cut |
 | Demand a checkpoint at every start | It works, by giving up the first start |
 
 `network.pinned_only` already keeps a forger away from a node whose sentries have right clocks. The shipped service starts after the time service.

@@ -146,7 +146,7 @@ class ComingBackTest {
     story.valid(estimate);
     story.idle(4, 1, 2, 3);
 
-    assertThat(story.sealed).extracting(Header::parentHash).startsWith(estimate.hash());
+    assertSealedOneChainOn(estimate, story);
   }
 
   @Test
@@ -168,7 +168,7 @@ class ComingBackTest {
       story.idle(1, 1, 2);
     }
 
-    assertThat(story.sealed).isNotEmpty();
+    assertSealedOneChainOn(story.genesis, story);
   }
 
   @Test
@@ -207,7 +207,18 @@ class ComingBackTest {
     story.beat(1, 2, 3);
     story.idle(4, 1, 2, 3);
 
+    assertSealedOneChainOn(story.genesis, story);
+  }
+
+  /** Resuming takes some slots, after which the key seals in each: one block, on its last. */
+  private static void assertSealedOneChainOn(Header base, Story story) {
     assertThat(story.sealed).isNotEmpty();
+    Header parent = base;
+    for (Header block : story.sealed) {
+      assertThat(block.parentHash()).isEqualTo(parent.hash());
+      assertThat(block.slot()).isGreaterThan(parent.slot());
+      parent = block;
+    }
   }
 
   /**

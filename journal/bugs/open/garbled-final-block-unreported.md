@@ -1,6 +1,6 @@
 # `garbled-final-block-unreported`: nothing was reported for a finalized block that does not decode
 
-**Found by** the author of [disagreement-goes-unreported](disagreement-goes-unreported.md), which left it open.
+**Found by** the author of [disagreement-goes-unreported](../fixed/disagreement-goes-unreported.md), which left it open.
 
 **How it showed.** By reading. If a quorum finalized bytes with no outline, or too many for a message, the node said that it was behind, that peers had pruned, or that the network had stopped.
 

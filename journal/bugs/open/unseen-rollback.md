@@ -9,7 +9,7 @@
 Take two runs that are the same up to the backup. In one the node then signs, unheard by anyone that it later meets, and is restored. In the other it is stopped, and started as late.
 It gets the same inputs in both. If its key is needed for a quorum it must sign in the second, so it signs in the first. A resumed snapshot may see its wall clock step, but so does a node whose clock is set, which must carry on (B1.1).
 
-**What was done.** A restored machine that starts as usual no longer votes twice ([restored-machine](restored-machine.md)). The rest needs a record that is kept off the machine, such as a mirror on another volume.
+**What was done.** A restored machine that starts as usual no longer votes twice ([restored-machine](../fixed/restored-machine.md)). The rest needs a record that is kept off the machine, such as a mirror on another volume.
 
 **Cost.** None, since it is not mended.
 

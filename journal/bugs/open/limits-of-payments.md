@@ -7,7 +7,7 @@ Each was listed as a limit, and was looked at again for a cure. These are argume
 With both disks gone, and the payment offered to no pool, its bytes exist nowhere, and only the sender can sign them again. More copies only raise the number of disks that it takes.
 
 A keeper that lies answers Kept just as an honest one does. No later challenge helps, since it can keep the bytes for as long as it is challenged, and withhold them at the recall. Only a choice of keepers that the operator trusts cures that, and `rpc.keepers` is that choice.
-The cases in which an honest keeper had the copy, and was not asked, are mended: see [`keeper-list-rolled-back`](keeper-list-rolled-back.md).
+The cases in which an honest keeper had the copy, and was not asked, are mended: see [`keeper-list-rolled-back`](../fixed/keeper-list-rolled-back.md).
 
 ## `sufficient-node-one-copy`
 

@@ -1,6 +1,6 @@
 # `restart-waits-for-named-keeper`: a restart waits for a named keeper that is down
 
-**Found by** a tester of the fix of [`keeper-list-rolled-back`](keeper-list-rolled-back.md), whose cost it is.
+**Found by** a tester of the fix of [`keeper-list-rolled-back`](../fixed/keeper-list-rolled-back.md), whose cost it is.
 
 **How it showed.** With one of two named keepers down, a restarted node gave 4005 for nonces and payments. Kestrel's `/health` was 200.
 

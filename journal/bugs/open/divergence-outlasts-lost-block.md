@@ -1,11 +1,11 @@
 # `divergence-outlasts-lost-block`: a mended node stayed stopped
 
-**Found by** the author of [forgotten-divergence](forgotten-divergence.md), which left it open.
+**Found by** the author of [forgotten-divergence](../fixed/forgotten-divergence.md), which left it open.
 
 **Cause.** A diverged node resumes once the block proves valid (D3). If damage had taken that block, or the state below it, there was nothing to execute.
 
 **First fix.** It then executes the witness in its report, which needs no database. If that is valid it resumes, and fetches and executes the chain as usual.
-But a mended execution may read more than the failed one did, which [a tester showed](lost-block-witness-is-short.md) with a substitute.
+But a mended execution may read more than the failed one did, which [a tester showed](../fixed/lost-block-witness-is-short.md) with a substitute.
 
 **Second fix.** Such a node now fetches the chain again, and signs nothing until it has finalized that very block (D3). Meanwhile it keeps the record, and shows the divergence. If it rejects the block again, it has diverged anew.
 
