@@ -4,8 +4,10 @@ import type { Chain } from "../src/chain/chain.js";
 import { shortId, ZERO_HASH, type Header } from "../src/core/codec/block.js";
 import { fromHex } from "../src/core/codec/scale.js";
 import { hashOf } from "../src/core/crypto.js";
+import { Builder } from "../src/node/builder.js";
 import { Arrivals } from "../src/pool/arrivals.js";
 import { Weakest } from "../src/pool/weakest.js";
+import { sharedMillis } from "../src/threads/messages.js";
 import { transfer } from "./program.js";
 import { Random } from "./random.js";
 import { member, until } from "./testnet.js";
@@ -170,14 +172,29 @@ test("an author passes over all reports once 2,000 have been left out", () => {
   assert.deepEqual([given.length, String(given[2000])], [2002, "a 0"]);
 });
 
-test("an author that runs out of time still has last places", () => {
+test("an author that runs out of time still has last places", async (context) => {
   const { pool, submit } = newPool(1000);
   submit(...run("a", 0, 200, TRANSFER), `put 0 ${PUT}`);
-  const selection = pool.select(2000);
-  selection.report(selection.next(), Array(126).fill(null));
-  selection.noteTimeIsUp();
-  const last = selection.next().map(({ transaction }) => String(transaction));
-  assert.deepEqual([last, selection.next()], [[`put 0 ${PUT}`, `a 126 ${TRANSFER}`], []]);
+  let millis = 0;
+  context.mock.method(performance, "now", () => millis);
+  /** As the executing thread does, if each takes a millisecond. */
+  function fill(senders: number[], untilMillis: number) {
+    const rules = [];
+    while (rules.length < senders.length && (rules.length === 0 || sharedMillis() <= untilMillis)) {
+      rules.push(null);
+      millis++;
+    }
+    return { rules };
+  }
+  const thread = {
+    baseOf: () => ({}),
+    run: async (_: Header, job: string, __: Buffer, senders: number[], untilMillis: number) =>
+      job === "fill" && fill(senders, untilMillis),
+  };
+  const builder = new Builder(thread as never, {} as never);
+  await builder.fill(pool, 2000, 128);
+  const given = builder.body.map(String);
+  assert.deepEqual([given.length, given.indexOf(`put 0 ${PUT}`)], [129, 127]);
 });
 
 test("the places of a run that is cut short in a batch go to others in the next", () => {
@@ -346,19 +363,19 @@ test("a flood from one origin takes neither another's room nor its turn", async 
 
 test("an origin's refused transactions cost no more time than another's good ones", async () => {
   const spent = { bad: 0, good: 0 };
-  const arrivals = arrivalsWith(2 ** 22, (text) => {
+  const arrivals = arrivalsWith(2 ** 20, (text) => {
     const [kind, cost] = String(text).startsWith("a")
       ? (["bad", 5] as const)
       : (["good", 0.25] as const);
-    if (spent.good < 200) spent[kind] += cost;
+    if (spent.good < 20) spent[kind] += cost;
     return cost;
   });
-  for (const text of [...run("a", 0, 1000), ...run("b", 0, 800)]) {
+  for (const text of [...run("a", 0, 200), ...run("b", 0, 80)]) {
     arrivals.add(hashOf(transaction(text)), transaction(text), text[0]);
   }
-  await until("the good ones are checked", () => spent.good === 200);
+  await until("the good ones are checked", () => spent.good === 20);
   arrivals.stop();
-  assert.ok(spent.bad <= 200 + 2 * 5, `refusals took ${spent.bad} ms`);
+  assert.ok(spent.bad <= 20 + 5, `refusals took ${spent.bad} ms`);
 });
 
 test("an origin's large transactions delay none of its small ones, and leave them wanted", async () => {

@@ -109,3 +109,13 @@ test("an author goes on with others once a sender's is left out, and tells the p
   assert.deepEqual(new Set(draft.body), new Set([pay(0), ...others]));
   await until("the rest of its run is dropped", () => pool.entries.size === 4);
 });
+
+test("a thread that is out of time tries one candidate, and no more", async (context) => {
+  const { store, chain, pay } = await start(context);
+  const pool = new Pool(chain, store.genesis);
+  for (let nonce = 0; nonce < 20; nonce++) pool.submit(pay(nonce));
+  const order = { parent: store.genesis, slot: 1, author: author.key };
+  const builder = new Builder(chain.executing, order);
+  await builder.fill(pool, 20, -1000);
+  assert.deepEqual(builder.body, [pay(0)]);
+});

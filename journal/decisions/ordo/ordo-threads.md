@@ -22,7 +22,7 @@ They share a counter of pages and a table of valid signatures, and nothing else.
 | An answer for an old head | The batch goes to the thread again | Validating on the node's thread, where nobody is charged for it |
 
 **Costs.** Peak memory was 1.4 GB at 4,000 a second. A start loads the sandbox twice. Bad signatures are no longer remembered.
-Senders whose long runs fail at their second transaction cost an author a round each, so a pool full of them takes up to 16 rounds. A new origin's first batch may hold 32 slow transactions.
+Senders whose long runs fail at their second transaction cost an author a round each, so a pool full of them takes up to 16 rounds. An origin that turns from cheap transactions to slow ones gets up to two batches of 128 before it is charged. A first estimate of 0.25 ms for a new origin let it take 80 ms to another's 20, so its first transaction now ends a batch.
 A thread that hangs no longer stops the node's heartbeats. Nothing notices it, and no scenario covers that.
 
 ## What was measured

@@ -4,14 +4,14 @@ import { orDropped } from "../chain/states.js";
 import { shortId, type Hash, type Header, type Transaction } from "../core/codec/block.js";
 import type { Priority } from "../core/execution/priority.js";
 import type { Answer } from "../core/execution/validation.js";
+import { Recent } from "../core/recent.js";
 import { FairQueue, SHARES } from "../steps.js";
 
 /** Another thread validates them, a batch at a time. With two, it need not wait for this one. */
 const MAX_BATCHES = 2;
 /** A batch ends at so many, or when it should take so long, by what its origins' last ones took. */
 const [BATCH_COUNT, BATCH_MILLIS] = [128, 8];
-/** What a new origin's are thought to take: refusing a bad signature. */
-const FIRST_MILLIS = 0.25;
+const REMEMBERED_ORIGINS = 4096;
 
 /** Roughly the bytes that it takes to hold, so that one bound serves for number and size. */
 export function weightOf({ length }: { length: number }): number {
@@ -37,8 +37,8 @@ function likelyTip(transaction: Transaction): number {
 
 /** `queue` is the shortest that it waits in. */
 type Item = { hash: Hash; transaction: Transaction; tip: number; queue?: Queue; isSent?: true };
-/** `priority` is that of the last to be pooled from it, and `millis` what one of its last took. */
-type Queue = { origin: string; weight: number; items: Item[]; millis: number; priority?: Priority };
+/** `priority` is that of the last to be pooled from it. */
+type Queue = { origin: string; weight: number; items: Item[]; priority?: Priority };
 /** Its origin has been charged `millis` for it. */
 type Sent = { item: Item; queue: Queue; millis: number };
 
@@ -57,6 +57,8 @@ export class Arrivals {
   private readonly waiting = new Map<string, Item>();
   private readonly queues = new Map<string, Queue>();
   private readonly turns = new FairQueue();
+  /** What one of each origin's last took. */
+  private readonly costs = new Recent<{ millis: number }>(REMEMBERED_ORIGINS);
   private weight = 0;
   private batches = 0;
   /** The one whose turn has just come. */
@@ -100,7 +102,7 @@ export class Arrivals {
     const { hash, transaction, tip } = item;
     origin = bySize(origin, item);
     if (tip > (this.queues.get(origin)?.items[0]?.tip ?? Infinity)) origin += "/tipped";
-    const queue = this.queues.get(origin) ?? { origin, weight: 0, items: [], millis: FIRST_MILLIS };
+    const queue = this.queues.get(origin) ?? { origin, weight: 0, items: [] };
     if (Math.min(this.weight, queue.weight * this.queues.size) >= this.capacity) return false;
     item.queue = queue;
     queue.items.push(item);
@@ -152,7 +154,12 @@ export class Arrivals {
     this.weight -= weightOf(item.transaction);
     if (queue.items.length > 0) this.turns.add(queue.origin, () => this.takeTurn(queue));
     else this.queues.delete(queue.origin);
-    this.next = { item, queue, millis: queue.millis };
+    this.next = { item, queue, millis: this.costOf(queue).millis };
+  }
+
+  /** A new origin's may be of any cost, so its first ends a batch. */
+  private costOf({ origin }: Queue): { millis: number } {
+    return this.costs.obtain(origin, () => ({ millis: BATCH_MILLIS }));
   }
 
   /** Returns false if the head has moved meanwhile, so that they must be validated again. */
@@ -184,7 +191,7 @@ export class Arrivals {
       totals.set(queue, total);
     }
     for (const [queue, { count, millis, chargedMillis }] of totals) {
-      queue.millis = millis / count;
+      this.costOf(queue).millis = millis / count;
       this.turns.charge(queue.origin, millis - chargedMillis);
     }
   }
