@@ -293,6 +293,72 @@ test("members that offend one by one, and keep their seats by a stall, are one i
   assert.equal(network.stake(offenders[3]), 0n);
 });
 
+test("before version 5, when over a third offend, even the first to be reported loses everything", () => {
+  const network = new Network(10);
+  network.install(4);
+  const offenders = network.members.slice(0, 4);
+  network.block();
+  for (const { voter } of offenders) network.block([doubleSeal(voter)]);
+  assert.deepEqual(
+    offenders.map((each) => network.stake(each) / 10n ** 13n),
+    [99n, 84n, 50n, 0n],
+  );
+  network.epochs(3 + Math.ceil(LOCK / EPOCH));
+  assert.equal(network.announced.length, 6);
+  const before = network.free(offenders[0])!;
+  assert.deepEqual(network.unbond(offenders[0]), ["Slashed", "Unbonded"]);
+  assert.ok(network.free(offenders[0])! < before);
+  assert.equal(network.refusal(doubleSeal(offenders[0].voter)), "stale");
+});
+
+test("before version 5, offences are one incident until half a lock passes without any", () => {
+  for (const [gap, incident] of [
+    [LOCK / 2 - 1, 1],
+    [LOCK / 2, 2],
+  ]) {
+    const network = new Network(4, 4, 1000);
+    network.install(4);
+    const [first, second] = network.members;
+    network.block();
+    network.block([doubleSeal(first.voter)]);
+    network.runTo(network.number + gap - 1);
+    network.block([doubleSeal(second.voter)]);
+
+    assert.equal(network.read("staking.stakers", second.id).incident.toNumber(), incident);
+    assert.equal(network.read("staking.lastIncident").toNumber(), incident);
+    assert.equal(network.read("staking.incidents", incident).offenders.toNumber(), 3 - incident);
+    assert.equal(network.stake(second), incident === 1 ? 0n : STAKE - 1n - (STAKE - 1n) / 16n);
+  }
+});
+
+test("before version 5, an offender that is elected, and has yet to serve, keeps its incident open too", () => {
+  const network = new Network(4, 5);
+  network.install(4);
+  const { voter } = network.candidate("newcomer");
+  network.epochs();
+  network.stop(...network.members);
+  network.block([doubleSeal(voter)]);
+  network.epochs(Math.ceil(LOCK / EPOCH));
+  network.block([doubleSeal(network.members[0].voter)]);
+
+  assert.ok(!network.serves(voter));
+  assert.equal(network.read("staking.lastIncident").toNumber(), 1);
+});
+
+test("an offender that is elected, and has yet to serve, is counted again with later ones", () => {
+  const network = new Network(4, 5);
+  const newcomer = network.candidate("newcomer");
+  const incident = () => network.read("staking.stakers", newcomer.id).incident.toNumber();
+  network.epochs();
+  network.stop(...network.members);
+  network.block([doubleSeal(newcomer.voter)]);
+  const first = incident();
+  network.epochs(Math.ceil(LOCK / EPOCH));
+
+  assert.ok(!network.serves(newcomer.voter));
+  assert.ok(first > 0 && incident() > first);
+});
+
 test(
   "two prevotes of one round are evidence though one names a block that nobody has",
   { todo: "known bug offence-without-evidence: the report is refused" },

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.crypto.KnownBug;
 import kestrel.engine.api.BlockStatus;
@@ -141,7 +142,7 @@ class ComingBackTest {
     story.send(story.votes(PASSED_PRECOMMIT, 1, estimate, 1, 2, 3));
     story.atSlot(estimate.slot() + 2); // Or those who voted would go first (B8).
     assertThat(story.node.position().round()).isEqualTo(2);
-    assertThat(sealsAmong(story, 2, 2, 2)).isEmpty();
+    assertThat(sealsGivenTimeAmong(story, 2, 2, 2)).isEmpty();
 
     story.valid(estimate);
     story.idle(4, 1, 2, 3);
@@ -154,7 +155,7 @@ class ComingBackTest {
     Story story = new Story(4, 0);
     story.restart();
 
-    assertThat(sealsAmong(story, 1, 2, 2)).isEmpty();
+    assertThat(sealsGivenTimeAmong(story, 1, 2, 2)).isEmpty();
   }
 
   @Test
@@ -162,11 +163,7 @@ class ComingBackTest {
     Story story = new Story(4, 0);
     story.restart();
 
-    for (int slot = 0; slot < 2; slot++) {
-      sealsAmong(story, 1, 1, 1000);
-      story.at(story.now + Story.T); // Its own heartbeat is needed too, and must name a roll.
-      story.idle(1, 1, 2);
-    }
+    sealsGivenTimeAmong(story, 1, 1, 1000);
 
     assertSealedOneChainOn(story.genesis, story);
   }
@@ -202,7 +199,7 @@ class ComingBackTest {
   void aMemberThatAlsoGivesThisRoundDoesNotCountAsPast() {
     Story story = new Story(4, 0);
     story.restart();
-    assertThat(sealsAmong(story, 1, 2, 2)).isEmpty();
+    assertThat(sealsGivenTimeAmong(story, 1, 2, 2)).isEmpty();
 
     story.beat(1, 2, 3);
     story.idle(4, 1, 2, 3);
@@ -219,6 +216,20 @@ class ComingBackTest {
       assertThat(block.slot()).isGreaterThan(parent.slot());
       parent = block;
     }
+  }
+
+  /** What key 0 seals if it has the time to resume, while members 1, 2 and 3 give these rounds. */
+  private static List<Header> sealsGivenTimeAmong(Story story, long... rounds) {
+    int[] abreast =
+        IntStream.rangeClosed(1, rounds.length)
+            .filter(member -> rounds[member - 1] == story.node.position().round())
+            .toArray();
+    for (int slot = 0; slot < 2; slot++) {
+      sealsAmong(story, rounds);
+      story.at(story.now + Story.T); // Its own heartbeat is needed too, and must name a roll.
+      story.idle(1, abreast);
+    }
+    return story.sealed;
   }
 
   /**
