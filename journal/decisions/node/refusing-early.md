@@ -78,6 +78,16 @@ Each was one run, shortened, on the same six cores. None lost a payment that was
 
 So the clients of a node that refuses do lose to those of one that does not. We suspect that the last was the guide's rule for requests that have waited: a slow node keeps a held address held.
 
+### On a quiet machine
+
+[The results](../../../docs/results/overload.md) have three seeds of `d2214fff`, in turn with 0.2.0. Its virtual cores waited for the host for 1.5 to 2.1 s in all in a run, and 0.9 to 9.8 s in those of 0.2.0.
+
+- At 2 C the network finalized two to five times what 0.2.0 did, and was back at a p99 of 0.9 s within 5 s.
+- **At 4 C it was not.** Refusals and acceptances both had a p99 of over 30 s, so the queue stands before the check. It is the lab's sender or the node's sockets. Comparing when the lab sent a payment with when it meant to would tell.
+- **The mixed network finalized less than 0.2.0 did,** 1,290 to 1,373 against 1,351 to 1,557, though what it accepted took under 4 s where it had taken over 30.
+
+The scenarios' C of 3,400 comes from the prototype's machine. Nobody searched for it here.
+
 ## Limits
 
 - It bounds honest overload. One who has many addresses, or raises the tip for ever, still fills pools, and then only the bounded work protects the network.
