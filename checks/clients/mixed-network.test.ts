@@ -30,7 +30,10 @@ test(
     await payNewAccount(api, alice, bob, 1);
 
     const at = (await api.rpc.chain.getHeader()).number.toNumber() + NOTICE;
-    const { dispatchError } = await sendUntilFinal(alice, api.tx.upgrade.schedule(program(CURRENT_VERSION), at));
+    const { dispatchError } = await sendUntilFinal(
+      alice,
+      api.tx.upgrade.schedule(program(CURRENT_VERSION), at),
+    );
     assert.equal(dispatchError, undefined);
     assert.equal((await network.finalizedHashes(at + QUOTE_BLOCKS)).length, 1);
 
