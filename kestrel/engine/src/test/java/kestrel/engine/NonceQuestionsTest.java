@@ -1,5 +1,6 @@
 package kestrel.engine;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
@@ -70,6 +71,33 @@ class NonceQuestionsTest {
       assertThat(story.take(Effect.NonceAsked.class)).isEmpty();
       story.pass(100);
       assertThat(story.take(Effect.NonceAsked.class)).hasSize(1);
+    }
+  }
+
+  @Test
+  void theNodesOwnPauseIsNotChargedToThePeer() {
+    PeerId keeper = dialled(KNOWING, 1);
+    story.handle(new Event.NonceWanted(FIVE));
+    story.sleep(2 * GRACE_MILLIS);
+    story.pass(100);
+    assertThat(story.take(Effect.NonceAsked.class)).isEmpty();
+
+    story.hear(keeper, new KeptOf(FIVE, PAYMENT, marks(5)));
+    assertThat(story.take(Effect.NonceAsked.class).getFirst().given()).hasSize(1);
+  }
+
+  @Test
+  void anHonestPeerMayPauseAgainAndAgainHoweverManyAsk() {
+    PeerId keeper = dialled(KNOWING, 1);
+    List<GetKeptOf> questions =
+        IntStream.range(0, 20).mapToObj(nonce -> new GetKeptOf(FIVE.account(), nonce)).toList();
+    for (int pause = 0; pause < 30; pause++) {
+      questions.forEach(question -> story.handle(new Event.NonceWanted(question)));
+      story.pass(1900);
+      assertThat(story.take(Effect.NonceAsked.class)).isEmpty();
+      questions.forEach(each -> story.hear(keeper, new KeptOf(each, List.of(), NonceMarks.ALL)));
+      assertThat(story.take(Effect.NonceAsked.class)).hasSize(20);
+      story.pass(9000);
     }
   }
 

@@ -1,5 +1,6 @@
 package kestrel.engine.copies;
 
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class NonceQuestions {
   private static final long FREE_WAIT_MILLIS = 1000;
+
+  /** Grace is spent so many times faster than it is earned. */
+  private static final long EARNING_DIVISOR = 10;
+
+  /** While it waits, it looks this often. A longer gap is the node's own pause, and no peer's. */
+  private static final long GLANCE_MILLIS = 100;
+
   private static final GetKeptOf ANY = new GetKeptOf(Key.fromBytes(new byte[Key.BYTES]), 0);
 
   /** It leaves out what is final for its sender, so it counts once that is final here. */
@@ -33,12 +41,16 @@ final class NonceQuestions {
   private static final class Source {
     final Peer peer;
     NonceMarks inDoubt = NonceMarks.ALL;
-    long graceMillis;
     @Nullable Answer uncounted;
 
-    Source(Peer peer, long graceMillis) {
+    /** Its grace, times {@link #EARNING_DIVISOR}. */
+    long credit;
+
+    boolean hasAnsweredLast = true;
+
+    Source(Peer peer, long credit) {
       this.peer = peer;
-      this.graceMillis = graceMillis;
+      this.credit = credit;
     }
   }
 
@@ -55,11 +67,11 @@ final class NonceQuestions {
 
   private final PeerContext context;
   private final CopyCandidates candidates;
-  private final long graceMillis;
+  private final long fullCredit;
   private final Timer timer;
   private final Map<Peer, Source> sources = new LinkedHashMap<>();
 
-  /** The node bounds these, and wants none twice at a time. */
+  /** The node bounds these, and wants none twice at a time. The oldest is first. */
   private final Map<GetKeptOf, Round> rounds = new LinkedHashMap<>();
 
   private NonceMarks inDoubt = NonceMarks.ALL;
@@ -70,10 +82,15 @@ final class NonceQuestions {
 
   private long lastFinalized = -1;
 
+  /** A clock that leaves out the node's own pauses, and the timer when it was last set. */
+  private long awakeMillis;
+
+  private long lookedMillis;
+
   NonceQuestions(PeerContext context, CopyCandidates candidates, long graceMillis) {
     this.context = context;
     this.candidates = candidates;
-    this.graceMillis = graceMillis;
+    this.fullCredit = graceMillis * EARNING_DIVISOR;
     this.timer = context.newTimer();
   }
 
@@ -91,12 +108,13 @@ final class NonceQuestions {
   }
 
   void ask(GetKeptOf question) {
+    passTime();
     isAsking = true;
     meetCandidates();
     List<Source> asked =
         sources.values().stream().filter(source -> source.inDoubt.mayHave(question)).toList();
     asked.forEach(source -> context.send(source.peer, question));
-    rounds.put(question, new Round(context.now(), asked));
+    rounds.put(question, new Round(awakeMillis, asked));
     review(question);
   }
 
@@ -104,6 +122,7 @@ final class NonceQuestions {
     if (!(sources.get(peer) instanceof Source source)) {
       return;
     }
+    passTime();
     Answer answer = new Answer(kept, peer.status().finalized().number());
     // Were each to replace the last, none from a peer that is always ahead would ever count.
     if (source.uncounted == null || counts(answer)) {
@@ -128,6 +147,7 @@ final class NonceQuestions {
     boolean isDue = timer.fires();
     isAsking |= hasBegun && context.consensus.isCaughtUp();
     if (isAsking && (isDue || lastFinalized != finalized())) {
+      passTime();
       lastFinalized = finalized();
       meetCandidates();
       sources.values().forEach(this::narrow);
@@ -143,7 +163,7 @@ final class NonceQuestions {
       if (!sources.containsKey(peer)
           && peer.understands(Feature.ACCOUNTS)
           && candidates.includes(peer)) {
-        sources.put(peer, new Source(peer, graceMillis));
+        sources.put(peer, new Source(peer, fullCredit));
         inDoubt = NonceMarks.ALL;
         context.send(peer, ANY);
       }
@@ -180,14 +200,41 @@ final class NonceQuestions {
   }
 
   private boolean stopWaiting(Round round, Source source) {
-    long lateMillis = context.now() - round.beganMillis - FREE_WAIT_MILLIS;
+    long leftMillis =
+        Math.max(0, round.beganMillis + FREE_WAIT_MILLIS - awakeMillis)
+            + source.credit / EARNING_DIVISOR;
     boolean hasAnswered = round.answers.get(source.peer) instanceof Answer answer && counts(answer);
-    if (hasAnswered || lateMillis >= source.graceMillis || !sources.containsKey(source.peer)) {
-      source.graceMillis -= Math.clamp(lateMillis, 0, source.graceMillis);
+    if (hasAnswered || leftMillis == 0 || !sources.containsKey(source.peer)) {
+      source.hasAnsweredLast = hasAnswered;
       return true;
     }
-    timer.after(source.graceMillis - lateMillis);
+    timer.after(Math.min(leftMillis, GLANCE_MILLIS));
     return false;
+  }
+
+  /** Brings the clock and each peer's grace up to date. */
+  private void passTime() {
+    long passedMillis = context.now() - lookedMillis;
+    if (passedMillis == 0) {
+      return;
+    }
+    lookedMillis = context.now();
+    passedMillis = rounds.isEmpty() ? passedMillis : Math.min(passedMillis, GLANCE_MILLIS);
+    awakeMillis += passedMillis;
+    Map<Source, Long> overdueMillis = new HashMap<>();
+    for (Round round : rounds.values()) {
+      long lateMillis = awakeMillis - round.beganMillis - FREE_WAIT_MILLIS;
+      if (lateMillis <= 0) {
+        break;
+      }
+      round.awaited.forEach(source -> overdueMillis.putIfAbsent(source, lateMillis));
+    }
+    for (Source source : sources.values()) {
+      long spentMillis = Math.min(passedMillis, overdueMillis.getOrDefault(source, 0L));
+      long earned = source.hasAnsweredLast ? passedMillis - spentMillis : 0;
+      source.credit =
+          Math.max(0, Math.min(fullCredit, source.credit + earned) - spentMillis * EARNING_DIVISOR);
+    }
   }
 
   private boolean counts(Answer answer) {
