@@ -1,10 +1,10 @@
 package kestrel.engine;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
