@@ -1,9 +1,13 @@
 /** Asking peers by account before a nonce is given out, and answering them (R5.8, N15.4). */
 
 import assert from "node:assert/strict";
+import { EventEmitter } from "node:events";
 import { test, type TestContext } from "node:test";
+import { setImmediate as breathe } from "node:timers/promises";
 import { encode, fromHex, toHex, u64 } from "../src/core/codec/scale.js";
 import { withFeatures } from "../src/network/features.js";
+import type { Message } from "../src/network/messages.js";
+import { NonceQuestions } from "../src/network/nonce-questions.js";
 import { hasMark, MarkCounts, markOf } from "../src/pool/nonce-marks.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until } from "./testnet.js";
@@ -79,4 +83,51 @@ test("a node answers with an account's run of kept nonces, and a summary of all"
   const marked = [0, 1, 2, 3, 4].filter((it) => hasMark(run.summary, markOf(alice.key, it)));
   assert.deepEqual(marked, [1, 2, 4]);
   assert.deepEqual([none.nonce, none.transactions], ["0xffffffffffffffff", []]);
+});
+
+/** One peer, whose U is 1 s, on a made-up clock. `round` gives how many of its waits had their answer. */
+function withSlowPeer() {
+  let millis = 0;
+  const [node, peers] = [new EventEmitter(), new EventEmitter()];
+  const asked: Message<"getKeptOf">[] = [];
+  const peer = { knows: () => true, send: asked.push.bind(asked), status: { finalizedNumber: 0 } };
+  Object.assign(node, { consensus: { slots: { U: 1000 } }, told: { finalized: { number: 0 } } });
+  const parts = [node, peers, { candidates: [peer] }, {}, () => millis];
+  const questions = new NonceQuestions(...(parts as ConstructorParameters<typeof NonceQuestions>));
+  async function pass(duration: number): Promise<void> {
+    for (const end = millis + duration; millis < end; await breathe()) {
+      millis += 100;
+      peers.emit("lap");
+    }
+  }
+  async function round(waits: number, pauseMillis: number): Promise<number> {
+    let open = waits;
+    for (let nonce = 0; nonce < waits; nonce++) {
+      void questions.ask(member(0).key, nonce)!.then(() => open--);
+    }
+    await pass(pauseMillis);
+    const answered = open;
+    const summary = Buffer.alloc(1024, 255);
+    for (const it of asked.splice(0))
+      peers.emit("keptOf", peer, { ...it, transactions: [], summary });
+    return answered;
+  }
+  return { pass, round };
+}
+
+test("a peer's pause uses its grace once however many wait, and the grace comes back", async () => {
+  const { pass, round } = withSlowPeer();
+  for (let pause = 0; pause < 12; pause++) {
+    assert.equal(await round(20, 1500), 20, `pause ${pause}`);
+    await pass(5000);
+  }
+});
+
+test("a peer that lets a wait run out regains no grace until it answers one", async () => {
+  const { pass, round } = withSlowPeer();
+  assert.equal(await round(1, 5200), 0);
+  await pass(10_000);
+  assert.deepEqual([await round(1, 1200), await round(1, 900)], [0, 1]);
+  await pass(10_000);
+  assert.deepEqual([await round(1, 1900), await round(1, 1900)], [1, 0]);
 });

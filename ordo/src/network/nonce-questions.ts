@@ -14,8 +14,9 @@ import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 import type { Seeking } from "./seeking.js";
 
-/** A wait that lasts longer uses up the connection's grace. */
+/** A wait that lasts longer is overdue, and uses up the connection's grace. */
 const FREE_MILLIS = 1000;
+const REFILL_FRACTION = 1 / 10;
 
 interface Question {
   readonly account: Key;
@@ -30,9 +31,9 @@ interface Question {
 /** What is held for one connection. */
 interface Doubts {
   readonly marks: Buffer;
-  /** By account and nonce. */
+  /** By account and nonce, oldest first. */
   readonly questions: Map<string, Question>;
-  graceMillis: number;
+  readonly grace: { leftMillis: number; atMillis: number; refills: boolean };
   /** The oldest that does not count yet. */
   early?: { summary: Buffer; finalizedNumber: number };
 }
@@ -47,6 +48,7 @@ export class NonceQuestions {
     peers: Pick<Peers, "on">,
     private readonly seeking: Pick<Seeking, "candidates">,
     private readonly keeping: Pick<Keeping, "take">,
+    private readonly now = attentiveMillis,
   ) {
     peers.on("keptOf", this.takeAnswer.bind(this));
     peers.on("lap", () => this.askFirst());
@@ -67,11 +69,27 @@ export class NonceQuestions {
     return this.seeking.candidates.filter((peer) => peer.knows("accounts"));
   }
 
+  private get fullGraceMillis(): number {
+    return 2 * this.node.consensus.slots.U + 2000;
+  }
+
+  /** Time in which any wait was overdue counts once. It must be told before a wait ends. */
+  private updateGrace({ grace, questions }: Doubts): void {
+    const [oldest] = questions.values();
+    const now = this.now();
+    const overdueFrom = (oldest?.askedMillis ?? Infinity) + FREE_MILLIS;
+    const calmUntil = Math.min(Math.max(overdueFrom, grace.atMillis), now);
+    const refillMillis = grace.refills ? REFILL_FRACTION * (calmUntil - grace.atMillis) : 0;
+    const refilledMillis = Math.min(grace.leftMillis + refillMillis, this.fullGraceMillis);
+    grace.leftMillis = Math.max(refilledMillis - (now - calmUntil), 0);
+    grace.atMillis = now;
+  }
+
   private doubtsOf(peer: Peer): Doubts {
     const doubts = this.byPeer.get(peer) ?? {
       marks: Buffer.alloc(SUMMARY_BYTES, 255),
       questions: new Map(),
-      graceMillis: 2 * this.node.consensus.slots.U + 2000,
+      grace: { leftMillis: this.fullGraceMillis, atMillis: this.now(), refills: true },
     };
     this.byPeer.set(peer, doubts);
     return doubts;
@@ -91,7 +109,7 @@ export class NonceQuestions {
     if (!questions.has(key)) {
       let end!: Question["end"];
       const ended = new Promise<boolean>((resolve) => (end = resolve));
-      questions.set(key, { account, nonce, askedMillis: attentiveMillis(), ended, end });
+      questions.set(key, { account, nonce, askedMillis: this.now(), ended, end });
       peer.send({ type: "getKeptOf", account, nonce: asField(nonce) });
     }
     return questions.get(key)!;
@@ -127,11 +145,12 @@ export class NonceQuestions {
       doubts.early!.summary.forEach((byte, index) => (doubts.marks[index] &= byte));
       doubts.early = undefined;
     }
+    this.updateGrace(doubts);
     for (const question of questions) {
       const { account, nonce, askedMillis, answer } = question;
-      const lateMillis = Math.max(attentiveMillis() - askedMillis - FREE_MILLIS, 0);
-      if (!counts(answer) && !peer.closedBy && lateMillis <= doubts.graceMillis) continue;
-      doubts.graceMillis = Math.max(doubts.graceMillis - lateMillis, 0);
+      const mayWait = doubts.grace.leftMillis > 0 || this.now() <= askedMillis + FREE_MILLIS;
+      if (!counts(answer) && !peer.closedBy && mayWait) continue;
+      doubts.grace.refills = counts(answer);
       doubts.questions.delete(account + asField(nonce));
       const given = answer?.transactions ?? [];
       const taken = counts(answer) && given.length > 0 && this.take(peer, question, given);
