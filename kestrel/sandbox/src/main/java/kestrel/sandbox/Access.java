@@ -14,15 +14,36 @@ public final class Access {
   private static final VarHandle INT = view(int[].class);
   private static final VarHandle LONG = view(long[].class);
 
+  /**
+   * Each loop and each function settles a larger debt. So all code ends, and a call overruns its
+   * limit by about what it costs to begin one.
+   */
+  private static final int MAX_OWED_FUEL = 1 << 14;
+
   private Access() {}
 
+  /** So short that the simple compiler inlines it, which it does not do with a check and a throw. */
   public static void charge(int fuel, Instance in) {
-    in.charge(fuel);
+    in.owedFuel += fuel;
+  }
+
+  /** At the top of a loop. */
+  public static void lap(Instance in) {
+    if (in.owedFuel > MAX_OWED_FUEL) {
+      settle(in);
+    }
   }
 
   public static void enter(int frame, Instance in) {
     in.stackLeft -= frame;
+    if (in.stackLeft < 0 || in.owedFuel > MAX_OWED_FUEL) {
+      settle(in);
+    }
+  }
+
+  private static void settle(Instance in) {
     Abort.unless(in.stackLeft >= 0);
+    in.charge(0);
   }
 
   public static void leave(int frame, Instance in) {

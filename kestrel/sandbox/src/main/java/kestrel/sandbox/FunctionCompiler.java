@@ -157,7 +157,10 @@ final class FunctionCompiler {
     }
     int index = instruction.index();
     switch (instruction.op()) {
-      case LOOP -> flow.loop(instruction.result());
+      case LOOP -> {
+        flow.loop(instruction.result());
+        access("lap", MethodTypeDesc.of(CD_void, INSTANCE_TYPE));
+      }
       case IF -> flow.ifThen(instruction.result());
       case ELSE -> flow.orElse();
       case END -> flow.end();

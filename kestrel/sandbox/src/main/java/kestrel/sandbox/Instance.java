@@ -28,6 +28,12 @@ public final class Instance {
   /** How many split functions are running. */
   int splitDepth;
 
+  /**
+   * Fuel that compiled code has used, and that {@link #charge} has yet to take. Nobody can see the
+   * delay: each host function charges before it acts, and so does the end of the call.
+   */
+  int owedFuel;
+
   private final long fuelLimit;
   private final int maxPages;
   private long fuelLeft;
@@ -51,7 +57,8 @@ public final class Instance {
   }
 
   public void charge(long fuel) {
-    fuelLeft -= fuel;
+    fuelLeft -= fuel + owedFuel;
+    owedFuel = 0;
     if (fuelLeft < 0) {
       throw Abort.INSTANCE;
     }
