@@ -75,18 +75,21 @@ public final class BlockAnnouncer {
   }
 
   private Listing list(Header header, Body body) {
-    List<Choice> choices =
-        body.transactions().stream().map(each -> choiceFor(header, each)).toList();
+    List<Announce.ShortId> ids = Announce.ShortId.ofAll(header.hash(), body.transactions());
+    List<Choice> choices = new ArrayList<>(ids.size());
+    for (int i = 0; i < ids.size(); i++) {
+      choices.add(choiceFor(ids.get(i), body.transactions().get(i)));
+    }
     Listing listing = new Listing(header, choices, BoundedMap.newSet(256));
     listings.put(header.hash(), listing);
     return listing;
   }
 
-  private Choice choiceFor(Header header, Transaction transaction) {
-    RecentTransactions.Entry known = recent.find(transaction.shortId());
+  private Choice choiceFor(Announce.ShortId id, Transaction transaction) {
+    RecentTransactions.Entry known = recent.find(id.value());
     boolean hasSpread = known != null && context.now() - known.sinceMillis >= SPREAD_MILLIS;
     return new Choice(
-        Announce.ShortId.of(header.hash(), transaction),
+        id,
         hasSpread ? null : new Announce.Whole(transaction),
         known == null ? new BitSet(0) : known.holders);
   }

@@ -2,6 +2,7 @@ package kestrel.engine.sync;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -156,21 +157,27 @@ final class BodyRebuilder {
   private Draft fillIn(Header header, List<Announce.Entry> entries) {
     Draft draft = new Draft(new ArrayList<>(entries.size()), new ArrayList<>());
     for (Announce.Entry entry : entries) {
-      Transaction transaction = resolve(header.hash(), entry);
-      if (transaction == null) {
-        draft.gaps.add(draft.found.size());
+      draft.found.add(resolve(entry));
+    }
+    List<Transaction> present = new ArrayList<>(draft.found);
+    present.removeIf(Objects::isNull);
+    Iterator<Announce.ShortId> ids = Announce.ShortId.ofAll(header.hash(), present).iterator();
+    for (int i = 0; i < entries.size(); i++) {
+      Announce.ShortId id = draft.found.get(i) == null ? null : ids.next();
+      if (id == null
+          || (entries.get(i) instanceof Announce.ShortId brief && brief.check() != id.check())) {
+        draft.found.set(i, null);
+        draft.gaps.add(i);
       }
-      draft.found.add(transaction);
     }
     return draft;
   }
 
-  private @Nullable Transaction resolve(Hash block, Announce.Entry entry) {
+  private @Nullable Transaction resolve(Announce.Entry entry) {
     return switch (entry) {
       case Announce.Whole(Transaction transaction) -> transaction;
       case Announce.ShortId brief ->
           recent.find(brief.value()) instanceof RecentTransactions.Entry known
-                  && brief.equals(Announce.ShortId.of(block, known.transaction))
               ? known.transaction
               : null;
     };

@@ -1,6 +1,8 @@
 package kestrel.protocol.wire;
 
+import java.util.ArrayList;
 import java.util.List;
+import kestrel.crypto.Blake2bBatch;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
@@ -26,6 +28,30 @@ public record Announce(Header header, @Nullable List<Entry> entries) implements 
     public static ShortId of(Hash block, Transaction transaction) {
       byte[] both = new ScaleWriter(2 * Hash.BYTES).hash(block).hash(transaction.hash()).toBytes();
       return new ShortId(transaction.shortId(), (int) Hash.of(both).firstU64() & 0xffff);
+    }
+
+    /** The same for each, hashed side by side. */
+    public static List<ShortId> ofAll(Hash block, List<Transaction> transactions) {
+      // In a loop of its own, the waits for memory overlap.
+      byte[] hashes = new byte[transactions.size() * Hash.BYTES];
+      for (int i = 0; i < transactions.size(); i++) {
+        transactions.get(i).hash().write(hashes, i * Hash.BYTES);
+      }
+      byte[] checks = new byte[hashes.length];
+      Blake2bBatch batch = Blake2bBatch.ofThisThread();
+      for (int at = 0; at < hashes.length; at += Hash.BYTES) {
+        int start = batch.begin(2 * Hash.BYTES);
+        block.write(batch.buffer(), start);
+        System.arraycopy(hashes, at, batch.buffer(), start + Hash.BYTES, Hash.BYTES);
+        batch.end(2 * Hash.BYTES, checks, at);
+      }
+      batch.flush();
+      List<ShortId> all = new ArrayList<>(transactions.size());
+      for (int at = 0; at < hashes.length; at += Hash.BYTES) {
+        int check = (int) Hash.read(checks, at).firstU64() & 0xffff;
+        all.add(new ShortId(Hash.read(hashes, at).firstU64(), check));
+      }
+      return all;
     }
 
     @Override
