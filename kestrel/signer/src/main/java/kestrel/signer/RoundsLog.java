@@ -81,6 +81,8 @@ public final class RoundsLog {
   private @Nullable RecordFile current;
 
   private long currentBytes;
+  private boolean maySaveAhead;
+  private @Nullable IOException failureAhead;
 
   private RoundsLog(Disk disk) {
     this.disk = disk;
@@ -144,6 +146,9 @@ public final class RoundsLog {
       List<BlockId> spare,
       Function<Header, @Nullable Body> bodies)
       throws IOException {
+    if (failureAhead != null) {
+      throw failureAhead;
+    }
     List<SavedBlock> batch = new ArrayList<>();
     long batchBytes = 0;
     for (Header header : headers) {
@@ -161,8 +166,25 @@ public final class RoundsLog {
     }
     write(latest, batch);
     rounds = latest;
+    maySaveAhead = true;
     spare.forEach(blocks::remove);
     forgetUpTo(latest.finalizedNumber());
+  }
+
+  /**
+   * Durably adds a block that the next vote will probably name, so that the vote's own save is
+   * small. It takes one for each save, so a faulty author can add no more than a vote could. If it
+   * fails, so does the next save.
+   */
+  public void saveAhead(Header header, Function<Header, @Nullable Body> bodies) {
+    if (maySaveAhead && !covers(header.id()) && bodies.apply(header) instanceof Body body) {
+      maySaveAhead = false;
+      try {
+        write(null, List.of(new SavedBlock(header, body)));
+      } catch (IOException e) {
+        failureAhead = e;
+      }
+    }
   }
 
   private List<SavedBlock> load(long index) throws IOException {

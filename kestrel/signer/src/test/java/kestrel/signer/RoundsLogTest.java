@@ -186,6 +186,36 @@ class RoundsLogTest {
   }
 
   @Test
+  void oneBlockIsSavedAheadOfEachSave() throws IOException {
+    RoundsLog log = reopen();
+    log.saveAhead(header(1), _ -> LARGE);
+    log.save(rounds(0), List.of(), List.of(), _ -> null);
+    log.saveAhead(header(2), _ -> LARGE);
+    log.saveAhead(header(3), _ -> LARGE);
+    log.save(rounds(0), List.of(header(2)), List.of(), _ -> Body.EMPTY);
+    log.saveAhead(header(4), _ -> LARGE);
+    disk.cutPower(0);
+
+    assertThat(reopen().rounds()).isEqualTo(rounds(0));
+    assertThat(found)
+        .containsExactly(
+            new RoundsLog.SavedBlock(header(2), LARGE), new RoundsLog.SavedBlock(header(4), LARGE));
+  }
+
+  @Test
+  void nothingIsSavedAfterABlockThatCouldNotBeSavedAhead() throws IOException {
+    RoundsLog log = reopen();
+    log.save(rounds(0), List.of(), List.of(), _ -> null);
+    byte[] before = disk.read("rounds-1");
+    disk.delete("rounds-1");
+    log.saveAhead(header(1), _ -> LARGE);
+    disk.write("rounds-1", before);
+
+    assertThatThrownBy(() -> log.save(rounds(0), List.of(), List.of(), _ -> null))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
   void otherFilesAndAnUnfinishedOneAreLeftAlone() throws IOException {
     disk.write("signing-log", new byte[1]);
     disk.write("rounds-7.new", new byte[1]);
