@@ -3,6 +3,7 @@ package kestrel.execution;
 import static java.util.Objects.requireNonNull;
 import static kestrel.execution.BlockExecutor.guarded;
 
+import java.util.function.IntSupplier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -72,14 +73,36 @@ public final class BlockBuilder {
 
   /** It asks {@code stop} before each candidate. */
   public void fill(Candidates candidates, BooleanSupplier stop) {
+    fill(candidates, stop, () -> Integer.MAX_VALUE);
+  }
+
+  /** The same, until the block has this share of its places, of its bytes or of its fuel. */
+  public void fillShare(Candidates candidates, double share, BooleanSupplier stop) {
+    int places = (int) (share * Math.min(candidates.limit(), context.params().maxTransactions()));
+    fill(
+        candidates,
+        () -> size() >= places || requireNonNull(run).hasUsed(share) || stop.getAsBoolean(),
+        () -> places - size());
+  }
+
+  private void fill(Candidates candidates, BooleanSupplier stop, IntSupplier wanted) {
     if (run instanceof BlockRun begun) {
       guarded(() -> {
         try (var trials =
-            new CandidateTrials(candidates, batch -> tryAhead.apply(batch, candidates))) {
+            new CandidateTrials(
+                () -> candidates.nextBatch(wanted.getAsInt()),
+                batch -> tryAhead.apply(batch, candidates))) {
           take(begun, candidates, trials, stop);
         }
         return size();
       });
+    }
+  }
+
+  /** Has the trie begin on what the block holds so far, if that is worth a part of its own. */
+  public void commitAhead() {
+    if (run != null) {
+      run.commitAhead();
     }
   }
 

@@ -1,5 +1,6 @@
 package kestrel.execution;
 
+import java.util.function.Supplier;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
@@ -10,11 +11,11 @@ import kestrel.protocol.block.Transaction;
 
 /** Hands the builder its candidates, drawing another batch only when the last has run out. */
 final class CandidateTrials implements Iterator<SpeculatedTransaction>, AutoCloseable {
-  private final Candidates candidates;
+  private final Supplier<List<Transaction>> candidates;
   private final Function<List<Transaction>, SpeculationPipeline> start;
   private SpeculationPipeline batch;
 
-  CandidateTrials(Candidates candidates, Function<List<Transaction>, SpeculationPipeline> start) {
+  CandidateTrials(Supplier<List<Transaction>> candidates, Function<List<Transaction>, SpeculationPipeline> start) {
     this.candidates = candidates;
     this.start = start;
     batch = start.apply(List.of());
@@ -24,7 +25,7 @@ final class CandidateTrials implements Iterator<SpeculatedTransaction>, AutoClos
   public boolean hasNext() {
     if (!batch.hasNext()) {
       batch.close();
-      batch = start.apply(candidates.nextBatch());
+      batch = start.apply(candidates.get());
     }
     return batch.hasNext();
   }

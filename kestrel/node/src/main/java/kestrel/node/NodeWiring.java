@@ -235,11 +235,12 @@ final class NodeWiring {
             new Reporter(chain, transactions.pool(), signer, new SavedReports(config.data())),
             threads.executor(NodeThread.REPORTS),
             chain.blocks()::header);
+    BlockService blocks =
+        new BlockService(chain, transactions.pool(), signer, clock, threads, activity, loop::post);
     EffectRouter effects =
         new EffectRouter(
             new PeerService(network, divergences.served(), threads, activity, loop::post),
-            new BlockService(
-                chain, transactions.pool(), signer, clock, threads, activity, loop::post),
+            blocks,
             disk,
             transactions,
             copies,
@@ -270,6 +271,7 @@ final class NodeWiring {
           waking.follow(engine);
           presentSlot.follow(consensus);
           publisher.publish(consensus);
+          blocks.follow(consensus);
           collector.count(event, consensus);
           collector.warn(event, engine);
           shadow.follow(event, consensus);

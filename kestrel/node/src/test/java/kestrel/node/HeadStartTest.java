@@ -1,97 +1,90 @@
 package kestrel.node;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import kestrel.sandbox.NonceProgram;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import kestrel.engine.api.Effect;
-import kestrel.engine.api.Event;
 import kestrel.execution.BuildResult;
 import kestrel.execution.host.ProgramCache;
-import kestrel.node.activity.Activity;
-import kestrel.node.blocks.BlockService;
-import kestrel.node.loop.Clock;
-import kestrel.node.loop.SteppedThreads;
-import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
-import kestrel.sandbox.NonceProgram;
 import kestrel.trie.KeyValue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class HeadStartTest {
-  private final TestWallet wallet = new TestWallet(1);
-  private final List<Event> events = new ArrayList<>();
+  private final TestWallet early = new TestWallet(1);
+  private final TestWallet late = new TestWallet(2);
+  private TestNetwork network;
+  private TestNode node;
+  private Header parent;
 
-  /** A head start that holds more than the engine then allows must be dropped. */
-  @ParameterizedTest
-  @CsvSource({"2000, 1510", "700, 700"})
-  void aBuilderThatRanOutOfTimeBeginsItsNextBlockEarly(
-      int allowed, int expected, @TempDir Path folder) throws IOException {
+  @BeforeEach
+  void reachTheStartOfASlot(@TempDir Path folder) throws IOException {
     KeyValue code = new KeyValue(ProgramCache.CODE, NonceProgram.program());
-    try (TestNetwork network = new TestNetwork(folder, 1, List.of(wallet.genesisRow(), code))) {
-      TestNode node = network.start();
-      Header parent = node.pool().head();
-      ChainParams params = parent.params();
-      SteppedThreads threads = new SteppedThreads(params.slotStartMillis(1));
-      BlockService service =
-          new BlockService(
-              node.chain(),
-              node.pool(),
-              (_, _) -> Optional.empty(),
-              slowClock(threads, params),
-              threads,
-              new Activity(),
-              events::add);
-      wallet.flood(node, 1500);
-
-      service.build(order(parent, 1, 2000));
-      threads.runAll();
-      assertThat(lastBuilt().body().size()).isBetween(900, 1100);
-      while (params.slotAt(threads.wallMillis()) < 2) {
-        threads.runAll();
-        threads.advance(1);
-      }
-      wallet.flood(node, 10);
-      service.build(order(parent, 2, allowed));
-      threads.runAll();
-
-      List<Transaction> body = lastBuilt().body().transactions();
-      assertThat(body).hasSize(expected);
-      var atOnce =
-          (BuildResult.Draft) node.chain().importer().build(parent, 2, 0, TestNetwork.key(0), body);
-      assertThat(lastBuilt().header()).isEqualTo(atOnce.header());
-    }
+    network = new TestNetwork(folder, 1, List.of(early.genesisRow(), late.genesisRow(), code));
+    node = network.start(0);
+    network.runUntil(() -> node.durable().number() == 2);
+    parent = node.durable();
   }
 
-  private Event.Built lastBuilt() {
-    return (Event.Built) events.getLast();
+  @AfterEach
+  void stop() {
+    network.close();
   }
 
-  private static Effect.Build order(Header parent, long slot, int allowed) {
-    return new Effect.Build(
-        parent, slot, 0, TestNetwork.key(0), allowed, Effect.Build.Source.WHOLE_POOL);
+  @Test
+  void aBlockIsFilledBeforeItsSlotAndStillTakesTheLastArrivals() {
+    early.flood(node, 1000);
+    runUntilShortOfTheSlot(25);
+    late.flood(node, 10, 5);
+
+    Block block = nextBlock();
+
+    assertThat(lateIn(block)).hasSize(10).isEqualTo(transactions(block).subList(1000, 1010));
+    var atOnce =
+        (BuildResult.Draft)
+            node.chain()
+                .importer()
+                .build(parent, block.header().slot(), 0, TestNetwork.key(0), transactions(block));
+    assertThat(block.header().stateRoot()).isEqualTo(atOnce.header().stateRoot());
   }
 
-  /** The builder reads the timer before each transaction, so its time does for a thousand. */
-  private static Clock slowClock(Clock wall, ChainParams params) {
-    return new Clock() {
-      private long readings;
+  @Test
+  void aFloodThatCameFirstLeavesRoomForWhatRanksHigher() {
+    early.flood(node, 4000);
+    runUntilShortOfTheSlot(TestNetwork.SLOT_MILLIS / 2);
+    late.flood(node, 800, 5);
+    runUntilShortOfTheSlot(25);
+    late.flood(node, 250, 5);
 
-      @Override
-      public long wallMillis() {
-        return wall.wallMillis();
-      }
+    Block block = nextBlock();
 
-      @Override
-      public long timerMillis() {
-        return readings++ * params.gossipMillis() / 1000;
-      }
-    };
+    assertThat(transactions(block)).hasSize(2000);
+    assertThat(lateIn(block)).hasSize(1050).doesNotContain(transactions(block).getFirst());
+  }
+
+  private void runUntilShortOfTheSlot(long leadMillis) {
+    long dueMillis = network.genesis.params().slotStartMillis(parent.slot() + 1) - leadMillis;
+    network.runUntil(() -> network.nowMillis() >= dueMillis);
+  }
+
+  private Block nextBlock() {
+    network.runUntil(() -> node.durable().number() > parent.number());
+    return requireNonNull(node.chain().blocks().block(node.durable().hash()));
+  }
+
+  private static List<Transaction> transactions(Block block) {
+    return block.body().transactions();
+  }
+
+  private List<Transaction> lateIn(Block block) {
+    return transactions(block).stream().filter(late::hasSigned).toList();
   }
 }

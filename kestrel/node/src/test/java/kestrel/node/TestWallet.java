@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -77,10 +78,19 @@ final class TestWallet {
 
   /** Has a peer bring the node transactions that outrank every client's. */
   void flood(TestNode node, int count) {
+    flood(node, count, 0);
+  }
+
+  void flood(TestNode node, int count, long tip) {
     long first = node.pool().nextNonce(Key.fromBytes(key), 0).nonce();
     for (long nonce = first; nonce < first + count; nonce++) {
-      node.pool().offer(transaction(nonce, FLOOD_PRIORITY));
+      node.pool().offer(transaction(nonce, FLOOD_PRIORITY + tip));
     }
+  }
+
+  boolean hasSigned(Transaction transaction) {
+    byte[] content = new ScaleReader(transaction.encode()).bytes();
+    return Arrays.equals(content, 0, key.length, key, 0, key.length);
   }
 
   long finalizedNonce(TestNode node) {

@@ -710,6 +710,11 @@ public final class Consensus implements SyncView, SyncInputs {
     return isDiverged() ? progress.notedHead() : tree.head();
   }
 
+  /** What this node will probably be asked to build when the next slot starts, if anything. */
+  public Effect.@Nullable Build likelyBuild() {
+    return isDiverged() || !isCaughtUp() ? null : authoring.likelyBuild();
+  }
+
   public Position position() {
     return votes.position();
   }

@@ -21,8 +21,11 @@ public final class AuthorTurns {
   /** A key that has restarted votes long before it may seal (S5), so its votes mislead. */
   private static final int RETURNING_UNITS = 7;
 
-  /** One author of the current slot. */
+  /** One author of a slot. */
   public record Turn(int rank, Key author) {}
+
+  /** One author of a slot to come. */
+  public record Likely(long slot, Turn turn) {}
 
   private record Order(Header parent, List<Turn> turns) {}
 
@@ -48,6 +51,7 @@ public final class AuthorTurns {
   private @Nullable Set<Key> heard;
 
   private @Nullable Order lastOrder;
+  private @Nullable Order nextOrder;
   private boolean followsVotes = true;
   private boolean hasFollowedAllSlot = true;
 
@@ -84,17 +88,32 @@ public final class AuthorTurns {
   /** The current slot's authors for a child of this block, earliest first. */
   public List<Turn> after(LiveBlock parent) {
     if (lastOrder == null || !lastOrder.parent.equals(parent.header)) {
-      List<Key> authors = AuthorSchedule.authors(genesis, parent.nextAuthors, parent.header, slot);
-      List<Turn> voters = new ArrayList<>();
-      List<Turn> others = new ArrayList<>();
-      for (int rank = 0; rank < authors.size(); rank++) {
-        Key author = authors.get(rank);
-        (heard == null || heard.contains(author) ? voters : others).add(new Turn(rank, author));
-      }
-      voters.addAll(others);
-      lastOrder = new Order(parent.header, List.copyOf(voters));
+      lastOrder = new Order(parent.header, inOrder(parent, slot));
     }
     return lastOrder.turns;
+  }
+
+  /** Who goes first in the next slot, if the same members have been heard by then. */
+  public @Nullable Likely likelyFirstAfter(LiveBlock parent) {
+    if (slot < 0 || parent.header.slot() > slot) {
+      return null;
+    }
+    if (nextOrder == null || !nextOrder.parent.equals(parent.header)) {
+      nextOrder = new Order(parent.header, inOrder(parent, slot + 1));
+    }
+    return new Likely(slot + 1, nextOrder.turns.getFirst());
+  }
+
+  private List<Turn> inOrder(LiveBlock parent, long at) {
+    List<Key> authors = AuthorSchedule.authors(genesis, parent.nextAuthors, parent.header, at);
+    List<Turn> voters = new ArrayList<>();
+    List<Turn> others = new ArrayList<>();
+    for (int rank = 0; rank < authors.size(); rank++) {
+      Key author = authors.get(rank);
+      (heard == null || heard.contains(author) ? voters : others).add(new Turn(rank, author));
+    }
+    voters.addAll(others);
+    return List.copyOf(voters);
   }
 
   /** The place in that order of a live block of the current slot. */
@@ -130,6 +149,7 @@ public final class AuthorTurns {
       heard = isTelling ? able : null;
       hasFollowedAllSlot = followsVotes;
       lastOrder = null;
+      nextOrder = null;
       slot = current;
     }
   }

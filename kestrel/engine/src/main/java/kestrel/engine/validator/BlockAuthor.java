@@ -119,6 +119,27 @@ public final class BlockAuthor {
     return next;
   }
 
+  /** A guess at the next slot's build, which changes nothing. */
+  public Effect.@Nullable Build likelyBuild() {
+    LiveBlock head = tree.head();
+    if (keys.isEmpty() || !(turns.likelyFirstAfter(head) instanceof AuthorTurns.Likely likely)) {
+      return null;
+    }
+    return keys.find(likely.turn().author()) instanceof LocalValidator own && own.voting
+        ? buildFor(head, likely.slot(), likely.turn())
+        : null;
+  }
+
+  private Effect.Build buildFor(LiveBlock parent, long slot, AuthorTurns.Turn turn) {
+    return new Effect.Build(
+        parent.header,
+        slot,
+        turn.rank(),
+        turn.author(),
+        transactionsAfter(parent),
+        Effect.Build.Source.WHOLE_POOL);
+  }
+
   private boolean build(long slot, long nowMillis, KeyHolder holder) {
     LiveBlock head = tree.head();
     if (keys.isEmpty() || head.header.slot() >= slot) {
@@ -128,14 +149,7 @@ public final class BlockAuthor {
     for (int turn = 0; turn < order.size(); turn++) {
       AuthorTurns.Turn next = order.get(turn);
       if (seals.mayAuthor(next.author(), slot, head) && dueMillis(slot, turn, head) <= nowMillis) {
-        Effect.Build build =
-            new Effect.Build(
-                head.header,
-                slot,
-                next.rank(),
-                next.author(),
-                transactionsAfter(head),
-                Effect.Build.Source.WHOLE_POOL);
+        Effect.Build build = buildFor(head, slot, next);
         if (build.equals(failed) || !isOpen(slot)) {
           return false;
         }

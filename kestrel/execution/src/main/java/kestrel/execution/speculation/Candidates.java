@@ -9,6 +9,11 @@ public interface Candidates {
   /** The next to try, in order. Empty when there are no more. */
   List<Transaction> nextBatch();
 
+  /** The same, when only so many are wanted for now. More may be given. */
+  default List<Transaction> nextBatch(int wanted) {
+    return nextBatch();
+  }
+
   /** How many the block may take, if that is fewer than the chain allows (N13). */
   default int limit() {
     return Integer.MAX_VALUE;

@@ -1,5 +1,7 @@
 package kestrel.node.blocks;
 
+import kestrel.engine.consensus.Consensus;
+import java.util.Objects;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -73,6 +75,7 @@ public final class BlockService {
 
   private volatile @Nullable Drafted drafted;
   private volatile boolean working;
+  private Effect.@Nullable Build lastLikely;
 
   public BlockService(
       Blockchain chain,
@@ -128,6 +131,15 @@ public final class BlockService {
         judge(block, waiting);
       }
     });
+  }
+
+  /** For the consensus thread, after each event. */
+  public void follow(Consensus consensus) {
+    Effect.Build likely = consensus.likelyBuild();
+    if (!Objects.equals(likely, lastLikely)) {
+      lastLikely = likely;
+      headStart.expect(likely);
+    }
   }
 
   public void build(Effect.Build order) {
@@ -265,7 +277,7 @@ public final class BlockService {
   private Candidates candidatesFor(Effect.Build order, Set<Hash> taken) {
     return switch (order.source()) {
       case Effect.Build.Source.Pool(Set<Hash> except) ->
-          pool.candidates(order.parent(), order.maxTransactions(), except, taken);
+          PoolOffer.of(pool, blocks, order, except, taken);
       case Effect.Build.Source.Only(List<Transaction> only) ->
           Candidates.of(only, order.maxTransactions());
     };
@@ -279,17 +291,23 @@ public final class BlockService {
     BlockBuilder block =
         begun == null ? importer.begin(order.parent(), turn, candidates.expected()) : begun;
     int early = block.size();
-    long startedMillis = clock.timerMillis();
     block.fill(candidates, isLate);
-    headStart.learn(order, block.size() - early, clock.timerMillis() - startedMillis);
     log.debug("Took {} transactions before slot {}, of {}", early, order.slot(), block.size());
     return block.finish(candidates.keepsMost() ? isLate : () -> true);
+  }
+
+  /**
+   * A block that took longer than T to build would arrive as its backup begins. It must also be
+   * sealed within its slot, which may be shorter than T.
+   */
+  private static long buildMillis(ChainParams params) {
+    return Math.min(params.gossipMillis(), params.slotMillis() / 3);
   }
 
   private Event draft(Effect.Build order) {
     ChainParams params = store.genesis().params();
     long startedMillis = clock.wallMillis();
-    long deadlineMillis = clock.timerMillis() + HeadStart.buildMillis(params);
+    long deadlineMillis = clock.timerMillis() + buildMillis(params);
     BuildResult build = buildUntil(order, () -> clock.timerMillis() > deadlineMillis);
     return switch (build) {
       case BuildResult.Draft draft -> {

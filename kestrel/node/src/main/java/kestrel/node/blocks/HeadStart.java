@@ -1,10 +1,8 @@
 package kestrel.node.blocks;
 
-import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import kestrel.chain.Blockchain;
-import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.execution.Authorship;
 import kestrel.execution.BlockBuilder;
@@ -12,10 +10,7 @@ import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.protocol.Setback;
-import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.ChainParams;
-import kestrel.protocol.block.Header;
-import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.stake.Draws;
 import kestrel.protocol.stake.StatementSigner;
 import kestrel.store.api.StateGone;
@@ -23,13 +18,28 @@ import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Begins this node's next block before its slot, if the time in a slot is too short to fill one
- * (X11). It only guesses at the parent and the turn, and what the engine then does not ask for is
- * dropped. For the build thread.
+ * Fills this node's next block all through the slot before it, so that its own slot has only to
+ * take the last arrivals and end it (X11). What the engine then does not ask for is dropped.
+ *
+ * <p>Its room opens evenly over that slot, and the last eighth only in the block's own. So a flood
+ * that came first cannot shut out what ranks higher. For the build thread.
  */
 final class HeadStart {
-  /** Fewer say little about the pace. */
-  private static final int LEAST_SAMPLE = 256;
+  /** Fewer are built in a moment, and can meanwhile still be replaced by their senders. */
+  private static final int LEAST_POOLED = 256;
+
+  private static final int PASSES_PER_SLOT = 16;
+
+  /** Then the passes come closer together, until one this near to the slot is the last. */
+  private static final long LAST_LEAD_MILLIS = 4;
+
+  private static final double SHARE_AHEAD = 7.0 / 8;
+
+  /** Each part hashes the trie's upper branches again, so they are left to the slot's last eighth. */
+  private static final int COMMITS_IN_LAST_ONE_IN = 8;
+
+  /** Until the last quarter of a slot, its block is more likely late than lost. */
+  private static final int GIVES_UP_IN_LAST_ONE_IN = 4;
 
   private final Blockchain chain;
   private final ChainParams params;
@@ -38,16 +48,7 @@ final class HeadStart {
   private final Clock clock;
   private final Threads threads;
   private final BooleanSupplier isOrderWaiting;
-
-  /** The keys that have built here. */
-  private final Set<Key> authors = new HashSet<>();
-
-  private int limit;
-
-  /** The places that are left for the slot, and so for whatever ranks highest by then. */
-  private long reserved = Long.MAX_VALUE;
-
-  private boolean isScheduled;
+  private volatile Effect.@Nullable Build expected;
   private @Nullable BlockBuilder begun;
 
   HeadStart(
@@ -66,105 +67,82 @@ final class HeadStart {
     this.isOrderWaiting = isOrderWaiting;
   }
 
-  /**
-   * A block that took longer than T to build would arrive as its backup begins. It must also be
-   * sealed within its slot, which may be shorter than T.
-   */
-  static long buildMillis(ChainParams params) {
-    return Math.min(params.gossipMillis(), params.slotMillis() / 3);
+  /** What the engine will probably ask for in the next slot, if anything. Any thread may call it. */
+  void expect(Effect.@Nullable Build likely) {
+    expected = likely;
+    if (likely != null) {
+      long waitMillis =
+          likely.parent().slot() == likely.slot() - 1
+              ? 0
+              : leadMillis(likely) - params.slotMillis() / GIVES_UP_IN_LAST_ONE_IN;
+      threads.after(NodeThread.BUILD, Math.max(0, waitMillis), () -> pass(likely));
+    }
   }
 
   /** Null unless just this block was begun. */
   @Nullable BlockBuilder take(Effect.Build order, Authorship turn) {
     BlockBuilder block = begun;
     begun = null;
-    return block != null
-            && isFromWholePool(order)
-            && block.parent().equals(order.parent())
-            && block.turn().equals(turn)
-            && block.size() <= order.maxTransactions()
-        ? block
-        : null;
+    return block != null && isFor(block, order) && block.turn().equals(turn) ? block : null;
   }
 
-  /** Hears how many transactions a build took in its slot, and in what time. */
-  void learn(Effect.Build order, int taken, long tookMillis) {
-    if (!isFromWholePool(order)) {
-      return;
-    }
-    authors.add(order.author());
-    limit = order.maxTransactions();
-    if (taken >= LEAST_SAMPLE) {
-      reserved = Math.max(2 * LEAST_SAMPLE, taken * buildMillis(params) / (2 * tookMillis + 1));
-    }
-    if (!isScheduled) {
-      schedule(order.slot() + 1);
-    }
+  private static boolean isFor(BlockBuilder block, Effect.Build order) {
+    return order.source().equals(Effect.Build.Source.WHOLE_POOL)
+        && block.parent().equals(order.parent())
+        && block.turn().slot() == order.slot()
+        && block.turn().author().equals(order.author())
+        && block.size() <= order.maxTransactions();
   }
 
-  private static boolean isFromWholePool(Effect.Build order) {
-    return order.source().equals(Effect.Build.Source.WHOLE_POOL);
+  private long leadMillis(Effect.Build order) {
+    return params.slotStartMillis(order.slot()) - clock.wallMillis();
   }
 
-  /** The second pass takes what has arrived since the first began. */
-  private void schedule(long slot) {
-    isScheduled = reserved < limit;
-    if (isScheduled) {
-      before(
-          slot,
-          2 * buildMillis(params),
-          () -> {
-            advance(slot);
-            before(
-                slot,
-                buildMillis(params) / 3,
-                () -> {
-                  advance(slot);
-                  schedule(Math.max(slot, params.slotAt(clock.wallMillis())) + 1);
-                });
-          });
-    }
+  @SuppressWarnings("ReferenceEquality") // Each expectation has its own series of passes.
+  private boolean isOver(Effect.Build likely) {
+    return expected != likely || leadMillis(likely) <= 0;
   }
 
-  private void before(long slot, long leadMillis, Runnable task) {
-    long waitMillis = params.slotStartMillis(slot) - leadMillis - clock.wallMillis();
-    threads.after(NodeThread.BUILD, Math.max(0, waitMillis), task);
-  }
-
-  private void advance(long slot) {
-    BooleanSupplier stop =
-        () -> isOrderWaiting.getAsBoolean() || clock.wallMillis() >= params.slotStartMillis(slot);
-    Header parent = pool.head();
-    if (stop.getAsBoolean() || parent.slot() >= slot || reserved >= limit) {
+  private void pass(Effect.Build likely) {
+    if (isOver(likely)) {
       return;
     }
     try {
-      BlockBuilder block = blockFor(parent, slot);
-      begun = block;
-      if (block != null) {
-        block.fill(
-            pool.candidates(parent, limit, Set.of(), block.taken()),
-            () -> block.size() >= limit - reserved || stop.getAsBoolean());
-      }
+      advance(likely);
     } catch (StateGone gone) {
       Setback.STATE_GONE.note(gone);
       begun = null;
+      return;
     } catch (Draws.NoSecret _) {
-      begun = null; // It is asked for again in the slot itself.
+      return; // It is asked for again in the slot itself.
+    }
+    long leadMillis = leadMillis(likely);
+    if (leadMillis > LAST_LEAD_MILLIS) {
+      long waitMillis = Math.min(leadMillis / 2, params.slotMillis() / PASSES_PER_SLOT);
+      threads.after(NodeThread.BUILD, waitMillis, () -> pass(likely));
     }
   }
 
-  private @Nullable BlockBuilder blockFor(Header parent, long slot) {
-    if (begun != null && begun.turn().slot() == slot && begun.parent().equals(parent)) {
-      return begun;
+  private void advance(Effect.Build likely) {
+    if (begun == null || !isFor(begun, likely)) {
+      begun = pool.size() < LEAST_POOLED ? null : begin(likely);
     }
-    ValidatorSet set = chain.store().authorsAfter(parent.hash());
-    Key first = AuthorSchedule.authors(chain.store().genesis(), set, parent, slot).getFirst();
-    if (!authors.contains(first) || pool.size() < LEAST_SAMPLE) {
-      return null;
+    if (begun instanceof BlockBuilder block) {
+      block.fillShare(
+          PoolOffer.of(pool, chain.blocks(), likely, Set.of(), block.taken()),
+          SHARE_AHEAD * (params.slotMillis() - leadMillis(likely)) / params.slotMillis(),
+          () -> isOrderWaiting.getAsBoolean() || isOver(likely));
+      if (leadMillis(likely) <= params.slotMillis() / COMMITS_IN_LAST_ONE_IN) {
+        block.commitAhead();
+      }
     }
-    return chain
-        .importer()
-        .begin(parent, chain.importer().turn(parent, slot, 0, first, signer), pool.size());
+  }
+
+  private BlockBuilder begin(Effect.Build likely) {
+    Authorship turn =
+        chain
+            .importer()
+            .turn(likely.parent(), likely.slot(), likely.rank(), likely.author(), signer);
+    return chain.importer().begin(likely.parent(), turn, likely.maxTransactions());
   }
 }
