@@ -1,5 +1,6 @@
 package kestrel.signer;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -206,7 +207,7 @@ class RoundsLogTest {
   void nothingIsSavedAfterABlockThatCouldNotBeSavedAhead() throws IOException {
     RoundsLog log = reopen();
     log.save(rounds(0), List.of(), List.of(), _ -> null);
-    byte[] before = disk.read("rounds-1");
+    byte[] before = requireNonNull(disk.read("rounds-1"));
     disk.delete("rounds-1");
     log.saveAhead(header(1), _ -> LARGE);
     disk.write("rounds-1", before);
