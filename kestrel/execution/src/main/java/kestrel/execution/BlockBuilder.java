@@ -3,7 +3,6 @@ package kestrel.execution;
 import static java.util.Objects.requireNonNull;
 import static kestrel.execution.BlockExecutor.guarded;
 
-import java.util.function.IntSupplier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import kestrel.crypto.Hash;
 import kestrel.execution.BuildResult.LeftOut;
 import kestrel.execution.host.BlockContext;

@@ -1,10 +1,9 @@
 package kestrel.execution;
 
-import java.util.function.Supplier;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
-import kestrel.execution.speculation.Candidates;
+import java.util.function.Supplier;
 import kestrel.execution.speculation.SpeculatedTransaction;
 import kestrel.execution.speculation.SpeculationPipeline;
 import kestrel.protocol.block.Transaction;
@@ -15,7 +14,9 @@ final class CandidateTrials implements Iterator<SpeculatedTransaction>, AutoClos
   private final Function<List<Transaction>, SpeculationPipeline> start;
   private SpeculationPipeline batch;
 
-  CandidateTrials(Supplier<List<Transaction>> candidates, Function<List<Transaction>, SpeculationPipeline> start) {
+  CandidateTrials(
+      Supplier<List<Transaction>> candidates,
+      Function<List<Transaction>, SpeculationPipeline> start) {
     this.candidates = candidates;
     this.start = start;
     batch = start.apply(List.of());

@@ -22,7 +22,9 @@ public final class Access {
 
   private Access() {}
 
-  /** So short that the simple compiler inlines it, which it does not do with a check and a throw. */
+  /**
+   * So short that the simple compiler inlines it, which it does not do with a check and a throw.
+   */
   public static void charge(int fuel, Instance in) {
     in.owedFuel += fuel;
   }

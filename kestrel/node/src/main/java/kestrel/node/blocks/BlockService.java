@@ -1,8 +1,7 @@
 package kestrel.node.blocks;
 
-import kestrel.engine.consensus.Consensus;
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,6 +19,7 @@ import kestrel.engine.api.Drop;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.Reasons;
+import kestrel.engine.consensus.Consensus;
 import kestrel.execution.Authorship;
 import kestrel.execution.BlockBuilder;
 import kestrel.execution.BuildResult;

@@ -35,7 +35,9 @@ final class HeadStart {
 
   private static final double SHARE_AHEAD = 7.0 / 8;
 
-  /** Each part hashes the trie's upper branches again, so they are left to the slot's last eighth. */
+  /**
+   * Each part hashes the trie's upper branches again, so they are left to the slot's last eighth.
+   */
   private static final int COMMITS_IN_LAST_ONE_IN = 8;
 
   /** Until the last quarter of a slot, its block is more likely late than lost. */
@@ -67,7 +69,9 @@ final class HeadStart {
     this.isOrderWaiting = isOrderWaiting;
   }
 
-  /** What the engine will probably ask for in the next slot, if anything. Any thread may call it. */
+  /**
+   * What the engine will probably ask for in the next slot, if anything. Any thread may call it.
+   */
   void expect(Effect.@Nullable Build likely) {
     expected = likely;
     if (likely != null) {

@@ -60,7 +60,9 @@ public record DiskService(
     inTurn(NodeThread.DISK, chain.blocks().put(block));
   }
 
-  /** A block is being executed, and if it is this slot's or the last one's, a vote should follow. */
+  /**
+   * A block is being executed, and if it is this slot's or the last one's, a vote should follow.
+   */
   public void saveAhead(Header header) {
     if (header.slot() + 1 >= chain.store().genesis().params().slotAt(clock.wallMillis())) {
       inTurn(NodeThread.SIGN, () -> rounds.saveAhead(header, this::bodyOf));
