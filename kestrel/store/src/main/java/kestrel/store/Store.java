@@ -25,6 +25,7 @@ import kestrel.store.api.StoreOptions.Purpose;
 import kestrel.store.api.StoreRefused;
 import kestrel.store.api.StoreStats;
 import kestrel.store.api.StoredBlock;
+import kestrel.store.api.StoredEvents;
 import kestrel.store.api.TransactionSearch;
 import kestrel.store.api.UnknownState;
 import kestrel.store.blocks.BlockStore;
@@ -297,6 +298,16 @@ public final class Store implements AutoCloseable {
     return states.state(block);
   }
 
+  /**
+   * R6.1: those of a valid block above F, or of a finalized one that this node has executed, for as
+   * long as it keeps the body. Otherwise null.
+   *
+   * @throws kestrel.store.api.EventsUnreadable if their file is damaged
+   */
+  public @Nullable StoredEvents events(Header block) {
+    return states.events().read(block);
+  }
+
   /** The number of the oldest finalized block that has state. */
   public long oldestStateNumber() {
     return states.oldest();
@@ -407,6 +418,7 @@ public final class Store implements AutoCloseable {
     chain.verify();
     stateDatabase.verify();
     rows.verify();
+    states.events().verify();
   }
 
   public boolean isSynced() {

@@ -31,6 +31,11 @@ public final class BlockUpkeep implements AutoCloseable {
 
     /** X12, at F. */
     Optional<StakeRules> stakeRules();
+
+    /** What the events of pruned states take, which are kept as long as their blocks. */
+    long eventBytesPerBlock();
+
+    void forgetEventsBelow(long number);
   }
 
   /** Bounds one write, when an archive stops being one. */
@@ -142,12 +147,13 @@ public final class BlockUpkeep implements AutoCloseable {
     synchronized (indexing) {
       blocks.forgetBelow(Math.min(number, blocks.forgottenBelow() + MAX_FORGOTTEN_AT_ONCE));
     }
+    states.forgetEventsBelow(blocks.forgottenBelow());
     states.stakeRules().ifPresent(blocks::forgetUnlockedSets);
     return true;
   }
 
   private long keptFrom(long oldestState) {
-    long bytesEach = blocks.bytesPerBlock();
+    long bytesEach = blocks.bytesPerBlock() + states.eventBytesPerBlock();
     long heldBytes = bytesEach * (blocks.finalized().number() - blocks.oldest());
     long kept = Math.max(blocks.blocksIn(keptBodies), room.bytes(heldBytes) / bytesEach);
     long wanted = Math.min(blocks.finalized().number() - kept, oldestNeeded.getAsLong());

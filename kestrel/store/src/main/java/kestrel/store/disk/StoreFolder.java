@@ -31,6 +31,10 @@ public record StoreFolder(Path path) {
     return path.resolve("rows");
   }
 
+  public Path events() {
+    return path.resolve("events");
+  }
+
   public Path divergence() {
     return path.resolve("divergence");
   }
@@ -53,6 +57,7 @@ public record StoreFolder(Path path) {
       Files.createDirectories(chain());
       Files.createDirectories(state());
       Files.createDirectories(rows());
+      Files.createDirectories(events());
       DurableFiles.syncFoldersAbove(marker());
     } catch (IOException e) {
       throw new StoreRefused("cannot use " + path + " for the database: " + e, e);
@@ -104,6 +109,7 @@ public record StoreFolder(Path path) {
     deleteTree(chain());
     deleteTree(state());
     deleteTree(rows());
+    deleteTree(events());
     deleteTree(divergence());
     deleteTree(marker());
   }

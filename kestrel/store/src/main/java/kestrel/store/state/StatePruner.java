@@ -7,6 +7,7 @@ import kestrel.store.blocks.BlockStore;
 import kestrel.store.disk.RocksDatabase;
 import kestrel.store.disk.RocksDatabase.Batch;
 import kestrel.store.disk.WriteBehind;
+import kestrel.store.events.EventStore;
 
 /** How far back finalized states go, and the thread that prunes them, one block at a time. */
 final class StatePruner implements AutoCloseable {
@@ -15,6 +16,7 @@ final class StatePruner implements AutoCloseable {
   private final RocksDatabase database;
   private final LayerRecords records;
   private final BlockStore blocks;
+  private final EventStore events;
   private final long historyBlocks;
   private final WriteBehind pruner = new WriteBehind("state-pruner", 1, 2);
   private final AtomicBoolean scheduled = new AtomicBoolean();
@@ -25,7 +27,13 @@ final class StatePruner implements AutoCloseable {
   private volatile long pruneTo;
   private volatile boolean closing;
 
-  StatePruner(RocksDatabase database, LayerRecords records, BlockStore blocks, long historyBlocks) {
+  StatePruner(
+      RocksDatabase database,
+      LayerRecords records,
+      BlockStore blocks,
+      EventStore events,
+      long historyBlocks) {
+    this.events = events;
     this.database = database;
     this.records = records;
     this.blocks = blocks;
@@ -60,6 +68,7 @@ final class StatePruner implements AutoCloseable {
     while (oldest < pruneTo && !closing) {
       BlockId block = finalized(oldest);
       BlockId child = finalized(block.number() + 1);
+      events.keep(child.number());
       oldest = child.number();
       database.write(batch -> {
         records.prune(batch, block, child);

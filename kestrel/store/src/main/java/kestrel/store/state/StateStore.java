@@ -26,6 +26,7 @@ import kestrel.store.disk.DatabaseKeys;
 import kestrel.store.disk.RocksDatabase;
 import kestrel.store.disk.StoreFolder;
 import kestrel.store.disk.WriteBehind;
+import kestrel.store.events.EventStore;
 import kestrel.store.rows.NewRows;
 import kestrel.store.rows.RowState;
 import kestrel.store.rows.RowStore;
@@ -56,6 +57,7 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
   private final BlockStore blocks;
   private final StoreFolder folder;
   private final LayerRecords records;
+  private final EventStore events;
   private final StatePruner history;
   private final EarlySync syncs;
   private final WriteBehind writer = new WriteBehind("state-writer", 1, MAX_UNWRITTEN);
@@ -75,7 +77,23 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
     this.blocks = blocks;
     this.syncs = new EarlySync(database::sync);
     this.records = new LayerRecords(database, rows);
-    this.history = new StatePruner(database, records, blocks, rows.options().historyBlocks());
+    this.events = new EventStore(folder.events(), blocks, this::state);
+    this.history =
+        new StatePruner(database, records, blocks, events, rows.options().historyBlocks());
+  }
+
+  public EventStore events() {
+    return events;
+  }
+
+  @Override
+  public long eventBytesPerBlock() {
+    return events.bytesPerBlock();
+  }
+
+  @Override
+  public void forgetEventsBelow(long number) {
+    events.forgetBelow(number);
   }
 
   /** Finishes whatever the last run had left to do behind F, and finds the states above it. */
@@ -85,6 +103,7 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
       throw database.corrupt("the state of the finalized block " + finalized + " is missing");
     }
     rows.deleteUnnamedFiles();
+    events.deleteUnfinished();
     LoadRecord load = LoadRecord.read(database);
     if (load != null && load.adopted().equals(finalized.hash())) {
       restartAt(finalized, load);
