@@ -141,5 +141,10 @@
       <groupId>org.tessera</groupId>
       <artifactId>kestrel-trie</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-wallet</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

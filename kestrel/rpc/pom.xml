@@ -43,6 +43,14 @@
       <artifactId>kestrel-txpool</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-sandbox</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-wallet</artifactId>
+    </dependency>
+    <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

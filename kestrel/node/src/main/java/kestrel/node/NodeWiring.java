@@ -212,6 +212,7 @@ final class NodeWiring {
         new ChainApi(
             view,
             chain.importer(),
+            chain.blocks(),
             pool,
             transactions.nonces(),
             transactions.journal(),
@@ -221,6 +222,7 @@ final class NodeWiring {
             transactions.afterWinner(),
             transactions.afterSlot(),
             threads.executor(NodeThread.ADMIT),
+            threads.executor(NodeThread.RECEIPTS),
             Version.NUMBER,
             operator::peers,
             config.rpc().limits());

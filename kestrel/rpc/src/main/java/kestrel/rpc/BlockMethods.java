@@ -13,12 +13,13 @@ import kestrel.store.api.TransactionSearch;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes, headers, blocks and justifications (R1). */
-record BlockMethods(ChainView view, EncodedResults results, LongSupplier presentSlot) {
+record BlockMethods(
+    ChainView view, EncodedResults results, EventReader events, LongSupplier presentSlot) {
   record Found(long searchedFrom, long searchedTo, @Nullable Inclusion found) {}
 
   record Inclusion(String block, long number, int index) {}
 
-  private static final int UNITS_BEHIND = 4;
+  record Searched(long searchedFrom, long searchedTo, @Nullable Receipt receipt) {}
 
   void addTo(Methods methods) {
     methods.add("chain_getBlockHash", this::blockHash);
@@ -28,6 +29,7 @@ record BlockMethods(ChainView view, EncodedResults results, LongSupplier present
     methods.add("chain_getBlock", this::block);
     methods.add("tessera_justification", this::justification);
     methods.add("tessera_findTransaction", this::findTransaction);
+    methods.add("tessera_receipt", this::receipt);
   }
 
   private @Nullable String blockHash(Arguments arguments) {
@@ -45,12 +47,8 @@ record BlockMethods(ChainView view, EncodedResults results, LongSupplier present
     return notYet();
   }
 
-  /** Only a node that is keeping up can say so (R3.3). */
   private @Nullable String notYet() {
-    long slotsBehind = presentSlot.getAsLong() - view.standing().finalized().slot();
-    if (slotsBehind >= view.store().genesis().params().slotsIn(UNITS_BEHIND)) {
-      throw Errors.mayLackBlocks();
-    }
+    view.requireKeepingUp(presentSlot.getAsLong());
     return null;
   }
 
@@ -96,6 +94,16 @@ record BlockMethods(ChainView view, EncodedResults results, LongSupplier present
     }
     String block = view.finalizedHeader(place.number()).hash().toString();
     return new Found(search.first(), last, new Inclusion(block, place.number(), place.index()));
+  }
+
+  private Searched receipt(Arguments arguments) {
+    Found search = findTransaction(arguments);
+    return new Searched(
+        search.searchedFrom,
+        search.searchedTo,
+        search.found instanceof Inclusion(_, long number, int index)
+            ? events.receipt(view.finalizedHeader(number), index)
+            : null);
   }
 
   /** A finalized block may have had one that is no longer kept (F11), and null would deny that. */

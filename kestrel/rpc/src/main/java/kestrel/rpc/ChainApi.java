@@ -8,6 +8,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import kestrel.chain.BlockImporter;
 import kestrel.chain.NonceIndex;
+import kestrel.chain.RecentBlockCache;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcLimits;
 import kestrel.txpool.TransactionPool;
@@ -17,10 +18,12 @@ public final class ChainApi {
   private final Methods methods = new Methods();
   private final Subscriptions subscriptions;
   private final EarlySubmissions early;
+  private final EventFeed feed;
 
   public ChainApi(
       ChainView view,
       BlockImporter importer,
+      RecentBlockCache blocks,
       TransactionPool pool,
       NonceIndex nonces,
       Journal journal,
@@ -30,6 +33,7 @@ public final class ChainApi {
       Executor afterWinner,
       Executor afterSlot,
       Executor admitting,
+      Executor preparing,
       String version,
       IntSupplier peers,
       RpcLimits limits) {
@@ -52,9 +56,14 @@ public final class ChainApi {
             new FinalityWaits(view, afterSlot),
             new HeldCalls(admitting),
             early);
-    new NonceFates(view, importer, nonces).addTo(methods);
+    EventReader events = new EventReader(view.store(), blocks, importer.substitutes());
+    NonceFates fates = new NonceFates(view, importer, nonces, events);
+    fates.addTo(methods);
+    new ReceiptWaits(poolMethods, fates, events, preparing, afterSlot).addTo(methods);
+    feed = new EventFeed(view, events, presentSlot, afterSlot, limits.answerBytes());
+    feed.addTo(methods);
     new ProgramMethods(view, importer, poolMethods).addTo(methods);
-    new BlockMethods(view, results, presentSlot).addTo(methods);
+    new BlockMethods(view, results, events, presentSlot).addTo(methods);
     new FinalityProofs(view).addTo(methods);
     new FeeMethods(view, importer).addTo(methods);
     poolMethods.addTo(methods);
@@ -94,6 +103,7 @@ public final class ChainApi {
    */
   public long tellSubscribers() {
     early.releaseIfCaughtUp();
+    feed.wakeIfFinalityMoved();
     return subscriptions.advance();
   }
 }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class ChainView {
   private static final int REMEMBERED_BLOCKS = 1024;
 
+  private static final int UNITS_BEHIND = 4;
+
   private record Final(Header header, State state) {}
 
   private final Store store;
@@ -64,6 +66,14 @@ public final class ChainView {
       throw Errors.catchingUp();
     }
     return now;
+  }
+
+  /** Only a node that is keeping up can say that something has not happened yet (R3.3). */
+  void requireKeepingUp(long presentSlot) {
+    long slotsBehind = presentSlot - standing.finalized().slot();
+    if (slotsBehind >= store.genesis().params().slotsIn(UNITS_BEHIND)) {
+      throw Errors.mayLackBlocks();
+    }
   }
 
   /** A block that was lately on the head's chain, and that finality may have deleted since. */

@@ -2,6 +2,7 @@ package kestrel.rpc;
 
 import java.math.BigInteger;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import kestrel.crypto.Hash;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The errors of R3. */
 final class Errors {
+  static final int REFUSED = 1010;
+  static final int UNCONFIRMED = 4006;
   private static final int CATCHING_UP = 4001;
 
   /** Subsquid exits at an error, unless its message has these words (R3). */
@@ -28,7 +31,7 @@ final class Errors {
   }
 
   static RpcError refused(String reason) {
-    return new RpcError(1010, "Invalid Transaction", reason);
+    return new RpcError(REFUSED, "Invalid Transaction", reason);
   }
 
   static RpcError acceptedAlready() {
@@ -139,9 +142,40 @@ final class Errors {
 
   static RpcError unconfirmed() {
     return new RpcError(
-        4006,
+        UNCONFIRMED,
         "not confirmed",
         "no second copy was confirmed in time, but it may still be finalized; send the same bytes again, and sign no new one in its place");
+  }
+
+  static RpcError undecided() {
+    return new RpcError(
+        UNCONFIRMED,
+        "not confirmed",
+        "it is not final yet, but it may be; send the same bytes again, and sign no new one in its place");
+  }
+
+  static RpcError usurped(Hash winner) {
+    return new RpcError(
+        4007, "another transaction used the nonce", Map.of("transaction", winner.toString()));
+  }
+
+  static RpcError unknownAccountSet(List<String> ids) {
+    return new RpcError(4008, "unknown account set", ids);
+  }
+
+  static RpcError noEvents(long number) {
+    return new RpcError(
+        4002,
+        "pruned",
+        "this node has no events of block " + number + "; ask one that executed it and keeps it");
+  }
+
+  static RpcError noReceipt(long number) {
+    return new RpcError(
+        4002,
+        "pruned",
+        "it ran in block %d, whose events this node lacks; do not pay again, but ask one that executed that block and keeps it"
+            .formatted(number));
   }
 
   static RpcError behind(String reason) {

@@ -41,9 +41,10 @@ record PoolMethods(
     EarlySubmissions early) {
   /**
    * @param slot the one in which it came
+   * @param told those that get 1013 (R2.2)
    */
   private record Submission(
-      Arguments arguments, Transaction transaction, Watcher watcher, long slot) {}
+      Arguments arguments, Transaction transaction, Watcher watcher, long slot, Set<Hash> told) {}
 
   private static final int UNITS_BEHIND = 8;
 
@@ -60,7 +61,11 @@ record PoolMethods(
         "author_unwatchExtrinsic",
         "author_extrinsicUpdate",
         this::submitAndWatch);
-    methods.addPreview(this::expect, "author_submitExtrinsic", "author_submitAndWatchExtrinsic");
+    methods.addPreview(
+        this::expect,
+        "author_submitExtrinsic",
+        "author_submitAndWatchExtrinsic",
+        ReceiptWaits.METHOD);
     methods.add(
         "system_accountNextIndex",
         arguments -> nextNonce(arguments.parsed(0, Ss58::account), arguments.address()));
@@ -91,7 +96,7 @@ record PoolMethods(
     };
   }
 
-  private static Transaction transactionIn(Arguments arguments) {
+  static Transaction transactionIn(Arguments arguments) {
     return arguments.parsed(0, hex -> Transaction.decode(Hex.decode(hex)));
   }
 
@@ -99,15 +104,21 @@ record PoolMethods(
   private CompletableFuture<?> submit(
       Arguments arguments, Transaction transaction, Watcher watcher) {
     CompletableFuture<Optional<RpcError>> outcome =
-        attempt(new Submission(arguments, transaction, watcher, presentSlot.getAsLong()));
+        submit(arguments, transaction, watcher, arguments.acceptedOnConnection());
     arguments.holdReply(outcome);
     return outcome;
+  }
+
+  /** Throws an error that is known at once, and gives any later one. The reply is not held. */
+  CompletableFuture<Optional<RpcError>> submit(
+      Arguments arguments, Transaction transaction, Watcher watcher, Set<Hash> told) {
+    return attempt(new Submission(arguments, transaction, watcher, presentSlot.getAsLong(), told));
   }
 
   private CompletableFuture<Optional<RpcError>> attempt(Submission submission) {
     Copies.Standing standing = copies.standing();
     if (standing == Copies.Standing.HAS_CANDIDATE && keepEarly(submission)) {
-      if (submission.arguments.acceptedOnConnection().contains(submission.transaction.hash())) {
+      if (submission.told.contains(submission.transaction.hash())) {
         // 1013 would call it accepted, on the word of an old block (R5.6).
         pool.unwatch(submission.transaction.hash(), submission.watcher);
         throw Errors.unconfirmed();
@@ -179,7 +190,7 @@ record PoolMethods(
   private CompletableFuture<Optional<RpcError>> answer(
       Submission submission, Supplier<CompletableFuture<Boolean>> isAccepted) {
     Transaction transaction = submission.transaction;
-    Set<Hash> told = submission.arguments.acceptedOnConnection();
+    Set<Hash> told = submission.told;
     if (!told.add(transaction.hash())) {
       pool.unwatch(transaction.hash(), submission.watcher);
       throw Errors.acceptedAlready();

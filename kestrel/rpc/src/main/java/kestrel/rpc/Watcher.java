@@ -20,6 +20,7 @@ final class Watcher implements Consumer<TransactionStatus> {
   final CompletableFuture<Boolean> settled = new CompletableFuture<>();
 
   private final Executor afterWinner;
+  private final Consumer<TransactionStatus> listener;
   private volatile @Nullable Subscription subscription;
 
   /**
@@ -28,10 +29,18 @@ final class Watcher implements Consumer<TransactionStatus> {
   Watcher(@Nullable Subscription subscription, Executor afterWinner) {
     this.subscription = subscription;
     this.afterWinner = afterWinner;
+    this.listener = _ -> {};
+  }
+
+  /** The listener runs under the pool's lock. */
+  Watcher(Consumer<TransactionStatus> listener) {
+    this.afterWinner = Runnable::run;
+    this.listener = listener;
   }
 
   @Override
   public void accept(TransactionStatus fate) {
+    listener.accept(fate);
     // Libraries fetch the block before they report `finalized`, but report a failure at once.
     if (fate instanceof TransactionStatus.Usurped && subscription != null) {
       afterWinner.execute(() -> tell(fate));

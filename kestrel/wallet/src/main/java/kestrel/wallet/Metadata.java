@@ -28,6 +28,7 @@ public final class Metadata {
   private final TypeTable types;
   private final Map<String, Item> items = new HashMap<>();
   private final Map<Integer, Long> errorTypes = new HashMap<>();
+  private final Map<Integer, String> palletNames = new HashMap<>();
 
   private Metadata(ScaleReader in, int format) {
     in.expect("meta".getBytes(US_ASCII), "metadata");
@@ -60,14 +61,22 @@ public final class Metadata {
     return ScaleReader.decode(value, in -> types.read(item.valueType(), in));
   }
 
+  TypeTable types() {
+    return types;
+  }
+
   /** The name of a pallet's error, from the bytes that an event gives. */
   public Optional<String> errorName(int pallet, byte[] error) {
     return Optional.ofNullable(errorTypes.get(pallet))
         .flatMap(type -> types.variantName(type, error[0] & 0xff));
   }
 
+  public Optional<String> palletName(int index) {
+    return Optional.ofNullable(palletNames.get(index));
+  }
+
   private void readPallet(ScaleReader in, boolean is15) {
-    TypeTable.text(in);
+    String name = TypeTable.text(in);
     if (in.bool()) {
       String prefix = TypeTable.text(in);
       each(in, () -> items.put(prefix + "." + TypeTable.text(in), readItem(in)));
@@ -82,6 +91,7 @@ public final class Metadata {
         });
     Long errors = in.option(types::readId);
     int index = in.u8();
+    palletNames.put(index, name);
     if (errors != null) {
       errorTypes.put(index, errors);
     }

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntConsumer;
+import kestrel.crypto.Key;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,22 @@ final class TypeTable {
 
   private record Variant(String name, List<Field> fields, int index) {}
 
-  private record Choice(List<Variant> variants) implements Type {}
+  private record Choice(@Nullable Variant[] byIndex) implements Type {
+    Choice(List<Variant> variants) {
+      this(new Variant[256]);
+      variants.reversed().forEach(each -> byIndex[each.index] = each);
+    }
+
+    Variant next(ScaleReader in) {
+      int index = in.u8();
+      if (byIndex[index] instanceof Variant variant) {
+        return variant;
+      }
+      throw new DecodeException("there is no variant " + index);
+    }
+  }
+
+  private record Account() implements Type {}
 
   /** With no length, each value opens with its own. */
   private record Sequence(@Nullable Long length, long element) implements Type {}
@@ -31,41 +48,66 @@ final class TypeTable {
 
   /** In the order of their indexes. */
   private enum Primitive implements Type {
-    BOOL,
-    CHAR,
-    STR,
-    U8,
-    U16,
-    U32,
-    U64,
-    U128,
-    U256,
-    I8,
-    I16,
-    I32,
-    I64,
-    I128,
-    I256
+    BOOL(1),
+    CHAR(4),
+    STR(0),
+    U8(1),
+    U16(2),
+    U32(4),
+    U64(8),
+    U128(16),
+    U256(32),
+    I8(1),
+    I16(2),
+    I32(4),
+    I64(8),
+    I128(16),
+    I256(32);
+
+    final int bytes;
+
+    Primitive(int bytes) {
+      this.bytes = bytes;
+    }
   }
+
+  /** A type may contain itself. */
+  private static final int MAX_DEPTH = 256;
 
   private final long count;
   private final List<Type> types = new ArrayList<>();
 
   TypeTable(ScaleReader in) {
     count = in.compact();
+    List<Integer> accounts = new ArrayList<>();
     while (types.size() < count) {
       if (in.compact() != types.size()) {
         throw new DecodeException("the types are not numbered in order");
       }
-      in.list(TypeTable::text);
+      List<String> path = in.list(TypeTable::text);
       in.list(_ -> {
         String parameter = text(in);
         in.option(this::readId);
         return parameter;
       });
+      if (!path.isEmpty() && path.getLast().equals("AccountId32")) {
+        accounts.add(types.size());
+      }
       types.add(readType(in));
       in.list(TypeTable::text);
     }
+    accounts.stream().filter(this::is32Bytes).toList().forEach(id -> types.set(id, new Account()));
+  }
+
+  private boolean is32Bytes(int id) {
+    Type type = types.get(id);
+    if (type instanceof Struct(List<Field> fields) && fields.size() == 1) {
+      type = types.get((int) fields.getFirst().type());
+    }
+    return type instanceof Sequence(Long length, long element)
+        && length != null
+        && length == Key.BYTES
+        && types.get((int) element) == Primitive.U8;
   }
 
   static String text(ScaleReader in) {
@@ -90,8 +132,55 @@ final class TypeTable {
 
   Optional<String> variantName(long id, int index) {
     return types.get((int) id) instanceof Choice choice
-        ? variant(choice, index).map(Variant::name)
+        ? Optional.ofNullable(choice.byIndex[index]).map(Variant::name)
         : Optional.empty();
+  }
+
+  /** The type of the elements of a list. */
+  long elementOf(long id) {
+    if (types.get((int) id) instanceof Sequence(Long length, long element) && length == null) {
+      return element;
+    }
+    throw new DecodeException("the type " + id + " is no list");
+  }
+
+  /** Passes over a value, allocating nothing, and tells where each account in it begins. */
+  void skip(long id, ScaleReader in, IntConsumer accounts, int depth) {
+    if (depth > MAX_DEPTH) {
+      throw new DecodeException("a value is nested too deeply");
+    }
+    switch (types.get((int) id)) {
+      case Primitive primitive -> in.skip(primitive.bytes > 0 ? primitive.bytes : in.compact());
+      case Account _ -> accounts.accept(in.skip(Key.BYTES));
+      case Choice choice -> skipAll(choice.next(in).fields, in, accounts, depth);
+      case Struct(List<Field> fields) -> skipAll(fields, in, accounts, depth);
+      case Compact _ -> in.skip(bytesAfter(in.u8()));
+      case Sequence(Long length, long element) -> {
+        long left = lengthOf(length, in);
+        if (types.get((int) element) == Primitive.U8) {
+          in.skip(left);
+        } else {
+          for (; left > 0; left--) {
+            skip(element, in, accounts, depth + 1);
+          }
+        }
+      }
+    }
+  }
+
+  private void skipAll(List<Field> fields, ScaleReader in, IntConsumer accounts, int depth) {
+    for (int i = 0; i < fields.size(); i++) {
+      skip(fields.get(i).type, in, accounts, depth + 1);
+    }
+  }
+
+  /** Elements that take no bytes could otherwise be countless. */
+  private static long lengthOf(@Nullable Long fixed, ScaleReader in) {
+    long length = fixed == null ? in.compact() : fixed;
+    if (length > in.remaining()) {
+      throw new DecodeException("a list is longer than the input");
+    }
+    return length;
   }
 
   Described read(long id, ScaleReader in) {
@@ -101,22 +190,18 @@ final class TypeTable {
               ? read(fields.getFirst().type(), in)
               : readRecord("", fields, in);
       case Choice choice -> {
-        int index = in.u8();
-        Variant variant =
-            variant(choice, index)
-                .orElseThrow(() -> new DecodeException("there is no variant " + index));
+        Variant variant = choice.next(in);
         yield readRecord(variant.name(), variant.fields(), in);
       }
-      case Sequence(Long length, long element) ->
-          readSequence(length == null ? in.compact() : length, element, in);
+      case Sequence(Long length, long element) -> readSequence(lengthOf(length, in), element, in);
+      case Account _ -> new Described.Account(in.raw(Key.BYTES));
       case Compact _ -> readCompact(in);
-      case Primitive.STR -> new Described.Bytes(in.bytes());
-      case Primitive.BOOL -> number(in.raw(1), false);
-      case Primitive.CHAR -> number(in.raw(4), false);
-      case Primitive integer -> {
-        int bits = Integer.parseInt(integer.name().substring(1));
-        yield number(in.raw(bits / Byte.SIZE), integer.name().startsWith("I"));
-      }
+      case Primitive.STR -> new Described.Text(in.bytes());
+      case Primitive.BOOL -> new Described.Flag(in.u8() != 0);
+      case Primitive integer ->
+          new Described.Amount(
+              number(in.raw(integer.bytes), integer.name().startsWith("I")),
+              integer.bytes > Integer.BYTES);
     };
   }
 
@@ -155,12 +240,8 @@ final class TypeTable {
     return variant;
   }
 
-  private static Optional<Variant> variant(Choice choice, int index) {
-    return choice.variants().stream().filter(each -> each.index() == index).findFirst();
-  }
-
   private Described readRecord(String variant, List<Field> fields, ScaleReader in) {
-    Map<String, Described> values = new HashMap<>();
+    Map<String, Described> values = new LinkedHashMap<>();
     for (Field field : fields) {
       String name = field.name() == null ? String.valueOf(values.size()) : field.name();
       values.put(name, read(field.type(), in));
@@ -183,18 +264,22 @@ final class TypeTable {
   private static Described readCompact(ScaleReader in) {
     int start = in.position();
     int first = in.u8();
-    if ((first & 3) == 3) {
-      return number(in.raw((first >> 2) + 4L), false);
-    }
-    in.skip((1L << (first & 3)) - 1);
-    return new Described.Amount(number(in.since(start), false).number().shiftRight(2));
+    byte[] rest = in.raw(bytesAfter(first));
+    return new Described.Amount(
+        (first & 3) == 3 ? number(rest, false) : number(in.since(start), false).shiftRight(2),
+        true);
   }
 
-  private static Described number(byte[] littleEndian, boolean isSigned) {
+  /** The length of the rest of a compact number that begins with this byte. */
+  private static int bytesAfter(int first) {
+    return (first & 3) == 3 ? (first >> 2) + 4 : (1 << (first & 3)) - 1;
+  }
+
+  private static BigInteger number(byte[] littleEndian, boolean isSigned) {
     byte[] bytes = new byte[littleEndian.length];
     for (int i = 0; i < bytes.length; i++) {
       bytes[i] = littleEndian[bytes.length - 1 - i];
     }
-    return new Described.Amount(isSigned ? new BigInteger(bytes) : new BigInteger(1, bytes));
+    return isSigned ? new BigInteger(bytes) : new BigInteger(1, bytes);
   }
 }

@@ -39,6 +39,8 @@ public enum NodeThread {
   COPIES(Priority.SERVICE, 1, Wait.POOL),
   /** Tells RPC subscribers of new heads and changed values. */
   SUBSCRIBERS(Priority.SERVICE, 1, Wait.DISK, Wait.PROGRAM),
+  /** Prepares the receipts that tills wait for, while their block is voted on. */
+  RECEIPTS(Priority.SERVICE, 1, Wait.DISK),
   /** Answers RPC requests. */
   RPC(Priority.SERVICE, Size.perCore(2, 8), Wait.DISK, Wait.PROGRAM, Wait.POOL, Wait.THREAD),
 

@@ -19,6 +19,7 @@ public final class Arguments {
   private final Set<Hash> accepted;
   private @Nullable CompletableFuture<Optional<RpcError>> hold;
   private boolean waitsBriefly;
+  private @Nullable CompletableFuture<?> news;
 
   Arguments(JsonNode values, String address, Set<Hash> accepted) {
     this.accepted = accepted;
@@ -53,12 +54,26 @@ public final class Arguments {
     waitsBriefly = true;
   }
 
+  /** The same, but it tries again only when this completes, which it must within seconds. */
+  public void waitBriefly(CompletableFuture<?> until) {
+    waitsBriefly = true;
+    news = until;
+  }
+
+  @Nullable CompletableFuture<?> news() {
+    return news;
+  }
+
   boolean waitsBriefly() {
     return waitsBriefly;
   }
 
   public boolean has(int place) {
     return values.hasNonNull(place);
+  }
+
+  public boolean isNumber(int place) {
+    return values.path(place).isNumber();
   }
 
   /** Reads a string, through a parser that throws on text that it does not accept. */
@@ -75,12 +90,16 @@ public final class Arguments {
   }
 
   public List<byte[]> listOfBytes(int place, int maxCount) {
+    return listOf(place, maxCount, Hex::decode);
+  }
+
+  public <T> List<T> listOf(int place, int maxCount, Function<String, T> parser) {
     JsonNode list = values.path(place);
     if (!list.isArray() || list.size() > maxCount) {
       throw wrong(place, "expected an array of at most " + maxCount + " items");
     }
-    List<byte[]> items = new ArrayList<>();
-    list.forEach(item -> items.add(parse(place, item, Hex::decode)));
+    List<T> items = new ArrayList<>();
+    list.forEach(item -> items.add(parse(place, item, parser)));
     return items;
   }
 

@@ -34,6 +34,9 @@ final class Exchange {
 
   boolean isPaused;
 
+  /** What the paused call waits for. With nothing, it is tried again after a moment. */
+  @Nullable CompletableFuture<?> news;
+
   private final Session session;
   private final RpcLimits limits;
   private final byte[] message;
@@ -77,6 +80,7 @@ final class Exchange {
   /** Does the next piece of work, and says whether any is left for now. */
   boolean step() {
     isPaused = false;
+    news = null;
     return batch == null ? begin() : answerNext(batch);
   }
 

@@ -213,7 +213,7 @@ final class RequestQueue {
         if (exchange.isPaused) {
           pausing.add(exchange);
           unansweredBytes.addAndGet(exchange.heldBytes());
-          addAfter(BLOCK_PAUSE_MILLIS, request.pausedIn(exchange));
+          resumeLater(request.pausedIn(exchange), exchange.news);
           return true;
         }
         pausing.remove(exchange);
@@ -274,13 +274,21 @@ final class RequestQueue {
     addAfter(EARLY_PAUSE_MILLIS, request.repeated());
   }
 
+  private void resumeLater(Request paused, @Nullable CompletableFuture<?> news) {
+    if (news == null) {
+      addAfter(BLOCK_PAUSE_MILLIS, paused);
+    } else {
+      news.thenRun(() -> addAgain(paused)).whenComplete((_, failure) -> closeIfFailed(failure));
+    }
+  }
+
   private void addAfter(long millis, Request request) {
-    Runnable again =
-        () -> {
-          waiting.add(request);
-          changed.run();
-        };
-    channel.eventLoop().schedule(again, millis, TimeUnit.MILLISECONDS);
+    channel.eventLoop().schedule(() -> addAgain(request), millis, TimeUnit.MILLISECONDS);
+  }
+
+  private void addAgain(Request request) {
+    waiting.add(request);
+    changed.run();
   }
 
   private void replyWhenReleased(Request request, Response reply) {

@@ -204,6 +204,7 @@ final class Session {
     try {
       Object result = call(method, arguments, exchange);
       exchange.isPaused = exchange.mayPause && arguments.waitsBriefly();
+      exchange.news = arguments.news();
       exchange.holdUntil(arguments.hold());
       if (!(result instanceof CompletableFuture<?> later)) {
         return result;

@@ -1,0 +1,73 @@
+package kestrel.rpc;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import kestrel.crypto.Hash;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.wallet.EventRecords;
+import org.jspecify.annotations.Nullable;
+
+/** A block's events, ready for thousands of receipts and feeds. Any thread may use it. */
+final class BlockEvents {
+  final Header header;
+
+  /** Null if the program does not describe them, or not truly. */
+  final @Nullable EventRecords records;
+
+  /** {@link AccountSet#fingerprint} of each account that they name. */
+  final int[] fingerprints;
+
+  private final Supplier<Block> body;
+  private @Nullable List<Hash> hashes;
+  private final Map<Hash, Integer> indexes = new HashMap<>();
+
+  /** The body is read only if a hash is needed, which a feed that finds nothing does not. */
+  BlockEvents(Header header, @Nullable EventRecords records, Supplier<Block> body) {
+    this.header = header;
+    this.records = records;
+    this.body = body;
+    this.fingerprints =
+        records == null
+            ? new int[0]
+            : Arrays.stream(records.accountStarts())
+                .map(start -> AccountSet.fingerprint(records.bytes(), start))
+                .toArray();
+  }
+
+  /** Those of the transactions, without the inherent. */
+  synchronized List<Hash> hashes() {
+    if (hashes == null) {
+      hashes = body.get().body().transactions().stream().map(Transaction::hash).toList();
+    }
+    return hashes;
+  }
+
+  /** For one that the block holds. */
+  synchronized int indexOf(Hash transaction) {
+    if (indexes.isEmpty()) {
+      List<Hash> all = hashes();
+      for (int index = 0; index < all.size(); index++) {
+        indexes.putIfAbsent(all.get(index), index);
+      }
+    }
+    Integer index = indexes.get(transaction);
+    if (index == null) {
+      throw new IllegalArgumentException(header + " does not hold " + transaction);
+    }
+    return index;
+  }
+
+  Receipt receipt(int index) {
+    return Receipt.of(hashes().get(index), header, index, records);
+  }
+
+  /** About what it takes in memory, once the hashes are read. */
+  long heldBytes() {
+    return 1024 + (records == null ? 1 << 20 : records.bytes().length + 64L * records.size());
+  }
+}

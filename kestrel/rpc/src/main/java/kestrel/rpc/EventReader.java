@@ -1,0 +1,168 @@
+package kestrel.rpc;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import kestrel.chain.RecentBlockCache;
+import kestrel.crypto.Hash;
+import kestrel.execution.host.Substitutes;
+import kestrel.execution.host.Substitutes.Substitute;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.wire.BoundedMap;
+import kestrel.sandbox.InvalidProgramException;
+import kestrel.sandbox.WasmModule;
+import kestrel.store.Store;
+import kestrel.store.api.EventsUnreadable;
+import kestrel.store.api.StateGone;
+import kestrel.store.api.StoredEvents;
+import kestrel.wallet.EventRecords;
+import kestrel.wallet.Metadata;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads each block's events once, by the program that ran it, and holds those used lately. */
+final class EventReader {
+  private static final Logger log = LoggerFactory.getLogger(EventReader.class);
+  private static final long HELD_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 64, 32 << 20);
+  private static final int HELD_PROGRAMS = 16;
+  private static final int METADATA_FORMAT = 14;
+
+  /** A thousand feeds ask for a new block at once, and all but one wait for that one. */
+  private static final class Entry {
+    @Nullable BlockEvents events;
+    long countedBytes;
+  }
+
+  private final Store store;
+  private final RecentBlockCache blocks;
+  private final Substitutes substitutes;
+  private final Map<Hash, Optional<Metadata>> programs =
+      Collections.synchronizedMap(new BoundedMap<>(HELD_PROGRAMS));
+  private final LinkedHashMap<Hash, Entry> held = new LinkedHashMap<>(64, 0.75f, true);
+  private long heldBytes;
+  private volatile String lastDamage = "";
+
+  EventReader(Store store, RecentBlockCache blocks, Substitutes substitutes) {
+    this.store = store;
+    this.blocks = blocks;
+    this.substitutes = substitutes;
+  }
+
+  /** For a finalized block. */
+  Receipt receipt(Header block, int index) {
+    if (of(block) instanceof BlockEvents events) {
+      return events.receipt(index);
+    }
+    throw Errors.noReceipt(block.number());
+  }
+
+  /** For a block that holds the transaction. It may have lost, or been forgotten, since. */
+  Receipt receipt(Hash block, Hash transaction) {
+    BlockEvents events = ifHeld(block);
+    if (events == null) {
+      Header header = blocks.header(block);
+      if (header == null) {
+        throw Errors.pruned();
+      }
+      events = of(header);
+      if (events == null) {
+        throw Errors.noReceipt(header.number());
+      }
+    }
+    return events.receipt(events.indexOf(transaction));
+  }
+
+  private @Nullable BlockEvents ifHeld(Hash block) {
+    Entry entry;
+    synchronized (this) {
+      entry = held.get(block);
+    }
+    if (entry == null) {
+      return null;
+    }
+    synchronized (entry) {
+      return entry.events;
+    }
+  }
+
+  /** Null if this node does not have them. */
+  @Nullable BlockEvents of(Header block) {
+    Entry entry = entryOf(block.hash());
+    synchronized (entry) {
+      if (entry.events == null) {
+        try {
+          entry.events = read(block);
+        } finally {
+          count(block.hash(), entry);
+        }
+      }
+      return entry.events;
+    }
+  }
+
+  private synchronized Entry entryOf(Hash block) {
+    return held.computeIfAbsent(block, _ -> new Entry());
+  }
+
+  private synchronized void count(Hash block, Entry entry) {
+    if (held.remove(block, entry) && entry.events != null) {
+      entry.countedBytes = entry.events.heldBytes();
+      heldBytes += entry.countedBytes;
+      while (heldBytes > HELD_BYTES && !held.isEmpty()) {
+        heldBytes -= held.pollFirstEntry().getValue().countedBytes;
+      }
+      held.put(block, entry);
+    }
+  }
+
+  private @Nullable BlockEvents read(Header block) {
+    while (true) {
+      try {
+        return store.events(block) instanceof StoredEvents stored
+            ? new BlockEvents(block, recordsOf(block, stored), () -> bodyOf(block))
+            : null;
+      } catch (StateGone _) {
+        // The program was to come from a state that has just gone. The store will look elsewhere.
+      } catch (EventsUnreadable e) {
+        if (!lastDamage.equals(e.toString())) {
+          lastDamage = e.toString();
+          log.warn("Cannot read the events of {}: {}", block, e.getMessage());
+        }
+        return null;
+      }
+    }
+  }
+
+  private Block bodyOf(Header header) {
+    if (blocks.block(header.hash()) instanceof Block block) {
+      return block;
+    }
+    throw Errors.noEvents(header.number());
+  }
+
+  private @Nullable EventRecords recordsOf(Header block, StoredEvents stored) {
+    Substitute other = substitutes.at(block.number() - 1, stored.programHash());
+    Optional<Metadata> metadata =
+        programs.computeIfAbsent(
+            other == null ? stored.programHash() : other.hash(),
+            _ -> metadataIn(other == null ? stored.program().get() : other.code()));
+    try {
+      return metadata.map(each -> new EventRecords(each, stored.pages())).orElse(null);
+    } catch (DecodeException _) {
+      return null;
+    }
+  }
+
+  private static Optional<Metadata> metadataIn(byte[] code) {
+    try {
+      return Optional.ofNullable(WasmModule.parse(code).customSection("tessera_metadata"))
+          .map(section -> Metadata.decode(section, METADATA_FORMAT));
+    } catch (DecodeException | InvalidProgramException _) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package kestrel.wallet;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
+
+/**
+ * One block's events, under any program that describes them (R6.1). One pass finds where each
+ * record and each account begins, and a record is decoded only when it is asked for.
+ */
+public final class EventRecords {
+  /** In the place of a transaction's index, for an event of the block itself. */
+  public static final int OF_BLOCK = -1;
+
+  public record Event(String pallet, String name, Described.Fields fields) {
+    public boolean is(String palletName, String eventName) {
+      return pallet.equals(palletName) && name.equals(eventName);
+    }
+  }
+
+  private static final int NONE = -1;
+
+  private final Metadata metadata;
+  private final long recordType;
+  private final byte[] bytes;
+  private final int[] starts;
+  private final int[] transactions;
+  private final int[] accountStarts;
+
+  /** For each transaction its first record, and for each record the next of its transaction. */
+  private final int[] firstOf;
+
+  private final int[] nextOf;
+
+  /**
+   * @throws DecodeException unless the pages are as the metadata describes them
+   */
+  public EventRecords(Metadata metadata, List<byte[]> allPages) {
+    this.metadata = metadata;
+    // What a program does not describe may be left over from an earlier one.
+    Optional<Metadata.Item> item = metadata.item("System.Events");
+    int described = metadata.item("System.MoreEvents").isPresent() ? allPages.size() : 1;
+    List<byte[]> pages = allPages.stream().limit(item.isPresent() ? described : 0).toList();
+    recordType = item.map(each -> metadata.types().elementOf(each.valueType())).orElse(0L);
+    bytes = pages.size() == 1 ? pages.getFirst() : joined(pages);
+
+    Positions records = new Positions();
+    Positions accounts = new Positions();
+    ScaleReader in = new ScaleReader(bytes);
+    for (byte[] page : pages) {
+      int end = in.position() + page.length;
+      for (long left = in.compact(); left > 0 && records.size < bytes.length; left--) {
+        records.accept(in.position());
+        metadata.types().skip(recordType, in, accounts, 0);
+      }
+      if (in.position() != end) {
+        throw new DecodeException("a page of events has another length than its records");
+      }
+    }
+    starts = records.toArray();
+    accountStarts = accounts.toArray();
+    transactions = Arrays.stream(starts).map(this::readPhase).toArray();
+    firstOf = new int[1 + Arrays.stream(transactions).max().orElse(OF_BLOCK)];
+    nextOf = new int[starts.length];
+    Arrays.fill(firstOf, NONE);
+    for (int record = starts.length - 1; record >= 0; record--) {
+      if (transactions[record] != OF_BLOCK) {
+        nextOf[record] = firstOf[transactions[record]];
+        firstOf[transactions[record]] = record;
+      }
+    }
+  }
+
+  private static byte[] joined(List<byte[]> pages) {
+    ScaleWriter all = new ScaleWriter();
+    pages.forEach(all::raw);
+    return all.toBytes();
+  }
+
+  private int readPhase(int start) {
+    ScaleReader in = readerAt(start);
+    long index = in.u8() == 0 ? in.u32() : OF_BLOCK;
+    if (index > Body.MAX_TRANSACTIONS) {
+      throw new DecodeException("an event names the transaction " + index);
+    }
+    return (int) index;
+  }
+
+  private ScaleReader readerAt(int start) {
+    ScaleReader in = new ScaleReader(bytes);
+    in.skip(start);
+    return in;
+  }
+
+  public Metadata metadata() {
+    return metadata;
+  }
+
+  public int size() {
+    return starts.length;
+  }
+
+  /** All the pages. Nobody may write to it, nor to {@link #accountStarts}. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  /** Where in {@link #bytes} each account begins that an event names, ascending. */
+  public int[] accountStarts() {
+    return accountStarts;
+  }
+
+  /** The record that holds this byte. */
+  public int recordAt(int position) {
+    int found = Arrays.binarySearch(starts, position);
+    return found >= 0 ? found : -found - 2;
+  }
+
+  public int lengthOf(int record) {
+    return (record + 1 < starts.length ? starts[record + 1] : bytes.length) - starts[record];
+  }
+
+  public int transactionOf(int record) {
+    return transactions[record];
+  }
+
+  public List<Event> of(int transaction) {
+    int first = transaction < firstOf.length ? firstOf[transaction] : NONE;
+    return IntStream.iterate(first, record -> record != NONE, record -> nextOf[record])
+        .mapToObj(this::read)
+        .toList();
+  }
+
+  /**
+   * @throws DecodeException unless its {@code event} is a pallet's variant of a variant
+   */
+  public Event read(int record) {
+    Described pallet = metadata.types().read(recordType, readerAt(starts[record])).field("event");
+    if (pallet.field("0") instanceof Described.Fields event) {
+      return new Event(pallet.variant(), event.variant(), event);
+    }
+    throw new DecodeException("an event of " + pallet.variant() + " is no variant");
+  }
+
+  private static final class Positions implements IntConsumer {
+    private int[] all = new int[64];
+    private int size;
+
+    @Override
+    public void accept(int position) {
+      if (size == all.length) {
+        all = Arrays.copyOf(all, 2 * size);
+      }
+      all[size++] = position;
+    }
+
+    int[] toArray() {
+      return Arrays.copyOf(all, size);
+    }
+  }
+}
