@@ -1,5 +1,7 @@
 package kestrel.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,7 +78,7 @@ final class AccountSets {
   }
 
   private AccountSet use(String id) {
-    Held old = held.remove(id);
+    Held old = requireNonNull(held.remove(id));
     held.put(id, new Held(old.set, old.address, nanos.getAsLong()));
     return old.set;
   }
