@@ -47,7 +47,10 @@ const ROWS: [RegExp, Partial<Needs>][] = [
   ],
   [/^checks\/clients\/launching\./, { cores: 4, seconds: 200 }],
   [/^checks\/clients\/light/, { cores: 3, seconds: 90, uses: ["programs", "light"] }],
-  [/^light\/test\/ledger|\/(ProposedProgram|InitCommand|Genesis\w+|Receipts|EventFeed)Test/, { uses: ["runtime"] }],
+  [
+    /^light\/test\/ledger|\/(ProposedProgram|InitCommand|Genesis\w+|Receipts|EventFeed)Test/,
+    { uses: ["runtime"] },
+  ],
   [/^checks\/attacks\/short-forms/, { cores: 4, seconds: 50, isSplit: true }],
   [/#from (rpc-from-a-web-page|foreign-evidence)$/, { seconds: 400 }],
 
