@@ -228,7 +228,7 @@ final class Acceptance {
     KeptTransaction kept = keep(saved, tip, place);
     kept.earnsCredit = toPool != null;
     if (!request.isCopy()) {
-      pool.records.setClient(kept, request.address);
+      pool.records.setClient(kept, request.address, saved.priority());
     }
     return join(kept, request, result);
   }

@@ -102,8 +102,8 @@ final class Records {
     return kept;
   }
 
-  void setClient(KeptTransaction kept, String address) {
-    kept.arrival = waitLimit.kept(address, queues.readyCount());
+  void setClient(KeptTransaction kept, String address, long priority) {
+    kept.arrival = waitLimit.kept(address, priority);
   }
 
   private NonceRecord open(Claim claim) {
@@ -300,7 +300,7 @@ final class Records {
     unschedule(kept);
     kept.place.release();
     if (kept.arrival != null) {
-      waitLimit.released(kept.arrival.address());
+      waitLimit.released(kept.arrival);
     }
     bytes -= kept.transaction.encodedLength();
     if (kept.isOwn()) {

@@ -26,6 +26,7 @@ final class SenderQueues {
   final Rechecks rechecks = new Rechecks();
 
   private final PoolLimits limits;
+  private final WaitLimit waitLimit;
   private final BiConsumer<PooledTransaction, RankedTransaction> ranked;
   private final Consumer<Transaction> gone;
   private final Map<Key, SenderQueue> queues = new HashMap<>();
@@ -46,9 +47,11 @@ final class SenderQueues {
    */
   SenderQueues(
       PoolLimits limits,
+      WaitLimit waitLimit,
       BiConsumer<PooledTransaction, RankedTransaction> ranked,
       Consumer<Transaction> gone) {
     this.limits = limits;
+    this.waitLimit = waitLimit;
     this.ranked = ranked;
     this.gone = gone;
   }
@@ -343,7 +346,7 @@ final class SenderQueues {
 
   private void unlink(SenderQueue queue, PooledTransaction entry) {
     queue.remove(entry);
-    readyCount -= entry.ready ? 1 : 0;
+    countReady(entry, entry.ready ? -1 : 0);
     rechecks.remove(entry);
     byHash.remove(entry.transaction.hash());
   }
@@ -383,7 +386,7 @@ final class SenderQueues {
   }
 
   private void setReady(SenderQueue queue, PooledTransaction entry, boolean ready) {
-    readyCount += Boolean.compare(ready, entry.ready);
+    countReady(entry, Boolean.compare(ready, entry.ready));
     queue.setReady(entry, ready);
     ranked.accept(
         entry,
@@ -391,6 +394,11 @@ final class SenderQueues {
             ? new RankedTransaction(
                 entry.transaction, queue.worth(), entry.nonce - queue.accountNonce)
             : RankedTransaction.notReady(entry.transaction));
+  }
+
+  private void countReady(PooledTransaction entry, int by) {
+    readyCount += by;
+    waitLimit.readyChanged(entry.priority, by);
   }
 
   private SenderQueue queueOf(Key sender) {

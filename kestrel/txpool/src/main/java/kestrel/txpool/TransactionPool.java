@@ -118,7 +118,7 @@ public final class TransactionPool {
     this.listener = listener;
     this.head = finalized;
     this.finalized = finalized;
-    this.queues = new SenderQueues(limits, this::ranked, this::gone);
+    this.queues = new SenderQueues(limits, waitLimit, this::ranked, this::gone);
     this.recent = new IncludedTransactions(limits);
     this.answers = new ProgramAnswers(validator);
     this.doubts = new Doubts(limits);
@@ -149,7 +149,7 @@ public final class TransactionPool {
   }
 
   long roomFor(String address) {
-    return waitLimit.room(address, queues.readyCount());
+    return waitLimit.room(address);
   }
 
   boolean isNew(Transaction transaction) {
@@ -301,7 +301,7 @@ public final class TransactionPool {
 
   /** How many are ready, or in a block of the head's chain that is not final (R5.1). */
   public synchronized long backlog() {
-    return waitLimit.backlog(queues.readyCount());
+    return waitLimit.backlog();
   }
 
   public Header head() {

@@ -4,9 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import kestrel.protocol.block.ChainParams;
@@ -16,9 +14,12 @@ import kestrel.protocol.wire.BoundedMap;
 /**
  * Bounds by time the queue that clients may join (R5.1). The pool's lock guards it.
  *
- * <p>A backlog divided by the pace of finality is a wait. A long one is tolerated, since a lost
- * slot or a batch leaves one that soon drains. But an address that has run into that bound offers
- * more than the network carries, and is then held to a wait that just keeps blocks full.
+ * <p>A queue divided by its pace is a wait. A client's payment is in two queues, the network's and
+ * its address's, and is refused only if both would keep it too long.
+ *
+ * <p>A long wait is tolerated, since a lost slot or a batch leaves one that soon drains. But an
+ * address that has run into that bound offers more than the network carries, and is then held to a
+ * wait that just keeps blocks full.
  */
 public final class WaitLimit {
   /** Any network carries so many in a moment, so a slow one cannot starve itself of work. */
@@ -33,9 +34,6 @@ public final class WaitLimit {
   /** What the addresses that have little waiting may add to any backlog. */
   private static final int FOR_LIGHT_USERS = 8_192;
 
-  /** For an address that is new, or overtakes. A flood must not keep it from gaining a pace. */
-  private static final int WITHOUT_A_PACE = 1_024;
-
   private static final int PACE_UNITS = 4;
   private static final int MEMORY_UNITS = 8;
   private static final int TOLERATED_UNITS = 3;
@@ -45,11 +43,17 @@ public final class WaitLimit {
   private static final int MAX_ADDRESSES = 8_192;
 
   /**
-   * Who sent a kept transaction first, and when.
+   * Who sent a kept transaction first.
    *
-   * @param isBehindQueue whether the backlog was then too long for any address
+   * @param overtakes whether it then ranked ahead of a backlog that was too long
    */
-  record Arrival(String address, long atMillis, boolean isBehindQueue) {}
+  record Arrival(String address, boolean overtakes) {}
+
+  /** An address's kept transactions, and how many of them overtake. */
+  private static final class Waiting {
+    int all;
+    int overtaking;
+  }
 
   /** A block of the head's chain above F. */
   private record Unfinalized(long number, int transactions) {}
@@ -57,19 +61,17 @@ public final class WaitLimit {
   /** A finalized block, with the count that gave the pace then. */
   private record Finalized(long slot, long carried, long delayMillis) {}
 
+  private static final Waiting NOTHING = new Waiting();
+
   private final ChainParams params;
   private final LongSupplier wallMillis;
   private final boolean refuses;
   private final Deque<Unfinalized> unfinalized = new ArrayDeque<>();
   private final Deque<Finalized> lately = new ArrayDeque<>();
   private final Pace pace;
-  private final Map<String, Integer> waiting = new HashMap<>();
-
-  /** When each newcomer came to have something waiting, oldest first. */
-  private final SequencedMap<String, Long> newSinceMillis = new LinkedHashMap<>();
-
+  private final ReadyRanks ready = new ReadyRanks();
+  private final Map<String, Waiting> waiting = new HashMap<>();
   private final Map<String, Pace> paces = new BoundedMap<>(MAX_ADDRESSES);
-  private final Map<String, Long> overtookMillis = new BoundedMap<>(MAX_ADDRESSES);
   private final Map<String, Long> refusedMillis = new BoundedMap<>(MAX_ADDRESSES);
 
   /** The last that entered the pool, shifted so that they sort as unsigned numbers. */
@@ -119,41 +121,51 @@ public final class WaitLimit {
     nextTip = (nextTip + 1) % TIPS;
   }
 
-  Arrival kept(String address, int ready) {
-    if (waiting.merge(address, 1, Integer::sum) == 1) {
-      newSinceMillis.put(address, wallMillis.getAsLong());
-    }
-    return new Arrival(address, wallMillis.getAsLong(), backlog(ready) >= mostBacklog(false));
+  /** So many more of this priority are ready in the pool. */
+  void readyChanged(long priority, int by) {
+    ready.change(priority, by);
   }
 
-  void released(String address) {
-    if (waiting.computeIfPresent(address, (_, count) -> count > 1 ? count - 1 : null) == null) {
-      newSinceMillis.remove(address);
+  Arrival kept(String address, long priority) {
+    long most = mostBacklog(isHeld(address));
+    Arrival arrival =
+        new Arrival(address, backlog() > most && ready.areFewerFrom(priority, most - inBlocks));
+    count(arrival, 1);
+    return arrival;
+  }
+
+  void released(Arrival arrival) {
+    count(arrival, -1);
+  }
+
+  private void count(Arrival arrival, int by) {
+    Waiting own = waiting.computeIfAbsent(arrival.address, _ -> new Waiting());
+    own.all += by;
+    own.overtaking += arrival.overtakes ? by : 0;
+    if (own.all == 0) {
+      waiting.remove(arrival.address);
     }
   }
 
   void finalizedFor(Arrival arrival) {
     paces.computeIfAbsent(arrival.address, _ -> newPace()).add(finalizedSlot, 1);
-    if (arrival.isBehindQueue && wallMillis.getAsLong() - arrival.atMillis < shortSpanMillis()) {
-      overtookMillis.put(arrival.address, wallMillis.getAsLong());
-    }
   }
 
-  long backlog(int ready) {
-    return ready + inBlocks;
+  long backlog() {
+    return ready.total() + inBlocks;
   }
 
   /** How many more this address may submit, whatever they are. It may be below 0. */
-  long room(String address, int ready) {
+  long room(String address) {
     if (!refuses) {
       return Long.MAX_VALUE;
     }
     boolean isHeld = isHeld(address);
-    long ownCarried = paces.get(address) instanceof Pace own ? own.endingAt(finalizedSlot) : 0;
-    long forItself =
-        Math.max(allowance(address, isHeld), carriedIn(spanMillis(isHeld), ownCarried));
-    return Math.max(
-        mostBacklog(isHeld) - backlog(ready), forItself - waiting.getOrDefault(address, 0));
+    Waiting own = waiting.getOrDefault(address, NOTHING);
+    long carried = paces.get(address) instanceof Pace its ? its.endingAt(finalizedSlot) : 0;
+    long few = Math.clamp(FOR_LIGHT_USERS / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
+    long mostOwn = Math.max(few + own.overtaking, carriedIn(spanMillis(isHeld), carried));
+    return Math.max(mostBacklog(isHeld) - backlog(), mostOwn - own.all);
   }
 
   boolean outbids(long tip) {
@@ -174,20 +186,6 @@ public final class WaitLimit {
 
   private long spanMillis(boolean isHeld) {
     return isHeld ? shortSpanMillis() : Math.max(shortSpanMillis(), units(TOLERATED_UNITS));
-  }
-
-  /** How many it may have waiting, whatever the backlog and its pace. */
-  private long allowance(String address, boolean isHeld) {
-    if (overtookMillis.get(address) instanceof Long millis && isWithin(PACE_UNITS, millis)) {
-      return WITHOUT_A_PACE;
-    }
-    while (!newSinceMillis.isEmpty()
-        && !isWithin(PACE_UNITS, newSinceMillis.firstEntry().getValue())) {
-      newSinceMillis.pollFirstEntry();
-    }
-    return !isHeld && newSinceMillis.containsKey(address)
-        ? Math.clamp(FOR_LIGHT_USERS / newSinceMillis.size(), 1, WITHOUT_A_PACE)
-        : Math.clamp(FOR_LIGHT_USERS / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
   }
 
   private boolean isHeld(String address) {

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 class WaitLimitTest extends PoolFixture {
   private static final String FLOOD = "flood";
   private static final String TILL = "till";
-  private static final int NEW_MILLIS = 24_000;
   private static final int FLOODERS = 120;
 
   /** It sends no part of the flood. */
@@ -83,7 +82,6 @@ class WaitLimitTest extends PoolFixture {
   void aLightUserPeersAndCopiesAreServedInAStall() {
     floodUntilRefused();
     assertThat(submit(sentBy(WALLET, 0, 0), TILL).isTaken()).isTrue();
-    wallMillis += NEW_MILLIS;
     assertThat(IntStream.range(1, 99).takeWhile(i -> submit(sentBy(WALLET, i, 0), TILL).isTaken()))
         .hasSize(AcceptedRoom.SHORT_RUN - 1);
     offer(sentBy(WALLET + 1, 0, 0));
@@ -92,28 +90,21 @@ class WaitLimitTest extends PoolFixture {
   }
 
   @Test
-  void anAddressThatComesDuringAFloodCanGainAPaceAndACrowdSharesThatRoom() {
+  void whatRanksAheadOfTheBacklogIsNotRefusedForItHoweverManyAddressesFlood() {
     floodUntilRefused();
-    wallMillis += NEW_MILLIS;
-    assertThat(sendUntilRefused(TILL)).isEqualTo(1024);
-
-    wallMillis += NEW_MILLIS;
-    IntStream.range(0, 127).forEach(i -> submit(sentBy(WALLET, i, 0), "crowd " + i));
-    assertThat(sendUntilRefused("crowd")).isEqualTo(8192 / 128);
+    IntStream.range(0, 64).forEach(i -> sendUntilRefused("bot " + i));
+    chain.date++;
+    // Until they are too many themselves.
+    assertThat(sendUntilRefused(TILL)).isEqualTo(WaitLimit.BURST - 1 + AcceptedRoom.SHORT_RUN);
   }
 
   @Test
-  void anAddressWhosePaymentOvertookTheBacklogIsNotRefusedForItThoughItWasHeld() {
+  void overtakingBuysNoRoomForWhatDoesNot() {
     floodUntilRefused();
-    submit(sentBy(WALLET, 0, 0), TILL);
-    submit(sentBy(WALLET + 1, 0, 0), "slow");
-    finalize(extend(sentBy(WALLET, 0, 0)));
-    wallMillis += 8000;
-    finalize(extend(sentBy(WALLET + 1, 0, 0)));
-
-    List.of(TILL, "slow").forEach(pool.waitLimit::refuse);
-    assertThat(sendUntilRefused("slow")).isEqualTo(AcceptedRoom.SHORT_RUN);
-    assertThat(sendUntilRefused(TILL)).isEqualTo(1024);
+    chain.date++;
+    assertThat(IntStream.range(0, 99)).allMatch(i -> submit(sentBy(WALLET, i, 0), TILL).isTaken());
+    chain.date--;
+    assertThat(sendUntilRefused(TILL)).isEqualTo(AcceptedRoom.SHORT_RUN);
   }
 
   @Test
@@ -160,7 +151,6 @@ class WaitLimitTest extends PoolFixture {
     IntStream.range(0, 9000).forEach(i -> offer(sentBy(i % FLOODERS, i / FLOODERS, 0)));
     finalize(extend(paid.toArray(Transaction[]::new)));
     submit(sentBy(WALLET + 2, 0, 0), TILL);
-    wallMillis += NEW_MILLIS;
     // 100 in 4U, for 3U.
     assertThat(
             IntStream.range(0, 99).takeWhile(i -> submit(sentBy(WALLET + 1, i, 0), TILL).isTaken()))
