@@ -39,6 +39,7 @@
     <module>kestrel/execution</module>
     <module>kestrel/chain</module>
     <module>kestrel/txpool</module>
+    <module>kestrel/accepted</module>
     <module>kestrel/wallet</module>
     <module>kestrel/statesync</module>
     <module>kestrel/rpc</module>
@@ -130,6 +131,11 @@
       <dependency>
         <groupId>org.tessera</groupId>
         <artifactId>kestrel-txpool</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tessera</groupId>
+        <artifactId>kestrel-accepted</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

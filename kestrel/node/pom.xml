@@ -64,6 +64,10 @@
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>
+      <artifactId>kestrel-accepted</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
       <artifactId>kestrel-statesync</artifactId>
     </dependency>
     <dependency>

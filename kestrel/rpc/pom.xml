@@ -44,6 +44,10 @@
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>
+      <artifactId>kestrel-accepted</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
       <artifactId>kestrel-sandbox</artifactId>
     </dependency>
     <dependency>

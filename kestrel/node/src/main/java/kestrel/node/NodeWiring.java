@@ -1,5 +1,6 @@
 package kestrel.node;
 
+import kestrel.accepted.AcceptedTransactions;
 import java.io.IOException;
 import java.util.List;
 import kestrel.chain.Blockchain;
@@ -213,7 +214,7 @@ final class NodeWiring {
             view,
             chain.importer(),
             chain.blocks(),
-            pool,
+            transactions.accepted(),
             transactions.nonces(),
             transactions.journal(),
             copies,
@@ -303,6 +304,10 @@ final class NodeWiring {
 
   StatusCollector collector() {
     return collector;
+  }
+
+  AcceptedTransactions accepted() {
+    return transactions.accepted();
   }
 
   Service rpc() {

@@ -140,11 +140,10 @@ class DurabilityTest {
     validator.threads().stick(DISK, SIGN, NodeThread.POOL_FOLLOW);
     while (validator.durable().number() < 4) {
       network.runUntil(this::isAWriteDue);
-      synchronized (validator.pool()) {
+      validator.pool().runLocked(() ->
         assertThat(CompletableFuture.supplyAsync(this::stepAWrite))
             .succeedsWithin(Duration.ofMinutes(1))
-            .isEqualTo(true);
-      }
+            .isEqualTo(true));
     }
   }
 

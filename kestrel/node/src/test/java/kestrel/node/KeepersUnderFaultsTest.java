@@ -16,7 +16,7 @@ import kestrel.crypto.Hex;
 import kestrel.files.MemoryDisk;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
-import kestrel.txpool.SavedTransaction;
+import kestrel.accepted.SavedTransaction;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,7 +128,7 @@ class KeepersUnderFaultsTest {
   }
 
   private static void assertHoldsAll(Client client) {
-    assertThat(client.node.pool().keptFor(CopyName.SELF))
+    assertThat(client.node.accepted().keptFor(CopyName.SELF))
         .extracting(SavedTransaction::transaction)
         .containsAll(client.accepted);
   }

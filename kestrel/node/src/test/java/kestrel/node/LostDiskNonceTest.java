@@ -197,7 +197,7 @@ class LostDiskNonceTest {
     assertThat(error.get("data").asString())
         .contains("keepers")
         .doesNotContain(keeper.address().host());
-    assertThat(node.pool().toSave()).isEmpty();
+    assertThat(node.accepted().toSave()).isEmpty();
     assertThat(node.overview().ready()).isFalse();
 
     keeper.start();
@@ -299,7 +299,7 @@ class LostDiskNonceTest {
     node = network.start(named(validator));
     network.runSlots(5);
     accept(1);
-    assertThat(keeper.pool().toSave()).isEmpty();
+    assertThat(keeper.accepted().toSave()).isEmpty();
     node.kill();
     node.loseMachine();
     restart(node);
@@ -353,7 +353,7 @@ class LostDiskNonceTest {
       unbegun.runSlots(3);
       till.rpc().call(SUBMIT, hexOf(1));
       till.kill();
-      assertThat(holder.pool().toSave()).hasSize(1);
+      assertThat(holder.accepted().toSave()).hasSize(1);
     }
   }
 

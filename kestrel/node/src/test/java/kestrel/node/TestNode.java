@@ -1,5 +1,6 @@
 package kestrel.node;
 
+import kestrel.accepted.AcceptedTransactions;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -197,6 +198,10 @@ final class TestNode {
 
   Overview overview() {
     return life().wiring().collector().take();
+  }
+
+  AcceptedTransactions accepted() {
+    return life().wiring().accepted();
   }
 
   TransactionPool pool() {

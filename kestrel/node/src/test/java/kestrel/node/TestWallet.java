@@ -82,7 +82,7 @@ final class TestWallet {
   }
 
   void flood(TestNode node, int count, long tip) {
-    long first = node.pool().nextNonce(Key.fromBytes(key), 0).nonce();
+    long first = node.accepted().nextNonce(Key.fromBytes(key), 0).nonce();
     for (long nonce = first; nonce < first + count; nonce++) {
       node.pool().offer(transaction(nonce, FLOOD_PRIORITY + tip));
     }

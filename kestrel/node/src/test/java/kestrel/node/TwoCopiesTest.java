@@ -79,7 +79,7 @@ class TwoCopiesTest {
     network.settle();
     assertThat(full.rpc().errorOf(SUBMIT, HEX)).isEqualTo(1016);
     assertThat(full.pool().size()).isZero();
-    assertThat(full.pool().toSave()).isEmpty();
+    assertThat(full.accepted().toSave()).isEmpty();
   }
 
   @Test
@@ -110,7 +110,7 @@ class TwoCopiesTest {
     network.settle();
     assertThat(full.rpc().errorOf(SUBMIT, HEX)).isEqualTo(4006);
     full.wires().heal();
-    network.runUntil(() -> full.pool().toSave().isEmpty());
+    network.runUntil(() -> full.accepted().toSave().isEmpty());
     assertThat(full.rpc().call("state_getStorage", Hex.encode(Scribe.COPY)).isNull()).isFalse();
     assertThat(full.rpc().wasToldAnything()).isFalse();
   }
@@ -145,7 +145,7 @@ class TwoCopiesTest {
     validator.wires().lose(Transactions.class::isInstance);
     // It has room for no more names.
     for (int other = 0; other < 8; other++) {
-      validator.pool().acceptCopy(PAYMENT, "other", new CopyName(7, other));
+      validator.accepted().acceptCopy(PAYMENT, "other", new CopyName(7, other));
     }
     validator.threads().stick(NodeThread.POOL_NEWS);
     CompletableFuture<JsonNode> answer = full.rpc().begin(SUBMIT, HEX);

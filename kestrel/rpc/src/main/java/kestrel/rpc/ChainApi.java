@@ -1,5 +1,6 @@
 package kestrel.rpc;
 
+import kestrel.accepted.AcceptedTransactions;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,7 +25,7 @@ public final class ChainApi {
       ChainView view,
       BlockImporter importer,
       RecentBlockCache blocks,
-      TransactionPool pool,
+      AcceptedTransactions accepted,
       NonceIndex nonces,
       Journal journal,
       Copies copies,
@@ -42,12 +43,12 @@ public final class ChainApi {
     subscriptions = new Subscriptions(view, state);
     subscriptions.addTo(methods);
     state.addTo(methods);
-    early = new EarlySubmissions(view, pool, admitting);
+    early = new EarlySubmissions(view, accepted.pool(), admitting);
     PoolMethods poolMethods =
         new PoolMethods(
             view,
             importer,
-            pool,
+            accepted,
             journal,
             copies,
             whenRelaying,
@@ -67,7 +68,7 @@ public final class ChainApi {
     new FinalityProofs(view).addTo(methods);
     new FeeMethods(view, importer).addTo(methods);
     poolMethods.addTo(methods);
-    new PendingTransactions(view, pool).addTo(methods);
+    new PendingTransactions(view, accepted.pool()).addTo(methods);
 
     methods.add("system_chain", _ -> view.name().name());
     methods.add("system_chainType", _ -> "Live");

@@ -8,7 +8,7 @@ import kestrel.crypto.Hex;
 import kestrel.execution.RuntimeVersion;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
-import kestrel.txpool.TransactionStatus;
+import kestrel.accepted.TransactionStatus;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.NullNode;
 

@@ -1,5 +1,6 @@
 package kestrel.rpc;
 
+import kestrel.accepted.AcceptedTransactions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -21,16 +22,16 @@ import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcError;
 import kestrel.rpc.json.Subscription;
 import kestrel.store.api.TransactionSearch;
-import kestrel.txpool.NextNonce;
+import kestrel.accepted.NextNonce;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
-import kestrel.txpool.TransactionStatus;
+import kestrel.accepted.TransactionStatus;
 
 /** Submitting and watching transactions (R1, R2). */
 record PoolMethods(
     ChainView view,
     BlockImporter importer,
-    TransactionPool pool,
+    AcceptedTransactions accepted,
     Journal journal,
     Copies copies,
     Supplier<CompletableFuture<?>> whenRelaying,
@@ -73,7 +74,7 @@ record PoolMethods(
 
   private void expect(List<Arguments> calls) {
     if (view.standing().caughtUp() || early.areTakenIn(presentSlot.getAsLong())) {
-      pool.expect(
+      accepted.expect(
           calls.stream().map(PoolMethods::transactionIn).toList(), calls.getFirst().address());
     }
   }
@@ -82,7 +83,7 @@ record PoolMethods(
     Transaction transaction = transactionIn(arguments);
     Watcher watcher = new Watcher(null, afterWinner);
     submit(arguments, transaction, watcher)
-        .thenRun(() -> pool.unwatch(transaction.hash(), watcher));
+        .thenRun(() -> accepted.unwatch(transaction.hash(), watcher));
     return transaction.hash().toString();
   }
 
@@ -92,7 +93,7 @@ record PoolMethods(
     submit(arguments, transaction, watcher);
     return () -> {
       watcher.stop();
-      pool.unwatch(transaction.hash(), watcher);
+      accepted.unwatch(transaction.hash(), watcher);
     };
   }
 
@@ -120,7 +121,7 @@ record PoolMethods(
     if (standing == Copies.Standing.HAS_CANDIDATE && keepEarly(submission)) {
       if (submission.told.contains(submission.transaction.hash())) {
         // 1013 would call it accepted, on the word of an old block (R5.6).
-        pool.unwatch(submission.transaction.hash(), submission.watcher);
+        accepted.unwatch(submission.transaction.hash(), submission.watcher);
         throw Errors.unconfirmed();
       }
       return answer(
@@ -150,7 +151,7 @@ record PoolMethods(
     return early.areTakenIn(submission.slot)
         && !copies.isRecalling()
         && copies.whenRestored().isDone()
-        && pool.accept(submission.transaction, submission.arguments.address(), submission.watcher)
+        && accepted.accept(submission.transaction, submission.arguments.address(), submission.watcher)
             .isTaken();
   }
 
@@ -192,7 +193,7 @@ record PoolMethods(
     Transaction transaction = submission.transaction;
     Set<Hash> told = submission.told;
     if (!told.add(transaction.hash())) {
-      pool.unwatch(transaction.hash(), submission.watcher);
+      accepted.unwatch(transaction.hash(), submission.watcher);
       throw Errors.acceptedAlready();
     }
     journal.save();
@@ -216,11 +217,11 @@ record PoolMethods(
     String address = submission.arguments.address();
     Watcher watcher = submission.watcher;
     Header finalized = view.caughtUp().finalized();
-    pool.reach(finalized);
+    accepted.pool().reach(finalized);
     SubmitResult result =
         standing == Copies.Standing.ALONE
-            ? pool.acceptIfKnown(transaction, address, watcher)
-            : pool.accept(transaction, address, watcher);
+            ? accepted.acceptIfKnown(transaction, address, watcher)
+            : accepted.accept(transaction, address, watcher);
     switch (result) {
       case SubmitResult.Added _, SubmitResult.Known _ -> {}
       case SubmitResult.Refused(String reason) -> {
@@ -257,7 +258,7 @@ record PoolMethods(
 
   /** Wallets take 1010 as final, but any block above F may be missing here, or on another fork. */
   private boolean isBehind(Submission submission, String reason, Header finalized) {
-    if (pool.head().slot()
+    if (accepted.pool().head().slot()
         <= submission.slot - view.store().genesis().params().slotsIn(UNITS_BEHIND)) {
       return true;
     }
@@ -294,8 +295,8 @@ record PoolMethods(
   private long nextNonce(Key account) {
     // The pool follows the head from behind, and the client may have heard of a later block.
     long atHead = view.at(null, head -> importer.nonce(head, account).orElseThrow(Errors::noNonce));
-    pool.reach(view.standing().finalized());
-    NextNonce next = pool.nextNonce(account, atHead);
+    accepted.pool().reach(view.standing().finalized());
+    NextNonce next = accepted.nextNonce(account, atHead);
     if (!next.isFree()) {
       throw Errors.nonceContested(next.nonce());
     }

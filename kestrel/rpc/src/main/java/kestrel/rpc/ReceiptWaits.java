@@ -14,7 +14,7 @@ import kestrel.rpc.json.Arguments;
 import kestrel.rpc.json.Encoded;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcError;
-import kestrel.txpool.TransactionStatus;
+import kestrel.accepted.TransactionStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -230,7 +230,7 @@ final class ReceiptWaits {
     }
 
     void unwatch() {
-      submissions.pool().unwatch(transaction.hash(), watcher);
+      submissions.accepted().unwatch(transaction.hash(), watcher);
     }
   }
 }

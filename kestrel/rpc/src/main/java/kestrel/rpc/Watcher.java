@@ -6,14 +6,14 @@ import java.util.function.Consumer;
 import kestrel.crypto.Hash;
 import kestrel.rpc.json.Encoded;
 import kestrel.rpc.json.Subscription;
-import kestrel.txpool.TransactionStatus;
+import kestrel.accepted.TransactionStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Hears a submission's fate, for its client's watch if there is one (R2.1). */
 final class Watcher implements Consumer<TransactionStatus> {
   private record Notice(TransactionStatus fate, Encoded json) {}
 
-  /** A block's thousands of watchers hear the same thing in a row, under the pool's lock. */
+  /** A block's thousands of watchers hear the same thing in a row. */
   private static volatile @Nullable Notice last;
 
   /** Completes if finality decides the transaction, which then needs no copy (R5.3). */

@@ -9,7 +9,7 @@ import kestrel.protocol.block.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /** The blocks of the head's chain at which an era may have begun (X7). Not thread-safe. */
-final class BirthBlocks {
+public final class BirthBlocks {
   private final NavigableMap<Long, BlockId> byNumber = new TreeMap<>();
 
   /** It takes the place of any block of its number that was retracted. */
@@ -25,13 +25,13 @@ final class BirthBlocks {
    * For one that is valid at the block of this number. Null if it has no era, or that began at a
    * block which was final at the start.
    */
-  @Nullable BlockId of(Transaction transaction, long validAt) {
+  public @Nullable BlockId of(Transaction transaction, long validAt) {
     return TransactionEra.of(transaction) instanceof TransactionEra era
         ? byNumber.get(era.birthFrom(validAt))
         : null;
   }
 
-  boolean hasLost(BlockId birth, Header finalized) {
+  public boolean hasLost(BlockId birth, Header finalized) {
     return birth.number() <= finalized.number()
         && !byNumber.getOrDefault(birth.number(), birth).equals(birth);
   }

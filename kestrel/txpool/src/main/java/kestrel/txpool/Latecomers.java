@@ -28,13 +28,11 @@ final class Latecomers {
   }
 
   static Set<PooledTransaction> among(
-      Stream<Front> firsts,
-      Function<PooledTransaction, @Nullable PooledTransaction> successor,
-      int limit) {
+      Stream<Front> firsts, int limit) {
     long most = longestQueue(limit);
     List<PooledTransaction> ready =
         firsts
-            .flatMap(first -> Stream.iterate(first.entry(), Objects::nonNull, successor::apply))
+            .flatMap(first -> Stream.iterate(first.entry(), Objects::nonNull, Latecomers::after))
             .limit(most + 1)
             .toList();
     if (ready.size() <= limit || ready.size() > most) {
@@ -51,6 +49,10 @@ final class Latecomers {
         .skip(limit)
         .filter(each -> each.priority == usual)
         .collect(toSet());
+  }
+
+  private static @Nullable PooledTransaction after(PooledTransaction entry) {
+    return entry.queue.readyFrom(entry.nonce + 1);
   }
 
   /**

@@ -19,7 +19,7 @@ public record PoolLimits(int transactions, long bytes, int perSender, boolean bo
    * The room that a transaction takes: its length, but at least an equal part of the pool. Keeping
    * the total weight within {@link #bytes} therefore bounds the count as well.
    */
-  long weightOf(Transaction transaction) {
+  public long weightOf(Transaction transaction) {
     return Math.max(transaction.encodedLength(), leastWeight());
   }
 
@@ -28,7 +28,7 @@ public record PoolLimits(int transactions, long bytes, int perSender, boolean bo
   }
 
   /** Future transactions cost their sender nothing, so they get only part of the pool. */
-  long futureWeight() {
+  public long futureWeight() {
     return bytes / 4;
   }
 }

@@ -81,15 +81,12 @@ public final class PoolMaintainer {
   public synchronized void follow(ChainHead standing) {
     isCaughtUp = standing.caughtUp();
     reach(standing.finalized());
-    for (long next = pool.finalized.number() + 1; next <= standing.finalized().number(); next++) {
+    for (long next = pool.finalized().number() + 1; next <= standing.finalized().number(); next++) {
       pool.finalized(requireNonNull(chain.blocks().finalizedAt(next)));
     }
     Route route = routeTo(standing.head());
     if (route != null) {
       travel(route);
-    }
-    if (standing.diverged()) {
-      pool.dismissWatchers();
     }
   }
 

@@ -3,24 +3,28 @@ package kestrel.txpool;
 import java.math.BigInteger;
 import kestrel.crypto.Key;
 import kestrel.execution.Validity;
+import kestrel.protocol.Lineup;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Transaction;
 import org.jspecify.annotations.Nullable;
 
-/** A pooled transaction, with what the program said of it. */
-final class PooledTransaction {
-  final Transaction transaction;
-  final Key sender;
-  final long nonce;
+/** One stay of a transaction in the pool, with what the program said of it. */
+public final class PooledTransaction {
+  public final Transaction transaction;
+  public final Key sender;
+  public final long nonce;
 
   /** Unsigned. */
-  final long priority;
+  public final long priority;
 
   /** Unsigned. */
-  final long lastBlock;
+  public final long lastBlock;
 
   /** Unsigned. */
-  final long tip;
+  public final long tip;
+
+  /** Where its era began on the chain at whose head it entered (X7). */
+  public final @Nullable BlockId birth;
 
   final long weight;
   final long arrival;
@@ -32,13 +36,24 @@ final class PooledTransaction {
   boolean ready;
   boolean isLocal;
 
-  /** Where its era began on the chain at whose head it entered (X7). */
-  @Nullable BlockId birth;
+  // These are set as it enters, so that no later step has to search for it.
+  @SuppressWarnings("NullAway.Init")
+  KnownTransaction known;
+
+  @SuppressWarnings("NullAway.Init")
+  SenderQueue queue;
+
+  @SuppressWarnings("NullAway.Init")
+  Lineup.Place<PooledTransaction> byAge;
+
+  @SuppressWarnings("NullAway.Init")
+  Lineup.Place<PooledTransaction> inRechecks;
 
   PooledTransaction(
       Transaction transaction,
       Validity.Valid valid,
       long tip,
+      @Nullable BlockId birth,
       long weight,
       long arrival,
       long now) {
@@ -47,6 +62,7 @@ final class PooledTransaction {
     this.nonce = valid.nonce();
     this.priority = valid.priority();
     this.tip = tip;
+    this.birth = birth;
     this.lastBlock = valid.lastBlock();
     this.weight = weight;
     this.arrival = arrival;
@@ -54,8 +70,21 @@ final class PooledTransaction {
     this.checkedAt = now;
   }
 
-  SavedTransaction.Claim claim() {
-    return new SavedTransaction.Claim(sender, nonce);
+  public KnownTransaction known() {
+    return known;
+  }
+
+  public boolean isReady() {
+    return ready;
+  }
+
+  /** How many of its sender's nonces must be used before its own. */
+  public long depth() {
+    return nonce - queue.accountNonce;
+  }
+
+  boolean isPooled() {
+    return known.pooled == this;
   }
 
   static BigInteger unsigned(long priority) {

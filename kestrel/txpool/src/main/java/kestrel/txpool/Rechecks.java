@@ -1,5 +1,7 @@
 package kestrel.txpool;
 
+import static java.util.Objects.requireNonNull;
+import kestrel.protocol.Lineup;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,23 +24,23 @@ final class Rechecks {
   static final int HEADS_BETWEEN_CHECKS = 3;
 
   /** Passing over a sender's later ones costs far less than a check. */
-  private static final int LOOKS_PER_CHECK = 16;
+  static final int LOOKS_PER_CHECK = 16;
 
   private final Queue<PooledTransaction> suspects = new ConcurrentLinkedQueue<>();
 
   // Each has first those whose turn is next.
-  private final SequencedSet<PooledTransaction> reports = new LinkedHashSet<>();
-  private final SequencedSet<PooledTransaction> others = new LinkedHashSet<>();
+  private final Lineup<PooledTransaction> reports = new Lineup<>();
+  private final Lineup<PooledTransaction> others = new Lineup<>();
 
   /** What was last checked before this step was checked on another chain, or by another program. */
   private long suspectBefore;
 
   void add(PooledTransaction entry) {
-    lineOf(entry).add(entry);
+    entry.inRechecks = lineOf(entry).add(entry);
   }
 
   void remove(PooledTransaction entry) {
-    lineOf(entry).remove(entry);
+    lineOf(entry).remove(entry.inRechecks);
   }
 
   /** Puts it first in line. */
@@ -56,37 +58,37 @@ final class Rechecks {
    *
    * @param routine how many to take that are due only by their turn
    */
-  Set<PooledTransaction> due(long now, int routine, Predicate<PooledTransaction> isFirst) {
+  Set<PooledTransaction> due(long now, int routine) {
     Set<PooledTransaction> due = new LinkedHashSet<>();
     while (due.size() < MOST_URGENT && suspects.poll() instanceof PooledTransaction suspect) {
-      if (lineOf(suspect).contains(suspect)) {
+      if (suspect.isPooled()) {
         due.add(suspect);
       }
     }
-    due.addAll(takeTurns(reports, now, MOST_URGENT, isFirst));
-    due.addAll(takeTurns(others, now, routine, isFirst));
+    due.addAll(takeTurns(reports, now, MOST_URGENT));
+    due.addAll(takeTurns(others, now, routine));
     return due;
   }
 
   private List<PooledTransaction> takeTurns(
-      SequencedSet<PooledTransaction> line,
+      Lineup<PooledTransaction> line,
       long now,
-      int most,
-      Predicate<PooledTransaction> isFirst) {
+      int most) {
     List<PooledTransaction> due = new ArrayList<>();
     int looks = Math.min(line.size(), LOOKS_PER_CHECK * most);
     for (; looks > 0 && due.size() < most; looks--) {
-      PooledTransaction next = line.getFirst();
-      line.addLast(next);
+      PooledTransaction next = requireNonNull(line.oldest());
+      remove(next);
+      add(next);
       if (next.checkedAt < suspectBefore
-          || (now - next.checkedAt >= HEADS_BETWEEN_CHECKS && isFirst.test(next))) {
+          || (now - next.checkedAt >= HEADS_BETWEEN_CHECKS && next.queue.entries.firstKey() == next.nonce)) {
         due.add(next);
       }
     }
     return due;
   }
 
-  private SequencedSet<PooledTransaction> lineOf(PooledTransaction entry) {
+  private Lineup<PooledTransaction> lineOf(PooledTransaction entry) {
     return Wants.isReport(entry.priority) ? reports : others;
   }
 }

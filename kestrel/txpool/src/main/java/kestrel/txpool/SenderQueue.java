@@ -1,5 +1,7 @@
 package kestrel.txpool;
 
+import kestrel.protocol.Lineup;
+import kestrel.crypto.Key;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,8 @@ final class SenderQueue {
   /** Long enough for peers to offer again a nonce that went astray (N9). */
   private static final int CHECKS_IF_ADVANCING = 10;
 
+  final Key sender;
+
   /** Lower for a sender that came earlier. */
   final long arrival;
 
@@ -34,7 +38,10 @@ final class SenderQueue {
   boolean hasAdvanced;
 
   /** As {@link FrontIndex} has it. */
-  @Nullable Front front;
+  Lineup.@Nullable Place<Front> front;
+
+  /** Whether {@link SenderQueues} lists it as having a gap. */
+  boolean isGapped;
 
   /** For {@link EvictionOrder}. */
   int unsortedAt;
@@ -42,7 +49,8 @@ final class SenderQueue {
   /** How many ready entries have each priority. */
   private final TreeMap<Long, Integer> priorities = new TreeMap<>(Long::compareUnsigned);
 
-  SenderQueue(long accountNonce, long arrival) {
+  SenderQueue(Key sender, long accountNonce, long arrival) {
+    this.sender = sender;
     this.accountNonce = accountNonce;
     this.firstGap = accountNonce;
     this.arrival = arrival;
@@ -69,6 +77,11 @@ final class SenderQueue {
 
   @Nullable PooledTransaction readyAt(long nonce) {
     return nonce < firstGap ? entries.get(nonce) : null;
+  }
+
+  /** The ready entry with this nonce, or with the account's if that is higher. */
+  @Nullable PooledTransaction readyFrom(long nonce) {
+    return readyAt(Math.max(nonce, accountNonce));
   }
 
   void put(PooledTransaction entry) {

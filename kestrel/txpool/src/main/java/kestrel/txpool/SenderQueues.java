@@ -1,5 +1,10 @@
 package kestrel.txpool;
 
+import java.util.Set;
+import java.util.Comparator;
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import kestrel.protocol.Lineup;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
@@ -20,83 +25,84 @@ import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import org.jspecify.annotations.Nullable;
 
-/** Each sender's transactions in nonce order, within the pool's bounds (X11). Not thread-safe. */
-final class SenderQueues {
+/**
+ * Each sender's transactions in nonce order, within the pool's bounds (X11). The pool's lock guards
+ * it.
+ */
+public final class SenderQueues {
+  interface Observer {
+    /** It has entered, or has become ready or stopped being so. */
+    void ranked(PooledTransaction entry, RankedTransaction rank);
+
+    void readyChanged(long priority, int by);
+
+    /** It is dropped or replaced, or another has used its nonce. */
+    void gone(PooledTransaction entry);
+  }
+
+  private static final Comparator<PooledTransaction> OLDEST_FIRST =
+      Comparator.comparingLong(entry -> entry.arrival);
+  private static final Comparator<PooledTransaction> FIRST_TO_EXPIRE =
+      Comparator.<PooledTransaction>comparingLong(entry -> entry.lastBlock ^ Long.MIN_VALUE)
+          .thenComparing(OLDEST_FIRST);
+
   final FrontIndex fronts = new FrontIndex();
   final Rechecks rechecks = new Rechecks();
 
   private final PoolLimits limits;
-  private final WaitLimit waitLimit;
-  private final BiConsumer<PooledTransaction, RankedTransaction> ranked;
-  private final Consumer<Transaction> gone;
+  private final KnownTransactions known;
+  private final Observer observer;
   private final Map<Key, SenderQueue> queues = new HashMap<>();
-  private final Map<Hash, PooledTransaction> byHash = new LinkedHashMap<>();
   private final EvictionOrder order = new EvictionOrder();
+  private final Lineup<PooledTransaction> byAge = new Lineup<>();
+  private final Lineup<PooledTransaction>.Order byExpiry =
+      byAge.orderBy(FIRST_TO_EXPIRE, FrontIndex.MOST_UNSORTED);
+  private final NavigableSet<PooledTransaction> notReady = new TreeSet<>(OLDEST_FIRST);
 
   /** The queues that have a gap, with first those whose turn to be checked is next. */
   private final SequencedSet<SenderQueue> gapped = new LinkedHashSet<>();
 
-  private int readyCount;
+  /** Those of them that have not yet waited long enough to count as stuck. */
+  private final Set<SenderQueue> ageing = new LinkedHashSet<>();
 
-  /** Unsigned. No entry expires before this block, so most heads need no search. */
+  /** Unsigned. No entry expires before this block, so most heads need no sorting. */
   private long firstExpiry = Validity.Valid.NO_EXPIRY;
 
-  /**
-   * @param ranked hears of each that enters, becomes ready or stops being so
-   * @param gone hears of each that is dropped or replaced, or whose nonce another has used
-   */
-  SenderQueues(
-      PoolLimits limits,
-      WaitLimit waitLimit,
-      BiConsumer<PooledTransaction, RankedTransaction> ranked,
-      Consumer<Transaction> gone) {
+  SenderQueues(PoolLimits limits, KnownTransactions known, Observer observer) {
     this.limits = limits;
-    this.waitLimit = waitLimit;
-    this.ranked = ranked;
-    this.gone = gone;
-  }
-
-  @Nullable PooledTransaction get(Hash hash) {
-    return byHash.get(hash);
-  }
-
-  /** Oldest first. */
-  Collection<PooledTransaction> entries() {
-    return byHash.values();
+    this.known = known;
+    this.observer = observer;
   }
 
   int size() {
-    return byHash.size();
+    return byAge.size();
   }
 
-  boolean isFirstOfItsSender(PooledTransaction entry) {
-    return queueOf(entry.sender).entries.firstKey() == entry.nonce;
-  }
-
-  boolean has(Key sender, long nonce) {
+  public boolean has(Key sender, long nonce) {
     return queues.get(sender) instanceof SenderQueue queue && queue.entries.containsKey(nonce);
   }
 
   /** Whether it holds one of this sender's with this nonce, or one of the next few. */
-  boolean hasFrom(Key sender, long nonce, int few) {
+  public boolean hasFrom(Key sender, long nonce, int few) {
     return queues.get(sender) instanceof SenderQueue queue
         && queue.entries.ceilingKey(nonce) instanceof Long next
         && Long.compareUnsigned(next - nonce, few) <= 0;
   }
 
   int readyCount() {
-    return readyCount;
+    return byAge.size() - notReady.size();
   }
 
   /** Whether there is no room for one more of the least weight. */
-  boolean isFull() {
+  public boolean isFull() {
     return order.weight() + limits.leastWeight() > limits.bytes();
   }
 
   /** Some senders' first transactions that are not ready, and other senders' at the next call. */
   List<PooledTransaction> nextBehindGaps(int most) {
     List<PooledTransaction> firsts = new ArrayList<>();
-    for (int looks = gapped.size(); looks > 0 && firsts.size() < most; looks--) {
+    int mostLooks = Math.min(gapped.size(), Rechecks.LOOKS_PER_CHECK * most);
+    for (int looks = mostLooks; looks > 0 && firsts.size() < most; looks--) {
       SenderQueue queue = gapped.getFirst();
       gapped.addLast(queue);
       if (queue.front == null) {
@@ -106,30 +112,28 @@ final class SenderQueues {
     return firsts;
   }
 
-  /** The caller must remove them. */
-  List<PooledTransaction> expiredAt(long number) {
-    List<PooledTransaction> expired = new ArrayList<>();
-    if (Long.compareUnsigned(number, firstExpiry) >= 0) {
-      firstExpiry = Validity.Valid.NO_EXPIRY;
-      for (PooledTransaction entry : entries()) {
-        if (Long.compareUnsigned(number, entry.lastBlock) >= 0) {
-          expired.add(entry);
-        } else {
-          noteExpiry(entry);
-        }
+  void removeExpiredAt(long number) {
+    while (Long.compareUnsigned(number, firstExpiry) >= 0) {
+      NavigableSet<PooledTransaction> sorted = byExpiry.sorted();
+      firstExpiry = sorted.isEmpty() ? Validity.Valid.NO_EXPIRY : sorted.first().lastBlock;
+      if (Long.compareUnsigned(number, firstExpiry) >= 0) {
+        remove(sorted.first());
       }
     }
-    return expired;
   }
 
-  private void noteExpiry(PooledTransaction entry) {
-    if (Long.compareUnsigned(entry.lastBlock, firstExpiry) < 0) {
-      firstExpiry = entry.lastBlock;
+  /** Lets go of what came before these steps, and of its senders' later ones. */
+  void dropAddedBefore(long ifReady, long ifNotReady) {
+    while (byAge.oldest() instanceof PooledTransaction entry && entry.addedAt < ifReady) {
+      dropFrom(entry);
+    }
+    while (!notReady.isEmpty() && notReady.first().addedAt < ifNotReady) {
+      dropFrom(notReady.first());
     }
   }
 
   /** The nonce that would follow on from the account's and from those pooled. */
-  long nextNonce(Key sender, long accountNonce) {
+  public long nextNonce(Key sender, long accountNonce) {
     SenderQueue queue = queues.get(sender);
     long next =
         queue != null && queue.accountNonce <= accountNonce
@@ -141,14 +145,11 @@ final class SenderQueues {
     return next;
   }
 
-  long accountNonceOf(PooledTransaction entry) {
-    return queueOf(entry.sender).accountNonce;
-  }
-
   SubmitResult add(PooledTransaction entry, long accountNonce) {
     setAccountNonce(entry.sender, accountNonce);
-    SenderQueue known = queues.get(entry.sender);
-    SenderQueue queue = known != null ? known : new SenderQueue(accountNonce, entry.arrival);
+    SenderQueue queue =
+        queues.computeIfAbsent(
+            entry.sender, sender -> new SenderQueue(sender, accountNonce, entry.arrival));
     PooledTransaction rival = queue.entries.get(entry.nonce);
     if (rival != null && Tips.refusal(entry.tip, rival.tip) instanceof SubmitResult outbid) {
       return outbid;
@@ -157,27 +158,27 @@ final class SenderQueues {
     String noRoom = makeRoom(queue, entry, rival);
     if (noRoom == null) {
       if (rival != null) {
-        unlink(queue, rival);
-        gone.accept(rival.transaction);
+        unlink(rival);
+        observer.gone(rival);
       }
       link(queue, entry);
     }
-    putBack(entry.sender, queue);
+    putBack(queue);
     return noRoom == null ? new SubmitResult.Added() : new SubmitResult.Full(noRoom);
   }
 
   /** Takes an entry out, which leaves a gap before its sender's later ones. */
-  void remove(PooledTransaction entry) {
-    change(entry.sender, queue -> cut(queue, entry));
+  public void remove(PooledTransaction entry) {
+    change(entry.queue, _ -> drop(entry));
   }
 
   /** Lets go of an entry, and of its sender's later ones, which cannot run without it. */
   void dropFrom(PooledTransaction entry) {
     change(
-        entry.sender,
+        entry.queue,
         queue -> {
-          while (queue.entries.containsKey(entry.nonce)) {
-            dropLast(queue);
+          while (entry.isPooled()) {
+            drop(queue.last());
           }
         });
   }
@@ -185,41 +186,28 @@ final class SenderQueues {
   /** Takes out an entry that a block has used, and moves its account's nonce past it. */
   void include(PooledTransaction entry) {
     change(
-        entry.sender,
+        entry.queue,
         queue -> {
-          unlink(queue, entry);
+          unlink(entry);
           moveTo(queue, entry.nonce + 1);
         });
   }
 
   /** Entries below the new nonce can never run on this chain. */
   void setAccountNonce(Key sender, long accountNonce) {
-    SenderQueue known = queues.get(sender);
-    if (known != null && known.accountNonce != accountNonce) {
-      change(sender, queue -> moveTo(queue, accountNonce));
+    if (queues.get(sender) instanceof SenderQueue queue && queue.accountNonce != accountNonce) {
+      change(queue, _ -> moveTo(queue, accountNonce));
     }
   }
 
   /** Call once for each check, so that a gap that stays can be told from one that is closing. */
   void ageGaps() {
-    for (SenderQueue queue : gapped) {
-      if (queue.prospect() != SenderQueue.Prospect.STUCK) {
-        order.remove(queue);
-        queue.checksAtGap++;
-        order.add(queue);
-      }
+    for (SenderQueue queue : List.copyOf(ageing)) {
+      order.remove(queue);
+      queue.checksAtGap++;
+      order.add(queue);
+      noteGap(queue);
     }
-  }
-
-  /** The sender's first transaction, if it is ready. */
-  @Nullable Front frontOf(Key sender) {
-    return queues.get(sender) instanceof SenderQueue queue ? queue.front : null;
-  }
-
-  /** The ready transaction that follows this one, which may itself have left. */
-  @Nullable PooledTransaction readyAfter(PooledTransaction entry) {
-    SenderQueue queue = queues.get(entry.sender);
-    return queue == null ? null : queue.readyAt(Math.max(entry.nonce + 1, queue.accountNonce));
   }
 
   /**
@@ -259,7 +247,8 @@ final class SenderQueues {
       if (order.firstWithAGap() instanceof SenderQueue other) {
         evictFrom(other);
       } else if (!giveWay(own, entry)) {
-        long mean = (order.weight() + own.weight) / Math.max(1, queues.size());
+        int holders = queues.size() - (own.entries.isEmpty() ? 1 : 0);
+        long mean = (order.weight() + own.weight) / Math.max(1, holders);
         SenderQueue other = order.cheapestRun(mean);
         if (other == null) {
           return "the sender holds more than its share of a full pool; no priority would do";
@@ -286,75 +275,89 @@ final class SenderQueues {
   private boolean giveWay(SenderQueue own, PooledTransaction newcomer) {
     boolean hasLater = own.entries.higherKey(newcomer.nonce) != null;
     if (hasLater) {
-      dropLast(own);
+      drop(own.last());
     }
     return hasLater;
   }
 
   private void evictFrom(SenderQueue queue) {
-    change(queue.last().sender, this::dropLast);
+    remove(queue.last());
   }
 
-  private void change(Key sender, Consumer<SenderQueue> change) {
-    SenderQueue queue = queueOf(sender);
+  private void change(SenderQueue queue, Consumer<SenderQueue> change) {
     order.remove(queue);
     change.accept(queue);
-    putBack(sender, queue);
+    putBack(queue);
   }
 
-  private void putBack(Key sender, SenderQueue queue) {
+  private void putBack(SenderQueue queue) {
     order.add(queue);
     fronts.update(queue);
-    if (queue.futureWeight > 0) {
-      gapped.add(queue);
-    } else {
-      gapped.remove(queue);
+    if (queue.futureWeight > 0 || queue.isGapped) {
+      noteGap(queue);
     }
     if (queue.entries.isEmpty()) {
-      queues.remove(sender);
+      queues.remove(queue.sender);
+    }
+  }
+
+  private void noteGap(SenderQueue queue) {
+    queue.isGapped = queue.futureWeight > 0;
+    setMember(gapped, queue, queue.isGapped);
+    setMember(ageing, queue, queue.isGapped && queue.prospect() != SenderQueue.Prospect.STUCK);
+  }
+
+  private static <T> void setMember(Set<T> set, T member, boolean isIn) {
+    if (isIn) {
+      set.add(member);
     } else {
-      queues.put(sender, queue);
+      set.remove(member);
     }
   }
 
-  private void dropLast(SenderQueue queue) {
-    PooledTransaction last = queue.last();
-    cut(queue, last);
-    gone.accept(last.transaction);
-  }
-
-  private void cut(SenderQueue queue, PooledTransaction entry) {
-    unlink(queue, entry);
+  private void drop(PooledTransaction entry) {
+    unlink(entry);
     if (entry.ready) {
-      demote(queue, entry.nonce);
+      demote(entry.queue, entry.nonce);
     }
+    observer.gone(entry);
   }
 
   private void link(SenderQueue queue, PooledTransaction entry) {
+    entry.queue = queue;
+    entry.known = known.open(entry.transaction.hash());
+    entry.known.pooled = entry;
+    entry.byAge = byAge.add(entry);
     queue.put(entry);
-    noteExpiry(entry);
     rechecks.add(entry);
-    byHash.put(entry.transaction.hash(), entry);
-    if (entry.nonce < queue.firstGap) {
-      setReady(queue, entry, true);
-    } else if (entry.nonce > queue.firstGap) {
-      ranked.accept(entry, RankedTransaction.notReady(entry.transaction));
-    } else {
+    if (Long.compareUnsigned(entry.lastBlock, firstExpiry) < 0) {
+      firstExpiry = entry.lastBlock;
+    }
+    if (entry.nonce == queue.firstGap) {
       promote(queue);
+    } else {
+      setReady(queue, entry, entry.nonce < queue.firstGap);
     }
   }
 
-  private void unlink(SenderQueue queue, PooledTransaction entry) {
-    queue.remove(entry);
-    countReady(entry, entry.ready ? -1 : 0);
+  private void unlink(PooledTransaction entry) {
+    entry.queue.remove(entry);
+    if (entry.ready) {
+      observer.readyChanged(entry.priority, -1);
+    } else {
+      notReady.remove(entry);
+    }
     rechecks.remove(entry);
-    byHash.remove(entry.transaction.hash());
+    byAge.remove(entry.byAge);
+    entry.known.pooled = null;
+    known.closeIfUnused(entry.known);
   }
 
   private void moveTo(SenderQueue queue, long accountNonce) {
-    for (PooledTransaction stale : List.copyOf(queue.entries.headMap(accountNonce).values())) {
-      unlink(queue, stale);
-      gone.accept(stale.transaction);
+    while (!queue.entries.isEmpty() && queue.entries.firstKey() < accountNonce) {
+      PooledTransaction stale = queue.entries.firstEntry().getValue();
+      unlink(stale);
+      observer.gone(stale);
     }
     if (accountNonce < queue.accountNonce) {
       demote(queue, accountNonce);
@@ -386,22 +389,16 @@ final class SenderQueues {
   }
 
   private void setReady(SenderQueue queue, PooledTransaction entry, boolean ready) {
-    countReady(entry, Boolean.compare(ready, entry.ready));
+    if (ready != entry.ready) {
+      observer.readyChanged(entry.priority, ready ? 1 : -1);
+    }
+    setMember(notReady, entry, !ready);
     queue.setReady(entry, ready);
-    ranked.accept(
+    observer.ranked(
         entry,
         ready
             ? new RankedTransaction(
                 entry.transaction, queue.worth(), entry.nonce - queue.accountNonce)
             : RankedTransaction.notReady(entry.transaction));
-  }
-
-  private void countReady(PooledTransaction entry, int by) {
-    readyCount += by;
-    waitLimit.readyChanged(entry.priority, by);
-  }
-
-  private SenderQueue queueOf(Key sender) {
-    return requireNonNull(queues.get(sender));
   }
 }

@@ -3,19 +3,19 @@ package kestrel.txpool;
 import org.jspecify.annotations.Nullable;
 
 /** Only a tip replaces (X11). It is signed, so one that was replaced cannot push its way back. */
-final class Tips {
-  static final long MIN_RAISE = 10_000_000;
+public final class Tips {
+  public static final long MIN_RAISE = 10_000_000;
 
   private Tips() {}
 
   /** Both are unsigned. */
-  static boolean canReplace(long tip, long held) {
+  public static boolean canReplace(long tip, long held) {
     return Long.compareUnsigned(tip, held) > 0
         && Long.compareUnsigned(tip - held, raise(held)) >= 0;
   }
 
   /** Null if this tip can replace the one that is held. */
-  static SubmitResult.@Nullable Outbid refusal(long tip, long held) {
+  public static SubmitResult.@Nullable Outbid refusal(long tip, long held) {
     return canReplace(tip, held)
         ? null
         : new SubmitResult.Outbid(

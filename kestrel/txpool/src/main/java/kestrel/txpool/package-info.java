@@ -9,9 +9,9 @@
  * <p>A transaction pays only when a block holds it, so room goes to what is surest to pay: see
  * {@link kestrel.txpool.EvictionOrder}.
  *
- * <p>The pool is a cache, and may drop anything. What a client was promised (R5) is held beside it,
- * in one {@link kestrel.txpool.NonceRecord} for each sender and nonce, and offered to it again. A
- * reorg can undo whatever the head says of a payment, so only finality closes a record.
+ * <p>Each transaction has one {@link kestrel.txpool.KnownTransaction}, which says whether it is
+ * pooled, which recent block holds it, and whether it is kept. The pool is a cache, and may drop
+ * anything. What a client was promised (R5) is kept by its {@link kestrel.txpool.PoolFollower}.
  *
  * <p>Nothing here can cause a fork. A block is judged by executing it, whatever the pool believed.
  */

@@ -1,5 +1,6 @@
 package kestrel.txpool;
 
+import kestrel.crypto.Key;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -277,6 +278,11 @@ class FairnessTest extends PoolFixture {
     candidates.leftOut(sentBy(1, 0, 0));
     assertThat(candidates.isPassedOver(sentBy(1, 1, 0))).isTrue();
     assertThat(candidates.isPassedOver(sentBy(1, 2, 0))).isFalse();
+  }
+
+  private long nextNonceOf(int sender) {
+    Key account = ToyChain.account(sender);
+    return pool.queues().nextNonce(account, pool.nonceAt(pool.head(), account));
   }
 
   @Test

@@ -87,20 +87,17 @@ class LongQueueTest extends PoolFixture {
   }
 
   @Test
-  void whatAFullPoolDroppedPushesFewOutAtEachHeadAndReturnsOnceThereIsRoom() {
-    Resubmitter sparing = new Resubmitter(pool, chain::use, 5);
-    IntStream.range(0, 40).forEach(sender -> restore(sentBy(sender, 0, 0)));
-    IntStream.range(0, 1024).forEach(i -> offer(sentBy(100 + i / 64, i % 64, 0)));
-    sparing.offerAll();
-    assertThat(IntStream.range(0, 40).filter(sender -> gossiped.contains(sentBy(sender, 0, 0))))
-        .hasSize(5);
+  void aLaterPassOffersWhatWasUntriedAndWhatHasComeSince() {
+    offer(sentBy(1, 0, 9), sentBy(2, 0, 5), sentBy(2, 1, 5), sentBy(3, 0, 1));
+    Selection selection = pool.candidates(pool.head(), 999, Set.of());
+    assertThat(selection.nextBatch(3)).hasSize(3);
+    selection.taken();
 
-    extendBy(IntStream.range(0, 50).mapToObj(nonce -> sentBy(100, nonce, 0)).toList());
-    sparing.offerAll();
-    assertThat(IntStream.range(0, 40)).allMatch(sender -> gossiped.contains(sentBy(sender, 0, 0)));
-  }
-
-  private void extendBy(List<Transaction> transactions) {
-    pool.enact(chain.child(pool.head(), transactions.toArray(Transaction[]::new)));
+    offer(sentBy(1, 1, 7), sentBy(4, 0, 8), sentBy(3, 0, 2));
+    selection.resume(Set.of(sentBy(1, 0, 9).hash()));
+    assertThat(selection.nextBatch())
+        .containsExactly(
+            sentBy(4, 0, 8), sentBy(1, 1, 7), sentBy(2, 0, 5), sentBy(2, 1, 5), sentBy(3, 0, 2));
+    assertThat(selection.nextBatch()).isEmpty();
   }
 }

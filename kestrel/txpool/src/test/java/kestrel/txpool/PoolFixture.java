@@ -13,27 +13,21 @@ import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 
 /** A pool on a {@link ToyChain}, and the moves that tests make with it. */
-abstract class PoolFixture implements TransactionPool.Listener {
+public abstract class PoolFixture implements TransactionPool.Listener {
   /** As on the fast preset. */
-  static final int ROUTINE = 500;
+  protected static final int ROUTINE = 500;
 
-  final ToyChain chain = new ToyChain();
-  final Set<Transaction> gossiped = new LinkedHashSet<>();
-  final List<SubmitResult> refusals = new ArrayList<>();
-  final TransactionPool pool;
-  final Resubmitter resubmitter;
+  protected final ToyChain chain = new ToyChain();
+  protected final Set<Transaction> gossiped = new LinkedHashSet<>();
+  protected final List<SubmitResult> refusals = new ArrayList<>();
+  protected final TransactionPool pool;
 
-  long wallMillis;
-
-  PoolFixture(PoolLimits limits) {
+  protected PoolFixture(PoolLimits limits) {
     pool = newPool(limits, chain.genesis);
-    resubmitter = new Resubmitter(pool, chain::use, ROUTINE);
   }
 
-  final TransactionPool newPool(PoolLimits limits, Header finalized) {
-    WaitLimit waitLimit =
-        new WaitLimit(chain.genesis.params(), () -> wallMillis, limits.boundsWait());
-    return new TransactionPool(chain, limits, waitLimit, finalized, this);
+  protected final TransactionPool newPool(PoolLimits limits, Header finalized) {
+    return new TransactionPool(chain, limits, finalized, this);
   }
 
   @Override
@@ -54,52 +48,20 @@ abstract class PoolFixture implements TransactionPool.Listener {
   @Override
   public void headLost() {}
 
-  List<Transaction> candidates() {
+  protected List<Transaction> candidates() {
     return pool.candidates(pool.head(), 999, Set.of()).nextBatch();
   }
 
-  long nextNonceOf(int sender) {
-    NextNonce next = pool.nextNonce(ToyChain.account(sender), 0);
-    assertThat(next.isFree()).as("that a nonce is given").isTrue();
-    return next.nonce();
-  }
-
-  void assertNonceIsHeld(int sender, long nonce) {
-    assertThat(pool.nextNonce(ToyChain.account(sender), 0)).isEqualTo(new NextNonce(nonce, false));
-  }
-
-  void offer(Transaction... transactions) {
+  protected void offer(Transaction... transactions) {
     for (Transaction transaction : transactions) {
       assertThat(pool.offer(transaction)).isEqualTo(new SubmitResult.Added());
     }
   }
 
-  List<TransactionStatus> watch(Transaction transaction) {
-    List<TransactionStatus> fates = new ArrayList<>();
-    pool.accept(transaction, "client", fates::add);
-    return fates;
-  }
-
-  Block extend(Transaction... transactions) {
+  protected Block extend(Transaction... transactions) {
     Block block = chain.child(pool.head(), transactions);
     pool.enact(block);
     pool.check(ROUTINE);
-    resubmitter.run();
     return block;
-  }
-
-  void finalize(Block block) {
-    pool.finalized(block.header());
-    resubmitter.run();
-  }
-
-  void restore(Transaction... transactions) {
-    pool.restore(Stream.of(transactions).map(SavedTransaction::unclaimed).toList());
-  }
-
-  void finalizeEmptyBlocks(int count) {
-    for (int i = 0; i < count; i++) {
-      finalize(extend());
-    }
   }
 }

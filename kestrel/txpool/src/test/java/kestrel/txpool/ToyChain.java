@@ -23,47 +23,46 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
-import kestrel.txpool.SavedTransaction.Claim;
 import org.jspecify.annotations.Nullable;
 
 /** A chain whose state is only nonces, and whose transactions are a sender, a nonce and a tip. */
-final class ToyChain implements TransactionValidator {
-  final Header genesis =
+public final class ToyChain implements TransactionValidator {
+  public final Header genesis =
       Header.genesis(ChainParams.preset(0, 6000), new ValidatorSet(List.of(account(0))), Hash.ZERO);
-  final Set<Integer> broke = new HashSet<>();
+  public final Set<Integer> broke = new HashSet<>();
 
   /** These were signed for a block that has lost. */
-  final Set<Transaction> orphaned = new HashSet<>();
+  public final Set<Transaction> orphaned = new HashSet<>();
 
   /** An upgrade has made these unreadable. */
-  final Set<Transaction> malformed = new HashSet<>();
+  public final Set<Transaction> malformed = new HashSet<>();
 
   /** Their senders cannot pay their tips. */
-  final Set<Transaction> tooDear = new HashSet<>();
+  public final Set<Transaction> tooDear = new HashSet<>();
 
   /** Whether the program can name transactions. */
-  boolean hasNames = true;
+  public boolean hasNames = true;
 
   /** Added to each tip, as the shipped program does once the price has changed. */
-  long date;
+  public long date;
 
-  long lastBlock = Validity.Valid.NO_EXPIRY;
+  public long lastBlock = Validity.Valid.NO_EXPIRY;
 
   private final Map<Hash, long[]> noncesAt = new HashMap<>(Map.of(genesis.hash(), new long[128]));
   private final Map<Hash, Block> blocks = new HashMap<>();
   private long slot;
 
-  static Key account(int sender) {
+  public static Key account(int sender) {
     byte[] bytes = new byte[Key.BYTES];
     bytes[0] = (byte) sender;
     return Key.fromBytes(bytes);
   }
 
-  static Transaction sentBy(int sender, int nonce, int tip) {
+  public static Transaction sentBy(int sender, int nonce, int tip) {
     return sentBy(sender, nonce, tip, 3);
   }
 
-  static Transaction sentBy(int sender, int nonce, int tip, int length) {
+  public static Transaction sentBy(int sender, int nonce, int tip, int length) {
     byte[] content = new byte[length];
     content[length - 3] = (byte) sender;
     content[length - 2] = (byte) nonce;
@@ -72,7 +71,7 @@ final class ToyChain implements TransactionValidator {
   }
 
   /** In the usual layout (X7), with an era of 64 blocks. */
-  static Transaction bornAt(long birth, int sender, int nonce) {
+  public static Transaction bornAt(long birth, int sender, int nonce) {
     byte[] content = new byte[106];
     content[0] = (byte) 0x84;
     ByteBuffer.wrap(content)
@@ -83,7 +82,7 @@ final class ToyChain implements TransactionValidator {
     return Transaction.ofContent(content);
   }
 
-  Block child(Header parent, Transaction... transactions) {
+  public Block child(Header parent, Transaction... transactions) {
     long[] nonces = nonces(parent).clone();
     for (Transaction transaction : transactions) {
       nonces[fields(transaction)[0]]++;
@@ -136,12 +135,12 @@ final class ToyChain implements TransactionValidator {
         .toList();
   }
 
-  NonceIndex.Use use(Claim claim, Header finalized) {
+  public NonceIndex.Use use(Key sender, long nonce, Header finalized) {
     for (Block block = blocks.get(finalized.hash());
         hasNames && block != null;
         block = blocks.get(block.header().parentHash())) {
       for (Transaction each : block.body().transactions()) {
-        if (claim.equals(new Claim(account(fields(each)[0]), fields(each)[1]))) {
+        if (sender.equals(account(fields(each)[0])) && nonce == fields(each)[1]) {
           return new NonceIndex.By(each.hash(), block.header(), 0);
         }
       }

@@ -39,56 +39,10 @@ class TransactionPoolTest extends PoolFixture {
   }
 
   @Test
-  void whatWasExpectedIsAskedAboutAgainOnlyAtAnotherHead() {
-    pool.expect(List.of(sentBy(1, 0, 0), sentBy(2, 0, 0)));
-    chain.broke.addAll(List.of(1, 2));
-    offer(sentBy(1, 0, 0));
-    extend();
-    assertThat(pool.offer(sentBy(2, 0, 0))).isEqualTo(new SubmitResult.Refused("fee"));
-  }
-
-  @Test
-  void holdsATransactionBehindAGapUntilTheGapIsFilled() {
-    List<TransactionStatus> fates = watch(sentBy(1, 1, 0));
-    assertThat(candidates()).isEmpty();
-    offer(sentBy(1, 0, 0));
-    assertThat(fates)
-        .containsExactly(new TransactionStatus.Future(), new TransactionStatus.Ready());
-    assertThat(nextNonceOf(1)).isEqualTo(2);
-  }
-
-  @Test
   void aBlockCanFillAGapWithATransactionThatWasNeverPooled() {
     offer(sentBy(1, 1, 0));
     extend(sentBy(1, 0, 0));
     assertThat(candidates()).containsExactly(sentBy(1, 1, 0));
-  }
-
-  @Test
-  void onlyAHigherTipReplacesATransaction() {
-    List<TransactionStatus> fates = watch(sentBy(1, 0, 5));
-    assertThat(pool.offer(sentBy(1, 0, 4)))
-        .isEqualTo(new SubmitResult.Outbid(BigInteger.valueOf(6 * Tips.MIN_RAISE)));
-    chain.date = 50;
-    assertThat(pool.accept(sentBy(1, 0, 5, 4), "client", null))
-        .isInstanceOf(SubmitResult.Outbid.class);
-    chain.date = 0;
-    offer(sentBy(1, 0, 6));
-    assertThat(fates).containsExactly(new TransactionStatus.Ready());
-    assertThat(candidates()).containsExactly(sentBy(1, 0, 6));
-    assertThat(gossiped).containsExactly(sentBy(1, 0, 6));
-  }
-
-  @Test
-  void nobodyCanUndoAReplacementBySendingAnEarlierOneAgain() {
-    offer(sentBy(1, 0, 0), sentBy(1, 0, 1));
-    List<TransactionStatus> fates = watch(sentBy(1, 0, 3));
-    chain.date = 50;
-    assertThat(pool.offer(sentBy(1, 0, 0))).isInstanceOf(SubmitResult.Outbid.class);
-    assertThat(pool.accept(sentBy(1, 0, 1), "stranger", null))
-        .isInstanceOf(SubmitResult.Outbid.class);
-    assertThat(fates).containsExactly(new TransactionStatus.Ready());
-    assertThat(candidates()).containsExactly(sentBy(1, 0, 3));
   }
 
   @Test
@@ -120,35 +74,6 @@ class TransactionPoolTest extends PoolFixture {
     offer(sentBy(9, 0, 2));
     assertThat(gossiped).doesNotContain(sentBy(8, 0, 1));
     assertThat(pool.size()).isEqualTo(8);
-  }
-
-  @Test
-  void nobodyIsLeftWatchingAPoolThatWillFinalizeNothingMore() {
-    List<TransactionStatus> before = watch(sentBy(1, 0, 0));
-    pool.dismissWatchers();
-    assertThat(before)
-        .containsExactly(new TransactionStatus.Ready(), new TransactionStatus.Dropped());
-    assertThat(watch(sentBy(2, 0, 0))).containsExactly(new TransactionStatus.Dropped());
-  }
-
-  @Test
-  void aTransactionOfAnAbandonedBlockReturnsAndIsFinalizedElsewhere() {
-    List<TransactionStatus> fates = watch(sentBy(1, 0, 0));
-    Block lost = extend(sentBy(1, 0, 0));
-    pool.retract(lost, chain.genesis);
-    extend();
-    assertThat(candidates()).containsExactly(sentBy(1, 0, 0));
-    Block won = extend(sentBy(1, 0, 0));
-    pool.finalized(won.header());
-    assertThat(fates)
-        .containsExactly(
-            new TransactionStatus.Ready(),
-            new TransactionStatus.InBlock(lost.hash()),
-            new TransactionStatus.Retracted(lost.hash()),
-            new TransactionStatus.Ready(),
-            new TransactionStatus.InBlock(won.hash()),
-            new TransactionStatus.Finalized(won.hash()));
-    assertThat(gossiped).isEmpty();
   }
 
   @Test
@@ -195,13 +120,4 @@ class TransactionPoolTest extends PoolFixture {
     assertThat(pool.size()).isZero();
   }
 
-  @Test
-  void submittingAFinalizedTransactionAgainSaysWhereItIs() {
-    Block block = extend(sentBy(1, 0, 0));
-    pool.finalized(block.header());
-    assertThat(watch(sentBy(1, 0, 0)))
-        .containsExactly(
-            new TransactionStatus.InBlock(block.hash()),
-            new TransactionStatus.Finalized(block.hash()));
-  }
 }

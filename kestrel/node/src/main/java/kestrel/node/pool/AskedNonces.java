@@ -1,5 +1,6 @@
 package kestrel.node.pool;
 
+import kestrel.accepted.AcceptedTransactions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Map;
@@ -24,7 +25,7 @@ final class AskedNonces {
   private static final int MAX_WAITS = 8192;
   private static final int MAX_ROUNDS = 16;
 
-  private final TransactionPool pool;
+  private final AcceptedTransactions accepted;
   private final Consumer<Event> events;
   private final Shares room = new Shares(MAX_WAITS);
 
@@ -33,8 +34,8 @@ final class AskedNonces {
 
   private volatile NonceMarks inDoubt = NonceMarks.ALL;
 
-  AskedNonces(TransactionPool pool, Consumer<Event> events) {
-    this.pool = pool;
+  AskedNonces(AcceptedTransactions accepted, Consumer<Event> events) {
+    this.accepted = accepted;
     this.events = events;
   }
 
@@ -57,7 +58,7 @@ final class AskedNonces {
     boolean hadRoom = true;
     for (Effect.NonceAsked.Given given : asked.given()) {
       for (Transaction each : given.transactions().stream().limit(KeptOf.LONGEST_RUN).toList()) {
-        SubmitResult result = pool.acceptCopy(each, given.address(), asked.name());
+        SubmitResult result = accepted.acceptCopy(each, given.address(), asked.name());
         if (!result.isTaken()) {
           hadRoom &= !(result instanceof SubmitResult.Full && has(each, asked.question()));
           break;

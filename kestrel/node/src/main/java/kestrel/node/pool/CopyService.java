@@ -21,7 +21,7 @@ import kestrel.protocol.wire.GetKeptOf;
 import kestrel.protocol.wire.KeptPage;
 import kestrel.rpc.Copies;
 import kestrel.txpool.PoolLimits;
-import kestrel.txpool.SavedTransaction;
+import kestrel.accepted.SavedTransaction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,7 +62,7 @@ public final class CopyService implements Copies {
       Threads threads,
       Consumer<Event> events) {
     this.needs = needs;
-    this.nonces = new AskedNonces(transactions.pool(), events);
+    this.nonces = new AskedNonces(transactions.accepted(), events);
     this.list = list;
     this.probesToConfirm = heirOf.stream().map(GetKept::probe).toList();
     this.transactions = transactions;
@@ -177,14 +177,14 @@ public final class CopyService implements Copies {
       return;
     }
     List<Transaction> kept =
-        transactions.pool().keptFor(make.request().name()).stream()
+        transactions.accepted().keptFor(make.request().name()).stream()
             .map(SavedTransaction::transaction)
             .toList();
     events.accept(new Event.PageMade(make.peer(), KeptPage.of(kept, make.request())));
   }
 
   private void find(Effect.FindKeptOf find) {
-    events.accept(new Event.KeptOfFound(find.peer(), transactions.pool().keptOf(find.request())));
+    events.accept(new Event.KeptOfFound(find.peer(), transactions.accepted().keptOf(find.request())));
   }
 
   private void finished(ListedKeeper keeper) {

@@ -14,7 +14,7 @@ import kestrel.protocol.OperatorError;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.wire.CopyName;
-import kestrel.txpool.SavedTransaction;
+import kestrel.accepted.SavedTransaction;
 
 /**
  * The second file of an export, by which peers get their copies back after a move (R5.2).

@@ -23,7 +23,7 @@ import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
-import kestrel.txpool.SavedTransaction;
+import kestrel.accepted.SavedTransaction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;

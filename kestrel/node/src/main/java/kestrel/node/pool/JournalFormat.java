@@ -20,8 +20,8 @@ import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.wire.CopyName;
-import kestrel.txpool.SavedTransaction;
-import kestrel.txpool.SavedTransaction.Claim;
+import kestrel.accepted.SavedTransaction;
+import kestrel.accepted.SavedTransaction.Claim;
 import org.jspecify.annotations.Nullable;
 
 /**

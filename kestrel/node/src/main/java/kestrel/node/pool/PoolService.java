@@ -1,5 +1,7 @@
 package kestrel.node.pool;
 
+import java.util.function.Supplier;
+import kestrel.accepted.AcceptedTransactions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -34,16 +36,16 @@ import kestrel.protocol.block.Transaction;
 import kestrel.rpc.RecentBlocks;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.PoolMaintainer;
-import kestrel.txpool.Resubmitter;
-import kestrel.txpool.SavedTransaction;
+import kestrel.accepted.Resubmitter;
+import kestrel.accepted.SavedTransaction;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionValidator;
-import kestrel.txpool.WaitLimit;
+import kestrel.accepted.WaitLimit;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the pool to gossip: peers' transactions go in, and what enters or leaves is reported. */
-public final class PoolService implements TransactionPool.Listener {
+public final class PoolService implements TransactionPool.Listener, AcceptedTransactions.Listener {
   private enum Change {
     SUBMITTED,
     RELAYED,
@@ -56,6 +58,7 @@ public final class PoolService implements TransactionPool.Listener {
   private static final long LEAST_LOSS_MILLIS = 2000;
 
   private final TransactionPool pool;
+  private final AcceptedTransactions accepted;
   private final Header firstHead;
   private final LongSupplier wallSlot;
   private final long slotsInUnit;
@@ -72,6 +75,9 @@ public final class PoolService implements TransactionPool.Listener {
   private final Executor afterSlot;
   private final Queue<Note> notes = new ConcurrentLinkedQueue<>();
   private final Runnable reportSoon;
+
+  /** The engine bounds it, by what it has not yet heard to be admitted. */
+  private final Queue<List<Transaction>> unadmitted = new ConcurrentLinkedQueue<>();
 
   /**
    * While a batch is being admitted its end will report, which saves waking two threads for each.
@@ -113,18 +119,20 @@ public final class PoolService implements TransactionPool.Listener {
         new TransactionPool(
             new Program(chain.importer(), substitutes, this::isNextBlockTaken),
             limits,
-            new WaitLimit(chain.store().genesis().params(), clock::wallMillis, limits.boundsWait()),
             firstHead,
             this);
-    activity.watchBacklog(pool::backlog);
+    WaitLimit waitLimit =
+        new WaitLimit(chain.store().genesis().params(), clock::wallMillis, limits.boundsWait());
+    this.accepted = new AcceptedTransactions(pool, limits, waitLimit, this);
+    activity.watchBacklog(accepted::backlog);
     this.maintainer =
         new PoolMaintainer(
             chain, pool, limits, threads.executor(NodeThread.POOL_LOAD), recent::keep);
-    this.journal = new TransactionJournal(journalDisk, pool, threads, clock);
+    this.journal = new TransactionJournal(journalDisk, accepted, threads, clock);
     this.nonces = new NonceIndex(chain, substitutes);
     this.resubmitter =
         new Resubmitter(
-            pool,
+            accepted,
             (claim, at) -> nonces.find(claim.sender(), claim.nonce(), at),
             maintainer.routineCalls());
     // A check may make thousands of calls, which is too many for every head of a short slot.
@@ -142,6 +150,9 @@ public final class PoolService implements TransactionPool.Listener {
   /** Moves the pool to this head, which is slow after a reorg. */
   public void follow(ChainHead head) {
     maintainer.follow(head);
+    if (head.diverged()) {
+      accepted.dismissWatchers();
+    }
     isCaughtUp = head.caughtUp();
     if (hasLatestBlocks()) {
       hasSeemedCurrent = true;
@@ -177,7 +188,7 @@ public final class PoolService implements TransactionPool.Listener {
   public CompletableFuture<?> restore(List<SavedTransaction> transactions) {
     CompletableFuture<Boolean> saved = new CompletableFuture<>();
     admitting.execute(() -> {
-      pool.restore(transactions);
+      accepted.restore(transactions);
       saveChanges();
       journal.whenSafe().thenRun(() -> saved.complete(true));
       checkSoon.run();
@@ -189,30 +200,40 @@ public final class PoolService implements TransactionPool.Listener {
     return pool;
   }
 
+  public AcceptedTransactions accepted() {
+    return accepted;
+  }
+
   public void admit(List<Transaction> transactions) {
-    admitting.execute(() -> {
-      pool.expect(transactions);
-      takeTogether(transactions, pool::offer);
-      events.accept(new Event.Admitted(transactions.size()));
-    });
+    unadmitted.add(transactions);
+    admitting.execute(this::admitWaiting);
+  }
+
+  /** What several peers have sent is checked together, which makes each signature cheaper. */
+  private void admitWaiting() {
+    List<Transaction> all = new ArrayList<>();
+    while (unadmitted.poll() instanceof List<Transaction> next) {
+      all.addAll(next);
+    }
+    if (!all.isEmpty()) {
+      takeTogether(() -> pool.offerAll(all));
+      events.accept(new Event.Admitted(all.size()));
+    }
   }
 
   /** N15: takes a peer's clients' transactions as this node takes its own clients'. */
   public void keep(Effect.KeepCopies copies) {
     admitting.execute(() -> {
+      List<Transaction> all = copies.transactions();
+      List<SubmitResult> results =
+          isCaughtUp
+              ? takeTogether(() -> accepted.acceptCopies(all, copies.address(), copies.name()))
+              : null;
       List<Transaction> taken = new ArrayList<>();
       List<Transaction> refused = new ArrayList<>();
-      if (isCaughtUp) {
-        pool.expect(copies.transactions());
+      for (int i = 0; i < all.size(); i++) {
+        (results != null && results.get(i).isTaken() ? taken : refused).add(all.get(i));
       }
-      takeTogether(
-          copies.transactions(),
-          transaction -> {
-            boolean isTaken =
-                isCaughtUp
-                    && pool.acceptCopy(transaction, copies.address(), copies.name()).isTaken();
-            (isTaken ? taken : refused).add(transaction);
-          });
       events.accept(new Event.CopiesJudged(copies.peer(), refused));
       if (!taken.isEmpty()) {
         journal
@@ -261,12 +282,13 @@ public final class PoolService implements TransactionPool.Listener {
     maintainer.overtakeFinality();
   }
 
-  private void takeTogether(List<Transaction> batch, Consumer<Transaction> take) {
+  private List<SubmitResult> takeTogether(Supplier<List<SubmitResult>> take) {
     batchesRunning.incrementAndGet();
-    batch.forEach(take);
+    List<SubmitResult> results = take.get();
     batchesRunning.decrementAndGet();
     report();
     saveChanges();
+    return results;
   }
 
   private void check() {
@@ -280,7 +302,7 @@ public final class PoolService implements TransactionPool.Listener {
   }
 
   private void saveChanges() {
-    if (pool.hasUnsaved()) {
+    if (accepted.hasUnsaved()) {
       journal.save();
     }
   }
@@ -322,6 +344,12 @@ public final class PoolService implements TransactionPool.Listener {
       return isNextBlockTaken.getAsBoolean()
           ? importer.validateForLater(at, transactions)
           : importer.validate(at, transactions);
+    }
+
+    /** Those that the next block may take are tried afterwards, in its order. */
+    @Override
+    public List<Validity> validateAgain(Header at, List<Transaction> transactions) {
+      return importer.validateForLater(at, transactions);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package kestrel.node.pool;
 
+import kestrel.accepted.AcceptedTransactions;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,13 +11,13 @@ import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.protocol.LocalFault;
 import kestrel.rpc.Journal;
-import kestrel.txpool.SavedTransaction;
+import kestrel.accepted.SavedTransaction;
 import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps on disk the transactions that this node has accepted (R5), and gives them back after a
- * restart. The pool says which they are; this only follows it.
+ * restart. It only follows {@link AcceptedTransactions}.
  *
  * <p>Gossip and authoring never wait for it: only the answer to the client does.
  */
@@ -34,7 +35,7 @@ public final class TransactionJournal implements Journal {
       CompletableFuture<Boolean> synced, @Nullable Supplier<KeeperList.Draft> note) {}
 
   private final JournalFile file;
-  private final TransactionPool pool;
+  private final AcceptedTransactions accepted;
   private final Threads threads;
   private final Clock clock;
 
@@ -53,15 +54,15 @@ public final class TransactionJournal implements Journal {
   private volatile List<Long> stamps;
 
   /** Gives the pool what the file holds. Much of that is final by now, as the pool will find. */
-  public TransactionJournal(Disk disk, TransactionPool pool, Threads threads, Clock clock) {
+  public TransactionJournal(Disk disk, AcceptedTransactions accepted, Threads threads, Clock clock) {
     this.file = new JournalFile(disk);
-    this.pool = pool;
+    this.accepted = accepted;
     this.threads = threads;
     this.clock = clock;
     JournalFile.Contents contents = file.read();
     this.stamps = contents.stamps();
-    pool.restore(contents.kept());
-    if (pool.acceptedBytes() > 0) {
+    accepted.restore(contents.kept());
+    if (accepted.bytes() > 0) {
       // Some may have only one intact record left.
       save();
     }
@@ -110,7 +111,7 @@ public final class TransactionJournal implements Journal {
       stamps = draft.stamps();
     }
     try {
-      write(pool.takeUnsaved(), draft != null);
+      write(accepted.takeUnsaved(), draft != null);
     } catch (IOException e) {
       throw new LocalFault("cannot save clients' transactions in " + file.disk() + ": " + e, e);
     }
@@ -129,8 +130,8 @@ public final class TransactionJournal implements Journal {
   }
 
   private void write(List<SavedTransaction> changes, boolean areStampsNew) throws IOException {
-    if (writtenBytes > 2 * pool.acceptedBytes() + SLACK_BYTES) {
-      List<SavedTransaction> all = pool.toSave();
+    if (writtenBytes > 2 * accepted.bytes() + SLACK_BYTES) {
+      List<SavedTransaction> all = accepted.toSave();
       file.replace(all, stamps);
       writtenBytes = bytesOf(all);
     } else {

@@ -12,7 +12,7 @@ import kestrel.files.Disk;
 import kestrel.files.MemoryDisk;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleWriter;
-import kestrel.txpool.SavedTransaction;
+import kestrel.accepted.SavedTransaction;
 import org.junit.jupiter.api.Test;
 
 /** The constants here were written by the releases of those formats. */

@@ -1,5 +1,6 @@
 package kestrel.node.pool;
 
+import kestrel.accepted.AcceptedTransactions;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,12 +40,12 @@ import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.wire.CopyName;
 import kestrel.txpool.PoolLimits;
-import kestrel.txpool.Resubmitter;
-import kestrel.txpool.SavedTransaction;
+import kestrel.accepted.Resubmitter;
+import kestrel.accepted.SavedTransaction;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionValidator;
-import kestrel.txpool.WaitLimit;
+import kestrel.accepted.WaitLimit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,20 +64,16 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
 
   private SteppedThreads threads;
   private TransactionPool pool;
+  private AcceptedTransactions accepted;
   private TransactionJournal journal;
 
   @BeforeEach
   void start() {
     pooled.clear();
     threads = new SteppedThreads();
-    pool =
-        new TransactionPool(
-            this,
-            PoolLimits.DEFAULT,
-            new WaitLimit(GENESIS.params(), () -> 0, false),
-            GENESIS,
-            this);
-    journal = new TransactionJournal(disk, pool, threads, threads);
+    pool = new TransactionPool(this, PoolLimits.DEFAULT, GENESIS, this);
+    accepted = new AcceptedTransactions(pool, PoolLimits.DEFAULT, new WaitLimit(GENESIS.params(), () -> 0, false), new AcceptedTransactions.Listener() {});
+    journal = new TransactionJournal(disk, accepted, threads, threads);
   }
 
   @Test
@@ -109,7 +106,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
             return 0;
           }
         };
-    journal = new TransactionJournal(disk, pool, threads, pausing);
+    journal = new TransactionJournal(disk, accepted, threads, pausing);
     save(large(1));
 
     submit(large(2));
@@ -173,7 +170,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     save(small(1, 2));
     JournalFile next = new JournalFile(new MemoryDisk());
     next.takeOver(new JournalFile(disk).read().lines(), "export", ExportedNames.NONE);
-    assertThat(next.read().kept()).isEqualTo(pool.toSave());
+    assertThat(next.read().kept()).isEqualTo(accepted.toSave());
     assertThat(next.read().kept().getFirst().claim()).isNotNull();
   }
 
@@ -215,7 +212,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
       disk.write("journal", flipped(file, bit));
       disk.write("journal.copy", file);
       start();
-      new Resubmitter(pool, (_, _) -> new NonceIndex.Forgotten(), 500).run();
+      new Resubmitter(accepted, (_, _) -> new NonceIndex.Forgotten(), 500).run();
       assertThat(pooled).containsExactly(small(1, 2));
     }
   }
@@ -226,8 +223,8 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     save(small(1, 1));
     restartAfterAPowerCut();
     pool.finalized(enact(large(1)));
-    new Resubmitter(pool, (_, _) -> new NonceIndex.Forgotten(), 500).run();
-    assertThat(pool.toSave()).isEmpty();
+    new Resubmitter(accepted, (_, _) -> new NonceIndex.Forgotten(), 500).run();
+    assertThat(accepted.toSave()).isEmpty();
   }
 
   @Test
@@ -244,7 +241,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   @Test
   void aFlippedBitCostsAtMostItsOwnRecordAndNeverGoesUnnoticed() throws IOException {
     IntStream.rangeClosed(1, 4).forEach(sender -> save(small(sender, 1)));
-    List<SavedTransaction> saved = pool.toSave();
+    List<SavedTransaction> saved = accepted.toSave();
     byte[] intact = requireNonNull(disk.read("journal"));
     for (int bit = 0; bit < Byte.SIZE * intact.length; bit++) {
       JournalFormat.Reader read = readerOf(flipped(intact, bit));
@@ -380,11 +377,11 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   void theOwnersOfACopyOutlastARestart() {
     CopyName owner = new CopyName(7, 7);
     save(small(1, 1));
-    pool.acceptCopy(small(1, 1), "peer", owner);
+    accepted.acceptCopy(small(1, 1), "peer", owner);
     journal.save();
     threads.runAll();
     restartAfterAPowerCut();
-    assertThat(pool.keptFor(owner))
+    assertThat(accepted.keptFor(owner))
         .extracting(SavedTransaction::owners)
         .containsExactly(List.of(CopyName.SELF, owner));
   }
@@ -432,7 +429,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   private void restartAfterAPowerCut() {
     disk.cutPower(100);
     start();
-    new Resubmitter(pool, (_, _) -> new NonceIndex.Forgotten(), 500).run();
+    new Resubmitter(accepted, (_, _) -> new NonceIndex.Forgotten(), 500).run();
   }
 
   private boolean isPooled(Transaction transaction) {
@@ -440,7 +437,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   }
 
   private void submit(Transaction transaction) {
-    pool.accept(transaction, "client", null);
+    accepted.accept(transaction, "client", null);
     journal.save();
   }
 

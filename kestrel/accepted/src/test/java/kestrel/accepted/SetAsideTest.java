@@ -1,5 +1,8 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
+import kestrel.txpool.ToyChain;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.PoolLimits;
 import static kestrel.txpool.ToyChain.bornAt;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +15,7 @@ import kestrel.protocol.block.Transaction;
 import org.junit.jupiter.api.Test;
 
 /** R5: no refusal ends a payment, or frees its nonce, since the next program may run it. */
-class SetAsideTest extends PoolFixture {
+class SetAsideTest extends RecordsFixture {
   private final Transaction immortal = sentBy(1, 0, 0);
   private final Transaction mortal = bornAt(1, 1, 0);
 
@@ -59,15 +62,15 @@ class SetAsideTest extends PoolFixture {
     chain.lastBlock = 64;
     Block birth = extend();
     watch(mortal);
-    List<SavedTransaction> journal = new ArrayList<>(pool.takeUnsaved());
+    List<SavedTransaction> journal = new ArrayList<>(accepted.takeUnsaved());
     pool.retract(birth, chain.genesis);
     chain.orphaned.add(mortal);
     finalizeEmptyBlocks(1);
-    journal.addAll(pool.takeUnsaved());
+    journal.addAll(accepted.takeUnsaved());
 
-    TransactionPool restarted = newPool(PoolLimits.DEFAULT, pool.head());
+    AcceptedTransactions restarted = newRecords(PoolLimits.DEFAULT, pool.head());
     restarted.restore(List.of(journal.getLast()));
-    new Resubmitter(restarted, chain::use, ROUTINE).run();
+    new Resubmitter(restarted, this::use, ROUTINE).run();
     assertThat(restarted.nextNonce(ToyChain.account(1), 0)).isEqualTo(new NextNonce(0, true));
   }
 
@@ -85,14 +88,14 @@ class SetAsideTest extends PoolFixture {
   void aStrangerCannotHoldANonceWithAForgeryThatItCallsACopy() {
     Transaction genuine = sentBy(2, 0, 0);
     chain.orphaned.add(immortal);
-    pool.restore(List.of(SavedTransaction.hearsay(immortal), SavedTransaction.hearsay(genuine)));
-    assertThat(pool.toSave()).isEmpty();
-    assertThat(pool.accept(immortal, "stranger", null)).isInstanceOf(SubmitResult.Refused.class);
+    accepted.restore(List.of(SavedTransaction.hearsay(immortal), SavedTransaction.hearsay(genuine)));
+    assertThat(accepted.toSave()).isEmpty();
+    assertThat(accepted.accept(immortal, "stranger", null)).isInstanceOf(SubmitResult.Refused.class);
     assertThat(nextNonceOf(2)).isOne();
 
     finalizeEmptyBlocks(1);
     assertThat(nextNonceOf(1)).isZero();
-    assertThat(pool.takeUnsaved())
+    assertThat(accepted.takeUnsaved())
         .extracting(SavedTransaction::transaction)
         .containsExactly(genuine);
   }

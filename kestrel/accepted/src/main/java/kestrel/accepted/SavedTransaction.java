@@ -1,5 +1,6 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
+import kestrel.txpool.PooledTransaction;
 import java.util.List;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
@@ -28,6 +29,10 @@ public record SavedTransaction(
 
   /** What a transaction would use up. */
   public record Claim(Key sender, long nonce) {
+    static Claim of(PooledTransaction entry) {
+      return new Claim(entry.sender, entry.nonce);
+    }
+
     /** One that has no name (X7) is its own sender, and so has a record to itself. */
     static Claim ofNameless(Transaction transaction) {
       return new Claim(Key.fromBytes(transaction.hash().toBytes()), 0);

@@ -1,5 +1,11 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
+import kestrel.txpool.ProgramAnswer;
+import kestrel.txpool.PoolLimits;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.KnownTransaction;
+import kestrel.txpool.PooledTransaction;
+import kestrel.txpool.TransactionPool;
 import java.util.List;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
@@ -9,22 +15,45 @@ import kestrel.execution.Validity;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
-import kestrel.txpool.SavedTransaction.Claim;
-import kestrel.txpool.TransactionPool.Answer;
+import kestrel.accepted.SavedTransaction.Claim;
 import kestrel.txpool.TransactionPool.Source;
 import org.jspecify.annotations.Nullable;
 
-/** Decides what enters a record (R5). All but {@link #refusalWhileBusy} need the pool's lock. */
+/** Decides what enters a record (R5). It needs the pool's lock. */
 final class Acceptance {
-  /**
-   * @param takesNew false on a node that has no peer for a copy (R5.3)
-   */
-  record Request(
-      Transaction transaction,
-      String address,
-      CopyName owner,
-      @Nullable Consumer<TransactionStatus> watcher,
-      boolean takesNew) {
+  final class Request implements TransactionPool.Applicant {
+    private final Transaction transaction;
+    private final @Nullable Consumer<TransactionStatus> watcher;
+    private final String address;
+    private final CopyName owner;
+    private final boolean takesNew;
+
+    /**
+     * @param takesNew false on a node that has no peer for a copy (R5.3)
+     */
+    Request(Submission submission, String address, CopyName owner, boolean takesNew) {
+      this.transaction = submission.transaction();
+      this.watcher = submission.watcher();
+      this.address = address;
+      this.owner = owner;
+      this.takesNew = takesNew;
+    }
+
+    @Override
+    public Transaction transaction() {
+      return transaction;
+    }
+
+    @Override
+    public @Nullable SubmitResult ifKnown() {
+      return takeIfKnown(this);
+    }
+
+    @Override
+    public SubmitResult take(ProgramAnswer answer) {
+      return takeNew(this, answer);
+    }
+
     boolean isCopy() {
       return !owner.equals(CopyName.SELF);
     }
@@ -38,71 +67,49 @@ final class Acceptance {
   private static final int MAX_OTHER_OWNERS = 8;
 
   private final TransactionPool pool;
+  private final Records records;
   private final AcceptedRoom room;
 
   /** Anyone can sign these for nothing, so they must keep no payment out (N15.2). */
   private final AcceptedRoom unfundedRoom;
 
-  Acceptance(TransactionPool pool, PoolLimits limits) {
+  Acceptance(TransactionPool pool, Records records, PoolLimits limits) {
+    this.records = records;
     this.pool = pool;
     this.room = new AcceptedRoom(limits);
     this.unfundedRoom = new AcceptedRoom(limits);
   }
 
-  /** Null unless a client's transaction is to be refused before it is validated (R5.1). */
-  SubmitResult.@Nullable Busy refusalWhileBusy(Transaction transaction, String address) {
-    if (pool.locked(() -> pool.roomFor(address) > 0 || !pool.isNew(transaction))) {
-      return null;
-    }
-    return pool.atHead(
-        at -> pool.validator.names(at, List.of(transaction)),
-        names ->
-            pool.isNew(transaction)
-                    && names.getFirst() instanceof TransactionName name
-                    && !goesAhead(name)
-                ? pool.waitLimit.refuse(address)
-                : null);
-  }
-
-  /** It outbids the queue, replaces a payment, or is what its sender's later ones wait for. */
-  private boolean goesAhead(TransactionName name) {
-    return pool.waitLimit.outbids(name.tip())
-        || pool.queues.hasFrom(name.sender(), name.nonce(), AcceptedRoom.SHORT_RUN)
-        || pool.records.of(new Claim(name.sender(), name.nonce())) != null;
-  }
-
-  /** Null if the program must be asked first. */
-  @Nullable SubmitResult takeIfKnown(Request request) {
-    Hash hash = request.transaction.hash();
-    if (pool.records.get(hash) instanceof KeptTransaction kept && !kept.isHearsay) {
+  private @Nullable SubmitResult takeIfKnown(Request request) {
+    KnownTransaction known = pool.known().get(request.transaction.hash());
+    if (known.kept() instanceof KeptTransaction kept && !kept.isHearsay) {
       return join(kept, request, new SubmitResult.Known());
     }
-    if (pool.recent.holderOf(hash) instanceof Header block
-        && block.number() <= pool.finalized.number()) {
+    if (known.holder() instanceof Header block && block.number() <= pool.finalized().number()) {
       if (request.watcher != null) {
         request.watcher.accept(new TransactionStatus.InBlock(block.hash()));
         request.watcher.accept(new TransactionStatus.Finalized(block.hash()));
       }
       return new SubmitResult.Known();
     }
-    if (pool.queues.get(hash) instanceof PooledTransaction pooled) {
+    if (known.pooled() instanceof PooledTransaction pooled) {
       // Anyone can send again what is pooled, but gossip often brings a copy before KeepFor does.
       long depth =
           request.isCopy()
-              ? pooled.nonce - pool.queues.accountNonceOf(pooled)
+              ? pooled.depth()
               : AcceptedRoom.NO_RESERVE;
-      SavedTransaction saved = savedAs(request, pooled.claim(), pooled.lastBlock, pooled.priority);
-      return take(request, saved, pooled.tip, depth, !pooled.ready, null);
+      SavedTransaction saved = savedAs(request, Claim.of(pooled), pooled.lastBlock, pooled.priority);
+      return take(request, saved, pooled.tip, depth, !pooled.isReady(), null);
     }
     return null;
   }
 
-  SubmitResult takeNew(Request request, Answer answer) {
-    if (pool.records.get(request.transaction.hash()) instanceof KeptTransaction hearsay) {
-      if (TransactionPool.objectionOf(answer.validity()) instanceof String reason) {
+  private SubmitResult takeNew(Request request, ProgramAnswer answer) {
+    if (records.get(request.transaction.hash()) instanceof KeptTransaction hearsay) {
+      if (Refusals.objectionOf(answer.validity()) instanceof String reason) {
         return new SubmitResult.Refused(reason);
       }
-      pool.records.believe(hearsay);
+      records.believe(hearsay);
       return join(hearsay, request, new SubmitResult.Known());
     }
     if (answer.validity() instanceof Validity.Valid valid) {
@@ -112,20 +119,20 @@ final class Acceptance {
       Claim claim = new Claim(valid.sender(), valid.nonce());
       SavedTransaction saved = savedAs(request, claim, valid.lastBlock(), valid.priority());
       boolean isBehindGap =
-          valid.nonce() > pool.queues.nextNonce(valid.sender(), valid.accountNonce());
+          valid.nonce() > pool.queues().nextNonce(valid.sender(), valid.accountNonce());
       return take(
           request, saved, answer.tip(), valid.nonce() - valid.accountNonce(), isBehindGap, answer);
     }
     String reason = ((Validity.Refused) answer.validity()).reason();
     Claim claim = claimOf(request.transaction, answer.name());
     SavedTransaction saved = savedAs(request, claim, Validity.Valid.NO_EXPIRY, 0);
-    if (pool.recent.holderOf(request.transaction.hash()) != null) {
+    if (pool.known().get(request.transaction.hash()).holder() != null) {
       return take(request, saved, answer.tip(), AcceptedRoom.NO_RESERVE, false, null);
     }
-    if (!request.isCopy() || answer.name() == null || !TransactionPool.isLackOfFunds(reason)) {
+    if (!request.isCopy() || answer.name() == null || !Refusals.isLackOfFunds(reason)) {
       return new SubmitResult.Refused(reason);
     }
-    SubmitResult outbid = pool.leaderRefuses(claim, request.transaction, answer.tip());
+    SubmitResult outbid = records.leaderRefuses(claim, request.transaction, answer.tip());
     return outbid != null && !request.isKeptIfOutbid()
         ? outbid
         : takeUnfundedCopy(request, saved, answer.tip());
@@ -148,14 +155,14 @@ final class Acceptance {
     }
     KeptTransaction kept = keep(saved, tip, place);
     // The program has not said when it expires.
-    pool.records.doubted().add(kept.record);
+    records.doubted().add(kept.record);
     return join(kept, request, new SubmitResult.Known());
   }
 
   /** What was accepted once cannot be refused. One that has no owner is hearsay (R5.7). */
   void restore(SavedTransaction saved, @Nullable TransactionName name) {
     Transaction transaction = saved.transaction();
-    KeptTransaction kept = pool.records.get(transaction.hash());
+    KeptTransaction kept = records.get(transaction.hash());
     if (kept == null) {
       Claim claim = saved.claim() != null ? saved.claim() : claimOf(transaction, name);
       kept =
@@ -164,15 +171,15 @@ final class Acceptance {
                   transaction, claim, saved.lastBlock(), saved.priority(), saved.owners()),
               name == null ? 0 : name.tip(),
               roomOf(saved).forRestored(transaction));
-      kept.isHearsay = saved.owners().isEmpty() && !pool.knows(transaction.hash());
+      kept.isHearsay = saved.owners().isEmpty() && !kept.known.isPooledOrInBlock();
       if (saved.owners().isEmpty() && !kept.isHearsay) {
-        pool.records.addOwner(kept, CopyName.SELF);
+        records.addOwner(kept, CopyName.SELF);
       }
-      pool.records.doubted().add(kept.record);
+      records.doubted().add(kept.record);
     }
     for (CopyName owner : saved.owners()) {
-      pool.records.believe(kept);
-      pool.records.addOwner(kept, owner);
+      records.believe(kept);
+      records.addOwner(kept, owner);
     }
   }
 
@@ -191,15 +198,15 @@ final class Acceptance {
       long tip,
       long depth,
       boolean isBehindGap,
-      @Nullable Answer toPool) {
+      @Nullable ProgramAnswer toPool) {
     Transaction transaction = request.transaction;
     if (saved.claim() instanceof Claim claim
-        && pool.records.of(claim) instanceof NonceRecord record
+        && records.of(claim) instanceof NonceRecord record
         && record.leader() != null) {
       // One fee buys many replacements.
       depth = AcceptedRoom.NO_RESERVE;
     }
-    boolean isInBlock = pool.recent.holderOf(transaction.hash()) != null;
+    boolean isInBlock = pool.known().get(transaction.hash()).holder() != null;
     boolean needsCredit = !isInBlock && room.needsCredit(saved.lastBlock(), depth, pool.head());
     AcceptedRoom.Place place =
         needsCredit
@@ -228,21 +235,20 @@ final class Acceptance {
     KeptTransaction kept = keep(saved, tip, place);
     kept.earnsCredit = toPool != null;
     if (!request.isCopy()) {
-      pool.records.setClient(kept, request.address, saved.priority());
+      records.setClient(kept, request.address, saved.priority());
     }
     return join(kept, request, result);
   }
 
   private KeptTransaction keep(SavedTransaction saved, long tip, AcceptedRoom.Place place) {
-    KeptTransaction kept = pool.records.keep(saved, tip, place, pool.head());
-    Hash hash = kept.transaction.hash();
-    if (pool.queues.get(hash) instanceof PooledTransaction pooled) {
-      pool.records.pooled(pooled);
-    } else if (pool.recent.holderOf(hash) instanceof Header block
-        && block.number() > pool.finalized.number()) {
-      kept.birth = pool.births.of(kept.transaction, block.number() - 1);
-      pool.records.boundExpiry(kept, era -> era.endFrom(block.number() - 1));
-      pool.records.included(kept, block);
+    KeptTransaction kept = records.keep(saved, tip, place);
+    if (kept.known.pooled() instanceof PooledTransaction pooled) {
+      records.pooled(kept, pooled);
+    } else if (kept.known.holder() instanceof Header block
+        && block.number() > pool.finalized().number()) {
+      kept.birth = pool.births().of(kept.transaction, block.number() - 1);
+      records.boundExpiry(kept, era -> era.endFrom(block.number() - 1));
+      records.included(kept, block);
     }
     return kept;
   }
@@ -252,11 +258,9 @@ final class Acceptance {
     if (request.isCopy() && others >= MAX_OTHER_OWNERS && !kept.owners.contains(request.owner)) {
       return new SubmitResult.Full("it is kept for too many other nodes");
     }
-    pool.records.addOwner(kept, request.owner);
-    if (request.watcher != null && pool.areWatchersDismissed) {
-      request.watcher.accept(new TransactionStatus.Dropped());
-    } else if (request.watcher != null) {
-      kept.watch(request.watcher);
+    records.addOwner(kept, request.owner);
+    if (request.watcher != null) {
+      records.watch(kept, request.watcher);
     }
     return result;
   }

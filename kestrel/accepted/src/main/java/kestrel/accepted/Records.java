@@ -1,5 +1,12 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
+import java.util.function.Consumer;
+import kestrel.protocol.Lineup;
+import kestrel.txpool.Tips;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.KnownTransactions;
+import kestrel.txpool.PooledTransaction;
+import kestrel.txpool.TransactionPool;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -26,7 +33,7 @@ import kestrel.protocol.wire.CopyName;
 import kestrel.protocol.wire.GetKeptOf;
 import kestrel.protocol.wire.KeptOf;
 import kestrel.protocol.wire.KeptPage;
-import kestrel.txpool.SavedTransaction.Claim;
+import kestrel.accepted.SavedTransaction.Claim;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,17 +41,23 @@ import org.jspecify.annotations.Nullable;
  * closes them. The others are listed here for {@link Resubmitter}. The pool's lock guards it.
  */
 final class Records {
-  private final SenderQueues queues;
+  final Notices notices = new Notices();
+
+  /** Blocks below this number may have another program than the head. */
+  long programSince;
+
+  private final TransactionPool pool;
+  private final KnownTransactions known;
   private final WaitLimit waitLimit;
-  private final TransactionPool.Listener listener;
+  private final AcceptedTransactions.Listener listener;
   private final Map<Claim, NonceRecord> byClaim = new HashMap<>();
-  private final Map<Hash, KeptTransaction> byHash = new LinkedHashMap<>();
+  private final Lineup<KeptTransaction> byAge = new Lineup<>();
 
   /** Those that an unfinalized block holds, by that block. */
   private final Map<Hash, List<KeptTransaction>> byBlock = new HashMap<>();
 
   /** By the number of F at which each expires, or must give up its place (R5.1). */
-  private final NavigableMap<Long, Set<KeptTransaction>> byDeadline = new TreeMap<>();
+  private final NavigableMap<Long, Lineup<KeptTransaction>> byDeadline = new TreeMap<>();
 
   /** By sender and nonce: those that neither a block nor the pool holds. */
   final SequencedMap<Key, NavigableMap<Long, NonceRecord>> waiting = new LinkedHashMap<>();
@@ -58,7 +71,8 @@ final class Records {
    */
   private long doubtFrom = Long.MAX_VALUE;
 
-  private final Set<KeptTransaction> unsaved = new LinkedHashSet<>();
+  /** It may also hold some that have been let go since. */
+  private final List<KeptTransaction> unsaved = new ArrayList<>();
 
   /** These are saved though their records may have closed. */
   private final List<SavedTransaction> endedEarly = new ArrayList<>();
@@ -66,15 +80,17 @@ final class Records {
   private final MarkCounts marks = new MarkCounts();
 
   private long bytes;
+  private boolean areWatchersDismissed;
 
-  Records(SenderQueues queues, WaitLimit waitLimit, TransactionPool.Listener listener) {
+  Records(TransactionPool pool, WaitLimit waitLimit, AcceptedTransactions.Listener listener) {
     this.waitLimit = waitLimit;
-    this.queues = queues;
+    this.pool = pool;
+    this.known = pool.known();
     this.listener = listener;
   }
 
   @Nullable KeptTransaction get(Hash transaction) {
-    return byHash.get(transaction);
+    return (KeptTransaction) known.get(transaction).kept();
   }
 
   @Nullable NonceRecord of(Claim claim) {
@@ -82,24 +98,46 @@ final class Records {
   }
 
   /** Oldest first. */
-  Collection<KeptTransaction> all() {
-    return byHash.values();
+  Stream<KeptTransaction> all() {
+    return byAge.stream();
   }
 
   long bytes() {
     return bytes;
   }
 
-  KeptTransaction keep(SavedTransaction saved, long tip, AcceptedRoom.Place place, Header head) {
+  KeptTransaction keep(SavedTransaction saved, long tip, AcceptedRoom.Place place) {
     NonceRecord record = byClaim.computeIfAbsent(requireNonNull(saved.claim()), this::open);
-    KeptTransaction kept = new KeptTransaction(saved, tip, record, place, head.number());
+    KeptTransaction kept = new KeptTransaction(saved, tip, record, place, pool.head().number(), known, notices);
     record.rivals.add(kept);
-    byHash.put(kept.transaction.hash(), kept);
+    kept.byAge = byAge.add(kept);
     place.take();
     bytes += kept.transaction.encodedLength();
     schedule(kept);
     review(record);
     return kept;
+  }
+
+  /** A leader holds its nonce even while it is out of the pool (X11). Null if it gives way. */
+  SubmitResult.@Nullable Outbid leaderRefuses(Claim claim, Transaction transaction, long tip) {
+    return of(claim) instanceof NonceRecord record
+            && record.leader() instanceof KeptTransaction leader
+            && !leader.transaction.equals(transaction)
+        ? Tips.refusal(tip, leader.tip)
+        : null;
+  }
+
+  void watch(KeptTransaction kept, Consumer<TransactionStatus> watcher) {
+    if (areWatchersDismissed) {
+      watcher.accept(new TransactionStatus.Dropped());
+    } else {
+      kept.watch(watcher);
+    }
+  }
+
+  void dismissWatchers() {
+    areWatchersDismissed = true;
+    all().forEach(KeptTransaction::dismissWatchers);
   }
 
   void setClient(KeptTransaction kept, String address, long priority) {
@@ -127,8 +165,14 @@ final class Records {
 
   void addOwner(KeptTransaction kept, CopyName owner) {
     if (!kept.owners.contains(owner)) {
-      kept.owners = Stream.concat(kept.owners.stream(), Stream.of(owner)).toList();
-      unsaved.add(kept);
+      kept.owners =
+          kept.owners.isEmpty()
+              ? List.of(owner)
+              : Stream.concat(kept.owners.stream(), Stream.of(owner)).toList();
+      if (!kept.isUnsaved) {
+        kept.isUnsaved = true;
+        unsaved.add(kept);
+      }
       if (owner.equals(CopyName.SELF)) {
         listener.owned(kept.transaction);
         review(kept.record);
@@ -149,26 +193,30 @@ final class Records {
   }
 
   List<SavedTransaction> takeUnsaved() {
-    List<SavedTransaction> saved =
-        Stream.concat(unsaved.stream().map(KeptTransaction::saved), endedEarly.stream()).toList();
+    List<SavedTransaction> saved = new ArrayList<>(unsaved.size());
+    for (KeptTransaction kept : unsaved) {
+      if (kept.isUnsaved) {
+        kept.isUnsaved = false;
+        saved.add(kept.saved());
+      }
+    }
+    saved.addAll(endedEarly);
     endedEarly.clear();
     unsaved.clear();
     return saved;
   }
 
   /** It has entered the pool, or has become ready there or stopped being so. */
-  void pooled(PooledTransaction pooled) {
-    if (get(pooled.transaction.hash()) instanceof KeptTransaction kept) {
-      learnExpiry(kept, pooled.lastBlock);
-      kept.priority = pooled.priority;
-      kept.birth = pooled.birth;
-      believe(kept);
-      if (pooled.ready) {
-        kept.place.leaveGap();
-      }
-      review(kept.record);
-      kept.tell(pooled.ready ? new TransactionStatus.Ready() : new TransactionStatus.Future());
+  void pooled(KeptTransaction kept, PooledTransaction pooled) {
+    learnExpiry(kept, pooled.lastBlock);
+    kept.priority = pooled.priority;
+    kept.birth = pooled.birth;
+    believe(kept);
+    if (pooled.isReady()) {
+      kept.place.leaveGap();
     }
+    review(kept.record);
+    kept.tell(pooled.isReady() ? new TransactionStatus.Ready() : new TransactionStatus.Future());
   }
 
   void learnExpiry(KeptTransaction kept, long lastBlock) {
@@ -221,7 +269,8 @@ final class Records {
   void finalized(Header block) {
     takeThoseIn(block).forEach(kept -> closeUsed(kept.record, kept.transaction.hash(), block));
     while (!byDeadline.isEmpty() && byDeadline.firstKey() <= block.number()) {
-      for (KeptTransaction kept : byDeadline.pollFirstEntry().getValue()) {
+      for (KeptTransaction kept : byDeadline.firstEntry().getValue().stream().toList()) {
+        unschedule(kept);
         if (kept.hasExpiredAt(block.number())) {
           doubted.add(kept.record);
         } else {
@@ -233,6 +282,7 @@ final class Records {
   }
 
   void programChanged() {
+    programSince = pool.head().number();
     all().forEach(KeptTransaction::reconsider);
     doubtFrom(0);
     List.copyOf(doubted()).forEach(this::review);
@@ -245,7 +295,7 @@ final class Records {
   /** Callers add to it and remove from it. */
   Set<NonceRecord> doubted() {
     if (doubtFrom != Long.MAX_VALUE) {
-      all().stream()
+      all()
           .filter(kept -> Math.max(kept.takenAt, kept.soundAt) >= doubtFrom)
           .forEach(kept -> doubted.add(kept.record));
       doubtFrom = Long.MAX_VALUE;
@@ -295,8 +345,9 @@ final class Records {
   }
 
   private void release(KeptTransaction kept) {
-    byHash.remove(kept.transaction.hash());
-    unsaved.remove(kept);
+    known.release(kept.known);
+    byAge.remove(kept.byAge);
+    kept.isUnsaved = false;
     unschedule(kept);
     kept.place.release();
     if (kept.arrival != null) {
@@ -312,7 +363,7 @@ final class Records {
   void review(NonceRecord record) {
     if (!(record.leader() instanceof KeptTransaction leader)) {
       retire(record);
-    } else if (record.included != null || queues.get(leader.transaction.hash()) != null) {
+    } else if (record.included != null || leader.known.pooled() != null) {
       stopWaiting(record);
     } else {
       waiting
@@ -342,12 +393,19 @@ final class Records {
   }
 
   private void schedule(KeptTransaction kept) {
-    byDeadline.computeIfAbsent(deadlineOf(kept), _ -> new LinkedHashSet<>()).add(kept);
+    kept.byDeadline = byDeadline.computeIfAbsent(deadlineOf(kept), _ -> new Lineup<>()).add(kept);
   }
 
+  /** Call before its deadline changes. */
   private void unschedule(KeptTransaction kept) {
-    byDeadline.computeIfPresent(
-        deadlineOf(kept), (_, due) -> due.remove(kept) && due.isEmpty() ? null : due);
+    if (kept.byDeadline != null) {
+      Lineup<KeptTransaction> due = requireNonNull(byDeadline.get(deadlineOf(kept)));
+      due.remove(kept.byDeadline);
+      kept.byDeadline = null;
+      if (due.size() == 0) {
+        byDeadline.remove(deadlineOf(kept));
+      }
+    }
   }
 
   private static long deadlineOf(KeptTransaction kept) {

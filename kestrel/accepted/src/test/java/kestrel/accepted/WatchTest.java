@@ -1,5 +1,8 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
+import kestrel.txpool.ToyChain;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.PoolLimits;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +15,7 @@ import kestrel.protocol.block.Transaction;
 import org.junit.jupiter.api.Test;
 
 /** R2 and R5: how long an accepted transaction is kept, and how its watch ends. */
-class WatchTest extends PoolFixture {
+class WatchTest extends RecordsFixture {
   private final Transaction own = sentBy(1, 0, 0);
   private final Transaction rival = sentBy(1, 0, 7);
 
@@ -122,7 +125,7 @@ class WatchTest extends PoolFixture {
   void aWatchIsRetractedBeforeADivergenceEndsIt() {
     List<TransactionStatus> fates = watch(own);
     Block block = extend(own);
-    pool.dismissWatchers();
+    accepted.dismissWatchers();
     assertThat(fates)
         .endsWith(new TransactionStatus.Retracted(block.hash()), new TransactionStatus.Dropped());
   }
@@ -259,7 +262,7 @@ class WatchTest extends PoolFixture {
     assertThat(ready).containsExactly(new TransactionStatus.Ready());
     assertThat(future).containsExactly(new TransactionStatus.Future());
     finalizeEmptyBlocks(AcceptedRoom.LIFETIME_BLOCKS);
-    assertThat(pool.toSave()).hasSize(3);
+    assertThat(accepted.toSave()).hasSize(3);
   }
 
   @Test
@@ -269,20 +272,20 @@ class WatchTest extends PoolFixture {
       watch(sentBy(sender, 0, 0));
       extend(sentBy(sender, 0, 0));
     }
-    assertThat(pool.accept(sentBy(17, 0, 0), "client", null)).isInstanceOf(SubmitResult.Full.class);
+    assertThat(accepted.accept(sentBy(17, 0, 0), "client", null)).isInstanceOf(SubmitResult.Full.class);
     assertThat(pool.size()).isZero();
-    assertThat(pool.accept(sentBy(17, 0, 0), "other", null)).isEqualTo(new SubmitResult.Added());
-    assertThat(pool.toSave()).hasSize(17);
+    assertThat(accepted.accept(sentBy(17, 0, 0), "other", null)).isEqualTo(new SubmitResult.Added());
+    assertThat(accepted.toSave()).hasSize(17);
   }
 
   @Test
   void pushingOutOnesOwnGapsMakesNoRoomForMore() {
     long taken =
         IntStream.range(0, 50)
-            .mapToObj(back -> pool.accept(sentBy(1, 100 - back, 0), "client", null))
+            .mapToObj(back -> accepted.accept(sentBy(1, 100 - back, 0), "client", null))
             .filter(SubmitResult.Added.class::isInstance)
             .count();
     assertThat(taken).isEqualTo(2);
-    assertThat(pool.accept(own, "client", null)).isEqualTo(new SubmitResult.Added());
+    assertThat(accepted.accept(own, "client", null)).isEqualTo(new SubmitResult.Added());
   }
 }

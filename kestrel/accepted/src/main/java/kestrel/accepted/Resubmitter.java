@@ -1,5 +1,8 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.PooledTransaction;
+import kestrel.txpool.TransactionPool;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +15,7 @@ import kestrel.crypto.Key;
 import kestrel.protocol.Setback;
 import kestrel.protocol.block.Header;
 import kestrel.store.api.StateGone;
-import kestrel.txpool.SavedTransaction.Claim;
+import kestrel.accepted.SavedTransaction.Claim;
 import kestrel.txpool.TransactionPool.Source;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Resubmitter {
   private static final SubmitResult CANNOT_PAY = new SubmitResult.Refused("fee");
 
+  private final AcceptedTransactions accepted;
   private final TransactionPool pool;
   private final Records records;
   private final BiFunction<Claim, Header, NonceIndex.Use> uses;
@@ -40,17 +44,18 @@ public final class Resubmitter {
    *     reached go first at the next head.
    */
   public Resubmitter(
-      TransactionPool pool, BiFunction<Claim, Header, NonceIndex.Use> uses, int fruitlessPerHead) {
+      AcceptedTransactions accepted, BiFunction<Claim, Header, NonceIndex.Use> uses, int fruitlessPerHead) {
     this.fruitlessPerHead = fruitlessPerHead;
-    this.pool = pool;
-    this.records = pool.records;
+    this.accepted = accepted;
+    this.pool = accepted.pool();
+    this.records = accepted.records;
     this.uses = uses;
   }
 
   /** Call only once caught up (S9): an old F might refuse what is valid now. */
   public void run() {
     offerAll();
-    Header finalized = pool.finalized;
+    Header finalized = pool.finalized();
     try {
       for (NonceRecord record : pool.locked(() -> List.copyOf(records.doubted()))) {
         if (record.judgedAt != finalized.number()) {
@@ -77,7 +82,7 @@ public final class Resubmitter {
   private void offerRun(Key sender) {
     long nonce = pool.atHead(at -> pool.nonceAt(at, sender), next -> begin(sender, next));
     while (fruitlessLeft > 0 && nextToOffer(sender, nonce) instanceof KeptTransaction leader) {
-      boolean wasFull = pool.locked(pool.queues::isFull);
+      boolean wasFull = pool.locked(pool.queues()::isFull);
       SubmitResult result = offer(leader);
       if (result instanceof SubmitResult.Refused || result instanceof SubmitResult.Full) {
         fruitlessLeft--;
@@ -90,20 +95,21 @@ public final class Resubmitter {
 
   /** A tip that its sender cannot pay must not hold back the rivals that it can. */
   private SubmitResult offer(KeptTransaction leader) {
-    SubmitResult result = pool.admit(leader.transaction, Source.RECORD);
-    synchronized (pool) {
-      if (result instanceof SubmitResult.Added) {
+    SubmitResult first = pool.admit(List.of(leader.transaction), Source.RECORD).getFirst();
+    pool.runLocked(() -> {
+      if (first instanceof SubmitResult.Added) {
         records.stopDoubting(leader, pool.head());
-      } else if (result instanceof SubmitResult.Refused(String reason)
-          && !TransactionPool.isLackOfFunds(reason)) {
+      } else if (first instanceof SubmitResult.Refused(String reason)
+          && !Refusals.isLackOfFunds(reason)) {
         records.doubted().add(leader.record);
       }
-    }
+    });
+    SubmitResult result = first;
     Set<KeptTransaction> passed = new HashSet<>(List.of(leader));
     while (result.equals(CANNOT_PAY)
         && pool.locked(() -> leader.record.leaderWithout(passed)) instanceof KeptTransaction next) {
       passed.add(next);
-      result = pool.admit(next.transaction, Source.RECORD);
+      result = pool.admit(List.of(next.transaction), Source.RECORD).getFirst();
     }
     return result;
   }
@@ -117,18 +123,18 @@ public final class Resubmitter {
   }
 
   private @Nullable KeptTransaction nextToOffer(Key sender, long least) {
-    synchronized (pool) {
+    return pool.locked(() -> {
       NavigableMap<Long, NonceRecord> run = records.waiting.get(sender);
       var next = run == null ? null : run.ceilingEntry(least);
       return next == null ? null : next.getValue().leader();
-    }
+    });
   }
 
   private void judge(NonceRecord record, Header finalized) {
     if (!pool.locked(() -> needsJudging(record))) {
       return;
     }
-    OptionalLong next = pool.validator.nonce(finalized, record.claim.sender());
+    OptionalLong next = pool.validator().nonce(finalized, record.claim.sender());
     if (next.isPresent() && next.getAsLong() > record.claim.nonce()) {
       closeUsed(record, finalized);
       return;
@@ -142,17 +148,12 @@ public final class Resubmitter {
     while (pool.locked(() -> leaderAfterDeaths(record, finalized, never))
         instanceof KeptTransaction leader) {
       boolean isRefused =
-          !pool.canRunAtHead(leader)
+          !accepted.canRunAtHead(leader)
               && finalized.number() >= leader.takenAt
-              && TransactionPool.objectionOf(pool.validator.validate(finalized, leader.transaction))
+              && Refusals.objectionOf(pool.validator().validate(finalized, leader.transaction))
                   != null;
-      synchronized (pool) {
-        if (!isRefused || !needsJudging(record) || finalized.number() < pool.programSince) {
-          return;
-        }
-        // It may have been born above the head, so its phase says nothing.
-        records.boundExpiry(leader, era -> pool.head().number() + era.period());
-        setAside(leader);
+      if (!isRefused || !pool.locked(() -> setAside(leader, finalized))) {
+        return;
       }
     }
   }
@@ -160,24 +161,37 @@ public final class Resubmitter {
   /** One program may refuse for a time only. Asking about each sender's next is enough to tell. */
   private void askAgain(NonceRecord record) {
     for (KeptTransaction kept : pool.locked(record::setAside)) {
-      if (pool.canRunAtHead(kept)) {
-        synchronized (pool) {
+      if (accepted.canRunAtHead(kept)) {
+        pool.runLocked(() -> {
           if (records.isOpen(record)) {
             kept.reconsider();
             records.review(record);
           }
-        }
+        });
       }
     }
   }
 
-  private void setAside(KeptTransaction kept) {
+  /** Says whether F's refusal still counts. */
+  private boolean setAside(KeptTransaction kept, Header finalized) {
+    if (!needsJudging(kept.record) || finalized.number() < records.programSince) {
+      return false;
+    }
+    // It may have been born above the head, so its phase says nothing.
+    records.boundExpiry(kept, era -> pool.head().number() + era.period());
     kept.isSetAside = true;
     if (kept.isHearsay) {
       records.letGo(kept);
     }
-    pool.remove(kept.transaction);
+    unpool(kept);
     records.review(kept.record);
+    return true;
+  }
+
+  private void unpool(KeptTransaction kept) {
+    if (pool.known().get(kept.transaction.hash()).pooled() instanceof PooledTransaction entry) {
+      pool.queues().remove(entry);
+    }
   }
 
   private boolean needsJudging(NonceRecord record) {
@@ -200,7 +214,7 @@ public final class Resubmitter {
         if (!kept.hasExpiredAt(finalized.number())) {
           records.endAt(kept, finalized);
         }
-        pool.remove(kept.transaction);
+        unpool(kept);
       }
     }
     records.review(record);
@@ -210,24 +224,29 @@ public final class Resubmitter {
   /** No program can change that, as the next one can any refusal. */
   private boolean isOutsideItsEra(KeptTransaction kept, Header finalized) {
     return kept.hasExpiredAt(finalized.number())
-        || (kept.isSetAside && kept.birth != null && pool.births.hasLost(kept.birth, finalized));
+        || (kept.isSetAside && kept.birth != null && pool.births().hasLost(kept.birth, finalized));
   }
 
   /** Most of a journal is final by the next start, and nobody waits to hear by what. */
   private void closeUsed(NonceRecord record, Header finalized) {
-    synchronized (pool) {
-      if (record.rivals.stream().noneMatch(KeptTransaction::isWatched)) {
-        records.close(record, _ -> new TransactionStatus.Dropped());
-        return;
-      }
+    if (pool.locked(() -> closeIfUnwatched(record))) {
+      return;
     }
     NonceIndex.Use use = uses.apply(record.claim, finalized);
-    synchronized (pool) {
+    pool.runLocked(() -> {
       switch (use) {
         case NonceIndex.By by -> records.closeUsed(record, by.transaction(), by.block());
         case NonceIndex.Forgotten _ -> records.close(record, _ -> new TransactionStatus.Dropped());
         case NonceIndex.NotYetRead _ -> record.judgedAt = NonceRecord.NEVER;
       }
+    });
+  }
+
+  private boolean closeIfUnwatched(NonceRecord record) {
+    boolean isUnwatched = record.rivals.stream().noneMatch(KeptTransaction::isWatched);
+    if (isUnwatched) {
+      records.close(record, _ -> new TransactionStatus.Dropped());
     }
+    return isUnwatched;
   }
 }

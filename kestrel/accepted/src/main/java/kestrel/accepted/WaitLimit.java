@@ -1,5 +1,7 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.Tips;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;

@@ -1,5 +1,8 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
+import kestrel.txpool.ToyChain;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.PoolLimits;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,11 +15,11 @@ import kestrel.execution.Validity;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
-import kestrel.txpool.SavedTransaction.Claim;
+import kestrel.accepted.SavedTransaction.Claim;
 import org.junit.jupiter.api.Test;
 
 /** R1.1, R2 and R5: what a wallet is told while its transactions are kept outside the pool. */
-class KeptTest extends PoolFixture {
+class KeptTest extends RecordsFixture {
   private static final int PLACES = 32;
 
   private final Transaction first = sentBy(1, 0, 0);
@@ -65,7 +68,7 @@ class KeptTest extends PoolFixture {
     finalizeEmptyBlocks(4);
     assertThat(nextNonce()).isOne();
     chain.broke.clear();
-    assertThat(pool.accept(sentBy(1, 0, 0, 4), "client", null))
+    assertThat(accepted.accept(sentBy(1, 0, 0, 4), "client", null))
         .isInstanceOf(SubmitResult.Outbid.class);
   }
 
@@ -92,7 +95,7 @@ class KeptTest extends PoolFixture {
     resubmitter.offerAll();
     assertNonceIsHeld(1, 0);
     finalizeEmptyBlocks(64);
-    assertThat(pool.toSave()).hasSize(1);
+    assertThat(accepted.toSave()).hasSize(1);
     assertNonceIsHeld(1, 0);
     finalizeEmptyBlocks(1);
     assertNoncesAreFreeAndNothingIsKept();
@@ -103,7 +106,7 @@ class KeptTest extends PoolFixture {
     chain.broke.add(1);
     restore(mortal, secondMortal);
     finalizeEmptyBlocks(63);
-    assertThat(pool.toSave()).hasSize(2);
+    assertThat(accepted.toSave()).hasSize(2);
     chain.broke.clear();
     chain.orphaned.addAll(List.of(mortal, secondMortal));
     finalizeEmptyBlocks(1);
@@ -186,12 +189,12 @@ class KeptTest extends PoolFixture {
   @Test
   void aCopyOfAReplacedPaymentIsKeptBesideItsReplacementWhicheverNodeTookThat() {
     CopyName owner = new CopyName(7, 1);
-    pool.acceptCopy(replacement, "other", new CopyName(7, 2));
-    assertThat(pool.acceptCopy(first, "node", CopyName.NOBODY))
+    accepted.acceptCopy(replacement, "other", new CopyName(7, 2));
+    assertThat(accepted.acceptCopy(first, "node", CopyName.NOBODY))
         .isInstanceOf(SubmitResult.Outbid.class);
 
-    assertThat(pool.acceptCopy(first, "node", owner).isTaken()).isTrue();
-    assertThat(pool.keptFor(owner))
+    assertThat(accepted.acceptCopy(first, "node", owner).isTaken()).isTrue();
+    assertThat(accepted.keptFor(owner))
         .extracting(SavedTransaction::transaction)
         .containsExactly(first);
     assertThat(pool.offered(PLACES, Set.of())).containsOnlyKeys(replacement);
@@ -202,7 +205,7 @@ class KeptTest extends PoolFixture {
     Transaction own = sentBy(1, 0, 100);
     SavedTransaction copy =
         new SavedTransaction(sentBy(1, 0, 101), claimOf(0), 99, 0, List.of(new CopyName(7, 1)));
-    pool.restore(List.of(copy, SavedTransaction.unclaimed(own)));
+    accepted.restore(List.of(copy, SavedTransaction.unclaimed(own)));
     extend();
     assertThat(candidates()).containsExactly(own);
   }
@@ -217,15 +220,15 @@ class KeptTest extends PoolFixture {
   @Test
   void aCopyIsTakenThoughItsSenderCannotPayAndIsKeptUnderEachName() {
     chain.broke.add(1);
-    assertThat(pool.accept(first, "client", null)).isEqualTo(new SubmitResult.Refused("fee"));
+    assertThat(accepted.accept(first, "client", null)).isEqualTo(new SubmitResult.Refused("fee"));
     assertThat(
             IntStream.range(0, 10)
-                .filter(node -> pool.acceptCopy(first, "peer", new CopyName(7, node)).isTaken()))
+                .filter(node -> accepted.acceptCopy(first, "peer", new CopyName(7, node)).isTaken()))
         .hasSize(8);
-    assertThat(pool.keptFor(new CopyName(7, 3)))
+    assertThat(accepted.keptFor(new CopyName(7, 3)))
         .extracting(SavedTransaction::transaction)
         .containsExactly(first);
-    assertThat(pool.keptFor(CopyName.SELF)).isEmpty();
+    assertThat(accepted.keptFor(CopyName.SELF)).isEmpty();
     assertThat(nextNonce()).isOne();
   }
 
@@ -233,14 +236,14 @@ class KeptTest extends PoolFixture {
   void aSenderThatIsLearnedAfterAnImportIsSaved() {
     restore(first);
     extend();
-    assertThat(pool.takeUnsaved()).extracting(SavedTransaction::claim).containsExactly(claimOf(0));
+    assertThat(accepted.takeUnsaved()).extracting(SavedTransaction::claim).containsExactly(claimOf(0));
   }
 
   @Test
   void whatIsImportedHoldsItsNonceThoughItsSenderCannotPay() {
     chain.broke.add(1);
     String line = new SavedTransaction(first, claimOf(0), 99, 0, SavedTransaction.OWN).toLine();
-    pool.restore(List.of(SavedTransaction.parse(line)));
+    accepted.restore(List.of(SavedTransaction.parse(line)));
     assertThat(nextNonce()).isOne();
   }
 
@@ -263,13 +266,13 @@ class KeptTest extends PoolFixture {
   @Test
   void noneOfARunThatAReorgHasKilledKeepsARivalOut() {
     loseTheEraOfTwo();
-    assertThat(pool.accept(sentBy(1, 1, 0, 4), "client", null)).isEqualTo(new SubmitResult.Added());
+    assertThat(accepted.accept(sentBy(1, 1, 0, 4), "client", null)).isEqualTo(new SubmitResult.Added());
   }
 
   @Test
   void theNextNonceCountsAKeptTransactionWhoseRivalHasExpired() {
     restore(first);
-    pool.restore(
+    accepted.restore(
         List.of(new SavedTransaction(sentBy(1, 0, 5), claimOf(0), 1, 0, SavedTransaction.OWN)));
     fillThePool();
     finalizeEmptyBlocks(1);
@@ -316,7 +319,7 @@ class KeptTest extends PoolFixture {
   void aKeptTransactionThatThePoolLacksStillOutbidsAWorseRival() {
     watch(replacement);
     pool.retract(extend(replacement), chain.genesis);
-    assertThat(pool.accept(first, "client", null)).isInstanceOf(SubmitResult.Outbid.class);
+    assertThat(accepted.accept(first, "client", null)).isInstanceOf(SubmitResult.Outbid.class);
   }
 
   @Test
@@ -324,7 +327,7 @@ class KeptTest extends PoolFixture {
     watch(replacement);
     chain.orphaned.add(replacement);
     finalizeEmptyBlocks(4);
-    assertThat(pool.accept(first, "client", null)).isEqualTo(new SubmitResult.Added());
+    assertThat(accepted.accept(first, "client", null)).isEqualTo(new SubmitResult.Added());
   }
 
   @Test
@@ -335,7 +338,7 @@ class KeptTest extends PoolFixture {
     chain.broke.add(1);
     chain.orphaned.add(dead);
     finalizeEmptyBlocks(80);
-    assertThat(pool.toSave()).extracting(SavedTransaction::transaction).containsExactly(first);
+    assertThat(accepted.toSave()).extracting(SavedTransaction::transaction).containsExactly(first);
   }
 
   @Test
@@ -391,7 +394,7 @@ class KeptTest extends PoolFixture {
     extend();
 
     chain.lastBlock = 9;
-    assertThat(pool.accept(sentBy(1, 0, 0, 4), "client", null))
+    assertThat(accepted.accept(sentBy(1, 0, 0, 4), "client", null))
         .isInstanceOf(SubmitResult.Outbid.class);
     assertThat(watch(replacement)).containsExactly(new TransactionStatus.Ready());
     assertThat(nextNonce()).isOne();
@@ -411,18 +414,18 @@ class KeptTest extends PoolFixture {
     watch(first);
     chain.broke.add(1);
     finalizeEmptyBlocks(4);
-    assertThat(pool.accept(first, "client", null)).isEqualTo(new SubmitResult.Known());
+    assertThat(accepted.accept(first, "client", null)).isEqualTo(new SubmitResult.Known());
   }
 
   @Test
   void whatWasFinalizedBeforeARestartIsCalledSo() {
     Block block = extend(first);
     pool.finalized(block.header());
-    TransactionPool restarted = newPool(PoolLimits.DEFAULT, block.header());
+    AcceptedTransactions restarted = newRecords(PoolLimits.DEFAULT, block.header());
     restarted.restore(List.of(SavedTransaction.unclaimed(first)));
     List<TransactionStatus> fates = new ArrayList<>();
     restarted.accept(first, "client", fates::add);
-    new Resubmitter(restarted, chain::use, ROUTINE).run();
+    new Resubmitter(restarted, this::use, ROUTINE).run();
     assertThat(fates)
         .containsExactly(
             new TransactionStatus.InBlock(block.hash()),
@@ -442,7 +445,7 @@ class KeptTest extends PoolFixture {
   void whatWaitsForAnotherNodesTransactionIsKeptHoweverShortRoomIs() {
     List<TransactionStatus> fates = watch(second);
     for (int sender = 2; sender < 2 + PLACES; sender++) {
-      pool.accept(sentBy(sender, 0, 0), "stranger " + sender, null);
+      accepted.accept(sentBy(sender, 0, 0), "stranger " + sender, null);
     }
     finalizeEmptyBlocks(1_000);
     assertThat(fates).doesNotContain(new TransactionStatus.Dropped());
@@ -463,14 +466,14 @@ class KeptTest extends PoolFixture {
       restore(sentBy(2 + i / 4, 1 + i % 4, 0));
     }
     finalizeEmptyBlocks(8_193);
-    assertThat(pool.toSave().size()).isEqualTo(5 * PLACES);
+    assertThat(accepted.toSave().size()).isEqualTo(5 * PLACES);
 
     // It is too large for a reserve, and so needs one of the places that were given up.
     Transaction large = sentBy(1, 1, 0, 600);
-    assertThat(pool.accept(first, "client", null).isTaken()).isTrue();
-    assertThat(pool.accept(large, "client", null)).isInstanceOf(SubmitResult.Full.class);
+    assertThat(accepted.accept(first, "client", null).isTaken()).isTrue();
+    assertThat(accepted.accept(large, "client", null)).isInstanceOf(SubmitResult.Full.class);
     chain.lastBlock = pool.head().number() + 64;
-    assertThat(pool.accept(large, "client", null).isTaken()).isTrue();
+    assertThat(accepted.accept(large, "client", null).isTaken()).isTrue();
   }
 
   @Test
@@ -486,19 +489,19 @@ class KeptTest extends PoolFixture {
   @Test
   void aClientCannotHaveOneTransactionSavedOverAndOver() {
     watch(first);
-    assertThat(pool.takeUnsaved()).hasSize(1);
+    assertThat(accepted.takeUnsaved()).hasSize(1);
     for (int round = 1; round <= 2; round++) {
       chain.lastBlock = round;
       offer(sentBy(1, 0, round));
       chain.lastBlock = Validity.Valid.NO_EXPIRY;
       extend();
-      assertThat(pool.accept(first, "client", null)).isEqualTo(new SubmitResult.Known());
+      assertThat(accepted.accept(first, "client", null)).isEqualTo(new SubmitResult.Known());
     }
-    assertThat(pool.takeUnsaved()).isEmpty();
+    assertThat(accepted.takeUnsaved()).isEmpty();
   }
 
   private void assertNoncesAreFreeAndNothingIsKept() {
-    assertThat(pool.toSave()).isEmpty();
+    assertThat(accepted.toSave()).isEmpty();
     assertThat(nextNonce()).isZero();
     offer(sentBy(1, 0, 0, 4));
     assertThat(nextNonce()).isOne();

@@ -1,4 +1,4 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
 /**
  * Where an account's run of nonces ends (R1.1).

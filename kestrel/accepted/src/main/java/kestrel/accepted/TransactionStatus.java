@@ -1,4 +1,4 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
 import kestrel.crypto.Hash;
 

@@ -1,5 +1,6 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
+import kestrel.txpool.PoolLimits;
 import java.util.Map;
 import kestrel.protocol.Shares;
 import kestrel.protocol.block.Header;

@@ -1,5 +1,7 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.PoolLimits;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +15,7 @@ import kestrel.protocol.wire.CopyName;
 import org.junit.jupiter.api.Test;
 
 /** R5.1: a busy network refuses at once what would wait too long. Slots last 6 s. */
-class WaitLimitTest extends PoolFixture {
+class WaitLimitTest extends RecordsFixture {
   private static final String FLOOD = "flood";
   private static final String TILL = "till";
   private static final int FLOODERS = 120;
@@ -37,7 +39,7 @@ class WaitLimitTest extends PoolFixture {
             SubmitResult.Busy.class,
             busy -> assertThat(busy.retryAfterMillis()).isBetween(3000L, 6000L));
     assertThat(pool.size()).isEqualTo(WaitLimit.BURST);
-    assertThat(pool.toSave()).hasSize(WaitLimit.BURST);
+    assertThat(accepted.toSave()).hasSize(WaitLimit.BURST);
     assertThat(refusals).hasSize(2);
   }
 
@@ -85,7 +87,7 @@ class WaitLimitTest extends PoolFixture {
     assertThat(IntStream.range(1, 99).takeWhile(i -> submit(sentBy(WALLET, i, 0), TILL).isTaken()))
         .hasSize(AcceptedRoom.SHORT_RUN - 1);
     offer(sentBy(WALLET + 1, 0, 0));
-    assertThat(pool.acceptCopy(sentBy(WALLET + 2, 0, 0), FLOOD, CopyName.NOBODY).isTaken())
+    assertThat(accepted.acceptCopy(sentBy(WALLET + 2, 0, 0), FLOOD, CopyName.NOBODY).isTaken())
         .isTrue();
   }
 
@@ -110,21 +112,21 @@ class WaitLimitTest extends PoolFixture {
   @Test
   void whatWaitsBehindGapsIsNoBacklog() {
     IntStream.range(0, 9000).forEach(i -> offer(sentBy(i % FLOODERS, 1 + i / FLOODERS, 0)));
-    assertThat(pool.backlog()).isZero();
+    assertThat(accepted.backlog()).isZero();
     offer(sentBy(0, 0, 0));
-    assertThat(pool.backlog()).isEqualTo(1 + 9000 / FLOODERS);
+    assertThat(accepted.backlog()).isEqualTo(1 + 9000 / FLOODERS);
   }
 
   @Test
   void aBlockCountsUntilItIsFinalOrLost() {
     floodUntilRefused();
     Block lost = fill(2000);
-    assertThat(pool.backlog()).isEqualTo(WaitLimit.BURST);
+    assertThat(accepted.backlog()).isEqualTo(WaitLimit.BURST);
     pool.retract(lost, chain.genesis);
     pool.check(ROUTINE);
-    assertThat(pool.backlog()).isEqualTo(WaitLimit.BURST);
+    assertThat(accepted.backlog()).isEqualTo(WaitLimit.BURST);
     finalize(fill(2000));
-    assertThat(pool.backlog()).isEqualTo(WaitLimit.BURST - 2000);
+    assertThat(accepted.backlog()).isEqualTo(WaitLimit.BURST - 2000);
   }
 
   @Test
@@ -135,12 +137,12 @@ class WaitLimitTest extends PoolFixture {
     }
     floodUntilRefused();
     // 2,000 in 6 s, for a slot, half of T, and a delay of T.
-    assertThat(pool.backlog()).isEqualTo(2500);
+    assertThat(accepted.backlog()).isEqualTo(2500);
     assertThat(IntStream.range(0, 99)).allMatch(i -> submit(sentBy(WALLET, i, 0), TILL).isTaken());
 
     wallMillis += 12_000;
     floodUntilRefused();
-    assertThat(pool.backlog()).isEqualTo(WaitLimit.BURST);
+    assertThat(accepted.backlog()).isEqualTo(WaitLimit.BURST);
   }
 
   @Test
@@ -159,13 +161,13 @@ class WaitLimitTest extends PoolFixture {
 
   @Test
   void aNodeThatIsToldNotToRefusesNothing() {
-    TransactionPool open = newPool(new PoolLimits(65_536, 32 << 20, 8_192, false), pool.head());
+    AcceptedTransactions open = newRecords(new PoolLimits(65_536, 32 << 20, 8_192, false), pool.head());
     assertThat(IntStream.range(0, 9000))
         .allMatch(i -> open.accept(sentBy(i % FLOODERS, i / FLOODERS, 0), FLOOD, null).isTaken());
   }
 
   private SubmitResult submit(Transaction transaction, String address) {
-    return pool.accept(transaction, address, null);
+    return accepted.accept(transaction, address, null);
   }
 
   private int floodUntilRefused() {

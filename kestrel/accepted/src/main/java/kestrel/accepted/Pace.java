@@ -1,4 +1,4 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
 import java.util.ArrayDeque;
 import java.util.Deque;

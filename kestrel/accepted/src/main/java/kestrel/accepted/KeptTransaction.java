@@ -1,5 +1,8 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
+import kestrel.protocol.Lineup;
+import kestrel.txpool.KnownTransactions;
+import kestrel.txpool.KnownTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,8 +13,9 @@ import kestrel.protocol.wire.CopyName;
 import org.jspecify.annotations.Nullable;
 
 /** One of a record's transactions (R5), and those who watch it. */
-final class KeptTransaction {
+final class KeptTransaction implements KnownTransaction.Kept {
   final Transaction transaction;
+  final KnownTransaction known;
   final NonceRecord record;
   final AcceptedRoom.Place place;
   final long tip;
@@ -47,6 +51,16 @@ final class KeptTransaction {
   /** Whether a peer may have made it up. It then has no owner, and is not saved (R5.7). */
   boolean isHearsay;
 
+  /** Whether it has changed since the journal last asked. */
+  boolean isUnsaved;
+
+  // Its places in the lists of Records.
+  @SuppressWarnings("NullAway.Init")
+  Lineup.Place<KeptTransaction> byAge;
+
+  Lineup.@Nullable Place<KeptTransaction> byDeadline;
+
+  private final Notices notices;
   private final List<Consumer<TransactionStatus>> watchers = new ArrayList<>(1);
   private @Nullable TransactionStatus told;
 
@@ -55,7 +69,9 @@ final class KeptTransaction {
       long tip,
       NonceRecord record,
       AcceptedRoom.Place place,
-      long takenAt) {
+      long takenAt,
+      KnownTransactions table,
+      Notices notices) {
     this.transaction = saved.transaction();
     this.lastBlock = saved.lastBlock();
     this.priority = saved.priority();
@@ -63,6 +79,8 @@ final class KeptTransaction {
     this.record = record;
     this.place = place;
     this.takenAt = takenAt;
+    this.notices = notices;
+    this.known = table.keep(transaction.hash(), this);
   }
 
   /** Whether no block above this one can hold it. */
@@ -74,7 +92,8 @@ final class KeptTransaction {
     return death == null && !isSetAside;
   }
 
-  boolean isOwn() {
+  @Override
+  public boolean isOwn() {
     return owners.contains(CopyName.SELF);
   }
 
@@ -100,11 +119,10 @@ final class KeptTransaction {
   void tell(TransactionStatus status) {
     if (!status.equals(told)) {
       told = status;
-      List<Consumer<TransactionStatus>> present = List.copyOf(watchers);
+      watchers.forEach(watcher -> notices.add(watcher, status));
       if (status.isLast()) {
         watchers.clear();
       }
-      present.forEach(watcher -> watcher.accept(status));
     }
   }
 

@@ -1,5 +1,8 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
+import kestrel.txpool.ToyChain;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.PoolLimits;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +15,7 @@ import kestrel.protocol.wire.CopyName;
 import org.junit.jupiter.api.Test;
 
 /** R5.1: transactions that never pay cannot take all the room. */
-class AcceptedRoomTest extends PoolFixture {
+class AcceptedRoomTest extends RecordsFixture {
   private static final int WALLET = 127;
   private static final int PLACE_BYTES = 512;
   private static final PoolLimits LIMITS = new PoolLimits(512, 512 * PLACE_BYTES, 120);
@@ -55,8 +58,8 @@ class AcceptedRoomTest extends PoolFixture {
     fillOrdinaryRoom();
     Transaction payment = sentBy(WALLET, 0, 0);
     offer(payment);
-    assertThat(pool.accept(payment, "client", null)).isInstanceOf(SubmitResult.Full.class);
-    assertThat(pool.acceptCopy(payment, "node", CopyName.NOBODY))
+    assertThat(accepted.accept(payment, "client", null)).isInstanceOf(SubmitResult.Full.class);
+    assertThat(accepted.acceptCopy(payment, "node", CopyName.NOBODY))
         .isEqualTo(new SubmitResult.Known());
   }
 
@@ -86,8 +89,8 @@ class AcceptedRoomTest extends PoolFixture {
   @Test
   void norDoTheyAfterARestart() {
     offerUnfundedCopies();
-    TransactionPool restarted = newPool(LIMITS, pool.head());
-    restarted.restore(pool.toSave());
+    AcceptedTransactions restarted = newRecords(LIMITS, pool.head());
+    restarted.restore(accepted.toSave());
     assertThat(IntStream.range(0, 100))
         .allMatch(nonce -> restarted.accept(sentBy(WALLET, nonce, 0), "wallet", null).isTaken());
   }
@@ -101,9 +104,9 @@ class AcceptedRoomTest extends PoolFixture {
         pool.finalized(pool.head());
       }
     }
-    assertThat(pool.toSave()).hasSize(5 * LIMITS.transactions());
+    assertThat(accepted.toSave()).hasSize(5 * LIMITS.transactions());
     Transaction mortal = ToyChain.bornAt(pool.head().number(), 100, 0);
-    assertThat(pool.acceptCopy(mortal, "peer", CopyName.NOBODY).isTaken()).isTrue();
+    assertThat(accepted.acceptCopy(mortal, "peer", CopyName.NOBODY).isTaken()).isTrue();
   }
 
   @Test
@@ -111,7 +114,7 @@ class AcceptedRoomTest extends PoolFixture {
   void norDoTheyKeepOutAPaymentThatWaitsForFunds() {
     offerUnfundedCopies();
     chain.broke.add(WALLET);
-    assertThat(pool.acceptCopy(sentBy(WALLET, 0, 0), "peer", CopyName.NOBODY).isTaken())
+    assertThat(accepted.acceptCopy(sentBy(WALLET, 0, 0), "peer", CopyName.NOBODY).isTaken())
         .as("an honest peer's copy")
         .isTrue();
   }
@@ -122,7 +125,7 @@ class AcceptedRoomTest extends PoolFixture {
     for (int i = 0; ordinary.tryTake("peer", PLACE_BYTES); i++) {
       chain.broke.add(1 + i / 100);
       assertThat(
-              pool.acceptCopy(sentBy(1 + i / 100, i % 100, 0), "peer", CopyName.NOBODY).isTaken())
+              accepted.acceptCopy(sentBy(1 + i / 100, i % 100, 0), "peer", CopyName.NOBODY).isTaken())
           .isTrue();
     }
   }
@@ -133,14 +136,14 @@ class AcceptedRoomTest extends PoolFixture {
         IntStream.range(0, 5 * 512)
             .mapToObj(i -> sentBy(1 + i / 100, 1 + i % 100, 0))
             .toArray(Transaction[]::new));
-    assertThat(pool.accept(sentBy(WALLET, 0, 0), "wallet", null).isTaken()).isTrue();
-    assertThat(pool.accept(sentBy(WALLET, 1, 0), "wallet", null).isTaken()).isFalse();
+    assertThat(accepted.accept(sentBy(WALLET, 0, 0), "wallet", null).isTaken()).isTrue();
+    assertThat(accepted.accept(sentBy(WALLET, 1, 0), "wallet", null).isTaken()).isFalse();
     pool.finalized(extend(sentBy(WALLET, 0, 0)).header());
 
     assertThat(
             IntStream.range(1, 9)
                 .takeWhile(
-                    nonce -> pool.accept(sentBy(WALLET, nonce, 0), "wallet", null).isTaken()))
+                    nonce -> accepted.accept(sentBy(WALLET, nonce, 0), "wallet", null).isTaken()))
         .hasSize(1 + 2);
   }
 
@@ -148,7 +151,7 @@ class AcceptedRoomTest extends PoolFixture {
   void aReserveIsGivenBackWhenItsTransactionsAreFinal() {
     fillOrdinaryRoom();
     for (int nonce = 0; nonce < 100; nonce++) {
-      assertThat(pool.accept(sentBy(WALLET, nonce, 0), "wallet", null))
+      assertThat(accepted.accept(sentBy(WALLET, nonce, 0), "wallet", null))
           .isEqualTo(new SubmitResult.Added());
       pool.finalized(extend(sentBy(WALLET, nonce, 0)).header());
     }
@@ -160,17 +163,17 @@ class AcceptedRoomTest extends PoolFixture {
         IntStream.range(0, 10)
             .mapToObj(nonce -> sentBy(WALLET, nonce, 0))
             .toArray(Transaction[]::new);
-    Stream.of(paid).forEach(each -> pool.accept(each, "wallet", null));
+    Stream.of(paid).forEach(each -> accepted.accept(each, "wallet", null));
     pool.finalized(extend(paid).header());
     Transaction another = sentBy(WALLET - 1, 0, 0);
     offer(another);
-    pool.accept(another, "wallet", null);
+    accepted.accept(another, "wallet", null);
     pool.finalized(extend(another).header());
     fillOrdinaryRoom();
 
     assertThat(
             IntStream.range(10, 100)
-                .mapToObj(nonce -> pool.accept(sentBy(WALLET, nonce, 0), "wallet", null))
+                .mapToObj(nonce -> accepted.accept(sentBy(WALLET, nonce, 0), "wallet", null))
                 .takeWhile(SubmitResult.Added.class::isInstance))
         .hasSize(16 + 20);
   }
@@ -179,7 +182,7 @@ class AcceptedRoomTest extends PoolFixture {
   void gapsThatOpenLaterLeaveOthersTheirRoomBehindGaps() {
     for (int sender = 1; sender <= 3; sender++) {
       for (int nonce = 0; nonce < 100; nonce++) {
-        pool.accept(sentBy(sender, nonce, 0), "one address", null);
+        accepted.accept(sentBy(sender, nonce, 0), "one address", null);
       }
       goBroke(sender);
     }
@@ -212,7 +215,7 @@ class AcceptedRoomTest extends PoolFixture {
     for (int sender = 1; sender <= 100; sender++) {
       chain.broke.add(sender);
       for (int nonce = 0; nonce < 30; nonce++) {
-        pool.acceptCopy(sentBy(sender, nonce, 0), "peer " + addresses++, CopyName.NOBODY);
+        accepted.acceptCopy(sentBy(sender, nonce, 0), "peer " + addresses++, CopyName.NOBODY);
       }
     }
   }
@@ -224,6 +227,6 @@ class AcceptedRoomTest extends PoolFixture {
   }
 
   private boolean isAccepted(Transaction transaction) {
-    return pool.accept(transaction, "address " + addresses++, null) instanceof SubmitResult.Added;
+    return accepted.accept(transaction, "address " + addresses++, null) instanceof SubmitResult.Added;
   }
 }

@@ -1,0 +1,99 @@
+package kestrel.accepted;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import kestrel.accepted.SavedTransaction.Claim;
+import kestrel.execution.TransactionName;
+import kestrel.protocol.block.Transaction;
+import kestrel.txpool.KnownTransaction;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.TransactionPool;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses what would wait too long, before it is validated (R5.1). Any thread may call. */
+final class BusyCheck {
+  private final TransactionPool pool;
+  private final Records records;
+  private final WaitLimit waitLimit;
+
+  /** By address, those that have passed and are still being validated. The pool's lock guards it. */
+  private final Map<String, Integer> passing = new HashMap<>();
+
+  BusyCheck(TransactionPool pool, Records records, WaitLimit waitLimit) {
+    this.pool = pool;
+    this.records = records;
+    this.waitLimit = waitLimit;
+  }
+
+  /** The result for each, which {@code take} gives for those that pass. */
+  List<SubmitResult> screen(
+      List<Submission> all, String address, Function<List<Submission>, List<SubmitResult>> take) {
+    List<SubmitResult> results = new ArrayList<>(all.size());
+    while (results.size() < all.size()) {
+      List<Submission> rest = all.subList(results.size(), all.size());
+      int passed = pool.locked(() -> countPassing(address, roomAmong(rest, address)));
+      if (passed == 0) {
+        results.addAll(screenByName(rest, address, take));
+      } else {
+        try {
+          results.addAll(take.apply(rest.subList(0, passed)));
+        } finally {
+          pool.locked(() -> countPassing(address, -passed));
+        }
+      }
+    }
+    return results;
+  }
+
+  private int roomAmong(List<Submission> submissions, String address) {
+    long room = waitLimit.room(address) - passing.getOrDefault(address, 0);
+    return Math.clamp(room, 0, submissions.size());
+  }
+
+  private int countPassing(String address, int more) {
+    int count = passing.getOrDefault(address, 0) + more;
+    passing.compute(address, (_, _) -> count == 0 ? null : count);
+    return more;
+  }
+
+  private List<SubmitResult> screenByName(
+      List<Submission> all, String address, Function<List<Submission>, List<SubmitResult>> take) {
+    List<Transaction> transactions = all.stream().map(Submission::transaction).toList();
+    List<Submission> passed = new ArrayList<>();
+    List<@Nullable SubmitResult> refusals = new ArrayList<>();
+    pool.atHead(
+        at -> pool.validator().names(at, transactions),
+        names -> {
+          for (int i = 0; i < all.size(); i++) {
+            boolean waits =
+                isNew(transactions.get(i))
+                    && names.get(i) instanceof TransactionName name
+                    && !goesAhead(name);
+            refusals.add(waits ? waitLimit.refuse(address) : null);
+            if (!waits) {
+              passed.add(all.get(i));
+            }
+          }
+          return true;
+        });
+    var taken = take.apply(passed).iterator();
+    return refusals.stream().map(refusal -> refusal == null ? taken.next() : refusal).toList();
+  }
+
+  boolean isNew(Transaction transaction) {
+    KnownTransaction known = pool.known().get(transaction.hash());
+    return transaction.encodedLength() <= Transaction.MAX_BYTES
+        && !known.isPooledOrInBlock()
+        && known.kept() == null;
+  }
+
+  /** It outbids the queue, replaces a payment, or is what its sender's later ones wait for. */
+  private boolean goesAhead(TransactionName name) {
+    return waitLimit.outbids(name.tip())
+        || pool.queues().hasFrom(name.sender(), name.nonce(), AcceptedRoom.SHORT_RUN)
+        || records.of(new Claim(name.sender(), name.nonce())) != null;
+  }
+}
