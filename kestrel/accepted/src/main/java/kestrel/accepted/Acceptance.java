@@ -1,21 +1,20 @@
 package kestrel.accepted;
 
-import kestrel.txpool.ProgramAnswer;
-import kestrel.txpool.PoolLimits;
-import kestrel.txpool.SubmitResult;
-import kestrel.txpool.KnownTransaction;
-import kestrel.txpool.PooledTransaction;
-import kestrel.txpool.TransactionPool;
 import java.util.List;
 import java.util.function.Consumer;
-import kestrel.crypto.Hash;
+import kestrel.accepted.SavedTransaction.Claim;
 import kestrel.execution.TransactionEra;
 import kestrel.execution.TransactionName;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
-import kestrel.accepted.SavedTransaction.Claim;
+import kestrel.txpool.KnownTransaction;
+import kestrel.txpool.PoolLimits;
+import kestrel.txpool.PooledTransaction;
+import kestrel.txpool.ProgramAnswer;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionPool.Source;
 import org.jspecify.annotations.Nullable;
 
@@ -94,11 +93,9 @@ final class Acceptance {
     }
     if (known.pooled() instanceof PooledTransaction pooled) {
       // Anyone can send again what is pooled, but gossip often brings a copy before KeepFor does.
-      long depth =
-          request.isCopy()
-              ? pooled.depth()
-              : AcceptedRoom.NO_RESERVE;
-      SavedTransaction saved = savedAs(request, Claim.of(pooled), pooled.lastBlock, pooled.priority);
+      long depth = request.isCopy() ? pooled.depth() : AcceptedRoom.NO_RESERVE;
+      SavedTransaction saved =
+          savedAs(request, Claim.of(pooled), pooled.lastBlock, pooled.priority);
       return take(request, saved, pooled.tip, depth, !pooled.isReady(), null);
     }
     return null;

@@ -1,11 +1,11 @@
 package kestrel.accepted;
 
-import kestrel.txpool.PoolLimits;
 import java.util.Map;
 import kestrel.protocol.Shares;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.BoundedMap;
+import kestrel.txpool.PoolLimits;
 import org.jspecify.annotations.Nullable;
 
 /**

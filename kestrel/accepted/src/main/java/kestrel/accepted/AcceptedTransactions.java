@@ -105,7 +105,9 @@ public final class AcceptedTransactions {
     return reported(take(List.of(new Submission(transaction, watcher)), address, false)).getFirst();
   }
 
-  /** The same for the clients of a peer, whose address counts as two apart from a client's (N15). */
+  /**
+   * The same for the clients of a peer, whose address counts as two apart from a client's (N15).
+   */
   public List<SubmitResult> acceptCopies(List<Transaction> all, String peer, CopyName owner) {
     String ifSmall = "small from " + peer;
     String ifLarge = "large from " + peer;
@@ -113,8 +115,12 @@ public final class AcceptedTransactions {
         pool.decide(
             all.stream()
                 .map(each ->
-                    acceptance.new Request(
-                        new Submission(each, null), each.isSmall() ? ifSmall : ifLarge, owner, true))
+                    acceptance
+                    .new Request(
+                        new Submission(each, null),
+                        each.isSmall() ? ifSmall : ifLarge,
+                        owner,
+                        true))
                 .toList()));
   }
 

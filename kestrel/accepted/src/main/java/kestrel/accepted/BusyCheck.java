@@ -19,7 +19,9 @@ final class BusyCheck {
   private final Records records;
   private final WaitLimit waitLimit;
 
-  /** By address, those that have passed and are still being validated. The pool's lock guards it. */
+  /**
+   * By address, those that have passed and are still being validated. The pool's lock guards it.
+   */
   private final Map<String, Integer> passing = new HashMap<>();
 
   BusyCheck(TransactionPool pool, Records records, WaitLimit waitLimit) {

@@ -1,15 +1,15 @@
 package kestrel.accepted;
 
-import kestrel.protocol.Lineup;
-import kestrel.txpool.KnownTransactions;
-import kestrel.txpool.KnownTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
+import kestrel.protocol.Lineup;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
+import kestrel.txpool.KnownTransaction;
+import kestrel.txpool.KnownTransactions;
 import org.jspecify.annotations.Nullable;
 
 /** One of a record's transactions (R5), and those who watch it. */

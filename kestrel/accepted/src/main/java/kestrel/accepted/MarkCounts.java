@@ -1,8 +1,8 @@
 package kestrel.accepted;
 
 import java.util.BitSet;
-import kestrel.protocol.wire.NonceMarks;
 import kestrel.accepted.SavedTransaction.Claim;
+import kestrel.protocol.wire.NonceMarks;
 
 /** Counts the open records by mark, so that a peer's question takes no search (N15.4). */
 final class MarkCounts {

@@ -1,10 +1,10 @@
 package kestrel.accepted;
 
-import kestrel.txpool.Tips;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import kestrel.accepted.SavedTransaction.Claim;
+import kestrel.txpool.Tips;
 import org.jspecify.annotations.Nullable;
 
 /** All that this node has taken for one sender and nonce. Only finality closes it (R5). */

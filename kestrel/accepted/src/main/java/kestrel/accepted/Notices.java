@@ -6,8 +6,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
- * The changes that watchers have yet to hear of (R2.1). A block has thousands, so they are noted under the pool's
- * lock, and told outside it: in the same order, and by one thread at a time.
+ * The changes that watchers have yet to hear of (R2.1). A block has thousands, so they are noted
+ * under the pool's lock, and told outside it: in the same order, and by one thread at a time.
  */
 final class Notices {
   private record Notice(Consumer<TransactionStatus> watcher, TransactionStatus status) {}

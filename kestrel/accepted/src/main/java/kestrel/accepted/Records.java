@@ -1,16 +1,8 @@
 package kestrel.accepted;
 
-import java.util.function.Consumer;
-import kestrel.protocol.Lineup;
-import kestrel.txpool.Tips;
-import kestrel.txpool.SubmitResult;
-import kestrel.txpool.KnownTransactions;
-import kestrel.txpool.PooledTransaction;
-import kestrel.txpool.TransactionPool;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -20,20 +12,27 @@ import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import kestrel.accepted.SavedTransaction.Claim;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.execution.TransactionEra;
 import kestrel.execution.Validity;
+import kestrel.protocol.Lineup;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
 import kestrel.protocol.wire.GetKeptOf;
 import kestrel.protocol.wire.KeptOf;
 import kestrel.protocol.wire.KeptPage;
-import kestrel.accepted.SavedTransaction.Claim;
+import kestrel.txpool.KnownTransactions;
+import kestrel.txpool.PooledTransaction;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.Tips;
+import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,7 +107,8 @@ final class Records {
 
   KeptTransaction keep(SavedTransaction saved, long tip, AcceptedRoom.Place place) {
     NonceRecord record = byClaim.computeIfAbsent(requireNonNull(saved.claim()), this::open);
-    KeptTransaction kept = new KeptTransaction(saved, tip, record, place, pool.head().number(), known, notices);
+    KeptTransaction kept =
+        new KeptTransaction(saved, tip, record, place, pool.head().number(), known, notices);
     record.rivals.add(kept);
     kept.byAge = byAge.add(kept);
     place.take();

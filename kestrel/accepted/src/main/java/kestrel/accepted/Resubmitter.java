@@ -1,8 +1,5 @@
 package kestrel.accepted;
 
-import kestrel.txpool.SubmitResult;
-import kestrel.txpool.PooledTransaction;
-import kestrel.txpool.TransactionPool;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,12 +7,15 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
+import kestrel.accepted.SavedTransaction.Claim;
 import kestrel.chain.NonceIndex;
 import kestrel.crypto.Key;
 import kestrel.protocol.Setback;
 import kestrel.protocol.block.Header;
 import kestrel.store.api.StateGone;
-import kestrel.accepted.SavedTransaction.Claim;
+import kestrel.txpool.PooledTransaction;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionPool.Source;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,9 @@ public final class Resubmitter {
    *     reached go first at the next head.
    */
   public Resubmitter(
-      AcceptedTransactions accepted, BiFunction<Claim, Header, NonceIndex.Use> uses, int fruitlessPerHead) {
+      AcceptedTransactions accepted,
+      BiFunction<Claim, Header, NonceIndex.Use> uses,
+      int fruitlessPerHead) {
     this.fruitlessPerHead = fruitlessPerHead;
     this.accepted = accepted;
     this.pool = accepted.pool();

@@ -1,6 +1,5 @@
 package kestrel.accepted;
 
-import kestrel.txpool.PooledTransaction;
 import java.util.List;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
@@ -8,6 +7,7 @@ import kestrel.execution.Validity;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.wire.CopyName;
+import kestrel.txpool.PooledTransaction;
 import org.jspecify.annotations.Nullable;
 
 /**

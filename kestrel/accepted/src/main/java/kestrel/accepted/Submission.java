@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client's transaction.
  *
- * @param watcher if it is taken, hears how it stands before the answer, and its fate on any thread. It must not block
+ * @param watcher if it is taken, hears how it stands before the answer, and its fate on any thread.
+ *     It must not block
  */
 public record Submission(Transaction transaction, @Nullable Consumer<TransactionStatus> watcher) {}

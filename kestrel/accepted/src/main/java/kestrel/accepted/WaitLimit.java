@@ -1,7 +1,5 @@
 package kestrel.accepted;
 
-import kestrel.txpool.SubmitResult;
-import kestrel.txpool.Tips;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -12,6 +10,8 @@ import java.util.function.LongSupplier;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.BoundedMap;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.Tips;
 
 /**
  * Bounds by time the queue that clients may join (R5.1). The pool's lock guards it.

@@ -1,6 +1,6 @@
 /**
- * What this node has accepted for clients, its own or a peer's, and must keep until finality decides
- * it (spec R2, R5).
+ * What this node has accepted for clients, its own or a peer's, and must keep until finality
+ * decides it (spec R2, R5).
  *
  * <p>The pool is a cache, and may drop anything. So each sender and nonce has one {@link
  * kestrel.accepted.NonceRecord} beside it, which holds all the rivals that were taken, and whose

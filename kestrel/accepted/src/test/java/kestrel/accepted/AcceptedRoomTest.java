@@ -1,8 +1,5 @@
 package kestrel.accepted;
 
-import kestrel.txpool.ToyChain;
-import kestrel.txpool.SubmitResult;
-import kestrel.txpool.PoolLimits;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +9,9 @@ import kestrel.crypto.KnownBug;
 import kestrel.protocol.Shares;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
+import kestrel.txpool.PoolLimits;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.ToyChain;
 import org.junit.jupiter.api.Test;
 
 /** R5.1: transactions that never pay cannot take all the room. */
@@ -125,7 +125,9 @@ class AcceptedRoomTest extends RecordsFixture {
     for (int i = 0; ordinary.tryTake("peer", PLACE_BYTES); i++) {
       chain.broke.add(1 + i / 100);
       assertThat(
-              accepted.acceptCopy(sentBy(1 + i / 100, i % 100, 0), "peer", CopyName.NOBODY).isTaken())
+              accepted
+                  .acceptCopy(sentBy(1 + i / 100, i % 100, 0), "peer", CopyName.NOBODY)
+                  .isTaken())
           .isTrue();
     }
   }
@@ -227,6 +229,7 @@ class AcceptedRoomTest extends RecordsFixture {
   }
 
   private boolean isAccepted(Transaction transaction) {
-    return accepted.accept(transaction, "address " + addresses++, null) instanceof SubmitResult.Added;
+    return accepted.accept(transaction, "address " + addresses++, null)
+        instanceof SubmitResult.Added;
   }
 }

@@ -1,27 +1,13 @@
 package kestrel.accepted;
 
-import java.math.BigInteger;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Random;
-import java.util.Set;
-import java.util.stream.IntStream;
-import kestrel.execution.speculation.Candidates;
-import kestrel.protocol.block.Block;
-import kestrel.protocol.block.Transaction;
-import kestrel.protocol.wire.LastPlaces;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import static java.util.Comparator.comparingInt;
-import static java.util.Comparator.comparingLong;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import kestrel.protocol.block.Transaction;
 import kestrel.txpool.PoolLimits;
-import kestrel.txpool.SubmitResult;
-import kestrel.txpool.Tips;
+import org.junit.jupiter.api.Test;
 
 /** The work for each head does not grow with what a full pool has dropped. */
 class FullPoolTest extends RecordsFixture {

@@ -1,8 +1,5 @@
 package kestrel.accepted;
 
-import kestrel.txpool.ToyChain;
-import kestrel.txpool.SubmitResult;
-import kestrel.txpool.PoolLimits;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,11 +8,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import kestrel.accepted.SavedTransaction.Claim;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
-import kestrel.accepted.SavedTransaction.Claim;
+import kestrel.txpool.PoolLimits;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.ToyChain;
 import org.junit.jupiter.api.Test;
 
 /** R1.1, R2 and R5: what a wallet is told while its transactions are kept outside the pool. */
@@ -223,7 +223,8 @@ class KeptTest extends RecordsFixture {
     assertThat(accepted.accept(first, "client", null)).isEqualTo(new SubmitResult.Refused("fee"));
     assertThat(
             IntStream.range(0, 10)
-                .filter(node -> accepted.acceptCopy(first, "peer", new CopyName(7, node)).isTaken()))
+                .filter(
+                    node -> accepted.acceptCopy(first, "peer", new CopyName(7, node)).isTaken()))
         .hasSize(8);
     assertThat(accepted.keptFor(new CopyName(7, 3)))
         .extracting(SavedTransaction::transaction)
@@ -236,7 +237,9 @@ class KeptTest extends RecordsFixture {
   void aSenderThatIsLearnedAfterAnImportIsSaved() {
     restore(first);
     extend();
-    assertThat(accepted.takeUnsaved()).extracting(SavedTransaction::claim).containsExactly(claimOf(0));
+    assertThat(accepted.takeUnsaved())
+        .extracting(SavedTransaction::claim)
+        .containsExactly(claimOf(0));
   }
 
   @Test
@@ -266,7 +269,8 @@ class KeptTest extends RecordsFixture {
   @Test
   void noneOfARunThatAReorgHasKilledKeepsARivalOut() {
     loseTheEraOfTwo();
-    assertThat(accepted.accept(sentBy(1, 1, 0, 4), "client", null)).isEqualTo(new SubmitResult.Added());
+    assertThat(accepted.accept(sentBy(1, 1, 0, 4), "client", null))
+        .isEqualTo(new SubmitResult.Added());
   }
 
   @Test

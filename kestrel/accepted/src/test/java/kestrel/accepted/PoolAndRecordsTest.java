@@ -1,29 +1,19 @@
 package kestrel.accepted;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.math.BigInteger;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Random;
-import java.util.Set;
-import java.util.stream.IntStream;
-import kestrel.execution.speculation.Candidates;
-import kestrel.protocol.block.Block;
-import kestrel.protocol.block.Transaction;
-import kestrel.protocol.wire.LastPlaces;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import static java.util.Comparator.comparingInt;
-import static java.util.Comparator.comparingLong;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Transaction;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.Tips;
+import org.junit.jupiter.api.Test;
 
 /** What a client sees of the pool's moves. */
 class PoolAndRecordsTest extends RecordsFixture {
@@ -35,7 +25,8 @@ class PoolAndRecordsTest extends RecordsFixture {
   void whatWasExpectedIsAskedAboutAgainOnlyAtAnotherHead() {
     accepted.expect(List.of(sentBy(1, 0, 0), sentBy(2, 0, 0)), "client");
     chain.broke.addAll(List.of(1, 2));
-    assertThat(accepted.accept(sentBy(1, 0, 0), "client", null)).isEqualTo(new SubmitResult.Added());
+    assertThat(accepted.accept(sentBy(1, 0, 0), "client", null))
+        .isEqualTo(new SubmitResult.Added());
     extend();
     assertThat(accepted.accept(sentBy(2, 0, 0), "client", null))
         .isEqualTo(new SubmitResult.Refused("fee"));
@@ -45,7 +36,8 @@ class PoolAndRecordsTest extends RecordsFixture {
   void aGroupIsAnsweredAsItsMembersWouldBeInTurn() {
     chain.broke.add(2);
     List<Transaction> group =
-        List.of(sentBy(1, 0, 1), sentBy(2, 0, 0), sentBy(1, 0, 1), sentBy(1, 0, 0), sentBy(1, 1, 0));
+        List.of(
+            sentBy(1, 0, 1), sentBy(2, 0, 0), sentBy(1, 0, 1), sentBy(1, 0, 0), sentBy(1, 1, 0));
     assertThat(
             accepted.acceptAll(
                 group.stream().map(each -> new Submission(each, null)).toList(), "client"))

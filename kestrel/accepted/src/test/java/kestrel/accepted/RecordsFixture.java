@@ -1,16 +1,14 @@
 package kestrel.accepted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
+import kestrel.chain.NonceIndex;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
-import kestrel.chain.NonceIndex;
 import kestrel.txpool.PoolFixture;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.ToyChain;
@@ -52,7 +50,8 @@ abstract class RecordsFixture extends PoolFixture {
   }
 
   void assertNonceIsHeld(int sender, long nonce) {
-    assertThat(accepted.nextNonce(ToyChain.account(sender), 0)).isEqualTo(new NextNonce(nonce, false));
+    assertThat(accepted.nextNonce(ToyChain.account(sender), 0))
+        .isEqualTo(new NextNonce(nonce, false));
   }
 
   List<TransactionStatus> watch(Transaction transaction) {

@@ -1,8 +1,5 @@
 package kestrel.accepted;
 
-import kestrel.txpool.ToyChain;
-import kestrel.txpool.SubmitResult;
-import kestrel.txpool.PoolLimits;
 import static kestrel.txpool.ToyChain.bornAt;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +9,9 @@ import java.util.List;
 import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
+import kestrel.txpool.PoolLimits;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.ToyChain;
 import org.junit.jupiter.api.Test;
 
 /** R5: no refusal ends a payment, or frees its nonce, since the next program may run it. */
@@ -88,9 +88,11 @@ class SetAsideTest extends RecordsFixture {
   void aStrangerCannotHoldANonceWithAForgeryThatItCallsACopy() {
     Transaction genuine = sentBy(2, 0, 0);
     chain.orphaned.add(immortal);
-    accepted.restore(List.of(SavedTransaction.hearsay(immortal), SavedTransaction.hearsay(genuine)));
+    accepted.restore(
+        List.of(SavedTransaction.hearsay(immortal), SavedTransaction.hearsay(genuine)));
     assertThat(accepted.toSave()).isEmpty();
-    assertThat(accepted.accept(immortal, "stranger", null)).isInstanceOf(SubmitResult.Refused.class);
+    assertThat(accepted.accept(immortal, "stranger", null))
+        .isInstanceOf(SubmitResult.Refused.class);
     assertThat(nextNonceOf(2)).isOne();
 
     finalizeEmptyBlocks(1);

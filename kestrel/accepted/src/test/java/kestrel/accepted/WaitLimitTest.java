@@ -1,7 +1,5 @@
 package kestrel.accepted;
 
-import kestrel.txpool.SubmitResult;
-import kestrel.txpool.PoolLimits;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +10,8 @@ import java.util.stream.IntStream;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
+import kestrel.txpool.PoolLimits;
+import kestrel.txpool.SubmitResult;
 import org.junit.jupiter.api.Test;
 
 /** R5.1: a busy network refuses at once what would wait too long. Slots last 6 s. */
@@ -161,7 +161,8 @@ class WaitLimitTest extends RecordsFixture {
 
   @Test
   void aNodeThatIsToldNotToRefusesNothing() {
-    AcceptedTransactions open = newRecords(new PoolLimits(65_536, 32 << 20, 8_192, false), pool.head());
+    AcceptedTransactions open =
+        newRecords(new PoolLimits(65_536, 32 << 20, 8_192, false), pool.head());
     assertThat(IntStream.range(0, 9000))
         .allMatch(i -> open.accept(sentBy(i % FLOODERS, i / FLOODERS, 0), FLOOD, null).isTaken());
   }

@@ -1,8 +1,5 @@
 package kestrel.accepted;
 
-import kestrel.txpool.ToyChain;
-import kestrel.txpool.SubmitResult;
-import kestrel.txpool.PoolLimits;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +9,9 @@ import kestrel.execution.Validity;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Transaction;
+import kestrel.txpool.PoolLimits;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.ToyChain;
 import org.junit.jupiter.api.Test;
 
 /** R2 and R5: how long an accepted transaction is kept, and how its watch ends. */
@@ -230,7 +230,7 @@ class WatchTest extends RecordsFixture {
     finalizeEmptyBlocks(62);
     Block lost = extend(mortal);
     List<TransactionStatus> fates = watch(mortal);
-    pool.retract(lost, pool.finalized);
+    pool.retract(lost, pool.finalized());
     finalizeEmptyBlocks(1);
     assertThat(fates).endsWith(new TransactionStatus.Invalid());
   }
@@ -272,9 +272,11 @@ class WatchTest extends RecordsFixture {
       watch(sentBy(sender, 0, 0));
       extend(sentBy(sender, 0, 0));
     }
-    assertThat(accepted.accept(sentBy(17, 0, 0), "client", null)).isInstanceOf(SubmitResult.Full.class);
+    assertThat(accepted.accept(sentBy(17, 0, 0), "client", null))
+        .isInstanceOf(SubmitResult.Full.class);
     assertThat(pool.size()).isZero();
-    assertThat(accepted.accept(sentBy(17, 0, 0), "other", null)).isEqualTo(new SubmitResult.Added());
+    assertThat(accepted.accept(sentBy(17, 0, 0), "other", null))
+        .isEqualTo(new SubmitResult.Added());
     assertThat(accepted.toSave()).hasSize(17);
   }
 

@@ -1,8 +1,8 @@
 package kestrel.node;
 
-import kestrel.accepted.AcceptedTransactions;
 import java.io.IOException;
 import java.util.List;
+import kestrel.accepted.AcceptedTransactions;
 import kestrel.chain.Blockchain;
 import kestrel.chain.ChainHead;
 import kestrel.crypto.Hash;

@@ -140,10 +140,12 @@ class DurabilityTest {
     validator.threads().stick(DISK, SIGN, NodeThread.POOL_FOLLOW);
     while (validator.durable().number() < 4) {
       network.runUntil(this::isAWriteDue);
-      validator.pool().runLocked(() ->
-        assertThat(CompletableFuture.supplyAsync(this::stepAWrite))
-            .succeedsWithin(Duration.ofMinutes(1))
-            .isEqualTo(true));
+      validator
+          .pool()
+          .runLocked(() ->
+              assertThat(CompletableFuture.supplyAsync(this::stepAWrite))
+                  .succeedsWithin(Duration.ofMinutes(1))
+                  .isEqualTo(true));
     }
   }
 

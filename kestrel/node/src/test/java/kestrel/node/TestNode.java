@@ -1,6 +1,5 @@
 package kestrel.node;
 
-import kestrel.accepted.AcceptedTransactions;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import kestrel.accepted.AcceptedTransactions;
 import kestrel.chain.Blockchain;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Items in the order in which they came, and in other orders on demand. Not thread-safe.
  *
- * <p>Most transactions leave before anyone asks for the best of them, so an item is sorted only when
- * its order is next asked for, or once many have come after it. Adding and removing the others takes
- * no search, and no question costs more for a longer line.
+ * <p>Most transactions leave before anyone asks for the best of them, so an item is sorted only
+ * when its order is next asked for, or once many have come after it. Adding and removing the others
+ * takes no search, and no question costs more for a longer line.
  */
 public final class Lineup<T> {
   /** Where an item stands. Its owner keeps this, to remove it by. */

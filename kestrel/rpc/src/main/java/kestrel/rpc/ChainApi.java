@@ -1,18 +1,17 @@
 package kestrel.rpc;
 
-import kestrel.accepted.AcceptedTransactions;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import kestrel.accepted.AcceptedTransactions;
 import kestrel.chain.BlockImporter;
 import kestrel.chain.NonceIndex;
 import kestrel.chain.RecentBlockCache;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcLimits;
-import kestrel.txpool.TransactionPool;
 
 /** The methods that wallets and indexers use. The node adds its operator's methods to these. */
 public final class ChainApi {

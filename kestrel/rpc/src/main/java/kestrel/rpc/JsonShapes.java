@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import kestrel.accepted.TransactionStatus;
 import kestrel.crypto.Hex;
 import kestrel.execution.RuntimeVersion;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
-import kestrel.accepted.TransactionStatus;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.NullNode;
 

@@ -1,6 +1,5 @@
 package kestrel.rpc;
 
-import kestrel.accepted.AcceptedTransactions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -10,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import kestrel.accepted.AcceptedTransactions;
+import kestrel.accepted.NextNonce;
+import kestrel.accepted.TransactionStatus;
 import kestrel.chain.BlockImporter;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
@@ -22,10 +24,8 @@ import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcError;
 import kestrel.rpc.json.Subscription;
 import kestrel.store.api.TransactionSearch;
-import kestrel.accepted.NextNonce;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
-import kestrel.accepted.TransactionStatus;
 
 /** Submitting and watching transactions (R1, R2). */
 record PoolMethods(
@@ -151,7 +151,8 @@ record PoolMethods(
     return early.areTakenIn(submission.slot)
         && !copies.isRecalling()
         && copies.whenRestored().isDone()
-        && accepted.accept(submission.transaction, submission.arguments.address(), submission.watcher)
+        && accepted
+            .accept(submission.transaction, submission.arguments.address(), submission.watcher)
             .isTaken();
   }
 

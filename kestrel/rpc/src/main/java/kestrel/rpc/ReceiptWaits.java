@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import kestrel.accepted.TransactionStatus;
 import kestrel.chain.NonceIndex;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Transaction;
@@ -14,7 +15,6 @@ import kestrel.rpc.json.Arguments;
 import kestrel.rpc.json.Encoded;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcError;
-import kestrel.accepted.TransactionStatus;
 import org.jspecify.annotations.Nullable;
 
 /**

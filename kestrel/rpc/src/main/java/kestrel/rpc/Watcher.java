@@ -3,10 +3,10 @@ package kestrel.rpc;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import kestrel.accepted.TransactionStatus;
 import kestrel.crypto.Hash;
 import kestrel.rpc.json.Encoded;
 import kestrel.rpc.json.Subscription;
-import kestrel.accepted.TransactionStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Hears a submission's fate, for its client's watch if there is one (R2.1). */

@@ -8,7 +8,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import kestrel.protocol.wire.Wants;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +26,7 @@ final class Latecomers {
     return 7L * limit / 4;
   }
 
-  static Set<PooledTransaction> among(
-      Stream<Front> firsts, int limit) {
+  static Set<PooledTransaction> among(Stream<Front> firsts, int limit) {
     long most = longestQueue(limit);
     List<PooledTransaction> ready =
         firsts

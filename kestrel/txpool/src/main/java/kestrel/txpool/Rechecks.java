@@ -1,15 +1,14 @@
 package kestrel.txpool;
 
 import static java.util.Objects.requireNonNull;
-import kestrel.protocol.Lineup;
+
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Predicate;
+import kestrel.protocol.Lineup;
 import kestrel.protocol.wire.Wants;
 
 /**
@@ -70,10 +69,7 @@ final class Rechecks {
     return due;
   }
 
-  private List<PooledTransaction> takeTurns(
-      Lineup<PooledTransaction> line,
-      long now,
-      int most) {
+  private List<PooledTransaction> takeTurns(Lineup<PooledTransaction> line, long now, int most) {
     List<PooledTransaction> due = new ArrayList<>();
     int looks = Math.min(line.size(), LOOKS_PER_CHECK * most);
     for (; looks > 0 && due.size() < most; looks--) {
@@ -81,7 +77,8 @@ final class Rechecks {
       remove(next);
       add(next);
       if (next.checkedAt < suspectBefore
-          || (now - next.checkedAt >= HEADS_BETWEEN_CHECKS && next.queue.entries.firstKey() == next.nonce)) {
+          || (now - next.checkedAt >= HEADS_BETWEEN_CHECKS
+              && next.queue.entries.firstKey() == next.nonce)) {
         due.add(next);
       }
     }

@@ -10,9 +10,9 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 
 /**
- * Keeps the pool true as the head moves: it brings back what a reorg took out of the chain, asks the
- * program again about what may have changed, and lets go of what has waited too long. All but {@link
- * #check} need the pool's lock.
+ * Keeps the pool true as the head moves: it brings back what a reorg took out of the chain, asks
+ * the program again about what may have changed, and lets go of what has waited too long. All but
+ * {@link #check} need the pool's lock.
  */
 final class Revalidation {
   private static final int HEADS_BEHIND_A_GAP = 256;

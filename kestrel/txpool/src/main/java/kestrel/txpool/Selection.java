@@ -35,7 +35,6 @@ public final class Selection implements Candidates {
 
   private final TransactionPool pool;
   private final Header parent;
-  private final int limit;
   private final Set<Hash> shunned;
   private final Fronts fronts;
   private final List<Choice> drawn = new ArrayList<>();
@@ -53,6 +52,7 @@ public final class Selection implements Candidates {
   /** Those from this one on in {@link #drawn} are to be offered again. */
   private int firstUntried = Integer.MAX_VALUE;
 
+  private int limit;
   private int placesLeft;
   private boolean isInLastPlaces;
 
@@ -70,7 +70,9 @@ public final class Selection implements Candidates {
    * Begins another pass, for a builder that stopped and has these so far. What it had drawn after
    * the last of them is offered again.
    */
-  public void resume(Set<Hash> taken) {
+  public void resume(Set<Hash> taken, int newLimit) {
+    limit = newLimit;
+    placesLeft = limit - taken.size();
     firstUntried = drawn.size();
     while (firstUntried > 0
         && !taken.contains(drawn.get(firstUntried - 1).front.entry().transaction.hash())) {

@@ -1,8 +1,8 @@
 package kestrel.txpool;
 
-import kestrel.protocol.Lineup;
-import kestrel.crypto.Key;
 import java.util.TreeMap;
+import kestrel.crypto.Key;
+import kestrel.protocol.Lineup;
 import org.jspecify.annotations.Nullable;
 
 /** One sender's transactions. Those from {@code accountNonce} up to {@code firstGap} are ready. */

@@ -1,28 +1,21 @@
 package kestrel.txpool;
 
-import java.util.Set;
-import java.util.Comparator;
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import kestrel.protocol.Lineup;
-import static java.util.Objects.requireNonNull;
-
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SequencedSet;
-import java.util.function.BiConsumer;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
-import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.execution.Validity;
+import kestrel.protocol.Lineup;
 import kestrel.protocol.block.RankedTransaction;
-import kestrel.protocol.block.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /**

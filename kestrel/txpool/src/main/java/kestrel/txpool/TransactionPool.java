@@ -319,7 +319,8 @@ public final class TransactionPool {
    * The same for many, in their order. A group that outlasts a head is halved, so that a slow node
    * still gets on.
    */
-  <T, A> void eachAtHead(List<T> all, BiFunction<Header, List<T>, List<A>> ask, BiConsumer<T, A> use) {
+  <T, A> void eachAtHead(
+      List<T> all, BiFunction<Header, List<T>, List<A>> ask, BiConsumer<T, A> use) {
     for (int from = 0, most = MOST_AT_ONCE; from < all.size(); ) {
       List<T> group = all.subList(from, Math.min(all.size(), from + most));
       Function<List<A>, Boolean> useAll =

@@ -1,6 +1,5 @@
 package kestrel.txpool;
 
-import kestrel.crypto.Key;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import kestrel.crypto.Key;
 import kestrel.crypto.KnownBug;
 import kestrel.execution.Validity;
 import kestrel.execution.speculation.Candidates;

@@ -94,7 +94,7 @@ class LongQueueTest extends PoolFixture {
     selection.taken();
 
     offer(sentBy(1, 1, 7), sentBy(4, 0, 8), sentBy(3, 0, 2));
-    selection.resume(Set.of(sentBy(1, 0, 9).hash()));
+    selection.resume(Set.of(sentBy(1, 0, 9).hash()), 999);
     assertThat(selection.nextBatch())
         .containsExactly(
             sentBy(4, 0, 8), sentBy(1, 1, 7), sentBy(2, 0, 5), sentBy(2, 1, 5), sentBy(3, 0, 2));

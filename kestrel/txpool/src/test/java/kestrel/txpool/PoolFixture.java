@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
@@ -22,6 +21,7 @@ public abstract class PoolFixture implements TransactionPool.Listener {
   protected final List<SubmitResult> refusals = new ArrayList<>();
   protected final TransactionPool pool;
 
+  @SuppressWarnings("this-escape") // The pool only stores its listener.
   protected PoolFixture(PoolLimits limits) {
     pool = newPool(limits, chain.genesis);
   }

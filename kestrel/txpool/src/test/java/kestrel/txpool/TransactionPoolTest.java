@@ -3,7 +3,6 @@ package kestrel.txpool;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -119,5 +118,4 @@ class TransactionPoolTest extends PoolFixture {
     assertThat(gossiped).isEmpty();
     assertThat(pool.size()).isZero();
   }
-
 }

@@ -274,10 +274,14 @@ public final class BlockService {
     }
   }
 
-  private Candidates candidatesFor(Effect.Build order, Set<Hash> taken) {
+  private Candidates candidatesFor(Effect.Build order) {
     return switch (order.source()) {
       case Effect.Build.Source.Pool(Set<Hash> except) ->
-          PoolOffer.of(pool, blocks, order, except, taken);
+          PoolOffer.of(
+              pool,
+              blocks,
+              order,
+              pool.candidates(order.parent(), order.maxTransactions(), except));
       case Effect.Build.Source.Only(List<Transaction> only) ->
           Candidates.of(only, order.maxTransactions());
     };
@@ -286,10 +290,11 @@ public final class BlockService {
   private BuildResult buildUntil(Effect.Build order, BooleanSupplier isLate) {
     Authorship turn =
         importer.turn(order.parent(), order.slot(), order.rank(), order.author(), signer);
-    BlockBuilder begun = headStart.take(order, turn);
-    Candidates candidates = candidatesFor(order, begun == null ? Set.of() : begun.taken());
+    HeadStart.Begun begun = headStart.take(order, turn);
+    Candidates candidates =
+        begun == null ? candidatesFor(order) : begun.nextPass(pool, blocks, order);
     BlockBuilder block =
-        begun == null ? importer.begin(order.parent(), turn, candidates.expected()) : begun;
+        begun == null ? importer.begin(order.parent(), turn, candidates.expected()) : begun.block();
     int early = block.size();
     block.fill(candidates, isLate);
     log.debug("Took {} transactions before slot {}, of {}", early, order.slot(), block.size());

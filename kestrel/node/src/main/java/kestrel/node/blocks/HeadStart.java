@@ -3,9 +3,11 @@ package kestrel.node.blocks;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import kestrel.chain.Blockchain;
+import kestrel.chain.RecentBlockCache;
 import kestrel.engine.api.Effect;
 import kestrel.execution.Authorship;
 import kestrel.execution.BlockBuilder;
+import kestrel.execution.speculation.Candidates;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
@@ -14,6 +16,7 @@ import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.stake.Draws;
 import kestrel.protocol.stake.StatementSigner;
 import kestrel.store.api.StateGone;
+import kestrel.txpool.Selection;
 import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,14 @@ final class HeadStart {
   /** Until the last quarter of a slot, its block is more likely late than lost. */
   private static final int GIVES_UP_IN_LAST_ONE_IN = 4;
 
+  /** A block, and how far it has got through the pool. */
+  record Begun(BlockBuilder block, Selection selection) {
+    Candidates nextPass(TransactionPool pool, RecentBlockCache blocks, Effect.Build order) {
+      selection.resume(block.taken(), order.maxTransactions());
+      return PoolOffer.of(pool, blocks, order, selection);
+    }
+  }
+
   private final Blockchain chain;
   private final ChainParams params;
   private final TransactionPool pool;
@@ -51,7 +62,7 @@ final class HeadStart {
   private final Threads threads;
   private final BooleanSupplier isOrderWaiting;
   private volatile Effect.@Nullable Build expected;
-  private @Nullable BlockBuilder begun;
+  private @Nullable Begun begun;
 
   HeadStart(
       Blockchain chain,
@@ -84,10 +95,10 @@ final class HeadStart {
   }
 
   /** Null unless just this block was begun. */
-  @Nullable BlockBuilder take(Effect.Build order, Authorship turn) {
-    BlockBuilder block = begun;
+  @Nullable Begun take(Effect.Build order, Authorship turn) {
+    Begun last = begun;
     begun = null;
-    return block != null && isFor(block, order) && block.turn().equals(turn) ? block : null;
+    return last != null && isFor(last.block, order) && last.block.turn().equals(turn) ? last : null;
   }
 
   private static boolean isFor(BlockBuilder block, Effect.Build order) {
@@ -128,12 +139,13 @@ final class HeadStart {
   }
 
   private void advance(Effect.Build likely) {
-    if (begun == null || !isFor(begun, likely)) {
+    if (begun == null || !isFor(begun.block, likely)) {
       begun = pool.size() < LEAST_POOLED ? null : begin(likely);
     }
-    if (begun instanceof BlockBuilder block) {
+    if (begun != null) {
+      BlockBuilder block = begun.block;
       block.fillShare(
-          PoolOffer.of(pool, chain.blocks(), likely, Set.of(), block.taken()),
+          begun.nextPass(pool, chain.blocks(), likely),
           SHARE_AHEAD * (params.slotMillis() - leadMillis(likely)) / params.slotMillis(),
           () -> isOrderWaiting.getAsBoolean() || isOver(likely));
       if (leadMillis(likely) <= params.slotMillis() / COMMITS_IN_LAST_ONE_IN) {
@@ -142,11 +154,13 @@ final class HeadStart {
     }
   }
 
-  private BlockBuilder begin(Effect.Build likely) {
+  private Begun begin(Effect.Build likely) {
     Authorship turn =
         chain
             .importer()
             .turn(likely.parent(), likely.slot(), likely.rank(), likely.author(), signer);
-    return chain.importer().begin(likely.parent(), turn, likely.maxTransactions());
+    return new Begun(
+        chain.importer().begin(likely.parent(), turn, likely.maxTransactions()),
+        pool.candidates(likely.parent(), likely.maxTransactions(), Set.of()));
   }
 }

@@ -4,11 +4,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import kestrel.chain.RecentBlockCache;
-import kestrel.crypto.Hash;
 import kestrel.engine.api.Effect;
 import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
+import kestrel.txpool.Selection;
 import kestrel.txpool.TransactionPool;
 
 /**
@@ -17,13 +17,8 @@ import kestrel.txpool.TransactionPool;
  */
 record PoolOffer(Candidates pooled, Set<Transaction> inParent) implements Candidates {
   static Candidates of(
-      TransactionPool pool,
-      RecentBlockCache blocks,
-      Effect.Build order,
-      Set<Hash> except,
-      Set<Hash> taken) {
+      TransactionPool pool, RecentBlockCache blocks, Effect.Build order, Selection pooled) {
     boolean isFollowed = pool.head().equals(order.parent());
-    Candidates pooled = pool.candidates(order.parent(), order.maxTransactions(), except, taken);
     return !isFollowed && blocks.block(order.parent().hash()) instanceof Block parent
         ? new PoolOffer(pooled, new HashSet<>(parent.body().transactions()))
         : pooled;

@@ -1,6 +1,5 @@
 package kestrel.node.pool;
 
-import kestrel.accepted.AcceptedTransactions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import kestrel.accepted.AcceptedTransactions;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.execution.TransactionName;
@@ -18,7 +18,6 @@ import kestrel.protocol.wire.GetKeptOf;
 import kestrel.protocol.wire.KeptOf;
 import kestrel.protocol.wire.NonceMarks;
 import kestrel.txpool.SubmitResult;
-import kestrel.txpool.TransactionPool;
 
 /** Holds a client's next nonce until the peers that may keep it have been asked (R5.8). */
 final class AskedNonces {

@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import kestrel.accepted.SavedTransaction;
 import kestrel.crypto.Key;
 import kestrel.engine.Engine;
 import kestrel.engine.api.Effect;
@@ -21,7 +22,6 @@ import kestrel.protocol.wire.GetKeptOf;
 import kestrel.protocol.wire.KeptPage;
 import kestrel.rpc.Copies;
 import kestrel.txpool.PoolLimits;
-import kestrel.accepted.SavedTransaction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -184,7 +184,8 @@ public final class CopyService implements Copies {
   }
 
   private void find(Effect.FindKeptOf find) {
-    events.accept(new Event.KeptOfFound(find.peer(), transactions.accepted().keptOf(find.request())));
+    events.accept(
+        new Event.KeptOfFound(find.peer(), transactions.accepted().keptOf(find.request())));
   }
 
   private void finished(ListedKeeper keeper) {

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import kestrel.accepted.SavedTransaction;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
@@ -14,7 +15,6 @@ import kestrel.protocol.OperatorError;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.wire.CopyName;
-import kestrel.accepted.SavedTransaction;
 
 /**
  * The second file of an export, by which peers get their copies back after a move (R5.2).

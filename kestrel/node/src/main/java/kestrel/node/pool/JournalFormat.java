@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import kestrel.accepted.SavedTransaction;
+import kestrel.accepted.SavedTransaction.Claim;
 import kestrel.crypto.Hash;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Transaction;
@@ -20,8 +22,6 @@ import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.wire.CopyName;
-import kestrel.accepted.SavedTransaction;
-import kestrel.accepted.SavedTransaction.Claim;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,5 @@
 package kestrel.node.pool;
 
-import java.util.function.Supplier;
-import kestrel.accepted.AcceptedTransactions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -13,6 +11,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import kestrel.accepted.AcceptedTransactions;
+import kestrel.accepted.Resubmitter;
+import kestrel.accepted.SavedTransaction;
+import kestrel.accepted.WaitLimit;
 import kestrel.chain.BlockImporter;
 import kestrel.chain.Blockchain;
 import kestrel.chain.ChainHead;
@@ -36,12 +39,9 @@ import kestrel.protocol.block.Transaction;
 import kestrel.rpc.RecentBlocks;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.PoolMaintainer;
-import kestrel.accepted.Resubmitter;
-import kestrel.accepted.SavedTransaction;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionValidator;
-import kestrel.accepted.WaitLimit;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the pool to gossip: peers' transactions go in, and what enters or leaves is reported. */

@@ -1,18 +1,17 @@
 package kestrel.node.pool;
 
-import kestrel.accepted.AcceptedTransactions;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import kestrel.accepted.AcceptedTransactions;
+import kestrel.accepted.SavedTransaction;
 import kestrel.files.Disk;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.protocol.LocalFault;
 import kestrel.rpc.Journal;
-import kestrel.accepted.SavedTransaction;
-import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +53,8 @@ public final class TransactionJournal implements Journal {
   private volatile List<Long> stamps;
 
   /** Gives the pool what the file holds. Much of that is final by now, as the pool will find. */
-  public TransactionJournal(Disk disk, AcceptedTransactions accepted, Threads threads, Clock clock) {
+  public TransactionJournal(
+      Disk disk, AcceptedTransactions accepted, Threads threads, Clock clock) {
     this.file = new JournalFile(disk);
     this.accepted = accepted;
     this.threads = threads;

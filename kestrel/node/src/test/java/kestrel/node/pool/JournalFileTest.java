@@ -7,12 +7,12 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.stream.IntStream;
+import kestrel.accepted.SavedTransaction;
 import kestrel.crypto.Hex;
 import kestrel.files.Disk;
 import kestrel.files.MemoryDisk;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleWriter;
-import kestrel.accepted.SavedTransaction;
 import org.junit.jupiter.api.Test;
 
 /** The constants here were written by the releases of those formats. */

@@ -1,6 +1,5 @@
 package kestrel.node.pool;
 
-import kestrel.accepted.AcceptedTransactions;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import kestrel.accepted.AcceptedTransactions;
+import kestrel.accepted.Resubmitter;
+import kestrel.accepted.SavedTransaction;
+import kestrel.accepted.WaitLimit;
 import kestrel.chain.NonceIndex;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
@@ -40,12 +43,9 @@ import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.wire.CopyName;
 import kestrel.txpool.PoolLimits;
-import kestrel.accepted.Resubmitter;
-import kestrel.accepted.SavedTransaction;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionValidator;
-import kestrel.accepted.WaitLimit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,7 +72,12 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     pooled.clear();
     threads = new SteppedThreads();
     pool = new TransactionPool(this, PoolLimits.DEFAULT, GENESIS, this);
-    accepted = new AcceptedTransactions(pool, PoolLimits.DEFAULT, new WaitLimit(GENESIS.params(), () -> 0, false), new AcceptedTransactions.Listener() {});
+    accepted =
+        new AcceptedTransactions(
+            pool,
+            PoolLimits.DEFAULT,
+            new WaitLimit(GENESIS.params(), () -> 0, false),
+            new AcceptedTransactions.Listener() {});
     journal = new TransactionJournal(disk, accepted, threads, threads);
   }
 
