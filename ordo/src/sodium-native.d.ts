@@ -4,6 +4,7 @@ declare module "sodium-native" {
   export type Operation = (result: Uint8Array, ...operands: Uint8Array[]) => void;
   const sodium: {
     crypto_generichash: Operation;
+    crypto_hash_sha512: Operation;
     crypto_core_ed25519_add: Operation;
     crypto_core_ed25519_sub: Operation;
     crypto_core_ed25519_scalar_reduce: Operation;

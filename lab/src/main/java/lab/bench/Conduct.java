@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
@@ -54,6 +55,8 @@ final class Conduct {
   private final Set<BlockId> heads = new HashSet<>();
   private final Set<Challenge> toEcho = new HashSet<>();
   private final Timings pauses = new Timings("emulation_pause");
+  private final Hops<Signature> voteHops = new Hops<>("vote_hop");
+  private final Hops<BlockId> blockHops = new Hops<>("block_hop");
   private volatile @Nullable RuntimeException failure;
   private long sent;
   private long received;
@@ -69,11 +72,17 @@ final class Conduct {
   synchronized void hear(Message message, long nanos) {
     received += timetable.isMeasuredAt(nanos) ? 1 : 0;
     switch (message) {
-      case Votes votes when committee.hasNodesVote(votes) ->
-          votes.votes(committee.set()).stream()
-              .filter(vote -> committee.isNodes(vote.voter()))
-              .forEach(vote -> hear(vote, nanos));
+      case Votes votes -> {
+        for (Vote vote : votes.votes(committee.set())) {
+          if (committee.isNodes(vote.voter())) {
+            hear(vote, nanos);
+          } else {
+            voteHops.noteBack(vote.signature(), nanos);
+          }
+        }
+      }
       case Announce announce when committee.isNodes(announce.header()) -> hear(announce, nanos);
+      case Announce announce -> blockHops.noteBack(announce.header().id(), nanos);
       case Status status -> hear(status, nanos);
       case Heartbeats all ->
           all.heartbeats().stream()
@@ -149,6 +158,15 @@ final class Conduct {
 
   synchronized void noteAnnounced(Header block, long nanos) {
     announcedNanos.put(block.id(), nanos);
+    if (timetable.isMeasuredAt(nanos)) {
+      blockHops.noteSent(block.id(), nanos);
+    }
+  }
+
+  synchronized void noteRelayed(List<Round.Arrival> votes, long nanos) {
+    if (timetable.isMeasuredAt(nanos)) {
+      votes.forEach(vote -> voteHops.noteSent(vote.signature(), nanos));
+    }
   }
 
   synchronized int announced() {
@@ -237,6 +255,8 @@ final class Conduct {
     report.put("precommits_missed", missed(blocks, VoteKind.PRECOMMIT));
     prevotes.list(report);
     finality.summarize(report);
+    voteHops.summarize(report);
+    blockHops.summarize(report);
     double seconds = timetable.measuredSeconds();
     report.put("fetched_with_block_per_s", fetched / seconds);
     report.put("messages_in_per_s", sent / seconds).put("messages_out_per_s", received / seconds);

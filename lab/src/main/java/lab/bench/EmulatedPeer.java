@@ -186,6 +186,10 @@ final class EmulatedPeer implements AutoCloseable {
       boolean hasNews = !due.isEmpty() || (showsRest && relaying.shown < relaying.held);
       if (hasNews && nodesRound > 0 && round >= nodesRound - 1) {
         relaying.shown = relaying.held;
+        // Votes past a quorum may wait (N7).
+        if (nowNanos < relaying.casting.quorumNanos()) {
+          emulation.conduct().noteRelayed(due, System.nanoTime());
+        }
         send(relaying.casting.message(relaying.held, due));
       }
     }
