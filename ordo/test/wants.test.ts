@@ -13,12 +13,12 @@ import {
   ZERO_CHALLENGE,
   ZERO_HASH,
 } from "../src/core/codec/block.js";
-import { EMPTY, fromHex } from "../src/core/codec/scale.js";
+import { encode, EMPTY, fromHex } from "../src/core/codec/scale.js";
 import { heartbeatMessage, PREVOTE, voteMessage } from "../src/core/codec/votes.js";
 import { Slots } from "../src/core/consensus/slots.js";
 import { hashOf } from "../src/core/crypto.js";
 import { entryOf } from "../src/network/announces.js";
-import type { Message } from "../src/network/messages.js";
+import { Message } from "../src/network/messages.js";
 import { Offers } from "../src/network/offers.js";
 import type { Peer } from "../src/network/peer.js";
 import type { Peers } from "../src/network/peers.js";
@@ -76,11 +76,12 @@ async function prioritiesIn({ nodes: [{ folder }], genesis }: Testnet, transacti
 test("a peer is shown votes, and sent those that it wants or asks for", async (context) => {
   const { a, b, ballot, votes } = await start(context, 7, 3000);
   a.peer.send(votes(0b111, 0, 1, 2));
-  assert.deepEqual(await b.hears("votes"), votes(0b111));
+  const hears = async (index: number) => encode(Message, await b.hears("votes", index));
+  assert.deepEqual(await hears(0), encode(Message, votes(0b111)));
   await b.want({ members: Buffer.of(0b010) });
-  assert.deepEqual(await b.hears("votes", 1), votes(0b111, 1));
+  assert.deepEqual(await hears(1), encode(Message, votes(0b111, 1)));
   b.peer.send({ type: "wantVotes", ...ballot, members: Buffer.of(0b1110) });
-  assert.deepEqual(await b.hears("votes", 2), votes(0b111, 1, 2));
+  assert.deepEqual(await hears(2), encode(Message, votes(0b111, 1, 2)));
 });
 
 test("a vote that was shown is asked of each peer that showed it, in turn", async (context) => {

@@ -99,22 +99,3 @@ export class Check {
       ring!.isAccepted(this.place) || SCHEMES.ed25519(...ring!.read(this.place)));
   }
 }
-
-/** Each item with its verdict, in order. */
-export function* checked<T>(
-  items: Iterable<T>,
-  begin: (item: T) => Check,
-): Generator<[T, boolean]> {
-  const open: [T, Check][] = [];
-  for (const item of items) {
-    if (open.push([item, begin(item)]) < (ring ? CHECKS_AHEAD : 1)) continue;
-    const [first, { isValid }] = open.shift()!;
-    yield [first, isValid];
-  }
-  for (const [item, { isValid }] of open) yield [item, isValid];
-}
-
-export function areValid<T>(items: T[], begin: (item: T) => Check): boolean {
-  for (const [, isValid] of checked(items, begin)) if (!isValid) return false;
-  return true;
-}

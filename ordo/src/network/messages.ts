@@ -38,6 +38,7 @@ import {
   type Tagged,
 } from "../core/codec/scale.js";
 import { Heartbeat, justificationWith, Kind, Roll, Round, SetId } from "../core/codec/votes.js";
+import { SIGNATURE_BYTES } from "../core/crypto.js";
 import { NodeName } from "../pool/kept.js";
 import { SUMMARY_BYTES } from "../pool/nonce-marks.js";
 import { Priority } from "../core/execution/priority.js";
@@ -83,6 +84,16 @@ const ShortIds = hexList(8, MAX_TRANSACTIONS);
 const Entry = either(fixedHex(10), Transaction, isHex);
 /** A `u64` that an answer must repeat, and that a double might round. */
 const ExactNonce = fixedHex(8);
+/** A `vec`. Most of a message's are held already, so none is cut out until it is asked for. */
+const Signatures: Codec<{ length: number; at(index: number): Buffer | undefined }> = {
+  read(reader) {
+    const length = reader.compact();
+    const all = reader.take(SIGNATURE_BYTES.ed25519 * length);
+    const startOf = (index: number) => SIGNATURE_BYTES.ed25519 * index;
+    return { length, at: (index) => all.subarray(startOf(index), startOf(index + 1)) };
+  },
+  write: (list) => vec(Signature).write(Array.from({ length: list.length }, (_, index) => list.at(index)!)),
+};
 const Members = bytes(125);
 const Address = bytes(128);
 const Carried = struct({ challenge: Challenge, hops: ranged(u8, 0, MAX_HOPS) });
@@ -129,7 +140,7 @@ const FIELDS = {
     targetNumber: u32,
     have: bytes(),
     included: bytes(),
-    signatures: vec(Signature),
+    signatures: Signatures,
   }),
   heartbeats: struct({ heartbeats: vec(Heartbeat, 1000) }),
   haveTransactions: struct({ ids: ShortIds }),

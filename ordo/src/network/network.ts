@@ -42,7 +42,7 @@ export class Network {
   private timer?: NodeJS.Timeout;
   private batch?: NodeJS.Timeout;
   private relay?: NodeJS.Timeout;
-  private ownVotes?: NodeJS.Immediate;
+  private urgentRelay?: NodeJS.Immediate;
   private sentStatus?: Message<"status">;
   /** When its last Status was last seen to name the head. */
   private headToldMillis = 0;
@@ -59,7 +59,9 @@ export class Network {
     const peers = (this.peers = new Peers(node, identity, () => this.status()));
     const transactions = new TransactionGossip(node, peers);
     this.sync = new Sync(node, peers.connected);
-    this.votes = new VoteGossip(node, peers, () => this.relaySoon());
+    this.votes = new VoteGossip(node, peers, (areDeciding) =>
+      areDeciding ? this.relayNow() : this.relaySoon(),
+    );
     new RollGossip(node, peers, this.votes);
     this.answerer = new Answerer(node, peers);
     const seeking = (node.seeking = new Seeking(node, peers));
@@ -86,12 +88,7 @@ export class Network {
 
     for (const event of ["head", "finalized"] as const) node.on(event, () => this.relaySoon());
     // All the keys here vote at once, and share a message.
-    node.on("voted", () => {
-      this.ownVotes ??= setImmediate(() => {
-        this.ownVotes = undefined;
-        this.flushVotes();
-      });
-    });
+    node.on("voted", () => this.relayNow());
   }
 
   async start(): Promise<void> {
@@ -116,6 +113,13 @@ export class Network {
       Math.max(this.node.now(), 0),
     ];
     return { type: "status", ...blocks, ...position, round, wallMillis };
+  }
+
+  private relayNow(): void {
+    this.urgentRelay ??= setImmediate(() => {
+      this.urgentRelay = undefined;
+      this.flushVotes();
+    });
   }
 
   private relaySoon(): void {

@@ -1,26 +1,26 @@
 /** Relaying votes (N7) and heartbeats (N8). */
 
-import { Check, checked, hasThreads } from "../core/checks.js";
-import { byteLength, ensure, fromHex } from "../core/codec/scale.js";
+import { byteLength, ensure } from "../core/codec/scale.js";
 import {
   heartbeatMessage,
   PROPOSAL,
+  voteMessage,
   type Ballot,
   type Heartbeat,
   type Vote,
 } from "../core/codec/votes.js";
 import { countOf, type Target } from "../core/consensus/poll.js";
 import { STALE_UNITS } from "../core/consensus/slots.js";
+import { checked } from "../core/curve/members.js";
 import type { Node } from "../node/node.js";
 import { attentiveMillis, waive } from "../steps.js";
 import { DeferredVotes } from "./deferred.js";
 import { Inquiry } from "./inquiry.js";
 import { frame, type Frames } from "./link.js";
-import { fromBitmap, fromPattern, indices, toBitmap } from "./members.js";
+import { fromBitmaps, fromPattern, indices, toBitmap } from "./members.js";
 import type { Message } from "./messages.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
-import { checkOf, UncheckedVotes } from "./unchecked.js";
 
 /** A gap is given up after this long. Peers show their votes again if the round goes on (N7). */
 const GAP_UNITS = 3;
@@ -28,7 +28,6 @@ const GAP_UNITS = 3;
 const FEW_HEARTBEATS = 16;
 /** Every gap is looked at on every tick, and strangers are many. */
 const STRANGERS_TARGET_PRICE = 8;
-const FORGED = "a vote has a bad signature";
 
 /** Votes for one round, kind and target that peers have shown, and this node lacks. */
 interface Gap {
@@ -61,16 +60,15 @@ export class VoteGossip {
   private own = 0n;
   /** After a skip (S12), this round's votes must cross the nodes that did not skip. */
   private gathered = { setId: 0, round: 0 };
-  private readonly unchecked = new UncheckedVotes<Peer>(
-    (peer, vote) => this.takeSigned(peer, vote),
-    (peer) => peer.close(`it broke the protocol: ${FORGED}`),
-  );
+  /** How many votes each had when all peers were last sent what they want of it. */
+  private readonly relayed = new Map<Target, number>();
   private readonly deferred = new DeferredVotes((peer, message) => this.takeVotes(peer, message));
 
   constructor(
     private readonly node: Node,
     private readonly peers: Peers,
-    private readonly onNewVote = () => {},
+    /** With whether they have completed a quorum. */
+    private readonly onNewVotes = (_areDeciding: boolean) => {},
   ) {
     node.on("beat", (heartbeat) => this.newHeartbeats.push({ heartbeat }));
     node.on("keys", () => this.move());
@@ -97,6 +95,7 @@ export class VoteGossip {
   onStatus(peer: Peer, earlier?: Message<"status">): void {
     if (earlier && earlier.round > 0 && earlier.setId === peer.status.setId) return;
     peer.knownVotes.clear();
+    this.relayed.clear();
     const { all, calls } = this.node.consensus.heartbeats;
     this.sendHeartbeats(peer, [...all, ...calls]);
   }
@@ -105,7 +104,9 @@ export class VoteGossip {
     const earlier = peer.wants.members;
     peer.wants = { ...wants, members: fromPattern(wants.members) };
     const added = peer.wants.members & ~earlier;
-    if (added) this.sendHeartbeats(peer, this.node.consensus.heartbeats.all, added);
+    if (!added) return;
+    this.relayed.clear();
+    this.sendHeartbeats(peer, this.node.consensus.heartbeats.all, added);
   }
 
   onUnit(): void {
@@ -145,7 +146,7 @@ export class VoteGossip {
     const { set, rounds, isInArrears } = this.node.consensus;
     const { setId, round, have, included, signatures } = message;
     if (setId !== set.id) return;
-    const has = fromBitmap(have, set.keys.length) | fromBitmap(included, set.keys.length);
+    const has = fromBitmaps(have, included, set.keys.length);
     const members = indices(included);
     ensure(members.length === signatures.length, "a bitmap does not match its signatures");
     if (!this.isKept(round) || isInArrears) return;
@@ -157,41 +158,39 @@ export class VoteGossip {
   }
 
   private hold(peer: Peer, message: Message<"votes">, members: number[]): void {
-    const { set, rounds } = this.node.consensus;
-    const { setId, round, kind, targetHash, targetNumber, signatures } = message;
-    const earlier = this.held(message)?.votes;
-    const [startMillis, firsts] = [performance.now(), peer.firsts];
-    const { byMember } = rounds.poll(round, kind);
-    // Only what the peer would not be charged for is checked outside its turn.
-    const mayWait = hasThreads() && peer.isMember && round <= rounds.current + 1;
+    const { consensus } = this.node;
+    const { set, rounds } = consensus;
+    const { setId, round, kind, targetNumber, signatures } = message;
+    const earlier = this.held(message);
+    // One string for all, which then compares by its address.
+    const targetHash = earlier?.hash ?? message.targetHash;
     const votes: Vote[] = [];
-    for (const [place, member] of members.entries()) {
-      if (earlier?.has(member)) continue;
-      const [key, signature] = [set.keys[member], signatures[place]];
+    for (let place = 0; place < members.length; place++) {
+      if (earlier?.votes.has(members[place])) continue;
+      const [key, signature] = [set.keys[members[place]], signatures.at(place)!];
       const vote = { kind, targetHash, targetNumber, round, setId, key, signature };
-      if (!rounds.wants(vote)) continue;
-      if (!mayWait || byMember.has(member) || !this.unchecked.add(peer, vote, member))
-        votes.push(vote);
+      if (rounds.wants(vote)) votes.push(vote);
     }
-    for (const [vote, isSigned] of checked(votes, checkOf)) {
-      if (isSigned) this.takeSigned(peer, vote);
-      else ensure(!rounds.wants(vote), FORGED);
+    if (votes.length === 0) return;
+    const startMillis = performance.now();
+    const [voters, hadQuorum] = [rounds.poll(round, kind).byMember.size, this.hasQuorum(message)];
+    for (const [vote, isSigned] of checked(votes, voteMessage)) {
+      ensure(consensus.takeVote(vote, isSigned), "a vote has a bad signature");
     }
-    if (peer.firsts === firsts) return;
+    this.onNewVotes(!hadQuorum && this.hasQuorum(message));
+    // Other votes change nothing that cannot wait for the node's timer.
+    const mayDecide = kind === PROPOSAL || (!hadQuorum && rounds.mayHaveSeenAQuorum(round, kind));
+    if (mayDecide || consensus.logsChanged || this.node.pairing) this.node.wake();
+    const firsts = rounds.poll(round, kind).byMember.size - voters;
+    if (firsts === 0 || round > rounds.current + 1) return;
+    peer.firsts += firsts;
     const millis = performance.now() - startMillis;
     waive(millis);
     this.deferred.spend(millis);
   }
 
-  private takeSigned(peer: Peer, vote: Vote): void {
-    const { consensus } = this.node;
-    const { set, rounds } = consensus;
-    if (!rounds.wants(vote)) return;
-    const isFirst = !rounds.poll(vote.round, vote.kind).byMember.has(set.indexOf(vote.key)!);
-    consensus.takeVote(vote, true);
-    if (isFirst && vote.round <= rounds.current + 1) peer.firsts++;
-    this.onNewVote();
-    this.node.wake();
+  private hasQuorum(ballot: Ballot): boolean {
+    return (this.held(ballot)?.votes.size ?? 0) >= this.node.consensus.set.t;
   }
 
   private noteShown(peer: Peer, message: Message<"votes">, has: bigint): void {
@@ -242,8 +241,7 @@ export class VoteGossip {
     const lacking = this.lacking(message);
     if (!(gap.asked & lacking)) inquiry.noteDelivery();
     // Once it has t of them, its sources may take T/2 over the rest.
-    const hasQuorum = (this.held(message)?.votes.size ?? 0) >= set.t;
-    const now = attentiveMillis() - (hasQuorum ? slots.T / 2 : 0);
+    const now = attentiveMillis() - (this.hasQuorum(message) ? slots.T / 2 : 0);
     const overdue = new Map<Peer, bigint>();
     for (const [peer, showings] of gap.showings) {
       const open = showings.filter(({ members }) => members & lacking);
@@ -279,9 +277,8 @@ export class VoteGossip {
       for (const heartbeat of heartbeats)
         if (consensus.heartbeats.wants(heartbeat)) yield heartbeat;
     }
-    const begin = (it: Heartbeat) =>
-      new Check(fromHex(it.key), heartbeatMessage(consensus.genesis.hash, it), it.signature);
-    for (const [heartbeat, isSigned] of checked(wanted(), begin)) {
+    const messageOf = (it: Heartbeat) => heartbeatMessage(consensus.genesis.hash, it);
+    for (const [heartbeat, isSigned] of checked(wanted(), messageOf)) {
       if (!consensus.heartbeats.wants(heartbeat)) continue;
       ensure(consensus.takeHeartbeat(heartbeat, isSigned), "a heartbeat has a bad signature");
       this.newHeartbeats.push({ heartbeat, from: peer });
@@ -314,6 +311,7 @@ export class VoteGossip {
     for (const { knownVotes } of this.peers.connected) {
       for (const key of knownVotes.keys()) if (isOld(key)) knownVotes.delete(key);
     }
+    this.relayed.clear();
     this.since = { ...position, unit: clock.timerUnit, timer: clock.timer };
     const asking = [...this.peers.connected].filter((peer) => peer.isMember && peer.route.asks);
     this.own = set.bitsOf(
@@ -323,6 +321,9 @@ export class VoteGossip {
 
   private sendTarget(toShow: Peer[], round: number, kind: number, target: Target): void {
     const { id: setId, t } = this.node.consensus.set;
+    const hasNews = this.relayed.get(target) !== target.votes.size;
+    if (!hasNews && toShow.length === 0) return;
+    this.relayed.set(target, target.votes.size);
     const key = keyOf(round, kind, target.hash, target.number);
     // Most peers lack the same votes, so each message is encoded once.
     const messages = new Map<bigint, Frames>();
@@ -330,7 +331,7 @@ export class VoteGossip {
     // A peer that is done with a decided ballot is shown it only once this round has lasted T.
     const { clock, slots } = this.node.consensus;
     const mayWithhold = target.votes.size >= t && clock.timer < this.since.timer + slots.T;
-    for (const peer of this.peers.connected) {
+    for (const peer of hasNews ? this.peers.connected : toShow) {
       const { status, wants } = peer;
       if (status.setId !== setId || status.round === 0 || round < status.round - 1) continue;
       const known = knownOf(peer, key);

@@ -98,13 +98,19 @@ const PeerMessage = prefixed("tessera/peer", struct({ genesisHash: Hash, identit
 
 /** Hundreds of votes in a row are for one ballot. */
 let last: { vote: Ballot; message: Buffer } | undefined;
-const BALLOT_FIELDS = Object.keys(ballot) as (keyof Ballot)[];
 
-export function voteMessage(vote: Ballot): Buffer {
-  if (!last || BALLOT_FIELDS.some((field) => last!.vote[field] !== vote[field])) {
-    last = { vote: { ...vote }, message: encode(Ballot, vote) };
+export function voteMessage({ kind, targetHash, targetNumber, round, setId }: Ballot): Buffer {
+  const isSame =
+    last?.vote.kind === kind &&
+    last.vote.targetHash === targetHash &&
+    last.vote.targetNumber === targetNumber &&
+    last.vote.round === round &&
+    last.vote.setId === setId;
+  if (!isSame) {
+    const vote = { kind, targetHash, targetNumber, round, setId };
+    last = { vote, message: encode(Ballot, vote) };
   }
-  return last.message;
+  return last!.message;
 }
 
 export function heartbeatMessage(genesisHash: Hash, beat: Beat) {

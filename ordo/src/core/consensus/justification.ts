@@ -1,9 +1,9 @@
 /** Making and checking justifications (F7). */
 
-import { areValid, Check } from "../checks.js";
 import type { Hash, Header } from "../codec/block.js";
-import { byteLength, fromHex } from "../codec/scale.js";
+import { byteLength } from "../codec/scale.js";
 import { PRECOMMIT, voteMessage, type Justification } from "../codec/votes.js";
+import { areSigned } from "../curve/members.js";
 import type { Decision } from "./poll.js";
 import type { ValidatorSet } from "./set.js";
 import { REACH, REACH_BYTES, type BlockTree } from "./tree.js";
@@ -49,10 +49,9 @@ function check(justification: Justification, set: ValidatorSet): boolean {
     justification.ancestry.length <= REACH &&
     byteLength(justification.ancestry.map(({ bytes }) => bytes)) <= REACH_BYTES &&
     hasExactAncestry(justification) &&
-    areValid(precommits, ({ hash: targetHash, number: targetNumber, signature, key }) => {
-      const ballot = { kind: PRECOMMIT, targetHash, targetNumber, round, setId: set.id };
-      return new Check(fromHex(key), voteMessage(ballot), signature);
-    })
+    areSigned(precommits, ({ hash: targetHash, number: targetNumber }) =>
+      voteMessage({ kind: PRECOMMIT, targetHash, targetNumber, round, setId: set.id }),
+    )
   );
 }
 

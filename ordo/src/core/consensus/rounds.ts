@@ -1,6 +1,6 @@
 /** The held votes of the current set (F2), and what each round shows (F4, F5). */
 
-import { KINDS, passOf, PRECOMMIT, PREVOTE, PROPOSAL, type Vote } from "../codec/votes.js";
+import { KINDS, passOf, PRECOMMIT, PREVOTE, PROPOSAL, stageOf, type Vote } from "../codec/votes.js";
 import { Poll, Stage, type Target } from "./poll.js";
 import type { ValidatorSet } from "./set.js";
 import type { TreeBlock } from "./tree-block.js";
@@ -86,6 +86,12 @@ export class Rounds {
   childrenOpposed(block: TreeBlock, round: number, kind: number, members: number): boolean {
     const { tally } = this.stage(round, kind);
     return block.children.every((child) => !child.isVotable || tally.opposing(child) >= members);
+  }
+
+  /** Before that, the votes of that kind's stage give no ghost, settle nothing and decide nothing. */
+  mayHaveSeenAQuorum(round: number, kind: number): boolean {
+    const [votes, passes] = [stageOf(kind), passOf(stageOf(kind))].map((it) => this.poll(round, it));
+    return votes.size + passes.size >= this.set.t;
   }
 
   isSettled(round: number, kind: number): boolean {

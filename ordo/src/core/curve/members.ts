@@ -1,0 +1,59 @@
+/** The signatures of members, who sign thousands of votes each. The verdicts are E7's. */
+
+import type { Key } from "../codec/block.js";
+import { fromHex } from "../codec/scale.js";
+import { verify } from "../crypto.js";
+import { Combs, type Question } from "./combs.js";
+
+/** More than a set has. Each takes 64 kB. */
+const PLACES = 1024;
+/** A bad signature wastes no more checks than this. */
+const BATCH = 32;
+/** One key is learnt for so many valid signatures of unknown ones, so learning never takes most of the time. */
+const CHECKS_PER_LESSON = 32;
+
+type Signed = { readonly key: Key; readonly signature: Buffer };
+
+let combs: Combs | undefined;
+const learnt = new Map<Key, Pick<Question, "place" | "key">>();
+let slowChecks = 0;
+
+function checkSlowly({ key, signature }: Signed, message: Buffer): boolean {
+  if (!verify(key, message, signature)) return false;
+  if (learnt.has(key) || ++slowChecks % CHECKS_PER_LESSON !== 0) return true;
+  if (learnt.size === PLACES) learnt.clear();
+  const known = { place: learnt.size, key: fromHex(key) };
+  if ((combs ??= new Combs(PLACES)).learn(known.place, known.key)) learnt.set(key, known);
+  return true;
+}
+
+function* judged<T extends Signed>(batch: T[], messageOf: (item: T) => Buffer) {
+  const questions: Question[] = [];
+  const places = batch.map((item) => {
+    const known = learnt.get(item.key);
+    if (!known) return -1;
+    const { place, key } = known;
+    return questions.push({ place, key, message: messageOf(item), signature: item.signature }) - 1;
+  });
+  const accepted = combs?.accepts(questions) ?? [];
+  for (const [index, item] of batch.entries()) {
+    const isAccepted = places[index] >= 0 && accepted[places[index]];
+    yield [item, isAccepted || checkSlowly(item, messageOf(item))] as const;
+  }
+}
+
+/** Each item, in order, with whether its key signed its message. */
+export function* checked<T extends Signed>(items: Iterable<T>, messageOf: (item: T) => Buffer) {
+  let batch: T[] = [];
+  for (const item of items) {
+    if (batch.push(item) < BATCH) continue;
+    yield* judged(batch, messageOf);
+    batch = [];
+  }
+  yield* judged(batch, messageOf);
+}
+
+export function areSigned<T extends Signed>(items: T[], messageOf: (item: T) => Buffer): boolean {
+  for (const [, isSigned] of checked(items, messageOf)) if (!isSigned) return false;
+  return true;
+}
