@@ -4,16 +4,14 @@ import { byteLength, ensure } from "../core/codec/scale.js";
 import {
   heartbeatMessage,
   PROPOSAL,
-  voteMessage,
   type Ballot,
   type Heartbeat,
-  type Vote,
 } from "../core/codec/votes.js";
 import { countOf, type Target } from "../core/consensus/poll.js";
 import { STALE_UNITS } from "../core/consensus/slots.js";
 import { checked } from "../core/curve/members.js";
 import type { Node } from "../node/node.js";
-import { attentiveMillis, waive } from "../steps.js";
+import { attentiveMillis } from "../steps.js";
 import { DeferredVotes } from "./deferred.js";
 import { Inquiry } from "./inquiry.js";
 import { frame, type Frames } from "./link.js";
@@ -21,6 +19,7 @@ import { fromBitmaps, fromPattern, indices, toBitmap } from "./members.js";
 import type { Message } from "./messages.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
+import { VoteChecks } from "./vote-checks.js";
 
 /** A gap is given up after this long. Peers show their votes again if the round goes on (N7). */
 const GAP_UNITS = 3;
@@ -62,14 +61,15 @@ export class VoteGossip {
   private gathered = { setId: 0, round: 0 };
   /** How many votes each had when all peers were last sent what they want of it. */
   private readonly relayed = new Map<Target, number>();
+  private readonly checks: VoteChecks;
   private readonly deferred = new DeferredVotes((peer, message) => this.takeVotes(peer, message));
 
   constructor(
     private readonly node: Node,
     private readonly peers: Peers,
-    /** With whether they have completed a quorum. */
-    private readonly onNewVotes = (_areDeciding: boolean) => {},
+    onNewVotes = (_areDeciding: boolean) => {},
   ) {
+    this.checks = new VoteChecks(node, this.deferred, onNewVotes);
     node.on("beat", (heartbeat) => this.newHeartbeats.push({ heartbeat }));
     node.on("keys", () => this.move());
     peers.on("status", this.onStatus.bind(this));
@@ -130,8 +130,8 @@ export class VoteGossip {
     );
   }
 
-  private held({ round, kind, targetHash, targetNumber }: Ballot): Target | undefined {
-    return this.node.consensus.rounds.poll(round, kind).target(targetHash, targetNumber);
+  private held(ballot: Ballot): Target | undefined {
+    return this.node.consensus.rounds.target(ballot);
   }
 
   /** The members whose vote F2 would hold. No peer is to blame for one that it would not. */
@@ -153,44 +153,9 @@ export class VoteGossip {
     // A member can sign for any round, and a peer's Status can name any.
     const opensFarRound = round > rounds.current + 1 && !rounds.polls.has(round);
     if (opensFarRound && members.length > 0 && peer.allowance.farRounds-- <= 0) return;
-    this.hold(peer, message, members);
+    const retry = () => peer.closedBy || peer.heed(() => this.takeVotes(peer, message));
+    this.checks.check(peer, message, members, retry);
     this.noteShown(peer, message, has);
-  }
-
-  private hold(peer: Peer, message: Message<"votes">, members: number[]): void {
-    const { consensus } = this.node;
-    const { set, rounds } = consensus;
-    const { setId, round, kind, targetNumber, signatures } = message;
-    const earlier = this.held(message);
-    // One string for all, which then compares by its address.
-    const targetHash = earlier?.hash ?? message.targetHash;
-    const votes: Vote[] = [];
-    for (let place = 0; place < members.length; place++) {
-      if (earlier?.votes.has(members[place])) continue;
-      const [key, signature] = [set.keys[members[place]], signatures.at(place)!];
-      const vote = { kind, targetHash, targetNumber, round, setId, key, signature };
-      if (rounds.wants(vote)) votes.push(vote);
-    }
-    if (votes.length === 0) return;
-    const startMillis = performance.now();
-    const [voters, hadQuorum] = [rounds.poll(round, kind).byMember.size, this.hasQuorum(message)];
-    for (const [vote, isSigned] of checked(votes, voteMessage)) {
-      ensure(consensus.takeVote(vote, isSigned), "a vote has a bad signature");
-    }
-    this.onNewVotes(!hadQuorum && this.hasQuorum(message));
-    // Other votes change nothing that cannot wait for the node's timer.
-    const mayDecide = kind === PROPOSAL || (!hadQuorum && rounds.mayHaveSeenAQuorum(round, kind));
-    if (mayDecide || consensus.logsChanged || this.node.pairing) this.node.wake();
-    const firsts = rounds.poll(round, kind).byMember.size - voters;
-    if (firsts === 0 || round > rounds.current + 1) return;
-    peer.firsts += firsts;
-    const millis = performance.now() - startMillis;
-    waive(millis);
-    this.deferred.spend(millis);
-  }
-
-  private hasQuorum(ballot: Ballot): boolean {
-    return (this.held(ballot)?.votes.size ?? 0) >= this.node.consensus.set.t;
   }
 
   private noteShown(peer: Peer, message: Message<"votes">, has: bigint): void {
@@ -236,12 +201,12 @@ export class VoteGossip {
 
   /** Asks a peer for the overdue votes that it showed. Returns whether any are still lacking. */
   private askFor(gap: Gap): boolean {
-    const { set, slots } = this.node.consensus;
+    const { set, slots, rounds } = this.node.consensus;
     const { inquiry, message } = gap;
     const lacking = this.lacking(message);
     if (!(gap.asked & lacking)) inquiry.noteDelivery();
     // Once it has t of them, its sources may take T/2 over the rest.
-    const now = attentiveMillis() - (this.hasQuorum(message) ? slots.T / 2 : 0);
+    const now = attentiveMillis() - (rounds.hasQuorum(message) ? slots.T / 2 : 0);
     const overdue = new Map<Peer, bigint>();
     for (const [peer, showings] of gap.showings) {
       const open = showings.filter(({ members }) => members & lacking);

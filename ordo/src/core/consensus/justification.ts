@@ -3,7 +3,7 @@
 import type { Hash, Header } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
 import { PRECOMMIT, voteMessage, type Justification } from "../codec/votes.js";
-import { areSigned } from "../curve/members.js";
+import { signedPart } from "../curve/members.js";
 import type { Decision } from "./poll.js";
 import type { ValidatorSet } from "./set.js";
 import { REACH, REACH_BYTES, type BlockTree } from "./tree.js";
@@ -49,9 +49,9 @@ function check(justification: Justification, set: ValidatorSet): boolean {
     justification.ancestry.length <= REACH &&
     byteLength(justification.ancestry.map(({ bytes }) => bytes)) <= REACH_BYTES &&
     hasExactAncestry(justification) &&
-    areSigned(precommits, ({ hash: targetHash, number: targetNumber }) =>
+    signedPart(precommits, ({ hash: targetHash, number: targetNumber }) =>
       voteMessage({ kind: PRECOMMIT, targetHash, targetNumber, round, setId: set.id }),
-    )
+    ).length === precommits.length
   );
 }
 

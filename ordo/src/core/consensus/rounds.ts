@@ -1,6 +1,6 @@
 /** The held votes of the current set (F2), and what each round shows (F4, F5). */
 
-import { KINDS, passOf, PRECOMMIT, PREVOTE, PROPOSAL, stageOf, type Vote } from "../codec/votes.js";
+import { KINDS, passOf, PRECOMMIT, PREVOTE, PROPOSAL, stageOf, type Ballot, type Vote } from "../codec/votes.js";
 import { Poll, Stage, type Target } from "./poll.js";
 import type { ValidatorSet } from "./set.js";
 import type { TreeBlock } from "./tree-block.js";
@@ -23,6 +23,14 @@ export class Rounds {
 
   poll(round: number, kind: number): Poll {
     return this.polls.get(round)?.[kind] ?? this.emptyPoll;
+  }
+
+  target({ round, kind, targetHash, targetNumber }: Ballot): Target | undefined {
+    return this.poll(round, kind).target(targetHash, targetNumber);
+  }
+
+  hasQuorum(ballot: Ballot): boolean {
+    return (this.target(ballot)?.votes.size ?? 0) >= this.set.t;
   }
 
   private stage(round: number, kind: number): Stage {

@@ -53,7 +53,12 @@ export function* checked<T extends Signed>(items: Iterable<T>, messageOf: (item:
   yield* judged(batch, messageOf);
 }
 
-export function areSigned<T extends Signed>(items: T[], messageOf: (item: T) => Buffer): boolean {
-  for (const [, isSigned] of checked(items, messageOf)) if (!isSigned) return false;
-  return true;
+/** The items before the first whose signature is bad. */
+export function signedPart<T extends Signed>(items: T[], messageOf: (item: T) => Buffer): T[] {
+  const signed = [];
+  for (const [item, isSigned] of checked(items, messageOf)) {
+    if (!isSigned) break;
+    signed.push(item);
+  }
+  return signed;
 }
