@@ -29,7 +29,9 @@ function start() {
   /** From a new vetted peer. */
   function send(members: number[], forged?: number): Peer {
     const peer = new Peer(new PassThrough() as never, ZERO_HASH, "dialled", () => {});
-    const signatures = members.map((it) => pairs[it === forged ? 199 : it].sign(voteMessage(ballot)));
+    const signatures = members.map((it) =>
+      pairs[it === forged ? 199 : it].sign(voteMessage(ballot)),
+    );
     const bits = toBitmap(set.bitsOf(members.map((it) => keys[it])), keys.length);
     peers.emit("votes", peer, { ...ballot, have: bits, included: bits, signatures });
     return peer;
@@ -44,7 +46,13 @@ test("copies of a vote are checked once, and count for the first sender", async 
   const peers = [send([0, 1]), send([1, 2]), send([0, 2])];
   await holds(3);
   const jobs = mock.calls.flatMap(({ arguments: [job] }) => job.keys?.length ?? []);
-  assert.deepEqual([jobs, peers.map(({ firsts }) => firsts)], [[2, 1], [2, 1, 0]]);
+  assert.deepEqual(
+    [jobs, peers.map(({ firsts }) => firsts)],
+    [
+      [2, 1],
+      [2, 1, 0],
+    ],
+  );
 });
 
 test("a forger hides no true vote, and each sender of its forgery is dropped", async () => {

@@ -92,7 +92,8 @@ const Signatures: Codec<{ length: number; at(index: number): Buffer | undefined 
     const startOf = (index: number) => SIGNATURE_BYTES.ed25519 * index;
     return { length, at: (index) => all.subarray(startOf(index), startOf(index + 1)) };
   },
-  write: (list) => vec(Signature).write(Array.from({ length: list.length }, (_, index) => list.at(index)!)),
+  write: (list) =>
+    vec(Signature).write(Array.from({ length: list.length }, (_, index) => list.at(index)!)),
 };
 const Members = bytes(125);
 const Address = bytes(128);

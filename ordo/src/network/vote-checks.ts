@@ -36,7 +36,8 @@ export class VoteChecks {
     const name = `${setId}/${round}/${kind}/${targetNumber}/${targetHash}`;
     const isBusy = 2 * set.keys.length * (1000 / slots.millis) >= THREADED_VOTES_PER_SECOND;
     // Only what the peer would not be charged for is checked outside its turn.
-    const mayWait = isBusy && peer.isVetted && round <= rounds.current + 1 && !this.unchecked.isFull;
+    const mayWait =
+      isBusy && peer.isVetted && round <= rounds.current + 1 && !this.unchecked.isFull;
     if (mayWait) members = this.unchecked.notWaiting(name, members, retry);
     let place = 0;
     const votes = members

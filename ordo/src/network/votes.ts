@@ -1,12 +1,7 @@
 /** Relaying votes (N7) and heartbeats (N8). */
 
 import { byteLength, ensure } from "../core/codec/scale.js";
-import {
-  heartbeatMessage,
-  PROPOSAL,
-  type Ballot,
-  type Heartbeat,
-} from "../core/codec/votes.js";
+import { heartbeatMessage, PROPOSAL, type Ballot, type Heartbeat } from "../core/codec/votes.js";
 import { countOf, type Target } from "../core/consensus/poll.js";
 import { STALE_UNITS } from "../core/consensus/slots.js";
 import { checked } from "../core/curve/members.js";

@@ -1,6 +1,15 @@
 /** The held votes of the current set (F2), and what each round shows (F4, F5). */
 
-import { KINDS, passOf, PRECOMMIT, PREVOTE, PROPOSAL, stageOf, type Ballot, type Vote } from "../codec/votes.js";
+import {
+  KINDS,
+  passOf,
+  PRECOMMIT,
+  PREVOTE,
+  PROPOSAL,
+  stageOf,
+  type Ballot,
+  type Vote,
+} from "../codec/votes.js";
 import { Poll, Stage, type Target } from "./poll.js";
 import type { ValidatorSet } from "./set.js";
 import type { TreeBlock } from "./tree-block.js";
@@ -98,7 +107,9 @@ export class Rounds {
 
   /** Before that, the votes of that kind's stage give no ghost, settle nothing and decide nothing. */
   mayHaveSeenAQuorum(round: number, kind: number): boolean {
-    const [votes, passes] = [stageOf(kind), passOf(stageOf(kind))].map((it) => this.poll(round, it));
+    const [votes, passes] = [stageOf(kind), passOf(stageOf(kind))].map((it) =>
+      this.poll(round, it),
+    );
     return votes.size + passes.size >= this.set.t;
   }
 

@@ -133,5 +133,6 @@ export function arithmeticWith(bytes: number): Arithmetic {
     section(Section.Export, [...exported, [...name("memory"), 2, 0]]),
     section(Section.Code, bodies),
   ].flat();
-  return new WebAssembly.Instance(new WebAssembly.Module(Buffer.from(binary))).exports as Arithmetic;
+  return new WebAssembly.Instance(new WebAssembly.Module(Buffer.from(binary)))
+    .exports as Arithmetic;
 }

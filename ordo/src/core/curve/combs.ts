@@ -135,8 +135,11 @@ export class Combs {
           pluses |= ((signs[comb * teeth + tooth] >> bit) & 1) << tooth;
         }
         const isNegated = pluses < sums;
-        const at = table + (comb * sums + ((isNegated ? ~pluses : pluses) & (sums - 1))) * ADDEND_BYTES;
-        terms[(7 - bit) * (terms.length / 8) + firstComb + comb] = isNegated ? -sign * at : sign * at;
+        const at =
+          table + (comb * sums + ((isNegated ? ~pluses : pluses) & (sums - 1))) * ADDEND_BYTES;
+        terms[(7 - bit) * (terms.length / 8) + firstComb + comb] = isNegated
+          ? -sign * at
+          : sign * at;
       }
     }
   }
@@ -146,7 +149,8 @@ export class Combs {
     const { combs, teeth } = shape;
     [x, y, 1n].forEach((value, part) => this.field.write(POINTS + part * FIELD_BYTES, value));
     for (let tooth = 1; tooth < combs * teeth; tooth++) {
-      for (let bit = 0; bit < 8; bit++) doublePoint(pointAt(tooth), pointAt(bit ? tooth : tooth - 1), 0);
+      for (let bit = 0; bit < 8; bit++)
+        doublePoint(pointAt(tooth), pointAt(bit ? tooth : tooth - 1), 0);
     }
     this.makeAddends(TEETH, combs * teeth);
     for (let comb = 0; comb < combs; comb++) {

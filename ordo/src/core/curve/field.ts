@@ -6,7 +6,8 @@ export const P = 2n ** 255n - 19n;
 
 function power(base: bigint, exponent: bigint): bigint {
   let result = 1n;
-  for (const bit of exponent.toString(2)) result = (result * result * (bit === "1" ? base : 1n)) % P;
+  for (const bit of exponent.toString(2))
+    result = (result * result * (bit === "1" ? base : 1n)) % P;
   return result;
 }
 
