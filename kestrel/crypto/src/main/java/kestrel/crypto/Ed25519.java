@@ -13,7 +13,7 @@ import org.bouncycastle.util.Arrays;
 
 /** Verifies signatures by spec E7, each with the quickest library whose answer is exact. */
 public final class Ed25519 {
-  private static final boolean NATIVE = loadNative();
+  static final boolean NATIVE = loadNative();
 
   private static final BigInteger MINUS_ONE =
       BigInteger.TWO.pow(255).subtract(BigInteger.valueOf(20));

@@ -45,6 +45,17 @@ class Ed25519Test {
   }
 
   @Test
+  void bothLibrariesSignAlike() {
+    Random random = new Random(1);
+    for (int length = 0; length < 300; length++) {
+      byte[] message = new byte[length];
+      random.nextBytes(message);
+      SigningKey secret = SigningKey.fromSeed(Hash.of(message).toBytes());
+      assertThat(secret.sign(message)).isEqualTo(secret.signPortably(message));
+    }
+  }
+
+  @Test
   void bothPathsAcceptAnHonestSignatureAndRefuseAnotherMessage() {
     byte[] key = RFC_KEY.key().toBytes();
     byte[] signature = RFC_KEY.sign(new byte[] {1}).toBytes();
