@@ -4,14 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.InetAddress;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.WebSocket;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
  * with an {@link RpcFailure} if it cannot. Subscriptions end with their connection.
  */
 public final class RpcClient implements AutoCloseable {
-  /** Called on the connection's thread, in order. */
+  /** Called in order, on a thread that other connections share, so it must not wait. */
   public interface Listener {
     /** Returns false if this was the last notification. */
     boolean heard(JsonNode result);
@@ -33,25 +30,24 @@ public final class RpcClient implements AutoCloseable {
   }
 
   private static final JsonMapper JSON = JsonMapper.shared();
-  private static final HttpClient HTTP = HttpClient.newHttpClient();
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final URI uri;
-  private final HttpClient http;
+  private final @Nullable InetAddress source;
   private @Nullable Connection connection;
 
   public RpcClient(URI uri) {
-    this(uri, HTTP);
+    this(uri, null);
   }
 
-  private RpcClient(URI uri, HttpClient http) {
+  private RpcClient(URI uri, @Nullable InetAddress source) {
     this.uri = uri;
-    this.http = http;
+    this.source = source;
   }
 
   /** Another client of the same node, which that sees as coming from this local address. */
   public RpcClient from(InetAddress source) {
-    return new RpcClient(uri, HttpClient.newBuilder().localAddress(source).build());
+    return new RpcClient(uri, source);
   }
 
   public CompletableFuture<JsonNode> call(String method, @Nullable Object... params) {
@@ -75,86 +71,53 @@ public final class RpcClient implements AutoCloseable {
       open = connection;
     }
     if (open != null) {
-      open.end("closed");
+      open.end(RpcFailure.unanswered("closed", true));
     }
   }
 
   private synchronized Connection connection() {
-    if (connection == null || connection.ended) {
-      connection = new Connection(uri, http);
+    if (connection == null || connection.ended != null) {
+      connection = new Connection(uri, source);
     }
     return connection;
   }
 
-  private static final class Connection implements WebSocket.Listener {
+  private static final class Connection {
     private record Request(CompletableFuture<JsonNode> answer, @Nullable Listener listener) {}
 
     private final AtomicLong ids = new AtomicLong();
     private final Map<Long, Request> requests = new ConcurrentHashMap<>();
     private final Map<String, Listener> listeners = new ConcurrentHashMap<>();
-    private final StringBuilder partial = new StringBuilder();
-    private final CompletableFuture<WebSocket> opened;
+    private final TextSocket socket;
 
-    /** The JDK's socket takes one message at a time, so each is chained to the last. */
-    private CompletableFuture<WebSocket> lastSend;
+    /** Why, once it has. */
+    private volatile @Nullable RpcFailure ended;
 
-    private volatile boolean ended;
-
-    Connection(URI uri, HttpClient http) {
-      opened = http.newWebSocketBuilder().connectTimeout(TIMEOUT).buildAsync(uri, this);
-      lastSend = opened;
+    Connection(URI uri, @Nullable InetAddress source) {
+      socket = new TextSocket(uri, text -> receive(JSON.readTree(text)), this::broke);
+      socket.connect(source);
     }
 
     CompletableFuture<JsonNode> send(String method, List<?> params, @Nullable Listener listener) {
       long id = ids.incrementAndGet();
       CompletableFuture<JsonNode> answer = new CompletableFuture<>();
       requests.put(id, new Request(answer, listener));
-      String text =
-          JSON.writeValueAsString(
-              Map.of("jsonrpc", "2.0", "id", id, "method", method, "params", params));
-      CompletableFuture<WebSocket> sent;
-      synchronized (this) {
-        sent = lastSend.thenCompose(socket -> socket.sendText(text, true));
-        lastSend = sent;
+      socket.send(
+          JSON.writeValueAsBytes(
+              Map.of("jsonrpc", "2.0", "id", id, "method", method, "params", params)));
+      if (ended instanceof RpcFailure failure) {
+        end(failure);
       }
-      sent.whenCompleteAsync((_, thrown) -> {
-        if (thrown != null || ended) {
-          end(String.valueOf(thrown));
-        }
-      });
       return answer
           .orTimeout(TIMEOUT.toMillis(), MILLISECONDS)
           .whenComplete((_, _) -> requests.remove(id));
     }
 
-    @Override
-    public @Nullable CompletionStage<?> onText(WebSocket socket, CharSequence text, boolean last) {
-      partial.append(text);
-      if (last) {
-        JsonNode message = JSON.readTree(partial.toString());
-        partial.setLength(0);
-        receive(message);
-      }
-      socket.request(1);
-      return null;
-    }
-
-    @Override
-    public @Nullable CompletionStage<?> onClose(WebSocket socket, int status, String reason) {
-      end("the node closed the connection");
-      return null;
-    }
-
-    @Override
-    public void onError(WebSocket socket, Throwable error) {
-      end(error.toString());
-    }
-
     private void receive(JsonNode message) {
       if (message.has("method")) {
-        String id = message.at("/params/subscription").asString();
+        String id = message.path("params").path("subscription").asString();
         Listener listener = listeners.get(id);
-        if (listener != null && !listener.heard(message.at("/params/result"))) {
+        if (listener != null && !listener.heard(message.path("params").path("result"))) {
           listeners.remove(id);
         }
         return;
@@ -171,10 +134,13 @@ public final class RpcClient implements AutoCloseable {
       }
     }
 
-    void end(String reason) {
-      ended = true;
-      opened.thenAccept(WebSocket::abort);
-      RpcFailure failure = RpcFailure.unanswered(reason, !opened.isCompletedExceptionally());
+    private void broke(String reason) {
+      end(RpcFailure.unanswered(reason, socket.hasOpened()));
+    }
+
+    void end(RpcFailure failure) {
+      ended = failure;
+      socket.close();
       requests.values().forEach(request -> request.answer().completeExceptionally(failure));
       for (String id : List.copyOf(listeners.keySet())) {
         Listener listener = listeners.remove(id);
