@@ -1,5 +1,6 @@
 package kestrel.engine;
 
+import java.util.stream.Gatherers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -291,6 +292,24 @@ class WantsTest {
     }
 
     assertThat(offeredTo(bob)).containsExactly(PAYMENT.shortId());
+  }
+
+  @Test
+  void sweepsGoOnFromWhereTheyStoppedUntilAPoolOfManyBlocksIsOfferedOnce() {
+    List<RankedTransaction> flood = flood(30_000, 5, 1);
+    story.hear(bob, Wants.NOTHING);
+    pool(flood);
+    story.pass(1000);
+    // It has all but some that no single sweep reaches.
+    flood.stream().limit(29_000).map(each -> each.transaction().shortId()).gather(Gatherers.windowFixed(1000)).forEach(ids -> story.hear(bob, new HaveTransactions(ids)));
+
+    story.hear(bob, Wants.EVERYTHING);
+    story.pass(1);
+    assertThat(offeredTo(bob)).isEmpty();
+    story.pass(6000);
+
+    assertThat(offeredTo(bob))
+        .isEqualTo(flood.stream().skip(29_000).map(each -> each.transaction().shortId()).toList());
   }
 
   @Test

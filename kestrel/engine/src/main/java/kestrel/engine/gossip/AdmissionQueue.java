@@ -14,7 +14,6 @@ import kestrel.engine.api.Effect;
 import kestrel.engine.peers.Load;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
-import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.LastPlaces;
 import kestrel.protocol.wire.PeerId;
@@ -42,9 +41,6 @@ public final class AdmissionQueue {
   private static final int OVERHEAD_BYTES = 256;
 
   private static final int SHARES_OF_ROOM = 4;
-
-  /** A newcomer would overtake what has more than this ahead of it, since it holds fewer (X11). */
-  private static final int SHALLOW = 4;
 
   /** One that came while only reports were wanted is taken for a report. */
   private record Waiting(Transaction transaction, long sinceMillis, boolean isReport) {}
@@ -147,31 +143,22 @@ public final class AdmissionQueue {
   void takeStock() {
     boolean isLimited = context.load.limitsIntake();
     // Tips that blocks do not collect count for nothing, or promising them would stop all others.
-    List<RankedTransaction> ready =
-        isLimited || !context.load.blocksHaveRoom() ? ready() : List.of();
+    boolean counts = isLimited || !context.load.blocksHaveRoom();
     int perBlock = Math.max(1, context.load.transactionsPerSlot());
     // For the next block, and for those that are made while more are fetched.
     int stock = Math.toIntExact((1 + context.params.slotsIn(1)) * perBlock);
     wantsOnlyReports = context.load.level() == Load.Level.BEHIND;
     if (wantsOnlyReports) {
       room = 0;
-    } else if (isLimited
-        || ready.stream().filter(each -> each.ahead() < SHALLOW).count() >= perBlock) {
-      room = (long) stock - ready.size() - outstanding;
+    } else if (isLimited || (counts && recent.stock.shallow() >= perBlock)) {
+      room = (long) stock - recent.stock.ready() - outstanding;
     } else {
       room = Long.MAX_VALUE;
     }
     roomPerPeer = Math.ceilDiv(room, SHARES_OF_ROOM);
     fullSinceMillis = room <= 0 ? Math.min(fullSinceMillis, context.now()) : Long.MAX_VALUE;
-    stockPriority = priorityOf(ready, stock);
-    areLastPlacesStocked =
-        ready.stream().filter(this::awaitsALastPlace).count() > LastPlaces.among(stock);
-  }
-
-  private boolean awaitsALastPlace(RankedTransaction ready) {
-    return ready.ahead() < SHALLOW
-        && ready.priority() < stockPriority
-        && LastPlaces.ranksAtLeast(ready.priority(), stockPriority + 1);
+    stockPriority = counts ? recent.stock.priorityAt(stock) : 0;
+    areLastPlacesStocked = counts && recent.stock.fillsLastPlaces(stock);
   }
 
   private boolean isBacklogged(Peer peer) {
@@ -193,28 +180,5 @@ public final class AdmissionQueue {
   private boolean isReady(Line line) {
     return !line.waiting.isEmpty()
         && (line.waiting.getFirst().isReport || !context.load.isImporting());
-  }
-
-  /** But for reports, which are always wanted. */
-  private List<RankedTransaction> ready() {
-    List<RankedTransaction> ready = new ArrayList<>();
-    for (RecentTransactions.Entry entry : recent.allPooled()) {
-      if (entry.rank instanceof RankedTransaction rank
-          && rank.isReady()
-          && Long.compareUnsigned(rank.priority(), Wants.REPORT_PRIORITY) < 0) {
-        ready.add(rank);
-      }
-    }
-    return ready;
-  }
-
-  /** Of the one in this place from the top, or 0 if there are fewer. */
-  private static long priorityOf(List<RankedTransaction> ready, int place) {
-    return ready.size() < place
-        ? 0
-        : ready.stream()
-            .mapToLong(RankedTransaction::priority)
-            .sorted()
-            .toArray()[ready.size() - place];
   }
 }

@@ -1,9 +1,11 @@
 package kestrel.engine.gossip;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.BitSet;
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.HashMap;
+import java.util.Map;
+import kestrel.protocol.Lineup;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.PeerId;
@@ -21,7 +23,7 @@ public final class RecentTransactions {
     @Nullable PeerId source;
 
     /** Null unless it is pooled. */
-    @Nullable RankedTransaction rank;
+    @Nullable Standing standing;
 
     /** The seats that it has been offered to. */
     final BitSet offered = new BitSet();
@@ -40,29 +42,33 @@ public final class RecentTransactions {
     /** Whether it came by gossip, from a peer that does not rely on this node to pass it on. */
     boolean isAbroad;
 
+    // Its places in the lists that hold it.
+    Lineup.@Nullable Place<Standing> inStock;
+    Lineup.@Nullable Place<Entry> inFresh;
+    private Lineup.@Nullable Place<Entry> inAgeOrder;
+
     Entry(Transaction transaction) {
       this.transaction = transaction;
     }
 
     long priority() {
-      return rank == null ? 0 : rank.priority();
+      return standing == null ? 0 : standing.priority();
     }
 
     long ahead() {
-      return rank == null ? 0 : rank.ahead();
+      return standing == null ? 0 : standing.ahead();
     }
 
-    void forget(int seat) {
-      holders.clear(seat);
-      offered.clear(seat);
+    boolean isReady() {
+      return standing != null && standing.isReady();
     }
   }
 
-  /** Entries in order of age, the oldest dropped when there are too many bytes. */
-  private static final class ByAge {
+  /** Entries in order of age, the oldest forgotten when there are too many bytes. */
+  private final class ByAge {
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-    final SequencedMap<Long, Entry> entries = new LinkedHashMap<>();
+    final Lineup<Entry> entries = new Lineup<>();
     private final long maxBytes;
     private long bytes;
 
@@ -72,24 +78,23 @@ public final class RecentTransactions {
 
     void add(Entry entry, long nowMillis) {
       entry.sinceMillis = nowMillis;
-      entries.put(entry.transaction.shortId(), entry);
+      entry.inAgeOrder = entries.add(entry);
       bytes += entry.transaction.encodedLength() + ENTRY_OVERHEAD_BYTES;
       while (bytes > maxBytes) {
-        remove(entries.firstEntry().getKey());
+        forget(requireNonNull(entries.oldest()));
       }
     }
 
-    @Nullable Entry remove(long shortId) {
-      Entry entry = entries.remove(shortId);
-      if (entry != null) {
-        bytes -= entry.transaction.encodedLength() + ENTRY_OVERHEAD_BYTES;
-      }
-      return entry;
+    void remove(Entry entry) {
+      entries.remove(requireNonNull(entry.inAgeOrder));
+      bytes -= entry.transaction.encodedLength() + ENTRY_OVERHEAD_BYTES;
     }
   }
 
-  /** A pass takes under a microsecond for each, so this keeps it to a twentieth of the time. */
-  private static final int PASSED_EACH_MILLI = 66;
+  final Stock stock = new Stock();
+  final Leftovers leftovers = new Leftovers();
+
+  private final Map<Long, Entry> byShortId = new HashMap<>();
 
   /** The pool holds the same objects, so these cost little of their own. */
   private final ByAge pooled = new ByAge(128 << 20);
@@ -97,75 +102,89 @@ public final class RecentTransactions {
   /** On the way to the pool, refused by it or gone from it: kept so as not to be fetched again. */
   private final ByAge others = new ByAge(8 << 20);
 
-  Collection<Entry> allPooled() {
-    return pooled.entries.values();
-  }
-
-  /** The least time between two passes over all that is pooled, while votes wait for each. */
-  long restMillis() {
-    return pooled.entries.size() / PASSED_EACH_MILLI;
-  }
-
   public @Nullable Entry find(long shortId) {
-    Entry entry = pooled.entries.get(shortId);
-    return entry == null ? others.entries.get(shortId) : entry;
+    return byShortId.get(shortId);
   }
 
   /** Notes a transaction whose short id is not yet known. */
   Entry arrive(Transaction transaction, long nowMillis) {
-    Entry entry = new Entry(transaction);
+    Entry entry = open(transaction);
     others.add(entry, nowMillis);
     return entry;
   }
 
   public Entry pool(RankedTransaction ranked, long nowMillis) {
-    Transaction transaction = ranked.transaction();
-    Entry entry = find(transaction.shortId());
-    if (entry == null || entry.rank == null || !entry.transaction.equals(transaction)) {
-      pooled.remove(transaction.shortId());
-      others.remove(transaction.shortId());
-      if (entry == null || !entry.transaction.equals(transaction)) {
-        entry = new Entry(transaction);
-      }
-      entry.offered.clear();
-      if (entry.hasLeft) {
-        // It may be back from a block that lost, and those who had it may have let it go (N9).
-        entry.holders.clear();
-      }
-      pooled.add(entry, nowMillis);
-    } else if (ranked.isReady() && !entry.rank.isReady()) {
-      // It is to be offered after the lower nonces that it has waited for (N9).
-      pooled.entries.putLast(transaction.shortId(), entry);
+    Entry entry = find(ranked.transaction().shortId());
+    if (entry != null && !entry.transaction.equals(ranked.transaction())) {
+      forget(entry);
+      entry = null;
     }
-    entry.rank = ranked;
+    if (entry != null && entry.standing != null) {
+      // It is to be offered after the lower nonces that it has waited for (N9).
+      leftovers.change(entry, same -> stock.rank(same, ranked));
+      return entry;
+    }
+    if (entry == null) {
+      entry = open(ranked.transaction());
+    } else {
+      others.remove(entry);
+    }
+    entry.offered.clear();
+    if (entry.hasLeft) {
+      // It may be back from a block that lost, and those who had it may have let it go (N9).
+      entry.holders.clear();
+    }
+    stock.rank(entry, ranked);
+    leftovers.add(entry);
+    pooled.add(entry, nowMillis);
     return entry;
   }
 
   /** One that came in a block is noted too, or the offers of slower peers would fetch it again. */
-  public void unpool(Transaction transaction, long nowMillis) {
-    Entry entry = pooled.remove(transaction.shortId());
-    if (entry != null) {
-      entry.rank = null;
+  public Entry unpool(Transaction transaction, long nowMillis) {
+    Entry entry = find(transaction.shortId());
+    if (entry == null) {
+      entry = arrive(transaction, nowMillis);
+    } else if (entry.standing != null) {
+      unlist(entry);
       others.add(entry, nowMillis);
-    } else {
-      entry =
-          find(transaction.shortId()) instanceof Entry known
-              ? known
-              : arrive(transaction, nowMillis);
     }
     entry.hasLeft = true;
+    return entry;
   }
 
   /** What the pool refused may pass later, so it must be forgotten before it is offered again. */
   void forgetUnpooledBefore(long millis) {
-    while (!others.entries.isEmpty()
-        && others.entries.firstEntry().getValue().sinceMillis < millis) {
-      others.remove(others.entries.firstEntry().getKey());
+    while (others.entries.oldest() instanceof Entry oldest && oldest.sinceMillis < millis) {
+      forget(oldest);
     }
   }
 
   public void vacate(int seat) {
-    pooled.entries.values().forEach(entry -> entry.forget(seat));
-    others.entries.values().forEach(entry -> entry.forget(seat));
+    for (Entry entry : byShortId.values()) {
+      entry.holders.clear(seat);
+      entry.offered.clear(seat);
+    }
+  }
+
+  private Entry open(Transaction transaction) {
+    Entry entry = new Entry(transaction);
+    byShortId.put(transaction.shortId(), entry);
+    return entry;
+  }
+
+  private void forget(Entry entry) {
+    unlist(entry);
+    byShortId.remove(entry.transaction.shortId());
+  }
+
+  private void unlist(Entry entry) {
+    if (entry.standing == null) {
+      others.remove(entry);
+    } else {
+      pooled.remove(entry);
+      leftovers.remove(entry);
+      stock.remove(entry);
+    }
   }
 }

@@ -168,10 +168,7 @@ public final class TransactionFetch {
       }
     }
     if (isStockDue) {
-      stockTimer.after(
-          Math.max(
-              context.betweenBlocks(context.params.gossipMillis() / 2),
-              context.load.stretch(recent.restMillis()) / 2));
+      stockTimer.after(context.betweenBlocks(context.params.gossipMillis() / 2));
       admission.takeStock();
       takeUpDeferred(asking);
     }

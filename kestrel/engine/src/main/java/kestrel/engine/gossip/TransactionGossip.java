@@ -1,13 +1,18 @@
 package kestrel.engine.gossip;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SequencedSet;
-import kestrel.engine.gossip.OfferOrder.Front;
+import java.util.Set;
+import java.util.TreeSet;
 import kestrel.engine.gossip.RecentTransactions.Entry;
 import kestrel.engine.peers.Batches;
 import kestrel.engine.peers.Budget;
@@ -26,20 +31,43 @@ import kestrel.protocol.wire.Wants;
  * N9, outward: offers the pool's transactions, and sends those of the node's own clients whole.
  *
  * <p>Nothing is queued for a peer. It has an allowance, and what it could not be given stays in the
- * pool, where a later sweep finds whatever is by then the best. Until then only what outranks all
- * of that is sent at once, so that a flood cannot spend the allowance that a payment needs.
+ * pool, where a later sweep finds whatever is by then the best, from the peer's {@link Bookmark}
+ * on. Until then only what outranks all of that is sent at once, so that a flood cannot spend the
+ * allowance that a payment needs.
  */
 public final class TransactionGossip {
   /** Small, since a block's missing transactions share the lane and must wait for one. */
   private static final int MESSAGE_BYTES = 32 << 10;
 
   private static final int BLOCKS_A_SLOT = 2;
-  private static final int MAX_DOUBLINGS = 16;
+
+  /** How many blocks' worth a sweep looks at in each order, and how many are repeated in one U. */
+  private static final int BLOCKS_AT_ONCE = 4;
+
+  private static final int LEAST_AT_ONCE = 4096;
 
   /** The most that go to a peer in T. */
   private static final int HURRIED_PUSHES = 20;
 
   private static final int HURRIED_OFFERS = 10;
+
+  /** What one peer has yet to be offered. */
+  private static final class Recipient {
+    final TokenBucket allowance;
+
+    /** Nothing before this needs a sweep. */
+    Bookmark owed = Bookmark.atEnd();
+
+    /** The best of what it was not given since its allowance ran out. */
+    Bookmark withheld = Bookmark.atEnd();
+
+    /** The best of what it lacks, but did not want for its priority. */
+    Bookmark unwanted = Bookmark.atEnd();
+
+    Recipient(TokenBucket allowance) {
+      this.allowance = allowance;
+    }
+  }
 
   private final PeerContext context;
   private final RecentTransactions recent;
@@ -50,13 +78,7 @@ public final class TransactionGossip {
   private final Timer repeatTimer;
   private final SequencedSet<Entry> unoffered = new LinkedHashSet<>();
   private final SequencedSet<Entry> unpushed = new LinkedHashSet<>();
-  private final Map<Peer, TokenBucket> allowances = new HashMap<>();
-
-  /** The peers that may want more of the pool than they have been offered. */
-  private final SequencedSet<Peer> owed = new LinkedHashSet<>();
-
-  /** For each peer whose allowance has run out, the best of what it was not given. */
-  private final Map<Peer, Front> withheld = new HashMap<>();
+  private final Map<Peer, Recipient> recipients = new LinkedHashMap<>();
 
   /** When blocks, or this node, were last seen to have no room to spare. */
   private long noRoomMillis = Long.MIN_VALUE;
@@ -81,17 +103,21 @@ public final class TransactionGossip {
   public void welcome(Peer peer) {
     if (context.isIgnored() && peer.wasDialled()) {
       int most = Math.ceilDiv(context.params.maxTransactions(), 16);
-      List<Entry> ordered =
-          OfferOrder.of(recent.allPooled().stream().filter(this::isLeftOut).toList());
-      send(peer, ordered.stream().limit(most).toList());
+      send(peer, OfferOrder.of(leftOut(most)));
     }
   }
 
   public void wantsChanged(Peer peer, Wants before) {
     Wants now = peer.wants;
-    if (now.leastPriority() instanceof Long least
-        && (!before.takesAllFrom(least) || (now.offers() && !before.offers()))) {
-      owe(peer);
+    if (!(now.leastPriority() instanceof Long least)) {
+      return;
+    }
+    Recipient recipient = recipientOf(peer);
+    if (before.leastPriority() == null || (now.offers() && !before.offers())) {
+      owe(recipient, Bookmark.atStart());
+    } else if (!before.takesAllFrom(least)) {
+      owe(recipient, recipient.unwanted);
+      recipient.unwanted = Bookmark.atEnd();
     }
   }
 
@@ -100,9 +126,7 @@ public final class TransactionGossip {
   }
 
   public void forget(Peer peer) {
-    allowances.remove(peer);
-    owed.remove(peer);
-    withheld.remove(peer);
+    recipients.remove(peer);
   }
 
   public void advance() {
@@ -119,7 +143,8 @@ public final class TransactionGossip {
     if (repeatTimer.fires()) {
       repeatTimer.after(context.units(1));
       recent.forgetUnpooledBefore(context.staleMillis());
-      if (recent.allPooled().stream().anyMatch(this::mayHaveNoWayOut)) {
+      recent.leftovers.ageUntil(context.staleMillis());
+      if (recent.leftovers.mayAnyHaveNoWayOut()) {
         routes.clientCame();
       }
       repeatWhatIsLeftOver();
@@ -152,37 +177,56 @@ public final class TransactionGossip {
     }
   }
 
-  private void owe(Peer peer) {
-    owed.add(peer);
-    sweepTimer.paced(
-        Math.max(
-            context.betweenBlocks(context.params.gossipMillis()),
-            context.load.stretch(recent.restMillis())));
+  private void owe(Recipient recipient, Bookmark from) {
+    recipient.owed.include(from);
+    sweepSoon();
+  }
+
+  private void sweepSoon() {
+    sweepTimer.paced(context.betweenBlocks(context.params.gossipMillis()));
   }
 
   private void sweep() {
-    List<Peer> peers = owed.stream().filter(Peer::isActive).toList();
-    peers.forEach(owed::remove);
-    peers.forEach(withheld::remove);
-    // One more than each can be given, so that the best of what is withheld is known too.
-    List<OfferOrder.Shortlist> lacked =
-        peers.stream()
-            .map(peer -> (int) Math.max(0, allowanceOf(peer).balance(context.now())))
-            .map(allowed -> new OfferOrder.Shortlist(allowed + 1))
-            .toList();
-    for (Entry entry : recent.allPooled()) {
-      for (int i = 0; i < peers.size(); i++) {
-        if (suits(peers.get(i), entry)) {
-          lacked.get(i).show(entry);
-        }
+    for (Peer peer : List.copyOf(recipients.keySet())) {
+      Recipient recipient = recipientOf(peer);
+      if (peer.isActive() && !recipient.owed.isAtEnd()) {
+        sweep(peer, recipient);
+      }
+      if (!recipient.owed.isAtEnd()) {
+        sweepSoon();
       }
     }
+  }
+
+  private void sweep(Peer peer, Recipient recipient) {
+    Set<Standing> lacked = new TreeSet<>(Comparator.comparingLong(Standing::number));
+    Bookmark from = recipient.owed;
+    recipient.owed =
+        new Bookmark(
+            collect(peer, recent.stock.byPriority().tailSet(from.byPriority, true), lacked),
+            collect(peer, recent.stock.inTurn().tailSet(from.inTurn, true), lacked));
+    recipient.withheld = Bookmark.atEnd();
+    List<Entry> ordered = OfferOrder.of(lacked.stream().map(Standing::entry).toList());
     // Some allowance is left for what comes next, which may outbid all of these.
-    int reserve = context.params.maxTransactions() / 16;
-    for (int i = 0; i < peers.size(); i++) {
-      offer(peers.get(i), choose(peers.get(i), lacked.get(i).ordered(), reserve));
+    offer(peer, choose(peer, ordered, context.params.maxTransactions() / 16));
+  }
+
+  /** Adds the first of these that the peer wants and lacks, and says where it has stopped. */
+  private Standing collect(Peer peer, NavigableSet<Standing> rest, Set<Standing> lacked) {
+    Recipient recipient = recipientOf(peer);
+    // One more than it can be given, so that the best of what is withheld is known too.
+    long wanted = Math.max(0, recipient.allowance.balance(context.now())) + 1;
+    int looks = mostAtOnce();
+    for (Standing each : rest) {
+      if (wanted == 0 || looks-- == 0) {
+        return each;
+      }
+      if (suits(peer, recipient, each)) {
+        lacked.add(each);
+        wanted--;
+      }
     }
-    List.copyOf(owed).forEach(this::owe);
+    return Standing.END;
   }
 
   /** What blocks had room for and did not take has probably not reached their authors. */
@@ -191,65 +235,58 @@ public final class TransactionGossip {
       noRoomMillis = context.now();
       return;
     }
-    boolean isAnyDue = false;
-    for (Entry entry : recent.allPooled()) {
-      if (isLeftOut(entry)) {
-        context.noteIgnored();
-      }
-      long waits = (2L << Math.min(entry.repeats, MAX_DOUBLINGS)) - 1;
-      if (context.now() - entry.sinceMillis >= waits * context.units(PeerContext.RETRY_UNITS)) {
-        entry.repeats++;
-        entry.isForAll = true;
-        entry.offered.clear();
-        entry.holders.clear();
-        isAnyDue = true;
-      }
+    if (!leftOut(1).isEmpty()) {
+      context.noteIgnored();
     }
-    if (isAnyDue) {
-      context.peers().forEach(this::owe);
+    Bookmark due = Bookmark.atEnd();
+    long waitMillis = context.units(PeerContext.RETRY_UNITS);
+    for (Entry entry : recent.leftovers.dueForRepeat(context.now(), waitMillis, mostAtOnce())) {
+      recent.leftovers.change(entry, same -> same.repeats++);
+      entry.isForAll = true;
+      entry.offered.clear();
+      entry.holders.clear();
+      due.include(requireNonNull(entry.standing));
+    }
+    if (!due.isAtEnd()) {
+      context.peers().forEach(peer -> owe(recipientOf(peer), due));
     }
   }
 
-  /**
-   * A kept payment can come to be able to run long after its client or owner has gone (N13.1). What
-   * gossip or a lost block brought is only queueing, as it is everywhere, until blocks have room.
-   */
-  private boolean mayHaveNoWayOut(Entry entry) {
-    return entry.rank != null
-        && entry.rank.isReady()
-        && entry.sinceMillis <= context.staleMillis()
-        && (entry.repeats > 0 || !(entry.isAbroad || entry.hasLeft));
+  /** The oldest of the ready ones that blocks have long had room for. */
+  private List<Entry> leftOut(int most) {
+    long sinceMillis = context.now() - context.units(PeerContext.RETRY_UNITS);
+    return noRoomMillis <= sinceMillis ? recent.leftovers.readySince(sinceMillis, most) : List.of();
   }
 
-  private boolean isLeftOut(Entry entry) {
-    return entry.rank != null
-        && entry.rank.isReady()
-        && context.now() - Math.max(entry.sinceMillis, noRoomMillis)
-            >= context.units(PeerContext.RETRY_UNITS);
+  private int mostAtOnce() {
+    return Math.max(LEAST_AT_ONCE, BLOCKS_AT_ONCE * context.params.maxTransactions());
   }
 
   /** The first of these that the peer wants and lacks, as far as its allowance goes. */
   private List<Entry> choose(Peer peer, List<Entry> ordered, int reserve) {
-    TokenBucket allowance = allowanceOf(peer);
+    Recipient recipient = recipientOf(peer);
     List<Entry> chosen = new ArrayList<>();
     for (Entry entry : ordered) {
-      if (!suits(peer, entry)
-          || (withheld.get(peer) instanceof Front front && front.hides(entry))) {
+      if (!(entry.standing instanceof Standing standing) || !suits(peer, recipient, standing)) {
         continue;
       }
-      if (peer.isCongested || allowance.balance(context.now()) <= reserve) {
-        withheld.merge(peer, Front.of(entry), Front::with);
-        owe(peer);
+      if (recipient.withheld.hides(standing)
+          || peer.isCongested
+          || recipient.allowance.balance(context.now()) <= reserve) {
+        recipient.withheld.include(standing);
       } else {
-        allowance.spend(1, context.now());
+        recipient.allowance.spend(1, context.now());
         chosen.add(entry);
       }
+    }
+    if (!recipient.withheld.isAtEnd()) {
+      owe(recipient, recipient.withheld);
     }
     return chosen;
   }
 
-  private TokenBucket allowanceOf(Peer peer) {
-    return allowances.computeIfAbsent(peer, _ -> newAllowance());
+  private Recipient recipientOf(Peer peer) {
+    return recipients.computeIfAbsent(peer, _ -> new Recipient(newAllowance()));
   }
 
   private TokenBucket newAllowance() {
@@ -258,12 +295,19 @@ public final class TransactionGossip {
     return new TokenBucket(perSecond, perBlock, context.now());
   }
 
-  private static boolean suits(Peer peer, Entry entry) {
-    return (entry.isForAll || peer.wants.offers())
-        && !entry.offered.get(peer.seat)
-        && !entry.holders.get(peer.seat)
-        && entry.rank != null
-        && peer.wants.takes(entry.priority());
+  /** Whether the peer lacks it and wants it. It notes one that only ranks too low. */
+  private static boolean suits(Peer peer, Recipient recipient, Standing standing) {
+    Entry entry = standing.entry();
+    if (!(entry.isForAll || peer.wants.offers())
+        || entry.offered.get(peer.seat)
+        || entry.holders.get(peer.seat)) {
+      return false;
+    }
+    boolean isWanted = peer.wants.takes(standing.priority());
+    if (!isWanted) {
+      recipient.unwanted.include(standing);
+    }
+    return isWanted;
   }
 
   private void offer(Peer peer, List<Entry> entries) {
@@ -290,7 +334,12 @@ public final class TransactionGossip {
         bytes += entries.get(to++).transaction.encodedLength();
       }
       if (!peer.account.afford(Budget.GOSSIP, 1 + bytes / 1024)) {
-        owe(peer);
+        Bookmark unsent = Bookmark.atEnd();
+        entries.subList(from, entries.size()).stream()
+            .map(entry -> entry.standing)
+            .filter(Objects::nonNull)
+            .forEach(unsent::include);
+        owe(recipientOf(peer), unsent);
         return;
       }
       List<Transaction> batch = new ArrayList<>();
