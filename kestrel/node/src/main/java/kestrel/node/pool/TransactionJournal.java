@@ -27,6 +27,12 @@ public final class TransactionJournal implements Journal {
   /** Votes are synced to the same disk, so it rests for twice as long as it has just worked. */
   private static final int REST_FACTOR = 2;
 
+  /** A write costs as much as dozens of transactions. Only the client's answer waits for it. */
+  private static final long BUSY_REST_MILLIS = 25;
+
+  /** A write of fewer shows that few wait, and the next need not. */
+  private static final int BUSY_CHANGES = 8;
+
   /** A write that took much longer was one during which the whole process stood still. */
   private static final long MAX_REST_MILLIS = 1000;
 
@@ -110,13 +116,16 @@ public final class TransactionJournal implements Journal {
     if (draft != null) {
       stamps = draft.stamps();
     }
+    List<SavedTransaction> changes = accepted.takeUnsaved();
     try {
-      write(accepted.takeUnsaved(), draft != null);
+      write(changes, draft != null);
     } catch (IOException e) {
       throw new LocalFault("cannot save clients' transactions in " + file.disk() + ": " + e, e);
     }
     boolean result = draft == null || draft.write().getAsBoolean();
-    long restMillis = Math.min(REST_FACTOR * (clock.timerMillis() - beganMillis), MAX_REST_MILLIS);
+    long tookMillis = clock.timerMillis() - beganMillis;
+    long leastMillis = changes.size() < BUSY_CHANGES ? 0 : BUSY_REST_MILLIS;
+    long restMillis = Math.clamp(REST_FACTOR * tookMillis, leastMillis, MAX_REST_MILLIS);
     threads.after(NodeThread.JOURNAL, restMillis, this::saveBatch);
     batch.synced.complete(result);
   }

@@ -122,6 +122,20 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   }
 
   @Test
+  void aBusyJournalGathersForAMomentAndAQuietOneDoesNot() {
+    IntStream.range(0, 20).forEach(number -> submit(large(number)));
+    threads.runAll();
+    submit(large(20));
+    threads.runAll();
+    assertThat(journal.whenSafe()).isNotDone();
+
+    threads.advance(25);
+    threads.runAll();
+    assertThat(journal.whenSafe()).isDone();
+    save(large(21));
+  }
+
+  @Test
   void transactionsThatArriveTogetherShareOneSync() {
     submit(large(1));
     CompletableFuture<?> first = journal.whenSafe();
