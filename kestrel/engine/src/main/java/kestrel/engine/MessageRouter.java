@@ -141,7 +141,7 @@ public final class MessageRouter {
     routes.advance();
     beacon.advance();
     context.load.advance();
-    admission.advance();
+    admission.advance(transactionGossip.nextOfferMillis());
     votes.advance();
     voteFetch.advance();
     heartbeats.advance();

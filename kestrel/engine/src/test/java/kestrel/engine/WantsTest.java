@@ -357,6 +357,19 @@ class WantsTest {
   }
 
   @Test
+  void whatCouldNotBeOfferedYetIsCheckedTogetherAndOfferedNoLater() {
+    List<Transaction> two = flood(2, 0, 0).stream().map(RankedTransaction::transaction).toList();
+    story.pass(2000);
+    pool(RankedTransaction.equally(List.of(PAYMENT)));
+    assertThat(offeredTo(bob)).containsExactly(PAYMENT.shortId());
+
+    two.forEach(each -> story.hear(alice, new Transactions(List.of(each))));
+    assertThat(story.take(Effect.Admit.class)).isEmpty();
+    story.pass(story.genesis.params().gossipMillis() / 10 - 1);
+    assertThat(story.take(Effect.Admit.class)).containsExactly(new Effect.Admit(two));
+  }
+
+  @Test
   void transactionsWaitForAnImportAndALongImportShutsThemOut() {
     story.hear(alice, whole(block));
     story.hear(alice, new Transactions(List.of(Transaction.ofContent(new byte[] {2}))));

@@ -1,5 +1,6 @@
 package kestrel.engine.gossip;
 
+import kestrel.engine.peers.Timer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -40,6 +41,9 @@ public final class AdmissionQueue {
   /** What checking any transaction costs, counted as if it were this much longer. */
   private static final int OVERHEAD_BYTES = 256;
 
+  /** Time enough to check a batch. */
+  private static final long CHECK_MILLIS = 10;
+
   private static final int SHARES_OF_ROOM = 4;
 
   /** One that came while only reports were wanted is taken for a report. */
@@ -56,6 +60,8 @@ public final class AdmissionQueue {
   /** In the order of their turns. None is empty. */
   private final SequencedMap<PeerId, Line> lines = new LinkedHashMap<>();
 
+  private final Timer timer;
+  private int waiting;
   private int outstanding;
 
   /** The priority of the last transaction that the next blocks can take. */
@@ -76,6 +82,7 @@ public final class AdmissionQueue {
   public AdmissionQueue(PeerContext context, RecentTransactions recent) {
     this.context = context;
     this.recent = recent;
+    this.timer = context.newTimer();
   }
 
   /** Takes room for one more from a peer that has so many still to send, and says if there was. */
@@ -110,6 +117,7 @@ public final class AdmissionQueue {
       return false;
     }
     line.bytes += OVERHEAD_BYTES + transaction.encodedLength();
+    waiting++;
     Waiting arrival = new Waiting(transaction, context.now(), wantsOnlyReports);
     if (arrival.isReport) {
       line.waiting.addFirst(arrival);
@@ -123,7 +131,23 @@ public final class AdmissionQueue {
     outstanding -= count;
   }
 
-  public void advance() {
+  /**
+   * Checking a few costs several times as much for each as checking many. So those that could not be
+   * passed on yet are gathered, unless the node's own next block may take them.
+   *
+   * @param nextOfferMillis the earliest that they could be
+   */
+  public void advance(long nextOfferMillis) {
+    timer.fires();
+    if (waiting == 0) {
+      return;
+    }
+    if (waiting < 2 * BATCH
+        && context.now() + CHECK_MILLIS < nextOfferMillis
+        && context.consensus.likelyBuild() == null) {
+      timer.at(nextOfferMillis - CHECK_MILLIS);
+      return;
+    }
     while (nextInTurn() instanceof PeerId peer) {
       Line line = requireNonNull(lines.remove(peer));
       List<Transaction> batch = new ArrayList<>();
@@ -134,6 +158,7 @@ public final class AdmissionQueue {
       if (!line.waiting.isEmpty()) {
         lines.putLast(peer, line);
       }
+      waiting -= batch.size();
       outstanding += batch.size();
       context.emit(new Effect.Admit(batch));
     }

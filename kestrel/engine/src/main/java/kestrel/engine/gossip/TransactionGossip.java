@@ -83,6 +83,8 @@ public final class TransactionGossip {
   /** When blocks, or this node, were last seen to have no room to spare. */
   private long noRoomMillis = Long.MIN_VALUE;
 
+  private long offeredMillis = Long.MIN_VALUE;
+
   public TransactionGossip(PeerContext context, RecentTransactions recent, Routes routes) {
     this.routes = routes;
     this.context = context;
@@ -125,6 +127,11 @@ public final class TransactionGossip {
     send(peer, want.shortIds().stream().map(recent::find).filter(Objects::nonNull).toList());
   }
 
+  /** What is pooled before then will have to wait for it, to be offered. */
+  public long nextOfferMillis() {
+    return offeredMillis + leastMillis(HURRIED_OFFERS);
+  }
+
   public void forget(Peer peer) {
     recipients.remove(peer);
   }
@@ -136,6 +143,7 @@ public final class TransactionGossip {
       unpushed.clear();
     }
     if (offerTimer.fires()) {
+      offeredMillis = context.now();
       List<Entry> ordered = OfferOrder.of(unoffered);
       context.peers().forEach(peer -> offer(peer, choose(peer, ordered, 0)));
       unoffered.clear();
@@ -163,7 +171,7 @@ public final class TransactionGossip {
   private void pace(Timer timer, int hurried) {
     long periodMillis = context.params.gossipMillis();
     long leftMillis = context.params.slotMillis() - context.millisIntoSlot();
-    long leastMillis = Math.max(periodMillis / hurried, 10);
+    long leastMillis = leastMillis(hurried);
     boolean isLate =
         context.consensus.head().number() >= context.finalizedNumber() + context.params.slotsIn(1);
     if (context.load.isShedding() || (isLate && leftMillis <= 2 * periodMillis)) {
@@ -175,6 +183,10 @@ public final class TransactionGossip {
     } else {
       timer.paced(Math.max(leastMillis, Math.min(leftMillis / 2, periodMillis * 4 / 5)));
     }
+  }
+
+  private long leastMillis(int hurried) {
+    return Math.max(context.params.gossipMillis() / hurried, 10);
   }
 
   private void owe(Recipient recipient, Bookmark from) {
